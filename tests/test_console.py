@@ -451,6 +451,14 @@ def test_a_blocked_request_stays_first_among_100_000(page, net):
     page.get_by_role("searchbox").fill("MRN-old-4242")
     page.keyboard.press("Enter")
     expect(page.locator("tbody tr")).to_have_text([re.compile(net.erase("site-1", ["MRN-old-4242"])[0][:12])])
+    expect(page.locator("tbody tr")).to_contain_text("The patient's id")
+    # A patient's number that only begins a stranger's request id is given no status.
+    stranger = net.erase("site-1", ["MRN-old-4242"])[0]
+    page.get_by_role("searchbox").fill(stranger[:8])
+    page.keyboard.press("Enter")
+    expect(page.get_by_text("No erasure has been requested for a patient with that id")).to_be_visible()
+    expect(page.get_by_role("button", name=f"Request {stranger}")).to_be_visible()
+    expect(page.locator("tbody tr")).to_have_count(0)
     page.get_by_role("searchbox").fill("MRN-1-1")
     page.keyboard.press("Enter")
     expect(page.get_by_text("No erasure has been requested under that id")).to_be_visible()

@@ -6,6 +6,7 @@ import { exporter } from "./exporter.js";
 import { ask, attempt, hospitalName, keepFresh } from "./site.js";
 
 const SEARCH_HINT = "Patient, case or request id";
+const MATCHED_BY = { patient: "The patient's id", reference: "The case reference", request_id: "The request's own id" };
 
 export function requestsPage(signal) {
   const tiles = h("div.tiles");
@@ -21,10 +22,10 @@ export function requestsPage(signal) {
     const page = found ? ask("/v1/erasures/lookup", { ids: found.erasures.slice(offset, offset + PAGE_SIZE) }) : ask(`/v1/erasures?offset=${offset}&limit=${PAGE_SIZE}`);
     const [network, { erasures, total = found?.erasures.length }] = await Promise.all([ask("/v1/network"), page]);
     if (turn !== latest) return;
-    const known = erasures.filter(Boolean);
+    const known = found && isInDoubt(found) ? [] : erasures.filter(Boolean);
     const nothing = found ? nothingFound(found) : "No erasure has been requested yet.";
     show(tiles, backlogTiles(network));
-    show(list, known.length ? rows(known, network) : h("p.empty-list", nothing), pager(offset, total, turnTo));
+    show(list, known.length ? rows(known, network, found) : h("p.empty-list", nothing), pager(offset, total, turnTo));
   }
 
   function turnTo(page) {
@@ -64,17 +65,24 @@ async function search(text) {
   return { ...matches, isDrafted: drafts.some(({ reference }) => reference?.toLowerCase() === text.toLowerCase()) };
 }
 
-const nothingFound = ({ isDrafted, not_a_patient_id }) => isDrafted
+/** A patient's number may equal the beginning of a stranger's request id, whose status must not pass for the patient's. */
+const isInDoubt = ({ matched_by, not_a_patient_id }) => matched_by.includes("request_id") && !not_a_patient_id;
+
+const nothingFound = (found) => [noErasure(found), isInDoubt(found) && [" If you meant a request's own id, open ", found.erasures.map((id) => [link(id), " "])]];
+
+const noErasure = ({ isDrafted, not_a_patient_id, erasures }) => isDrafted
   ? ["Nothing is requested under that reference yet: its list waits under ", h("a", { href: "#drafts" }, "Drafts"), "."]
+  : erasures.length ? ["No erasure has been requested for a patient with that id, or under that reference."]
   : ["No erasure has been requested under that id or reference. A reference is known only at the hospital that took the request.",
     not_a_patient_id && ` It cannot be a patient's id: ${not_a_patient_id}.`];
 
-function rows(erasures, network) {
+function rows(erasures, network, found) {
+  const foundBy = ({ id }) => found ? [MATCHED_BY[found.matched_by[found.erasures.indexOf(id)]]] : [];
   const now = Date.parse(network.as_of);
   const away = new Map(network.sites.filter((site) => site.state !== "online").map((site) => [site.site, site.state]));
   const holder = (site) => h(away.has(site) ? "span.chip.warn" : "span.chip", `Waiting for ${hospitalName(site)}`, away.has(site) && ` · ${away.get(site)}`);
-  return table(["Request", "Case reference", "Asked by", "Status", "Accepted", "Records deleted", "Deadline"], erasures.map((erasure) => [
-    link(erasure.id), caseOf(erasure), askedBy(erasure), h("div.chips", standing(erasure), erasure.waiting_for.map(holder)),
+  return table(["Request", ...found ? ["Found by"] : [], "Case reference", "Asked by", "Status", "Accepted", "Records deleted", "Deadline"], erasures.map((erasure) => [
+    link(erasure.id), ...foundBy(erasure), caseOf(erasure), askedBy(erasure), h("div.chips", standing(erasure), erasure.waiting_for.map(holder)),
     minute(erasure.accepted_at), erasure.purged_at && erasure.outcome !== "not_found" && minute(erasure.purged_at), progress(erasure, now),
   ]));
 }

@@ -12,7 +12,7 @@ mod error;
 mod extract;
 mod hub;
 mod lane;
-mod list;
+pub mod list;
 mod metrics;
 mod openapi;
 mod outbound;

@@ -45,6 +45,7 @@ use serving::Serving;
 pub use serving::{MustGiveWay, Served};
 pub use status::Status;
 pub use systems::Systems;
+pub use systems::form::Checker;
 use tamsin_learn::Model;
 use tamsin_node::SiteConfig;
 use tamsin_protocol::hub::CALL_PATIENTS_MAX;

@@ -11,7 +11,7 @@ use tamsin_client::shapes::ListFault;
 use tamsin_client::{Client, retry};
 use tamsin_records::PatientId;
 
-use crate::target::PATIENCE;
+use crate::target::{PATIENCE, Target};
 
 /// The flags that name a list of patients.
 #[derive(clap::Args)]
@@ -26,9 +26,16 @@ pub struct ListFile {
 }
 
 impl ListFile {
-    /// Those `given`, exactly as they are spelt, and then the patients of the file.
-    pub async fn read(&self, given: &[String], site: &Client) -> Result<Vec<PatientId>> {
+    /// Those `given`, exactly as they are spelt, and then the patients of the file as `site` reads it.
+    /// A bare id is refused unless `target` says whose it is.
+    pub async fn read(
+        &self,
+        given: &[String],
+        target: &Target,
+        site: &Client,
+    ) -> Result<Vec<PatientId>> {
         let mut ids = given.to_vec();
+        target.check_bare_ids(given.iter().any(|id| !id.contains('|')))?;
         if let Some(file) = &self.file {
             let bytes =
                 contents(file).with_context(|| format!("cannot read {}", file.display()))?;
@@ -36,6 +43,7 @@ impl ListFile {
             if !list.faults.is_empty() {
                 bail!("{} is refused:{}", file.display(), account(&list.faults));
             }
+            target.check_bare_ids(list.has_bare_id)?;
             if !list.unused_columns.is_empty() {
                 eprintln!("Columns not used: {}.", list.unused_columns.join(", "));
             }
@@ -58,7 +66,8 @@ fn contents(file: &Path) -> io::Result<Vec<u8>> {
     Ok(bytes)
 }
 
-fn account(faults: &[ListFault]) -> String {
+/// Each fault on a line of its own.
+pub fn account(faults: &[ListFault]) -> String {
     let mut text = String::new();
     for fault in faults {
         _ = write!(text, "\n  {fault}");

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use tamsin_client::shapes::{self, IDS_MAX, LinkReply};
+use tamsin_client::shapes::{IDS_MAX, LinkReply};
 use tamsin_client::{Client, Error, retry};
 use tamsin_protocol::PERSON_IDENTIFIERS_MAX;
 use tamsin_records::PatientId;
@@ -54,10 +54,10 @@ impl Person {
 pub struct Systems {
     /// Read the file's system THEIRS as the federation's system OURS
     #[arg(long = "system", value_name = "THEIRS=OURS", value_parser = renaming)]
-    renamed: Vec<(String, String)>,
+    pub renamed: Vec<(String, String)>,
     /// Leave out the identifiers of this system, such as an insurance number that a family shares
     #[arg(long = "ignore-system", value_name = "THEIRS")]
-    ignored: Vec<String>,
+    pub ignored: Vec<String>,
 }
 
 fn renaming(text: &str) -> Result<(String, String)> {
@@ -119,12 +119,6 @@ impl Links {
     /// How many people there are.
     pub fn len(&self) -> usize {
         self.rows.len()
-    }
-
-    /// A site would refuse this person too, but only after it had taken the batches before.
-    pub fn first_with_unknown_system(&self, known: &shapes::Systems) -> Option<&Person> {
-        let is_unknown = |id: &Id| id.system.as_ref().is_some_and(|name| !known.knows(name));
-        (self.persons.iter()).find(|person| person.ids.iter().any(is_unknown))
     }
 
     /// Returns once all are durable. Links that were withdrawn are made only to `restore` them. The

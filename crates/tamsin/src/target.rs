@@ -75,9 +75,8 @@ impl Target {
         Ok(self.sites()?.swap_remove(0))
     }
 
-    /// A site to send patients' ids to. Where hospitals number their own patients, a bare id goes
-    /// only to a site that was named.
-    pub async fn site_for_ids(&self, has_bare_id: bool) -> Result<Client> {
+    /// Where hospitals number their own patients, a bare id goes only to a site that was named.
+    pub fn check_bare_ids(&self, has_bare_id: bool) -> Result<()> {
         if has_bare_id && self.sites()?.len() > 1 {
             let trust = Trust::read(&self.folder().join("trust.json"))?;
             ensure!(
@@ -87,7 +86,7 @@ impl Target {
                 self.folder().join("site-1").display()
             );
         }
-        self.any_site().await
+        Ok(())
     }
 
     /// For a question that every site answers alike: the site that was named, or the first of the

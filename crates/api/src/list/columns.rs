@@ -4,20 +4,21 @@
 use std::borrow::Cow;
 
 use tamsin_client::shapes::ListFault;
-use tamsin_records::PatientId;
-use tamsin_records::headings::{SYSTEM, VALUE, plain};
+use tamsin_records::headings::plain;
 
-use super::names::{Names, is_hospital};
-use super::value;
+use super::id::Source;
+use super::names::Names;
 
-/// Plain headings of ids, besides [`VALUE`].
-const MORE_VALUES: &str = "patientids patientidentifier patientnumber patientno hospitalnumber \
-    hospitalno medicalrecordnumber";
-/// Plain headings of where an id is from, besides [`SYSTEM`].
-const MORE_PLACES: &str = "hospital hospitalname hospitalcode facilityname facilitycode sitename \
-    sitecode";
-/// Those of [`SYSTEM`] that say who gave the number, and cannot mean where a patient was treated.
+/// Plain headings of ids.
+const VALUES: &str = "value id identifier localid mrn patientid patientids patientidentifier \
+    patientnumber patientno hospitalnumber hospitalno medicalrecordnumber";
+/// Plain headings of who gave a number.
 const ISSUERS: &str = "system assigningauthority";
+/// Plain headings of where an id is from, which may only be where the patient was treated.
+const PLACES: &str = "domain facility site source sourcesystem hospital hospitalname hospitalcode \
+    facilityname facilitycode sitename sitecode";
+/// Plain headings of the enterprise ids that group the lines of an index.
+const PERSONS: &str = "enterpriseid eid empi empiid euid goldenid masterid mpiid person personid";
 /// Plain headings of what cannot say whose number an id is. Free text, such as notes, can.
 const HARMLESS: &str = "name surname lastname familyname forename firstname givenname fullname \
     patientname dob dateofbirth birthdate age sex gender date requestdate reference row erasureid \
@@ -27,18 +28,15 @@ fn is_among(words: &str, heading: &str) -> bool {
     words.split(' ').any(|word| word == heading)
 }
 
-fn is_id_heading(cell: &str) -> bool {
-    let heading = plain(cell);
-    VALUE.contains(&heading.as_str()) || is_among(MORE_VALUES, &heading)
-}
-
 #[derive(Clone, Copy, PartialEq)]
-enum Purpose {
+pub enum Purpose {
     Id,
     /// Ids of the system or hospital that the heading names.
     IdOfHeading,
     Issuer,
     Place,
+    /// Enterprise ids, which only an index uses.
+    Person,
     Harmless,
     /// A column without a heading, which is harmless while it is empty.
     Blank,
@@ -49,12 +47,14 @@ enum Purpose {
 impl Purpose {
     fn of(cell: &str, names: &Names) -> Self {
         let heading = plain(cell);
-        if is_id_heading(cell) {
+        if is_among(VALUES, &heading) {
             Self::Id
         } else if is_among(ISSUERS, &heading) {
             Self::Issuer
-        } else if SYSTEM.contains(&heading.as_str()) || is_among(MORE_PLACES, &heading) {
+        } else if is_among(PLACES, &heading) {
             Self::Place
+        } else if is_among(PERSONS, &heading) {
+            Self::Person
         } else if is_among(HARMLESS, &heading) {
             Self::Harmless
         } else if cell.is_empty() {
@@ -72,21 +72,31 @@ pub fn is_heading(cell: &str, names: &Names) -> bool {
     !matches!(Purpose::of(cell, names), Purpose::Blank | Purpose::Unknown)
 }
 
+/// Whether `cell` is a heading that needs no hospital's or system's name to be understood.
+pub fn is_plain_heading(cell: &str) -> bool {
+    let heading = plain(cell);
+    [VALUES, ISSUERS, PLACES, PERSONS, HARMLESS]
+        .iter()
+        .any(|words| is_among(words, &heading))
+}
+
+pub struct Column {
+    /// The heading, or `column N` if the heading cannot be quoted.
+    pub label: String,
+    pub purpose: Purpose,
+}
+
 pub struct Columns {
-    columns: Vec<(String, Purpose)>,
-    id: usize,
-    system: Option<usize>,
+    /// The line of the headings.
+    pub line: u64,
+    pub all: Vec<Column>,
 }
 
 impl Columns {
-    /// Reads the headings on `line`, and adds what is wrong with them to `faults`. The rows can be
-    /// checked as long as it is clear which column has the ids.
-    pub fn of(
-        (line, headings): (u64, &[Cow<str>]),
-        names: &Names,
-        ignored: &[String],
-        faults: &mut Vec<ListFault>,
-    ) -> Option<Self> {
+    /// Reads the `headings` on `line`, and leaves out the `ignored` ones.
+    pub fn of(line: u64, headings: &[Cow<str>], names: &Names, ignored: &[&str]) -> Self {
+        let ignored = ignored.iter().map(|heading| plain(heading));
+        let ignored: Vec<_> = ignored.filter(|heading| !heading.is_empty()).collect();
         let column = |(index, cell): (usize, &Cow<str>)| {
             // A first line may be a patient's row, and so may have an id that must not be quoted.
             let may_be_id = cell.matches(char::is_numeric).count() > 2 && !names.knows(cell);
@@ -94,129 +104,85 @@ impl Columns {
                 true => format!("column {}", index + 1),
                 false => cell.to_string(),
             };
-            match ignored.contains(&plain(&label)) || ignored.contains(&plain(cell)) {
-                true => (label, Purpose::Ignored),
-                false => (label, Purpose::of(cell, names)),
+            let purpose = match ignored.contains(&plain(&label)) || ignored.contains(&plain(cell)) {
+                true => Purpose::Ignored,
+                false => Purpose::of(cell, names),
+            };
+            Column { label, purpose }
+        };
+        let all = headings.iter().enumerate().map(column).collect();
+        Self { line, all }
+    }
+
+    /// The indexes of the columns that have any of these purposes.
+    pub fn find(&self, purposes: &[Purpose]) -> Vec<usize> {
+        let has_purpose = |&index: &usize| purposes.contains(&self.all[index].purpose);
+        (0..self.all.len()).filter(has_purpose).collect()
+    }
+
+    /// Adds a fault for each column that has any of these purposes.
+    pub fn refuse(&self, purposes: &[Purpose], problem: &str, faults: &mut Vec<ListFault>) {
+        for index in self.find(purposes) {
+            let label = &self.all[index].label;
+            faults.push(ListFault::of_column(self.line, label, problem));
+        }
+    }
+
+    /// Refuses the columns that have these purposes, for which the file's shape has no use.
+    pub fn refuse_strays(&self, purposes: &[Purpose], faults: &mut Vec<ListFault>) {
+        let problem = "is not understood, and might say whose number an id is";
+        self.refuse(purposes, problem, faults);
+    }
+
+    /// For a file with one id to a row, which has a column of ids: that column, and any that says
+    /// whose numbers they are. The rows can be checked only if both are clear.
+    pub fn id_and_source(&self, faults: &mut Vec<ListFault>) -> Option<(usize, Option<usize>)> {
+        let ids = [Purpose::Id, Purpose::IdOfHeading];
+        let sources = [Purpose::Issuer, Purpose::Place, Purpose::IdOfHeading];
+        match (&self.find(&ids)[..], &self.find(&sources)[..]) {
+            (&[id], &[]) => return Some((id, None)),
+            (&[id], &[source]) => return Some((id, Some(source))),
+            ([_], _) => {
+                let problem = "is one of several that could say whose number an id is";
+                self.refuse(&sources, problem, faults);
             }
-        };
-        let columns: Vec<_> = headings.iter().enumerate().map(column).collect();
-        let find = |purposes: &[Purpose]| -> Vec<usize> {
-            let has_purpose = |&index: &usize| purposes.contains(&columns[index].1);
-            (0..columns.len()).filter(has_purpose).collect()
-        };
-        let ids = find(&[Purpose::Id, Purpose::IdOfHeading]);
-        // A hospital's name beside unknown cells is a patient's row in a file without headings.
-        let is_row = find(&[Purpose::Id]).is_empty() && !find(&[Purpose::Unknown]).is_empty();
-        if ids.is_empty() || is_row {
-            let problem = "no column is headed patient_id; head the ids so, and their hospitals \
-                           `hospital`";
-            faults.push(ListFault::new(line, problem));
-            return None;
+            _ => self.refuse(&ids, "is one of several that could have the ids", faults),
         }
-        let mut blame = |indexes: &[usize], problem: &str| {
-            let labels = indexes.iter().map(|&index| &columns[index].0);
-            faults.extend(labels.map(|label| ListFault::of_column(line, label, problem)));
-        };
-        let systems = find(&[Purpose::Issuer, Purpose::Place, Purpose::IdOfHeading]);
-        let unknown = find(&[Purpose::Unknown]);
-        blame(
-            &unknown,
-            "is not understood, and might say whose number an id is",
-        );
-        if ids.len() > 1 {
-            blame(&ids, "is one of several that could have the ids");
-            return None;
-        } else if systems.len() > 1 {
-            blame(
-                &systems,
-                "is one of several that could say whose number an id is",
-            );
-            return None;
-        }
-        Some(Self {
-            id: ids[0],
-            system: systems.first().copied(),
-            columns,
-        })
+        None
     }
 
     /// The headings of the columns that were not used.
     pub fn unused(&self) -> Vec<String> {
-        let is_unused = |purpose| matches!(purpose, Purpose::Harmless | Purpose::Ignored);
-        let unused = self.columns.iter().filter(|column| is_unused(column.1));
-        unused.map(|(label, _)| label.clone()).collect()
+        let unused = self
+            .find(&[Purpose::Harmless, Purpose::Ignored])
+            .into_iter();
+        unused.map(|index| self.all[index].label.clone()).collect()
     }
 
-    /// The id on one row.
-    pub fn read(
-        &self,
-        line: u64,
-        cells: &[Cow<str>],
-        names: &Names,
-    ) -> Result<PatientId, ListFault> {
-        let fault = |problem: &str| ListFault::new(line, problem);
-        if cells.len() != self.columns.len() {
-            let (cells, headings) = (cells.len(), self.columns.len());
-            return Err(fault(&format!(
-                "{cells} cells stand under {headings} headings"
-            )));
+    /// Refuses a row whose cells do not fit the headings.
+    pub fn check(&self, line: u64, cells: &[Cow<str>], names: &Names) -> Result<(), ListFault> {
+        if cells.len() != self.all.len() {
+            let (cells, headings) = (cells.len(), self.all.len());
+            let problem = format!("{cells} cells stand under {headings} headings");
+            return Err(ListFault::new(line, &problem));
         }
-        for ((label, purpose), cell) in self.columns.iter().zip(cells) {
+        for (Column { label, purpose }, cell) in self.all.iter().zip(cells) {
             let problem = match purpose {
                 Purpose::Blank if !cell.is_empty() => "has a value, but no heading",
-                Purpose::Harmless if names.knows(cell) => "names a hospital or a system",
+                Purpose::Harmless if names.resembles(cell) => "names a hospital or a system",
                 _ => continue,
             };
             return Err(ListFault::of_column(line, label, problem));
         }
-        let named = self.system.map(|index| match &self.columns[index] {
-            (heading, Purpose::IdOfHeading) => (heading.as_str(), Purpose::Place),
-            (_, purpose) => (cells[index].trim(), *purpose),
-        });
-        identifier(&cells[self.id], named, names).map_err(fault)
+        Ok(())
     }
-}
 
-/// The id in a list that has one to a line, and no heading.
-pub fn lone_id(cells: &[Cow<str>], names: &Names) -> Result<PatientId, &'static str> {
-    let (id, others) = cells.split_first().expect("a line has at least one cell");
-    if others.iter().any(|cell| !cell.is_empty()) || id.contains(char::is_whitespace) {
-        return Err(
-            "the line has several cells or words; give one id to a line, or begin with headings \
-             such as hospital,patient_id",
-        );
-    }
-    identifier(id, None, names)
-}
-
-/// The id in `cell`, in the system that the cell itself or the row's `named` place or issuer gives.
-fn identifier(
-    cell: &str,
-    named: Option<(&str, Purpose)>,
-    names: &Names,
-) -> Result<PatientId, &'static str> {
-    let (written, value) = match cell.split_once('|') {
-        Some((system, value)) => (Some(system), value),
-        None => (None, cell),
-    };
-    if let Some(problem) = value::objection(value) {
-        return Err(problem);
-    } else if is_id_heading(value) {
-        return Err("a heading stands where an id should");
-    }
-    let spelt = match (written, named) {
-        (_, None) | (Some(_), Some(("", _))) => cell.to_owned(),
-        (None, Some((name, Purpose::Issuer))) => format!("{}|{value}", names.system(name)?),
-        (None, Some((name, _))) => format!("{}|{value}", names.system_at(names.system(name)?)?),
-        (Some(written), Some((name, purpose))) => {
-            let (written, named) = (names.system(written)?, names.system(name)?);
-            // A hospital's row may well give a national number.
-            let is_only_place = purpose == Purpose::Place && is_hospital(named);
-            if written != named && (is_hospital(written) || !is_only_place) {
-                return Err("the id and its row name different hospitals or systems");
-            }
-            format!("{written}|{value}")
+    /// What the column at `index` says of whose number a row's id is.
+    pub fn source<'a>(&'a self, index: usize, cells: &'a [Cow<str>]) -> (&'a str, Source) {
+        match &self.all[index] {
+            column if column.purpose == Purpose::IdOfHeading => (&column.label, Source::Place),
+            column if column.purpose == Purpose::Issuer => (cells[index].trim(), Source::Issuer),
+            _ => (cells[index].trim(), Source::Place),
         }
-    };
-    PatientId::new(spelt).ok_or("the id must have 1 to 128 bytes")
+    }
 }

@@ -1,21 +1,25 @@
-//! The one reader of lists of patients, for the console and the command line.
+//! The one reader of files that name patients: lists to erase, and a master patient [`index`].
 //!
-//! A misread list erases a stranger or leaves a patient in place, so the reader never guesses.
+//! A misread file erases a stranger or leaves a patient in place, so the reader never guesses.
 //! It turns the file's `text` into cells, works out what the `columns` are for, looks up the `names`
-//! of hospitals, and checks each `value`. It reports every fault, and no report quotes an id.
+//! of hospitals, and checks the `value` of each `id`. It reports every fault, and no report quotes
+//! an id.
 
 mod columns;
+mod id;
+pub mod index;
 mod names;
 #[cfg(test)]
 mod tests;
 mod text;
 mod value;
 
-use columns::Columns;
+use std::borrow::Cow;
+
+use columns::{Columns, Purpose};
 pub use names::Names;
 use tamsin_client::shapes::ListFault;
 use tamsin_records::PatientId;
-use tamsin_records::headings::{delimiter, plain};
 
 /// Bounds the memory that a body of very short lines can take.
 const LINES_MAX: usize = 1_000_000;
@@ -23,7 +27,7 @@ const LINES_MAX: usize = 1_000_000;
 const LINE_BYTES_MAX: usize = 64 << 10;
 
 #[derive(Default)]
-pub struct Reading {
+pub(crate) struct Reading {
     /// Each with its line.
     pub ids: Vec<(u64, PatientId)>,
     pub unused_columns: Vec<String>,
@@ -31,7 +35,7 @@ pub struct Reading {
 }
 
 /// Reads a file, leaving out the columns with the `ignored` headings.
-pub fn read(bytes: &[u8], names: &Names, ignored: &[&str]) -> Reading {
+pub(crate) fn read(bytes: &[u8], names: &Names, ignored: &[&str]) -> Reading {
     let mut reading = Reading::default();
     let whole = text::decode(bytes).and_then(|text| reading.take(&text, names, ignored));
     match whole {
@@ -51,46 +55,76 @@ impl Reading {
         if lines.len() > LINES_MAX || lines.iter().any(|(_, line)| line.len() > LINE_BYTES_MAX) {
             return Err("a list may have a million lines at most, of 64 KiB each");
         }
-        let Some(&(mut first)) = lines.first() else {
-            return Ok(());
-        };
-        let (delimiter, mut lines) = (char::from(delimiter(first.1)), &lines[..]);
-        // Excel reads, and some programs write, a first line such as `sep=;`.
-        if first.1.trim().strip_suffix(delimiter) == Some("sep=") && lines.len() > 1 {
-            (first, lines) = (lines[1], &lines[1..]);
+        let mut rows = text::rows(text).peekable();
+        let is_heading = |cell: &Cow<str>| columns::is_heading(cell, names);
+        let mut layout = None;
+        if let Some((line, Ok(first))) = rows.peek() {
+            let others = lines.iter().filter(|(number, _)| number > line);
+            if first.iter().any(is_heading) {
+                let columns = Columns::of(*line, first, names, ignored);
+                let Some((id, source)) = self.id_and_source(&columns) else {
+                    return Ok(());
+                };
+                self.unused_columns = columns.unused();
+                layout = Some((columns, id, source));
+                rows.next();
+            } else if value::looks_like_heading(&first.join(","), others.map(|&(_, text)| text)) {
+                let problem = "this may be a heading or an id; make the first line patient_id";
+                self.faults.push(ListFault::new(*line, problem));
+                rows.next();
+            }
         }
-        let first_cells = text::cells(first.1, delimiter).unwrap_or_default();
-        let mut columns = None;
-        if first_cells
-            .iter()
-            .any(|cell| columns::is_heading(cell, names))
-        {
-            let ignored = ignored.iter().map(|heading| plain(heading));
-            let ignored: Vec<_> = ignored.filter(|heading| !heading.is_empty()).collect();
-            let headings = (first.0, &first_cells[..]);
-            let Some(found) = Columns::of(headings, names, &ignored, &mut self.faults) else {
-                return Ok(());
-            };
-            (self.unused_columns, lines) = (found.unused(), &lines[1..]);
-            columns = Some(found);
-        } else if value::looks_like_heading(first.1, lines[1..].iter().map(|&(_, line)| line)) {
-            let problem = "this may be a heading or an id; make the first line patient_id";
-            self.faults.push(ListFault::new(first.0, problem));
-            lines = &lines[1..];
-        }
-        for &(line, text) in lines {
+        let mut titles = value::Titles::default();
+        for (line, cells) in rows {
             let fault = |problem| ListFault::new(line, problem);
-            let id = match (text::cells(text, delimiter), &columns) {
-                (Err(problem), _) => Err(fault(problem)),
-                (Ok(cells), _) if cells.iter().all(|cell| cell.is_empty()) => continue,
-                (Ok(cells), Some(columns)) => columns.read(line, &cells, names),
-                (Ok(cells), None) => columns::lone_id(&cells, names).map_err(fault),
+            let read = |cells: Vec<Cow<str>>| {
+                let (cell, named) = match &layout {
+                    Some((columns, id, source)) => {
+                        columns.check(line, &cells, names)?;
+                        let named = source.map(|index| columns.source(index, &cells));
+                        (&*cells[*id], named)
+                    }
+                    None => (lone_cell(&cells).map_err(fault)?, None),
+                };
+                let id = id::read(cell, named, names).map_err(fault)?;
+                let is_alone = cells.iter().filter(|cell| !cell.is_empty()).count() == 1;
+                Ok((id, is_alone && value::looks_like_words(cell)))
             };
-            match id {
-                Ok(id) => self.ids.push((line, id)),
+            match cells.map_err(fault).and_then(read) {
+                Ok((id, is_words)) => {
+                    titles.see(line, is_words, &mut self.faults);
+                    self.ids.push((line, id));
+                }
                 Err(fault) => self.faults.push(fault),
             }
         }
+        self.faults.sort_by_key(|fault| fault.line);
         Ok(())
     }
+
+    fn id_and_source(&mut self, columns: &Columns) -> Option<(usize, Option<usize>)> {
+        let strays = [Purpose::Unknown, Purpose::Person];
+        let has = |purposes: &[Purpose]| !columns.find(purposes).is_empty();
+        // A hospital's name beside unknown cells is a patient's row in a file without headings.
+        if !has(&[Purpose::Id]) && (has(&strays) || !has(&[Purpose::IdOfHeading])) {
+            let problem = "no column is headed patient_id; head the ids so, and their hospitals \
+                           `hospital`";
+            self.faults.push(ListFault::new(columns.line, problem));
+            return None;
+        }
+        columns.refuse_strays(&strays, &mut self.faults);
+        columns.id_and_source(&mut self.faults)
+    }
+}
+
+/// The cell of a list that has one id to a line, and no heading.
+fn lone_cell<'a>(cells: &'a [Cow<str>]) -> Result<&'a str, &'static str> {
+    let (id, others) = cells.split_first().expect("a line has at least one cell");
+    if others.iter().any(|cell| !cell.is_empty()) || id.contains(char::is_whitespace) {
+        return Err(
+            "the line has several cells or words; give one id to a line, or begin with headings \
+             such as hospital,patient_id",
+        );
+    }
+    Ok(id)
 }

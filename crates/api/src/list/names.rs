@@ -2,31 +2,89 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tamsin_client::shapes::hospital_label;
 use tamsin_protocol::SiteId;
 use tamsin_protocol::systems::SHARED;
 use tamsin_records::headings::plain;
 
+/// The names that a federation has for its hospitals and systems.
 #[derive(Default)]
 pub struct Names {
     /// The system that each exact name means, such as `site-2` or a FHIR system's URI.
-    pub systems: BTreeMap<String, String>,
+    systems: BTreeMap<String, String>,
     /// The systems of the hospitals that have each [`plain`] name.
-    pub hospitals: BTreeMap<String, BTreeSet<String>>,
+    hospitals: BTreeMap<String, BTreeSet<String>>,
     /// The built-in systems under which nobody was ever loaded, linked or erased.
-    pub unused: BTreeSet<String>,
+    unused: BTreeSet<String>,
+    /// The federation's name for each of a file's own names.
+    renamed: BTreeMap<String, String>,
+    /// The [`plain`] forms of the names in `systems` and `renamed`.
+    plain: BTreeSet<String>,
 }
 
 impl Names {
-    pub fn knows(&self, name: &str) -> bool {
-        self.systems.contains_key(name) || self.hospitals.contains_key(&plain(name))
+    /// From the system that each name means, the systems that are `unused`, and the code and name
+    /// of each hospital.
+    pub fn new<'a>(
+        meanings: impl IntoIterator<Item = (&'a str, &'a str)>,
+        unused: Vec<String>,
+        hospitals: impl IntoIterator<Item = (String, String)>,
+    ) -> Self {
+        let mut names = Self::default();
+        names.unused.extend(unused);
+        for (name, system) in meanings {
+            names.systems.insert(name.into(), system.into());
+            names.plain.insert(plain(name));
+        }
+        for (code, name) in hospitals {
+            let Some(system) = names.systems.get(&code) else {
+                continue;
+            };
+            let spellings = [plain(&name), plain(&hospital_label(&code, Some(&name)))];
+            for spelling in spellings.into_iter().filter(|text| !text.is_empty()) {
+                let meanings = names.hospitals.entry(spelling).or_default();
+                meanings.insert(system.clone());
+            }
+        }
+        names
+    }
+
+    /// Reads a file's name `theirs` as the federation's name `ours`.
+    pub fn rename(&mut self, theirs: &str, ours: &str) {
+        self.renamed.insert(theirs.into(), ours.into());
+        self.plain.insert(plain(theirs));
+    }
+
+    pub(super) fn renaming(&self, name: &str) -> Option<&str> {
+        self.renamed.get(name).map(String::as_str)
+    }
+
+    pub(super) fn knows(&self, name: &str) -> bool {
+        self.renamed.contains_key(name)
+            || self.systems.contains_key(name)
+            || self.hospitals.contains_key(&plain(name))
+    }
+
+    /// Whether `cell` is any hospital's or system's name, whatever its capitals and punctuation. A
+    /// file's code of digits alone does not count, since a patient may have the same number.
+    pub(super) fn resembles(&self, cell: &str) -> bool {
+        let cell = plain(cell);
+        cell.contains(char::is_alphabetic)
+            && (self.plain.contains(&cell) || self.hospitals.contains_key(&cell))
+    }
+
+    /// The system that an id is in if it has `name` before its `|`.
+    pub(super) fn meaning(&self, name: &str) -> Option<&str> {
+        self.systems.get(name).map(String::as_str)
     }
 
     /// The one system that `name` means. The message quotes nothing, since a cell that has slipped
     /// from its column may be a patient's id.
-    pub fn system(&self, name: &str) -> Result<&str, &'static str> {
+    pub(super) fn system(&self, name: &str) -> Result<&str, &'static str> {
         if name.is_empty() {
             return Err("the hospital or system is empty");
         }
+        let name = self.renaming(name).unwrap_or(name);
         let of_hospitals = self.hospitals.get(&plain(name)).into_iter().flatten();
         let mut meanings: BTreeSet<_> = of_hospitals.chain(self.systems.get(name)).collect();
         match meanings.pop_first() {
@@ -41,7 +99,7 @@ impl Names {
 
     /// The system of a bare id on a row that names a place, which may be where the patient was
     /// treated rather than who gave the number.
-    pub fn system_at<'a>(&self, place: &'a str) -> Result<&'a str, &'static str> {
+    pub(super) fn system_at<'a>(&self, place: &'a str) -> Result<&'a str, &'static str> {
         if !self.systems.contains_key(SHARED) || !is_hospital(place) {
             Ok(place)
         } else if self.unused.contains(place) {
@@ -51,6 +109,18 @@ impl Names {
                 "this hospital has its own numbers besides the shared ones; write `shared|` or its \
                  code and `|` before the id",
             )
+        }
+    }
+
+    /// The system of a bare id that an index's heading, or a renaming, assigns to `system`. Where
+    /// ids are shared and the hospital has no numbers of its own, nobody would hold such an id.
+    pub(super) fn system_assigned<'a>(&self, system: &'a str) -> Result<&'a str, &'static str> {
+        match self.system_at(system) {
+            Ok(SHARED) if system != SHARED => Err(
+                "this hospital has no numbers of its own; give `--system THEIRS=shared`, or \
+                 declare its system first",
+            ),
+            _ => Ok(system),
         }
     }
 }

@@ -3,17 +3,29 @@
 use super::*;
 
 /// Three hospitals that number their own patients, of which two have one name.
-fn local() -> Names {
-    let mut names = Names::default();
-    for system in ["site-1", "site-2", "site-3", "nhs"] {
-        names.systems.insert(system.into(), system.into());
-    }
-    names.systems.insert("STM".into(), "site-2".into());
-    for (name, system) in [("stmarys", 2), ("general", 1), ("general", 3)] {
-        let systems = names.hospitals.entry(name.into()).or_default();
-        systems.insert(format!("site-{system}"));
-    }
-    names
+pub fn local() -> Names {
+    federation(&[], &[])
+}
+
+/// The same hospitals with shared ids, where site-2 has no numbers of its own.
+pub fn shared() -> Names {
+    federation(&["shared"], &["site-2"])
+}
+
+fn federation(more: &[&str], unused: &[&str]) -> Names {
+    let systems = ["site-1", "site-2", "site-3", "nhs"].iter().chain(more);
+    let meanings = systems.map(|&name| (name, name)).chain([("STM", "site-2")]);
+    let hospitals = [
+        ("site-1", "General"),
+        ("site-2", "St Mary's"),
+        ("site-3", "General"),
+    ];
+    let hospitals = hospitals.map(|(code, name)| (code.into(), name.into()));
+    Names::new(
+        meanings,
+        unused.iter().map(|&name| name.into()).collect(),
+        hospitals,
+    )
 }
 
 #[track_caller]
@@ -145,6 +157,24 @@ fn neither_a_heading_nor_a_whole_line_is_an_id() {
 }
 
 #[test]
+fn a_second_hospitals_heading_is_not_an_id() {
+    for name in ["General", "site-3", "SITE-3:", "nhs"] {
+        let fault = ["line 4: a hospital's or a system's name"];
+        check(format!("St Mary's\n101200\n\n{name}\n7\n"), &fault);
+        check(format!("101199\n101200\n\n{name}\n"), &fault);
+    }
+    for name in ["Riverside", "RGH", "Riverside 2"] {
+        let fault = ["line 3: this may be a heading"];
+        check(format!("St Mary's\n101200\n{name}\n7\n"), &fault);
+        check(format!("MRN,DOB\n101200,1970\n{name},\n7,1971\n"), &fault);
+    }
+    check(
+        "MRN\nsite-1|ANN\n943 476 5919\n",
+        &["2: site-1|ANN", "3: 943 476 5919"],
+    );
+}
+
+#[test]
 fn every_bad_row_is_reported_at_once() {
     let rows = [
         ("site-2,1.23E+11,x", "a spreadsheet has rewritten"),
@@ -180,9 +210,7 @@ fn every_bad_row_is_reported_at_once() {
 
 #[test]
 fn where_ids_are_shared_a_hospital_is_only_where_the_patient_was_treated() {
-    let mut names = local();
-    names.systems.insert("shared".into(), "shared".into());
-    names.unused.insert("site-2".into());
+    let names = shared();
     let check = |file: &str, expected| check_with(&names, &[], file.as_bytes(), expected);
     check("Facility,MRN\nsite-2,7", &["2: shared|7"]);
     check("System,MRN\nsite-2,7", &["2: site-2|7"]);

@@ -24,6 +24,31 @@ pub fn decode(bytes: &[u8]) -> Result<Cow<'_, str>, &'static str> {
     Ok(text)
 }
 
+/// The cells of one line, or why it has none.
+pub type Cells<'a> = Result<Vec<Cow<'a, str>>, &'static str>;
+
+/// The rows that are not empty, each with the number of its line.
+pub fn rows(text: &str) -> impl Iterator<Item = (u64, Cells<'_>)> {
+    let mut lines = lines(text).peekable();
+    let delimiter = delimiter(lines.peek().map_or("", |&(_, line)| line));
+    // Excel reads, and some programs write, a first line such as `sep=;`.
+    lines.next_if(|(_, line)| line.trim_end_matches(' ').strip_suffix(delimiter) == Some("sep="));
+    let is_empty = |cells: &Vec<Cow<str>>| cells.iter().all(|cell| cell.is_empty());
+    lines
+        .map(move |(number, line)| (number, cells(line, delimiter)))
+        .filter(move |(_, cells)| !cells.as_ref().is_ok_and(is_empty))
+}
+
+/// The separator that `line` has most of. Spreadsheets write commas, semicolons or tabs, by country
+/// and habit.
+fn delimiter(line: &str) -> char {
+    let count = |delimiter: &char| line.matches(*delimiter).count();
+    ['\t', ';', ',']
+        .into_iter()
+        .max_by_key(count)
+        .unwrap_or(',')
+}
+
 /// The lines that have anything but spaces and separators, each with its number.
 pub fn lines(text: &str) -> impl Iterator<Item = (u64, &str)> {
     let lines = text.lines().flat_map(|line| line.split('\r'));
@@ -34,7 +59,7 @@ pub fn lines(text: &str) -> impl Iterator<Item = (u64, &str)> {
 }
 
 /// The cells of a line, without their quotation marks and the spaces outside those.
-pub fn cells(line: &str, delimiter: char) -> Result<Vec<Cow<'_, str>>, &'static str> {
+fn cells(line: &str, delimiter: char) -> Cells<'_> {
     let is_padding = |c: char| c.is_whitespace() && c != delimiter;
     let (mut cells, mut rest) = (Vec::new(), line);
     loop {

@@ -1,5 +1,6 @@
 //! Telling a patient's id from the other things that turn up in a column of ids.
 
+use tamsin_client::shapes::ListFault;
 use tamsin_fhir::is_placeholder;
 
 use crate::reference::is_invisible;
@@ -49,5 +50,36 @@ pub fn looks_like_heading<'a>(first: &str, others: impl Iterator<Item = &'a str>
         0 => others.any(|count| count > 0),
         1 => first.chars().count() > 3 && others.min().is_some_and(|count| count > 2),
         _ => false,
+    }
+}
+
+/// Whether `cell` reads like words, such as `Riverside` or `Ward 3`, rather than like a number.
+pub fn looks_like_words(cell: &str) -> bool {
+    let is_word = |word: &str| word.chars().count() > 3 && !word.contains(char::is_numeric);
+    !cell.contains('|')
+        && (!cell.contains(char::is_numeric) || cell.split_whitespace().any(is_word))
+}
+
+/// Finds the lines of mere words that stand above numbers. Such a line may name a hospital in a way
+/// that the federation does not know, and the numbers below would be read as another hospital's.
+#[derive(Default)]
+pub struct Titles {
+    /// The lines of words since the last line of numbers.
+    lines: Vec<u64>,
+}
+
+impl Titles {
+    /// Takes the next line that has an id, and adds to `faults` the titles above it.
+    pub fn see(&mut self, line: u64, is_words: bool, faults: &mut Vec<ListFault>) {
+        let problem = "this may be a heading of the ids below it; remove it, or write each id as \
+                       SYSTEM|VALUE";
+        match is_words {
+            true => self.lines.push(line),
+            false => faults.extend(
+                self.lines
+                    .drain(..)
+                    .map(|line| ListFault::new(line, problem)),
+            ),
+        }
     }
 }

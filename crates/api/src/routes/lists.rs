@@ -9,7 +9,6 @@ use serde::Deserialize;
 use tamsin_client::shapes::{ListFault, ListedPatient, PatientList, hospital_label};
 use tamsin_protocol::{HospitalName, SiteId};
 use tamsin_records::PatientId;
-use tamsin_records::headings::plain;
 use tamsin_site::Systems;
 use utoipa::IntoParams;
 
@@ -46,7 +45,9 @@ pub async fn read(
 ) -> Result<Response> {
     let upload = Upload::read(request, WEIGHT).await?;
     let systems = app.site.systems().await?;
-    let names = names(&systems, &app.site.names().await?);
+    let hospitals = app.site.names().await?.into_iter();
+    let hospitals = hospitals.map(|(site, name)| (site.to_string(), name.to_string()));
+    let names = Names::new(systems.meanings(), systems.undeclared(), hospitals);
     let reading = upload.parse(move |bytes| {
         if bytes.is_empty() {
             return Err(Refusal::Malformed("the list is empty".into()));
@@ -57,30 +58,10 @@ pub async fn read(
     Ok(reading.await?.0)
 }
 
-fn names(systems: &Systems, hospitals: &BTreeMap<SiteId, HospitalName>) -> Names {
-    let mut names = Names::default();
-    let meanings = systems.meanings();
-    names
-        .systems
-        .extend(meanings.map(|(name, system)| (name.into(), system.into())));
-    names.unused.extend(systems.undeclared());
-    for (site, name) in hospitals {
-        let (code, name) = (site.to_string(), name.to_string());
-        let Some(system) = names.systems.get(&code) else {
-            continue;
-        };
-        let spellings = [plain(&name), plain(&hospital_label(&code, Some(&name)))];
-        for spelling in spellings.into_iter().filter(|text| !text.is_empty()) {
-            let meanings = names.hospitals.entry(spelling).or_default();
-            meanings.insert(system.clone());
-        }
-    }
-    names
-}
-
 /// Checks each id against its system's form, and leaves out repeats.
 fn checked(reading: Reading, systems: &Systems) -> PatientList {
     let (mut patients, mut faults, mut seen) = (Vec::new(), reading.faults, HashSet::new());
+    let has_bare_id = reading.ids.iter().any(|(_, id)| id.split().0.is_none());
     for (line, id) in reading.ids {
         match systems.objection(&id) {
             Some(rule) => faults.push(ListFault::new(line, &rule)),
@@ -97,6 +78,7 @@ fn checked(reading: Reading, systems: &Systems) -> PatientList {
     }
     PatientList {
         patients,
+        has_bare_id,
         unused_columns: reading.unused_columns,
         faults,
     }

@@ -11,6 +11,9 @@ use utoipa::ToSchema;
 pub struct PatientList {
     /// In the file's order, without repeats. Empty if there is any fault.
     pub patients: Vec<ListedPatient>,
+    /// Whether the file has an id without a system, even one that was left out as a repeat. With
+    /// local ids, another site would take that id for another patient.
+    pub has_bare_id: bool,
     /// The headings of the columns that played no part.
     pub unused_columns: Vec<String>,
     /// Every reason why the list is refused, in order of line.
@@ -79,6 +82,21 @@ pub struct Matches {
     /// The ids of the erasures.
     #[schema(value_type = Vec<String>)]
     pub erasures: Vec<Pseudonym>,
+    /// How the text names each of `erasures`. Only `patient` means that the erasure is of a
+    /// patient who has the text as an id.
+    pub matched_by: Vec<MatchedBy>,
     /// Why the text cannot be a patient's id, if it cannot.
     pub not_a_patient_id: Option<String>,
+}
+
+/// What the text of a search was taken for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum MatchedBy {
+    /// A patient's id.
+    Patient,
+    /// A case reference.
+    Reference,
+    /// The beginning of an erasure's own id, which a patient's number may equal by chance.
+    RequestId,
 }

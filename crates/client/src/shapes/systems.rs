@@ -79,13 +79,4 @@ impl Systems {
         let declared = self.declared.iter().map(|system| &system.name);
         declared.chain(&self.undeclared).any(|known| known == name)
     }
-
-    /// The system that an id is in if it has this `name` before its `|`, or if it has none.
-    pub fn resolve<'a>(&'a self, name: Option<&'a str>) -> &'a str {
-        let name = name.unwrap_or(&self.bare);
-        let declared = self.declared.iter().find(|system| system.name == name);
-        declared
-            .and_then(|system| system.same_as.as_deref())
-            .unwrap_or(name)
-    }
 }

@@ -10,22 +10,31 @@ use tamsin_records::PatientId;
 const COMPILED_BYTES_MAX: usize = 64 << 10;
 
 /// A form, ready for use.
-pub(super) struct Checker {
+pub struct Checker {
     form: Form,
     /// Compiled when first needed: the driver must not wait for every hospital's pattern.
     pattern: OnceLock<Option<Regex>>,
 }
 
 impl Checker {
-    pub(super) fn new(form: Form) -> Self {
+    /// Compiles nothing yet.
+    pub fn new(form: Form) -> Self {
         Self {
             form,
             pattern: OnceLock::new(),
         }
     }
 
+    /// The rules that `value` breaks, if it has none of a system's `forms`. Patients may be held
+    /// under any of the forms, and each must stay erasable.
+    pub fn broken_rules(forms: &[Self], value: &str) -> Option<String> {
+        let broken = forms.iter().map(|form| form.broken_rule(value));
+        let rules = broken.collect::<Option<Vec<_>>>()?;
+        (!rules.is_empty()).then(|| rules.join(", or "))
+    }
+
     /// The rule that `value` breaks, worded to follow "an id must".
-    pub(super) fn broken_rule(&self, value: &str) -> Option<String> {
+    fn broken_rule(&self, value: &str) -> Option<String> {
         let matches = |pattern| {
             let compiled = self.pattern.get_or_init(|| compile(pattern).ok());
             compiled.as_ref().is_some_and(|regex| regex.is_match(value))

@@ -223,13 +223,11 @@ impl Systems {
             return Err(Refusal::NoValue);
         }
         let forms = self.forms.get(system).map_or(&[][..], Vec::as_slice);
-        // Patients may be held under any of the forms, and each must stay erasable.
-        let broken: Option<Vec<_>> = forms.iter().map(|form| form.broken_rule(value)).collect();
-        match broken.filter(|rules| !rules.is_empty()) {
+        match Checker::broken_rules(forms, value) {
             None => Ok((Identifier { system, value }, !forms.is_empty())),
-            Some(rules) => Err(Refusal::Form {
+            Some(rule) => Err(Refusal::Form {
                 system: self.label(system).into(),
-                rule: rules.join(", or "),
+                rule,
             }),
         }
     }

@@ -37,7 +37,7 @@ pub async fn run(args: Args) -> Result<()> {
     let site = args.target.site().await?;
     let patients = match args.write_off_all {
         true => None,
-        false => Some(args.list.read(&args.patients, &site).await?),
+        false => Some(args.list.read(&args.patients, &args.target, &site).await?),
     };
     let mut written_off = 0;
     match patients {

@@ -265,9 +265,19 @@ async fn a_bare_id_never_goes_to_a_hospital_that_was_not_named() -> Result<()> {
     cluster.settle().await?;
     cluster.kill("site-1");
     std::fs::write(cluster.scratch().join("links.csv"), "100234,site-1|7\n")?;
-    for command in ["erase . 100234 --yes", "link . ../links.csv"] {
+    for command in [
+        "erase . 100234 --yes",
+        "link . ../links.csv",
+        "missing . 100234 --write-off",
+    ] {
         tamsin(cluster.dir(), command).fails(1, "say whose ids these are");
     }
+    // The site that reads this list takes its second line for a repeat.
+    std::fs::write(
+        cluster.scratch().join("list.csv"),
+        "site-2|100234\n100234\n",
+    )?;
+    tamsin(cluster.dir(), "erase . --file ../list.csv --yes").fails(1, "say whose ids these are");
 
     // An id that names its system means the same at whichever site answers.
     tamsin(cluster.dir(), "erase . site-1|100234 --yes --wait accepted").succeeds();

@@ -301,8 +301,9 @@ async fn a_master_patient_index_is_read_from_its_export() -> Result<()> {
     let index = "EMPI,Facility,MRN\nE2,site-1,100235\nE1,site-1,100234\nE2,site-3,100236\n\
                  E1,STMARY,B-77120\nE1,INSURER,7\nE2,INSURER,7\nE3,STMARY,B-77121\n";
     let flags = " --system STMARY=site-2 --ignore-system INSURER --json";
-    run(index, " --ignore-system INSURER").fails(1, "mpi.csv, line 3");
-    run(index, " --system STMARY=site-2").fails(1, "line 3: this person and that of line 2 share");
+    run(index, " --ignore-system INSURER").fails(1, "line 5: no hospital or system has");
+    let shared_by_a_family = " --system STMARY=site-2 --system INSURER=site-3";
+    run(index, shared_by_a_family).fails(1, "line 7: this person and that of line 3 share");
     assert_eq!(run(index, flags).json()["persons"], 2);
     run("site-1,site-3\n100235,100236\n", " --withdraw").succeeds();
 

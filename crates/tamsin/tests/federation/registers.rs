@@ -5,7 +5,7 @@ use std::fs;
 
 use anyhow::{Result, ensure};
 use serde_json::Value;
-use tamsin_client::shapes::{Action, Event, State, Timestamp};
+use tamsin_client::shapes::{Action, Event, MatchedBy, State, Timestamp};
 use tamsin_client::{Client, retry};
 use tamsin_protocol::Pseudonym;
 use tamsin_records::{PatientId, Stay};
@@ -85,6 +85,53 @@ async fn a_registrys_list_erases_the_patients_of_the_hospitals_that_it_names() -
 }
 
 #[tokio::test]
+async fn an_index_is_read_with_the_sites_names_and_forms_or_nothing_is_linked() -> Result<()> {
+    let cluster = two_hospitals().await?;
+    tamsin(cluster.dir(), "systems declare site-1 national --pad-to 4").succeeds();
+    let run = |index: &str, flags: &str| {
+        fs::write(cluster.dir().join("mpi.csv"), index).unwrap();
+        tamsin(cluster.dir(), &format!("link site-1 mpi.csv {flags}"))
+    };
+    let untidy = "site-1,site-2,national\n101201,101201,\n1,\"2,\n3,4,943\n5,#REF!,\n";
+    for fault in [
+        "line 3: a quotation",
+        "line 4: an id of the system national",
+        "line 5: the id",
+    ] {
+        run(untidy, "").fails(1, fault);
+    }
+    let index = "EMPI,Source,Hospital,MRN\nE1,site-1,site-1,101200\nE1,site-1,St Mary's,101202\n";
+    run(index, "").fails(1, "the column “Hospital”");
+    run(index, "--ignore-column Source").succeeds();
+
+    tamsin(cluster.dir(), "erase site-1 101200 101201 --yes").succeeds();
+    for (number, held) in [(1, 1), (2, 2)] {
+        assert_eq!(cluster.site(number).status().await?.patients, held);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn where_ids_are_shared_an_index_links_the_numbers_that_hospitals_hold() -> Result<()> {
+    let cluster = Cluster::launch(TAMSIN, Spec::new(2).with(SMALL_LAYOUT)).await?;
+    let stays = stays(2);
+    load(cluster.site(1), &stays[..1]).await?;
+    load(cluster.site(2), &stays[1..]).await?;
+    let (first, second) = (stays[0].patient.expose(), stays[1].patient.expose());
+    let index = format!("EMPI,Facility,MRN\nE1,site-1,{first}\nE1,site-2,{second}\n");
+    fs::write(cluster.dir().join("mpi.csv"), index)?;
+    tamsin(cluster.dir(), "link site-1 mpi.csv").succeeds();
+
+    fs::write(
+        cluster.dir().join("list.csv"),
+        format!("Facility,MRN\nsite-1,{first}\n"),
+    )?;
+    tamsin(cluster.dir(), "erase site-1 --file list.csv --yes").succeeds();
+    assert_eq!(cluster.site(2).status().await?.patients, 0);
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_search_finds_a_case_a_patient_or_the_id_that_the_console_shows() -> Result<()> {
     let cluster = two_hospitals().await?;
     let (site, patients) = (cluster.site(1), ids(&["101200", "101201"]));
@@ -105,6 +152,25 @@ async fn a_search_finds_a_case_a_patient_or_the_id_that_the_console_shows() -> R
     ] {
         assert_eq!(site.search(text).await?.erasures, expected, "{text}");
     }
+    for (text, way) in [
+        ("101201", MatchedBy::Patient),
+        (&id[..8], MatchedBy::RequestId),
+    ] {
+        assert_eq!(site.search(text).await?.matched_by, [way]);
+    }
+    assert_eq!(
+        site.search("DSR-42").await?.matched_by,
+        [MatchedBy::Reference; 2]
+    );
+
+    // A patient whose number is the beginning of a stranger's request id comes first.
+    let namesake = ids(&[&id[..8]]);
+    let receipts = site
+        .erase_under(None, &namesake, None, State::Accepted)
+        .await?;
+    let found = site.search(&id[..8]).await?;
+    assert_eq!(found.erasures, [receipts[0].id]);
+    assert_eq!(found.matched_by, [MatchedBy::Patient]);
     Ok(())
 }
 

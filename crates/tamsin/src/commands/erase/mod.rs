@@ -72,11 +72,9 @@ pub async fn run(args: Args) -> Result<()> {
         fs::create_dir_all(folder)
             .with_context(|| format!("cannot create {}", folder.display()))?;
     }
-    let reader = args.target.any_site().await?;
-    let patients = args.list.read(&args.patients, &reader).await;
+    let site = args.target.any_site().await?;
+    let patients = args.list.read(&args.patients, &args.target, &site).await;
     let patients = patients.context("nothing was erased")?;
-    let has_bare_id = patients.iter().any(|id| id.split().0.is_none());
-    let site = args.target.site_for_ids(has_bare_id).await?;
     if args.dry_run {
         let preview = preview::fetch(&site, &patients).await?;
         if args.json {

@@ -1,0 +1,100 @@
+//! The three shapes of an index, and where each has a row's ids.
+
+use std::borrow::Cow;
+
+use tamsin_client::shapes::ListFault;
+
+use super::Options;
+use crate::list::columns::{Columns, Purpose};
+use crate::list::id::Source;
+use crate::list::names::Names;
+
+/// A cell that should have an id, and what its row or its heading says of whose number that is.
+pub type Entry<'a> = (&'a str, Option<(&'a str, Source)>);
+
+/// What the headings of an index say. An index without headings has one person's ids on each line.
+pub struct Shape {
+    pub columns: Columns,
+    /// The column of enterprise ids.
+    pub person: Option<usize>,
+    /// Each column of ids, with the column that says whose numbers they are. Without the latter,
+    /// the heading says so.
+    ids: Vec<(usize, Option<usize>)>,
+}
+
+impl Shape {
+    /// Reads the `headings` on `line`, and adds what is wrong with them to `faults`. The rows can be
+    /// checked as long as it is clear which columns have the ids.
+    pub fn of(
+        (line, headings): (u64, &[Cow<str>]),
+        names: &Names,
+        options: &Options,
+        faults: &mut Vec<ListFault>,
+    ) -> Option<Self> {
+        let mut columns = Columns::of(line, headings, names, &options.ignored_columns);
+        let person = match columns.find(&[Purpose::Person])[..] {
+            [] => None,
+            [person] => Some(person),
+            _ => {
+                let problem = "is one of several that could have the enterprise ids";
+                columns.refuse(&[Purpose::Person], problem, faults);
+                return None;
+            }
+        };
+        let ids = if columns.find(&[Purpose::Issuer, Purpose::Place]).is_empty() {
+            columns_of_systems(&mut columns, headings, names, options, faults)
+        } else if person.is_some() && !columns.find(&[Purpose::Id]).is_empty() {
+            columns.refuse_strays(&[Purpose::Unknown], faults);
+            vec![columns.id_and_source(faults)?]
+        } else {
+            let problem = "expected the columns enterprise_id,system,value";
+            faults.push(ListFault::new(line, problem));
+            return None;
+        };
+        Some(Self {
+            columns,
+            person,
+            ids,
+        })
+    }
+
+    /// Whether each row says whose number its id is.
+    pub fn has_source_column(&self) -> bool {
+        self.ids.iter().any(|(_, source)| source.is_some())
+    }
+
+    pub fn entries<'a>(&'a self, cells: &'a [Cow<str>]) -> Vec<Entry<'a>> {
+        let entry = |&(id, source): &(usize, Option<usize>)| {
+            let named = match source {
+                Some(source) => self.columns.source(source, cells),
+                None => (self.columns.all[id].label.as_str(), Source::Assigned),
+            };
+            (&*cells[id], Some(named))
+        };
+        self.ids.iter().map(entry).collect()
+    }
+}
+
+/// The columns of ids in an index that has a line for each person. A system may have a name that
+/// is also a common heading, such as `mrn`, and here the system is meant.
+fn columns_of_systems(
+    columns: &mut Columns,
+    headings: &[Cow<str>],
+    names: &Names,
+    options: &Options,
+    faults: &mut Vec<ListFault>,
+) -> Vec<(usize, Option<usize>)> {
+    for (column, heading) in columns.all.iter_mut().zip(headings) {
+        if column.purpose == Purpose::Person || column.purpose == Purpose::Ignored {
+            continue;
+        } else if options.ignored_systems.contains(&&**heading) {
+            column.purpose = Purpose::Ignored;
+        } else if names.knows(heading) {
+            column.purpose = Purpose::IdOfHeading;
+        }
+    }
+    let problem = "is not headed by a hospital's or a system's name";
+    columns.refuse(&[Purpose::Id, Purpose::Unknown], problem, faults);
+    let ids = columns.find(&[Purpose::IdOfHeading]).into_iter();
+    ids.map(|id| (id, None)).collect()
+}
