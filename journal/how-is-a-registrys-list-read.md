@@ -19,10 +19,10 @@ stored or logged.
 | Refuse every other column | The officer edits the file in a spreadsheet, which drops leading zeros. |
 | **Pass over a short list of harmless headings, and refuse any other until the officer says to ignore it** | One more click for a column such as `Ward`. |
 
-The headings for ids and systems are those of `tamsin link` (`records/src/headings.rs`), with a few more. The rest of that reader did not
-fit: it groups lines into people and skips placeholders, where an erasure must not skip anyone.
+At first we shared only the headings with `tamsin link`, whose reader groups lines into people and skips placeholders, where an erasure
+must not skip anyone. That was a mistake; see "An index is a list too".
 
-We meant to use the `csv` crate, as `tamsin link` does. It accepts a quotation mark that is never closed, so one `"Bob` among the surnames
+We meant to use the `csv` crate, as `tamsin link` then did. It accepts a quotation mark that is never closed, so one `"Bob` among the surnames
 would swallow the rows below it and leave those patients in place. The reader takes one line at a time instead, which also lets it report
 every bad row. It therefore refuses a cell with a line break in it.
 
@@ -36,3 +36,31 @@ hospital also uses numbers of its own. Then the row is refused.
 
 A lone first cell that is no known heading may be `Patientennummer` or an id. It is refused if it reads like a title while the others read
 like numbers. A list whose ids have no digits at all gives no such sign, and its unknown heading shows in the review as not found.
+
+## An index is a list too
+
+A wrong link erases a stranger as surely as a wrong list, only later. A reviewer took the list's accidents to `tamsin link`, and each happened again:
+
+| the index | what happened |
+|---|---|
+| `1.00000E+11` as an enterprise id, or `4.85777E+11` or `#REF!` on two people's lines | Strangers became one person. Lines were kept apart only if they had enterprise ids. |
+| `EMPI,Source,Hospital,MRN` | `Hospital` was ignored, and a stranger was linked. |
+| One `"Bob` among the names | The rows below it were lost, and the command exited with 0. |
+| `Facility`, where ids are shared | Numbers were linked under `site-N`, where nobody held them. |
+
+The cause was one: a second reader, which had none of the first one's rules. It is deleted. `list/index` adds only the three shapes, the grouping
+and the skipping of placeholders to the same text, columns, names and values. It runs in the command and not behind a route, because an index may
+be far larger than a request, and a token that may only load may link. The names and forms come from routes that any token may call.
+
+Where ids are shared, an index's heading `site-2`, or `--system STMARY=site-2`, might have been read like `Facility`. But then `shared,site-2` would
+link a hospital's own number as somebody's shared one. Such a name means the hospital's own system, and is refused while that is unused.
+
+The same review found three more faults:
+
+- **A second hospital's name, halfway down a list,** was read as an id, and the numbers below as the first hospital's. A name is now never an id.
+  Since a registry may spell a hospital in its own way, a line of mere words above numbers is refused too. A heading that has digits and that the
+  federation does not know, such as `RX1`, cannot be told from an id, and shows in the review as not found.
+- **A bare `1` after `site-1|1`** was dropped as a repeat before the command looked for bare ids. The reply now says whether the file had any, and
+  the check is in the one function that gathers ids, so `tamsin missing` has it too.
+- **A search for an 8-digit number** showed "Erased" for a stranger's request whose id began with it. Demanding more digits would only make that rarer.
+  The reply now says how each erasure matched, a request's id is tried last, and the console shows no status for it if the text could be a patient's id.

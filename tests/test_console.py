@@ -261,6 +261,19 @@ def test_a_request_shows_its_case_who_asked_and_whether_anybody_held_it(page, lo
     expect(page.locator("tbody tr")).to_have_text([re.compile(erased[:12]), re.compile(unheld[:12])])
 
 
+def test_a_search_gives_no_strangers_status_to_a_number_that_begins_a_request_id(page, net):
+    [stranger] = net.erase("site-1", ["MRN-1-1"])
+    sign_in(page, net, token_of(net, "ann"))
+    page.get_by_role("searchbox").fill("MRN-1-1")
+    page.keyboard.press("Enter")
+    expect(page.locator("tbody tr")).to_contain_text("The patient's id")
+    page.get_by_role("searchbox").fill(stranger[:8])
+    page.keyboard.press("Enter")
+    expect(page.get_by_text("No erasure has been requested for a patient with that id")).to_be_visible()
+    expect(page.get_by_role("button", name=f"Request {stranger}")).to_be_visible()
+    expect(page.locator("tbody tr")).to_have_count(0)
+
+
 def test_a_long_list_is_a_draft_until_a_second_person_approves_it(page, local):
     patients = [str(100_240 + patient) for patient in range(7)]
     drafts = page.get_by_role("link", name=re.compile("^Drafts"))
@@ -451,14 +464,6 @@ def test_a_blocked_request_stays_first_among_100_000(page, net):
     page.get_by_role("searchbox").fill("MRN-old-4242")
     page.keyboard.press("Enter")
     expect(page.locator("tbody tr")).to_have_text([re.compile(net.erase("site-1", ["MRN-old-4242"])[0][:12])])
-    expect(page.locator("tbody tr")).to_contain_text("The patient's id")
-    # A patient's number that only begins a stranger's request id is given no status.
-    stranger = net.erase("site-1", ["MRN-old-4242"])[0]
-    page.get_by_role("searchbox").fill(stranger[:8])
-    page.keyboard.press("Enter")
-    expect(page.get_by_text("No erasure has been requested for a patient with that id")).to_be_visible()
-    expect(page.get_by_role("button", name=f"Request {stranger}")).to_be_visible()
-    expect(page.locator("tbody tr")).to_have_count(0)
     page.get_by_role("searchbox").fill("MRN-1-1")
     page.keyboard.press("Enter")
     expect(page.get_by_text("No erasure has been requested under that id")).to_be_visible()

@@ -188,7 +188,8 @@ fn every_bad_row_is_reported_at_once() {
         ("site-2,101200,\"Bob", "a quotation mark is not closed"),
         ("site-2,101200,Doe, J", "4 cells stand under 3"),
         (",101200,x", "the hospital or system is empty"),
-        ("101200,site-2,x", "no hospital or system has"),
+        ("101200,Jones,x", "no hospital or system has"),
+        ("101200,site-2,x", "a hospital's or a system's name"),
         ("General,101200,x", "several hospitals"),
         (
             "site-1,site-2|101200,x",

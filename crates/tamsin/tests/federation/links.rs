@@ -303,7 +303,7 @@ async fn a_master_patient_index_is_read_from_its_export() -> Result<()> {
     let flags = " --system STMARY=site-2 --ignore-system INSURER --json";
     run(index, " --ignore-system INSURER").fails(1, "line 5: no hospital or system has");
     let shared_by_a_family = " --system STMARY=site-2 --system INSURER=site-3";
-    run(index, shared_by_a_family).fails(1, "line 7: this person and that of line 3 share");
+    run(index, shared_by_a_family).fails(1, "line 6: this person and that of line 2 share");
     assert_eq!(run(index, flags).json()["persons"], 2);
     run("site-1,site-3\n100235,100236\n", " --withdraw").succeeds();
 

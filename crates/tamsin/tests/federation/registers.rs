@@ -90,7 +90,10 @@ async fn an_index_is_read_with_the_sites_names_and_forms_or_nothing_is_linked() 
     tamsin(cluster.dir(), "systems declare site-1 national --pad-to 4").succeeds();
     let run = |index: &str, flags: &str| {
         fs::write(cluster.dir().join("mpi.csv"), index).unwrap();
-        tamsin(cluster.dir(), &format!("link site-1 mpi.csv {flags}"))
+        tamsin(
+            cluster.dir(),
+            format!("link site-1 mpi.csv {flags}").trim_end(),
+        )
     };
     let untidy = "site-1,site-2,national\n101201,101201,\n1,\"2,\n3,4,943\n5,#REF!,\n";
     for fault in [
