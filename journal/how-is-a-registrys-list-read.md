@@ -63,4 +63,5 @@ The same review found three more faults:
 - **A bare `1` after `site-1|1`** was dropped as a repeat before the command looked for bare ids. The reply now says whether the file had any, and
   the check is in the one function that gathers ids, so `tamsin missing` has it too.
 - **A search for an 8-digit number** showed "Erased" for a stranger's request whose id began with it. Demanding more digits would only make that rarer.
-  The reply now says how each erasure matched, a request's id is tried last, and the console shows no status for it if the text could be a patient's id.
+  The reply now says how each erasure matched, a request's id is tried last, and the console shows no status for it if the text could be a patient's id
+  and is all digits, or shorter than the 12 that the console shows.

@@ -252,7 +252,8 @@ def test_a_request_shows_its_case_who_asked_and_whether_anybody_held_it(page, lo
     page.keyboard.press("Escape")
 
     # A linked identifier finds the person's erasure, and a request's own id need not have the form of a patient's.
-    for text, found in [("site-2|B-77120", "Erased"), (unheld[:12], "Nobody held")]:
+    request_id = unheld if unheld[:12].isdigit() else unheld[:12]
+    for text, found in [("site-2|B-77120", "Erased"), (request_id, "own id.*Nobody held")]:
         page.get_by_role("searchbox").fill(text)
         press(page, "button", "Search")
         expect(page.locator("tbody tr")).to_have_text([re.compile(found)])

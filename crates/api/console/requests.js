@@ -62,11 +62,12 @@ function backlogTiles({ backlog, as_of }) {
 /** A case may have no erasure yet because its list still waits for a second person. */
 async function search(text) {
   const [matches, { drafts }] = await Promise.all([ask("/v1/erasures/search", { text }), ask("/v1/drafts")]);
-  return { ...matches, isDrafted: drafts.some(({ reference }) => reference?.toLowerCase() === text.toLowerCase()) };
+  return { ...matches, text, isDrafted: drafts.some(({ reference }) => reference?.toLowerCase() === text.toLowerCase()) };
 }
 
-/** A patient's number may equal the beginning of a stranger's request id, whose status must not pass for the patient's. */
-const isInDoubt = ({ matched_by, not_a_patient_id }) => matched_by.includes("request_id") && !not_a_patient_id;
+/** A patient's number, or a short id, may equal the beginning of a stranger's request id, whose status must not pass for the patient's. */
+const isInDoubt = ({ text, matched_by, not_a_patient_id }) =>
+  matched_by.includes("request_id") && !not_a_patient_id && (text.length < 12 || /^\d+$/.test(text));
 
 const nothingFound = (found) => [noErasure(found), isInDoubt(found) && [" If you meant a request's own id, open ", found.erasures.map((id) => [link(id), " "])]];
 
