@@ -6,7 +6,6 @@ use std::borrow::Cow;
 use tamsin_client::shapes::ListFault;
 use tamsin_records::headings::plain;
 
-use super::id::Source;
 use super::names::Names;
 
 /// Plain headings of ids.
@@ -78,6 +77,17 @@ pub fn is_plain_heading(cell: &str) -> bool {
     [VALUES, ISSUERS, PLACES, PERSONS, HARMLESS]
         .iter()
         .any(|words| is_among(words, &heading))
+}
+
+/// What a name beside an id says of it.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Source {
+    /// Who gave the number.
+    Issuer,
+    /// Who gave the number, or only where the patient was treated.
+    Place,
+    /// The system that an index's heading assigns to the whole column.
+    Assigned,
 }
 
 pub struct Column {

@@ -2,20 +2,9 @@
 
 use tamsin_records::PatientId;
 
-use super::columns::is_plain_heading;
+use super::columns::{Source, is_plain_heading};
 use super::names::{Names, is_hospital};
 use super::value;
-
-/// What a name beside an id says of it.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Source {
-    /// Who gave the number.
-    Issuer,
-    /// Who gave the number, or only where the patient was treated.
-    Place,
-    /// The system that an index's heading assigns to the whole column.
-    Assigned,
-}
 
 /// The system that `cell` has before its `|`, if any, and the value.
 pub fn split(cell: &str) -> (Option<&str>, &str) {

@@ -15,6 +15,7 @@ use tamsin_client::shapes::ListFault;
 use tamsin_fhir::is_placeholder;
 use tamsin_protocol::PERSON_IDENTIFIERS_MAX;
 
+use super::columns::Columns;
 use super::{Names, id, text, value};
 
 /// What the caller knows that the file does not say.
@@ -72,7 +73,9 @@ pub fn read(bytes: &[u8], names: &Names, options: &Options) -> Result<Index, Vec
         Some((line, Err(problem))) => return Err(vec![ListFault::new(*line, problem)]),
         Some((_, Ok(first))) if first.iter().any(|cell| cell.contains('|')) => None,
         Some((line, Ok(first))) => {
-            let Some(shape) = Shape::of((*line, first), names, options, &mut reader.faults) else {
+            let columns = Columns::of(*line, first, names, &options.ignored_columns);
+            let ignored = &options.ignored_systems;
+            let Some(shape) = Shape::of(columns, first, names, ignored, &mut reader.faults) else {
                 return Err(reader.faults);
             };
             reader.index.unused_columns = shape.columns.unused();

@@ -4,9 +4,7 @@ use std::borrow::Cow;
 
 use tamsin_client::shapes::ListFault;
 
-use super::Options;
-use crate::list::columns::{Columns, Purpose};
-use crate::list::id::Source;
+use crate::list::columns::{Columns, Purpose, Source};
 use crate::list::names::Names;
 
 /// A cell that should have an id, and what its row or its heading says of whose number that is.
@@ -23,15 +21,15 @@ pub struct Shape {
 }
 
 impl Shape {
-    /// Reads the `headings` on `line`, and adds what is wrong with them to `faults`. The rows can be
-    /// checked as long as it is clear which columns have the ids.
+    /// Works out the shape from the `columns`, and adds what is wrong with them to `faults`. The
+    /// rows can be checked as long as it is clear which columns have the ids.
     pub fn of(
-        (line, headings): (u64, &[Cow<str>]),
+        mut columns: Columns,
+        headings: &[Cow<str>],
         names: &Names,
-        options: &Options,
+        ignored_systems: &[&str],
         faults: &mut Vec<ListFault>,
     ) -> Option<Self> {
-        let mut columns = Columns::of(line, headings, names, &options.ignored_columns);
         let person = match columns.find(&[Purpose::Person])[..] {
             [] => None,
             [person] => Some(person),
@@ -42,13 +40,13 @@ impl Shape {
             }
         };
         let ids = if columns.find(&[Purpose::Issuer, Purpose::Place]).is_empty() {
-            columns_of_systems(&mut columns, headings, names, options, faults)
+            columns_of_systems(&mut columns, headings, names, ignored_systems, faults)
         } else if person.is_some() && !columns.find(&[Purpose::Id]).is_empty() {
             columns.refuse_strays(&[Purpose::Unknown], faults);
             vec![columns.id_and_source(faults)?]
         } else {
             let problem = "expected the columns enterprise_id,system,value";
-            faults.push(ListFault::new(line, problem));
+            faults.push(ListFault::new(columns.line, problem));
             return None;
         };
         Some(Self {
@@ -81,13 +79,13 @@ fn columns_of_systems(
     columns: &mut Columns,
     headings: &[Cow<str>],
     names: &Names,
-    options: &Options,
+    ignored_systems: &[&str],
     faults: &mut Vec<ListFault>,
 ) -> Vec<(usize, Option<usize>)> {
     for (column, heading) in columns.all.iter_mut().zip(headings) {
         if column.purpose == Purpose::Person || column.purpose == Purpose::Ignored {
             continue;
-        } else if options.ignored_systems.contains(&&**heading) {
+        } else if ignored_systems.contains(&&**heading) {
             column.purpose = Purpose::Ignored;
         } else if names.knows(heading) {
             column.purpose = Purpose::IdOfHeading;
