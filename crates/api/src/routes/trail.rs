@@ -126,7 +126,12 @@ pub async fn latest(
     Ok(Json(LatestEvents {
         events: page.events,
         older,
-        gaps: app.office.gaps(),
+        gaps: app
+            .office
+            .gaps()
+            .into_iter()
+            .filter(|event| event.action == Action::Gap)
+            .collect(),
         is_checked: witnessed.is_some(),
         is_witnessed: witnessed == Some(*app.office.marks().borrow()),
     }))
