@@ -19,5 +19,5 @@ holder and identifier that the erasure has now. One that turns up has no receipt
 **A wrong guess.** We first meant to compare the number of identifiers. But a recovered person also lists identifiers that later requests
 erased, so a late link approved on day ten would have made the request of day one late. Only identifiers erased no later count.
 
-**The cost** is a 96-byte record for each holder, at the taker and at each holder, so the recovery log's reserve has doubled, and 16 bytes for each erasure
+**The cost** is a 112-byte record for each holder, at the taker and at each holder, so the recovery log's reserve has doubled, and 16 bytes for each erasure
 in a hub's memory. A certificate still gives the times of the steps that it proves, and says that the erasure may have been complete earlier.

@@ -91,7 +91,7 @@ mod tests {
 
     #[test]
     fn a_site_that_asks_for_receipts_and_does_not_read_them_is_cut_off() {
-        let receipt = ReceiptKey([0; 32]).issue(ErasureRequest::new(Pseudonym::default(), 0));
+        let receipt = ReceiptKey([0; 32]).issue(ErasureRequest::new(Pseudonym::default(), 0), None);
         let taken = |is_welcomed| {
             let (outbox, _queue) = mpsc::channel(1_000);
             let mut peer = Peer {

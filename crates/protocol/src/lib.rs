@@ -56,7 +56,7 @@ pub use names::{
 };
 pub use position::Position;
 pub use query::{Answer, Progress, Query, Wanted};
-pub use receipt::{Receipt, ReceiptKey, ReceiptTag, Subject};
+pub use receipt::{KeyPrefix, Receipt, ReceiptKey, ReceiptTag, Subject};
 pub use slot::{Coverage, Slot};
 pub use state::{Erasure, Erasures, Member, State};
 pub use statement::{

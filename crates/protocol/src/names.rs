@@ -107,9 +107,18 @@ pub struct Revision {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SiteId(pub u16);
 
+impl SiteId {
+    /// Stands for the sender of a restored request or link, if the ledger has lost its admission.
+    /// No hospital is given this number.
+    pub const UNKNOWN: Self = Self(u16::MAX);
+}
+
 impl fmt::Display for SiteId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "site-{}", self.0)
+        match *self {
+            Self::UNKNOWN => f.write_str("an unknown hospital"),
+            Self(number) => write!(f, "site-{number}"),
+        }
     }
 }
 

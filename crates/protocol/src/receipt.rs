@@ -4,12 +4,16 @@
 //! A removed hospital may hold the last copy of a request, and may not erase anyone on its own say.
 //! A signature would let it prove the request too, but a storm needs tens of thousands at once, and
 //! only hubs ever check them.
+//!
+//! A receipt outlives its history of the ledger, and the next history may give the sender's number
+//! to another hospital. So a receipt also names the sender by key, and is renumbered when redeemed.
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::encode;
-use crate::{Completion, ErasureRequest, PatientLink};
+use crate::governance::Membership;
+use crate::{Completion, ErasureRequest, PatientLink, SiteId};
 
 /// What a receipt is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +26,25 @@ pub enum Subject {
     Completion(Completion),
 }
 
+impl Subject {
+    /// The start of the key of the hospital that sent it.
+    pub fn sender_key(mut self, membership: &Membership) -> Option<KeyPrefix> {
+        let key = membership.key(*self.sender_mut()?)?;
+        key.as_bytes().first_chunk().copied()
+    }
+
+    fn sender_mut(&mut self) -> Option<&mut SiteId> {
+        match self {
+            Self::Request(request) => request.asked_at.as_mut(),
+            Self::Link(link) => Some(&mut link.author.site),
+            Self::Completion(_) => None,
+        }
+    }
+}
+
+/// Enough of an identity key to tell hospitals apart.
+pub type KeyPrefix = [u8; 8];
+
 /// Tells receipts apart.
 pub type ReceiptTag = [u8; 12];
 
@@ -30,6 +53,7 @@ pub type ReceiptTag = [u8; 12];
 pub struct Receipt {
     /// What was accepted.
     pub subject: Subject,
+    sender: Option<KeyPrefix>,
     tag: ReceiptTag,
 }
 
@@ -73,23 +97,34 @@ impl Receipt {
 pub struct ReceiptKey(pub [u8; 32]);
 
 impl ReceiptKey {
-    /// The receipt for `subject`.
-    pub fn issue(&self, subject: impl Into<Subject>) -> Receipt {
+    /// The receipt for `subject`, which has this [`Subject::sender_key`].
+    pub fn issue(&self, subject: impl Into<Subject>, sender: Option<KeyPrefix>) -> Receipt {
         let subject = subject.into();
-        let hash = blake3::keyed_hash(&self.0, &encode(&subject));
+        let hash = blake3::keyed_hash(&self.0, &encode(&(subject, sender)));
         let tag = *(hash.as_bytes().first_chunk()).expect("a hash is longer than a tag");
-        Receipt { subject, tag }
+        Receipt {
+            subject,
+            sender,
+            tag,
+        }
     }
 
-    /// The subject, if a hub accepted it.
-    pub(crate) fn redeem(&self, receipt: Receipt) -> Option<Subject> {
+    /// The subject, if a hub accepted it, with the number that its sender has in `membership`.
+    pub(crate) fn redeem(&self, receipt: Receipt, membership: &Membership) -> Option<Subject> {
         let differences = self
-            .issue(receipt.subject)
+            .issue(receipt.subject, receipt.sender)
             .tag
             .into_iter()
             .zip(receipt.tag)
             .fold(0, |all, (a, b)| all | (a ^ b));
-        (differences == 0).then_some(receipt.subject)
+        let mut subject = receipt.subject;
+        if let Some(number) = subject.sender_mut() {
+            let sender = membership
+                .all()
+                .find(|(_, key)| key.as_bytes().first_chunk() == receipt.sender.as_ref());
+            *number = sender.map_or(SiteId::UNKNOWN, |(site, _)| site);
+        }
+        (differences == 0).then_some(subject)
     }
 }
 

@@ -28,7 +28,7 @@ const FORMAT: u8 = 4;
 pub(crate) const CONFIGURATION: &str = "configuration";
 pub(crate) const LOSSES: &str = "losses";
 const CHECKSUM_BYTES: usize = 8;
-const NOTE_BYTES: usize = 96;
+const NOTE_BYTES: usize = 112;
 /// A record must have room for a link, and so has room for this many pseudonyms.
 const ENROLLED_PER_RECORD: usize = 5;
 /// Notes that nobody waits for are synced once there are this many bytes of them.
@@ -318,7 +318,7 @@ mod tests {
 
     fn request(number: u8) -> Note {
         Note::Receipt(
-            ReceiptKey([0; 32]).issue(ErasureRequest::new(Pseudonym([number; 16]), u64::MAX)),
+            ReceiptKey([0; 32]).issue(ErasureRequest::new(Pseudonym([number; 16]), u64::MAX), None),
         )
     }
 

@@ -206,7 +206,9 @@ fn forbidden_calls(site: usize, pseudonyms: &[Pseudonym], ledger: &State) -> Vec
         Call::RestoreRequests(
             pseudonyms
                 .iter()
-                .map(|&pseudonym| ReceiptKey([0; 32]).issue(ErasureRequest::new(pseudonym, 0)))
+                .map(|&pseudonym| {
+                    ReceiptKey([0; 32]).issue(ErasureRequest::new(pseudonym, 0), None)
+                })
                 .collect(),
         ),
         Call::Reconfigure(removal),

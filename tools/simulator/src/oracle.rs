@@ -371,7 +371,7 @@ impl Oracle {
     pub fn knows_removed(&self, site: usize) -> bool {
         let removes_it = |record: &Record| match record {
             Record::Decision(ballot) => ballot.proposal.change == Change::Remove(site_id(site)),
-            Record::Admission(_) => false,
+            Record::Admission(_) | Record::History(_) => false,
         };
         let membership = self.ledger.governance().membership();
         membership.is_removed(site_id(site)) || self.owed_records().any(removes_it)

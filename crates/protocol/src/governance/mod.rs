@@ -9,6 +9,7 @@
 //! wins. So a record is *sound* if enough hospitals of the membership that it names have signed it.
 //! A site asks more of one that is new to it: that enough of the *present* members have.
 
+mod histories;
 mod membership;
 mod proposal;
 mod succession;
@@ -36,6 +37,8 @@ pub enum Record {
     Decision(Ballot),
     /// A newcomer has used an approved invitation, and is the next site.
     Admission(Admission),
+    /// All the records of a lost history of the ledger, whose numbers may mean other hospitals here.
+    History(Vec<Record>),
 }
 
 /// What a newcomer learns once it is in the ledger.
@@ -67,10 +70,12 @@ pub enum Unsound {
     WrongPlans,
     #[error("a change that this site has verified has been undone")]
     Undone,
-    #[error("a change that this site has verified is missing, or newcomers have other numbers")]
+    #[error("newcomers have other numbers")]
     Rewritten,
     #[error("a change was approved by hospitals that no longer have the say")]
     Outdated,
+    #[error("a change comes from a lost history of the ledger, which had other members")]
+    FromAnotherHistory,
 }
 
 /// A decision that a later one can replace.
@@ -93,6 +98,10 @@ pub struct Governance {
     records: Vec<Record>,
     ids: BTreeSet<Digest>,
     membership: Membership,
+    /// The admission of each newcomer, in order of site.
+    admissions: Vec<Admission>,
+    /// Each removal, with the members among whom it was made.
+    removals: Vec<(SiteId, Electorate)>,
     /// The tickets of approved invitations, and who proposed each.
     tickets: BTreeMap<[u8; 32], SiteId>,
     /// Each successor, and the removed hospital whose ids it took over.
@@ -122,6 +131,8 @@ impl Governance {
                 keys: founders.to_vec(),
                 removed: BTreeSet::new(),
             },
+            admissions: Vec::new(),
+            removals: Vec::new(),
             tickets: BTreeMap::new(),
             predecessors: BTreeMap::new(),
             last_switch: None,
@@ -149,9 +160,8 @@ impl Governance {
         let known = reordered.as_ref().map_or(self.records.len(), |_| 0);
         for record in &records[known..] {
             if reordered.is_none() || !self.has(record) {
-                let is_timely = next.is_timely(record);
-                next.add(record)?;
-                is_timely.then_some(()).ok_or(Unsound::Outdated)?;
+                let timeliness = next.check_is_timely(record);
+                next.add(record).and(timeliness)?;
             }
         }
         match reordered {
@@ -161,19 +171,13 @@ impl Governance {
         }
     }
 
-    /// What `records` add up to, though they conflict with those here. They may not bring back a
-    /// removed hospital, nor be just these with some left out.
+    /// What `records` add up to, though they conflict with those here. They may leave none of these
+    /// out, so they never bring back a removed hospital or drop an admitted one.
     pub fn start_over(&self, records: &[Record]) -> Result<Self, Unsound> {
         let all = self.replay(records)?;
-        let is_back = |&site: &SiteId| {
-            let key = self.membership.key(site);
-            let site = key.and_then(|key| all.membership.site_of(key.as_bytes()));
-            site.is_none_or(|site| !all.membership.is_removed(site))
-        };
-        let is_shorter = all.ids.is_subset(&self.ids) && all.ids != self.ids;
-        match is_shorter || self.membership.removed.iter().any(is_back) {
-            true => Err(Unsound::Undone),
-            false => Ok(all),
+        match all.ids.is_superset(&self.ids) {
+            true => Ok(all),
+            false => Err(Unsound::Undone),
         }
     }
 
@@ -187,16 +191,17 @@ impl Governance {
             Record::Admission(admission) => {
                 let key = self.admissible(admission).ok_or(Unsound::Uninvited)?;
                 // Two histories may each have approved a successor. Both then have the same ids.
-                if let Some(Succession::Succeeds(removed)) = self.succession(&admission.ticket) {
-                    let newcomer = SiteId(self.membership.keys.len() as u16 + 1);
-                    self.predecessors.insert(newcomer, removed);
-                }
-                self.membership.keys.push(key);
+                let predecessor = match self.succession(&admission.ticket) {
+                    Some(Succession::Succeeds(removed)) => Some(removed),
+                    _ => None,
+                };
+                self.admit(key, admission, predecessor);
             }
             Record::Decision(ballot) => {
                 self.check(id, ballot)?;
                 self.enact(id, &ballot.proposal);
             }
+            Record::History(records) => self.take_over(&self.replay(records)?),
         }
         self.ids.insert(id);
         self.records.push(record.clone());
@@ -207,7 +212,16 @@ impl Governance {
         match record {
             Record::Decision(ballot) => ballot.proposal.id(&self.origin),
             Record::Admission(admission) => Digest::of("tamsin admission 1", &[&admission.key]),
+            Record::History(records) => Digest::of("tamsin history 1", &[&encode(records)]),
         }
+    }
+
+    fn admit(&mut self, key: VerifyingKey, admission: &Admission, predecessor: Option<SiteId>) {
+        self.membership.keys.push(key);
+        self.admissions.push(admission.clone());
+        let newcomer = SiteId(self.membership.keys.len() as u16);
+        self.predecessors
+            .extend(predecessor.map(|removed| (newcomer, removed)));
     }
 
     fn admissible(&self, admission: &Admission) -> Option<VerifyingKey> {
@@ -219,7 +233,10 @@ impl Governance {
     }
 
     fn check(&self, id: Digest, ballot: &Ballot) -> Result<(), Unsound> {
-        if !self.could_have_been(&ballot.proposal.electorate) || ballot.proposal.succeeds_a_member()
+        let proposal = &ballot.proposal;
+        if !self.could_have_been(&proposal.electorate)
+            || proposal.succeeds_a_member()
+            || proposal.removes_a_stranger()
         {
             return Err(Unsound::UnknownElectorate);
         }
@@ -236,21 +253,23 @@ impl Governance {
     /// who had joined before, or removals alone could be made to leave one hospital in charge.
     fn could_have_been(&self, electorate: &Electorate) -> bool {
         let was_removed = |&site: &SiteId| {
-            self.decisions().any(|Ballot { proposal, .. }| {
-                proposal.change == Change::Remove(site) && electorate.follows(&proposal.electorate)
-            })
+            let mut removals = self.removals.iter();
+            removals.any(|(removed, among)| *removed == site && electorate.follows(among))
         };
         electorate.sites >= self.founders
             && self.membership.began_as(electorate)
             && electorate.removed.iter().all(was_removed)
     }
 
-    fn is_timely(&self, record: &Record) -> bool {
-        match record {
+    fn check_is_timely(&self, record: &Record) -> Result<(), Unsound> {
+        let is_timely = match record {
             Record::Decision(ballot) => self.shortfall(ballot) == 0,
             Record::Admission(admission) => (self.tickets.get(&admission.ticket))
                 .is_some_and(|&inviter| self.membership.is_present(inviter)),
-        }
+            // Former members could make up a history, so each site's operator must accept it.
+            Record::History(_) => return Err(Unsound::FromAnotherHistory),
+        };
+        is_timely.then_some(()).ok_or(Unsound::Outdated)
     }
 
     fn enact(&mut self, id: Digest, proposal: &Proposal) {
@@ -260,10 +279,10 @@ impl Governance {
             Change::Invite(ref invitation) => {
                 _ = self.tickets.entry(invitation.ticket).or_insert(proposal.by)
             }
-            Change::Remove(site) if self.membership.key(site).is_some() => {
-                _ = self.membership.removed.insert(site)
+            Change::Remove(site) => {
+                self.membership.removed.insert(site);
+                self.removals.push((site, proposal.electorate.clone()));
             }
-            Change::Remove(_) => {}
             Change::Train(plan) => self.last_training = self.last_training.max(choice(plan)),
             Change::Switch(plan) => self.last_switch = self.last_switch.max(choice(plan)),
             Change::Abandon(training) => _ = self.abandoned.insert(training),
@@ -312,7 +331,7 @@ impl Governance {
             Change::Invite(ref invitation) => {
                 return self.objection_to_succession(invitation.succession);
             }
-            Change::Remove(site) if self.membership.key(site).is_none() => "there is no such site",
+            Change::Remove(_) if proposal.removes_a_stranger() => "there is no such site",
             Change::Remove(site) if self.membership.is_removed(site) => "that site was removed",
             Change::Remove(site) if site == proposal.by => {
                 "a hospital is removed by another; ask at a different site"
@@ -425,21 +444,18 @@ impl Governance {
         self.ids.contains(&id)
     }
 
-    /// The proposals that have been carried out, oldest first.
+    /// The proposals that have been carried out, oldest first, but for those in a
+    /// [`Record::History`], whose numbers would mislead.
     pub fn decisions(&self) -> impl Iterator<Item = &Ballot> {
         self.records.iter().filter_map(|record| match record {
             Record::Decision(ballot) => Some(ballot),
-            Record::Admission(_) => None,
+            Record::Admission(_) | Record::History(_) => None,
         })
     }
 
     /// The sites that joined after the founding.
     pub fn newcomers(&self) -> impl Iterator<Item = (SiteId, &Admission)> {
-        let admissions = self.records.iter().filter_map(|record| match record {
-            Record::Admission(admission) => Some(admission),
-            Record::Decision(_) => None,
-        });
-        (self.founders + 1..).map(SiteId).zip(admissions)
+        (self.founders + 1..).map(SiteId).zip(&self.admissions)
     }
 
     /// What those of them that have a name are called.
@@ -461,9 +477,9 @@ impl Governance {
 }
 
 impl Record {
-    pub(crate) fn is_of_members(&self) -> bool {
+    fn is_of_members(&self) -> bool {
         match self {
-            Self::Admission(_) => true,
+            Self::Admission(_) | Self::History(_) => true,
             Self::Decision(Ballot { proposal, .. }) => {
                 matches!(proposal.change, Change::Invite(_) | Change::Remove(_))
             }

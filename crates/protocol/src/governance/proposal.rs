@@ -50,6 +50,12 @@ impl Proposal {
         Digest::of("tamsin proposal 1", &[&encode(&(origin, self))])
     }
 
+    /// Whether it removes a number that meant nobody to its approvers, and so could mean anybody.
+    pub(super) fn removes_a_stranger(&self) -> bool {
+        let known = 1..=self.electorate.sites;
+        matches!(self.change, Change::Remove(site) if !known.contains(&site.0))
+    }
+
     /// Whether it invites a successor to a hospital that its approvers did not know as removed.
     pub(super) fn succeeds_a_member(&self) -> bool {
         matches!(

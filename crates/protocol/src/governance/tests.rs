@@ -186,6 +186,105 @@ fn two_histories_are_joined_in_either_order() {
     );
 }
 
+/// Both histories give number 4 to a newcomer. The lost one goes on to admit another, whose key is
+/// `key(5)`, to remove the first and a founder, and to change the model.
+fn rival_histories() -> (Governance, Governance) {
+    let (mut kept, mut lost) = (founded(3, 1), founded(3, 1));
+    admit(&mut kept, 9, &[2]);
+    admit(&mut lost, 4, &[1]);
+    admit(&mut lost, 5, &[4]);
+    decide(&mut lost, remove(4), &[5]);
+    decide(&mut lost, remove(3), &[5]);
+    decide(&mut lost, Change::Train(PLAN), &[5]);
+    (kept, lost)
+}
+
+/// The seed of each site's key, and whether the site is present.
+fn hospitals(governance: &Governance) -> Vec<(u16, bool)> {
+    let membership = governance.membership();
+    let hospital = |(site, known): (SiteId, &VerifyingKey)| {
+        let seed = (1..20).find(|&seed| key(seed).verifying_key() == *known);
+        (seed.unwrap(), membership.is_present(site))
+    };
+    membership.all().map(hospital).collect()
+}
+
+#[test]
+fn histories_that_gave_one_number_to_two_newcomers_are_joined_by_key() {
+    let (kept, lost) = rival_histories();
+    let founders = [(1, true), (2, true), (3, false)];
+    // Sites that stopped at different times show different parts of the lost history.
+    for seen in 0..=lost.records.len() {
+        let partly = kept.joined_with(&lost.records[..seen]).unwrap();
+        let joined = partly.joined_with(&lost.records).unwrap();
+        let newcomers = [(9, true), (4, false), (5, true)];
+        assert_eq!(hospitals(&joined), [founders, newcomers].concat());
+        assert_eq!(joined.candidate(), lost.candidate());
+        assert_eq!(joined.joined_with(&lost.records).as_ref(), Ok(&joined));
+        assert_eq!(lost.start_over(&joined.records).as_ref(), Ok(&joined));
+        let audited = joined.replay(&joined.membership_records()).unwrap();
+        assert_eq!(audited.membership, joined.membership);
+    }
+}
+
+#[test]
+fn joined_histories_go_on_deciding_and_can_be_lost_and_joined_again() {
+    let (kept, lost) = rival_histories();
+    let mut joined = kept.joined_with(&lost.records).unwrap();
+    decide(&mut joined, remove(4), &[2]);
+    admit(&mut joined, 7, &[1]);
+    let again = lost.joined_with(&joined.records).unwrap();
+    let newcomers = [(4, false), (5, true), (9, false), (7, true)];
+    assert_eq!(hospitals(&again)[3..], newcomers);
+}
+
+#[test]
+fn a_successor_from_another_history_keeps_its_predecessors_ids() {
+    let (kept, mut lost) = rival_histories();
+    let (ticket, key) = (Ticket(key(106)), key(6).verifying_key());
+    let (invitation, _) = ticket.invitation(None, Succession::Succeeds(SiteId(4)), [0; 32]);
+    decide(&mut lost, invitation, &[5]);
+    let admission = ticket.application(ORIGIN, &key, None).admission(key);
+    lost.add(&Record::Admission(admission)).unwrap();
+    let joined = kept.joined_with(&lost.records).unwrap();
+    assert_eq!(joined.own_system(SiteId(7)), lost.own_system(SiteId(4)));
+}
+
+#[test]
+fn a_ticket_that_two_histories_used_admits_both_newcomers() {
+    let (mut kept, ticket) = (founded(3, 1), Ticket(key(100)));
+    let (invitation, _) = ticket.invitation(None, Succession::New, [0; 32]);
+    decide(&mut kept, invitation, &[1]);
+    let mut lost = kept.clone();
+    for (history, seed) in [(&mut kept, 4), (&mut lost, 5)] {
+        let key = key(seed).verifying_key();
+        let admission = ticket.application(ORIGIN, &key, None).admission(key);
+        history.add(&Record::Admission(admission)).unwrap();
+    }
+    let joined = kept.joined_with(&lost.records).unwrap();
+    assert_eq!(hospitals(&joined)[3..], [(4, true), (5, true)]);
+}
+
+#[test]
+fn another_history_must_be_sound_and_no_site_follows_it_unasked() {
+    let (kept, lost) = rival_histories();
+    let unsound = kept.joined_with(&lost.records[2..]);
+    assert_eq!(unsound, Err(Unsound::UnknownElectorate));
+    let joined = kept.joined_with(&lost.records).unwrap();
+    let followed = kept.follow(&joined.records);
+    assert_eq!(followed, Err(Unsound::FromAnotherHistory));
+    let partly = kept.joined_with(&lost.records[..2]).unwrap();
+    assert_eq!(lost.start_over(&partly.records), Err(Unsound::Undone));
+}
+
+#[test]
+fn a_number_that_its_approvers_did_not_know_cannot_be_removed() {
+    let mut governance = founded(3, 1);
+    let early = ballot(&governance, remove(4), &[1]);
+    admit(&mut governance, 4, &[1]);
+    assert_eq!(shown(&governance, early), Err(Unsound::UnknownElectorate));
+}
+
 #[test]
 fn a_proposal_lapses_with_its_time_its_maker_or_the_ledgers_epoch() {
     let mut governance = founded(3, 0);

@@ -103,7 +103,10 @@ impl EntryBuilder<'_> {
     fn restore(&mut self, quotas: &mut Quotas, site: SiteId, receipts: Vec<Receipt>) -> Outcome {
         let (mut requests, mut links, mut completions) = (Vec::new(), Vec::new(), Vec::new());
         for receipt in receipts {
-            match self.receipt_key.redeem(receipt) {
+            match self
+                .receipt_key
+                .redeem(receipt, self.state.governance().membership())
+            {
                 Some(Subject::Request(request)) => requests.push(request),
                 Some(Subject::Link(link)) => links.push(link),
                 Some(Subject::Completion(completion)) => completions.push(completion),

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 
 use super::State;
 use super::timeline::as_of;
-use crate::governance::{Governance, Record};
+use crate::governance::Governance;
 use crate::systems::{Declaration, Meaning};
 use crate::{ConfigChange, Configuration, Event, LogIndex, SiteId, TrainingPlans};
 
@@ -55,7 +55,10 @@ impl State {
     /// the order in which configurations are shown does not matter.
     pub(super) fn reinstate(&mut self, shown: &Configuration) {
         let known = self.members.len();
-        (self.governance, self.plans) = self.joined_with(shown);
+        let Some(joined) = self.joined_with(shown) else {
+            return;
+        };
+        (self.governance, self.plans) = joined;
         self.mirror_membership();
         let sites: Vec<SiteId> = self.members().map(|(site, _)| site).collect();
         sites[known..].iter().for_each(|&it| self.await_vouch(it));
@@ -82,39 +85,20 @@ impl State {
         numbers.into_iter().map(declare).collect()
     }
 
-    /// What this ledger's records and the sound ones of `shown` add up to.
-    fn joined_with(&self, shown: &Configuration) -> (Governance, TrainingPlans) {
-        let join = |is_wanted: fn(&Record) -> bool| {
-            let mut joined = self.governance.clone();
-            let records = shown.records.iter().filter(|record| is_wanted(record));
-            records.for_each(|record| _ = joined.add(record));
-            let plans = joined.plans(self.plans.iter().chain(shown.plans.iter()));
-            Some((joined, plans.ok()?))
-        };
-        // If two histories gave one number to two newcomers, the later records of one are unsound
-        // here, and the rest may name a plan that nobody has kept.
-        (join(|_| true).or_else(|| join(Record::is_of_members)))
-            .unwrap_or_else(|| (self.governance.clone(), self.plans.clone()))
+    /// What this ledger's records and all those of `shown` add up to. A site keeps only a
+    /// configuration that it has verified, so one that does not add up is a lying hub's.
+    fn joined_with(&self, shown: &Configuration) -> Option<(Governance, TrainingPlans)> {
+        let joined = self.governance.joined_with(&shown.records).ok()?;
+        let plans = joined.plans(self.plans.iter().chain(shown.plans.iter()));
+        Some((joined, plans.ok()?))
     }
 
     /// Whether [`Event::Reinstate`] would bring anything back.
     pub(crate) fn has_lost_part_of(&self, shown: &Configuration) -> bool {
-        let kept = self.governance.records().len();
-        let is_new = |declaration: &Declaration| !self.systems.contains(declaration);
-        let brings_records_or_numbers = || {
-            let numbers = || self.other_meanings_in(shown);
-            self.joined_with(shown).0.records().len() > kept
-                || numbers().iter().any(|(declaration, _)| is_new(declaration))
-        };
-        let has_every_record = shown
-            .records
-            .iter()
-            .all(|record| self.governance.has(record));
-        shown
-            .systems
-            .iter()
-            .any(|(declaration, _)| is_new(declaration))
-            || (!has_every_record && brings_records_or_numbers())
+        let lacks_record = |record| !self.governance.has(record);
+        let lacks_declaration = |(declaration, _)| !self.systems.contains(declaration);
+        (shown.records.iter().any(lacks_record) || shown.systems.iter().any(lacks_declaration))
+            && self.joined_with(shown).is_some()
     }
 
     pub(super) fn is_reconfigured_by(&self, event: &Event) -> bool {

@@ -67,7 +67,7 @@ fn a_removed_hospital_can_attest_what_it_owes_once_and_nothing_else() {
     assert_eq!(script.approve(HOLDER, id), Some(Reply::Removed));
     script.call(
         HOLDER,
-        Call::RestoreRequests(vec![ReceiptKey([2; 32]).issue(request)]),
+        Call::RestoreRequests(vec![ReceiptKey([2; 32]).issue(request, None)]),
     );
     script.call(
         HOLDER,

@@ -30,7 +30,12 @@ fn give_back(state: LinkState, epoch: u32, wall_ms: Millis) -> Call {
             tick: wall_ms * 1_000,
         },
     };
-    Call::RestoreRequests(vec![RECEIPT_KEY.issue(Subject::Link(link))])
+    let sender = key(HOLDER)
+        .verifying_key()
+        .as_bytes()
+        .first_chunk()
+        .copied();
+    Call::RestoreRequests(vec![RECEIPT_KEY.issue(Subject::Link(link), sender)])
 }
 
 fn erases_the_alias(mut script: Script) -> bool {

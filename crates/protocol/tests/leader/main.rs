@@ -6,6 +6,7 @@ mod completions;
 mod drafts;
 mod erasure;
 mod grants;
+mod histories;
 mod large_persons;
 mod limits;
 mod links;

@@ -72,7 +72,7 @@ fn a_purge_is_written_once_and_only_for_a_holder() {
 fn a_site_signs_twice_only_if_its_retraining_is_slow() {
     let claims = |retrained_at: Millis| {
         let mut site: Site = welcomed_site();
-        let requests = vec![RECEIPT_KEY.issue(ErasureRequest::new(PATIENT, 1))];
+        let requests = vec![RECEIPT_KEY.issue(ErasureRequest::new(PATIENT, 1), None)];
         site.receive(
             0,
             ToSite::Erase {

@@ -120,7 +120,10 @@ fn the_model_and_a_removal_survive_even_if_the_removed_hospital_speaks_first() {
     }
     let mut script = Script::started(2, &[], false);
     let [victim, taken] = [9, 10].map(|number| ErasureRequest::new(Pseudonym([number; 16]), 1));
-    let receipts = vec![ReceiptKey([2; 32]).issue(victim), RECEIPT_KEY.issue(taken)];
+    let receipts = vec![
+        ReceiptKey([2; 32]).issue(victim, None),
+        RECEIPT_KEY.issue(taken, None),
+    ];
     script.show(before_its_removal.clone());
     assert_eq!(
         script.call(HOLDER, Call::RestoreRequests(receipts.clone())),
@@ -236,7 +239,9 @@ fn a_holder_that_is_away_when_a_halt_ends_gets_its_copy_of_the_restored_requests
         .for_each(|site| script.show(lost.memory(site)));
     script.call(
         BYSTANDER,
-        Call::RestoreRequests(vec![RECEIPT_KEY.issue(ErasureRequest::new(PATIENT, 1))]),
+        Call::RestoreRequests(vec![
+            RECEIPT_KEY.issue(ErasureRequest::new(PATIENT, 1), None),
+        ]),
     );
     script.restore(HOLDER, PATIENT);
     [BYSTANDER, HOLDER]
@@ -318,7 +323,9 @@ fn no_version_from_before_a_halt_is_served_after_it() {
     script.show(lost.memory(BYSTANDER));
     script.call(
         BYSTANDER,
-        Call::RestoreRequests(vec![RECEIPT_KEY.issue(ErasureRequest::new(PATIENT, 1))]),
+        Call::RestoreRequests(vec![
+            RECEIPT_KEY.issue(ErasureRequest::new(PATIENT, 1), None),
+        ]),
     );
     script.hello(HOLDER, 0, None);
     [HOLDER, BYSTANDER]

@@ -73,13 +73,17 @@ impl LeaderState {
 
     fn announce_erasures(&mut self, written: &Written, outputs: &mut Vec<Output>) {
         let Written { state, now, .. } = *written;
-        let log_index = state.last_index();
+        let (log_index, membership) = (state.last_index(), state.governance().membership());
         for (site, requests) in state.erasures().pending_at(log_index) {
             self.slots.assign(now, site, log_index);
             self.tell_receipts(state, outputs, site, state.earlier_requests(&requests));
             let requests = requests
                 .iter()
-                .map(|&request| self.receipt_key.issue(request))
+                .map(|&request| Subject::Request(request))
+                .map(|request| {
+                    self.receipt_key
+                        .issue(request, request.sender_key(membership))
+                })
                 .collect();
             self.tell(
                 state,
@@ -171,7 +175,8 @@ impl LeaderState {
                 }
             }
             Event::Enact(ballot) if let Change::Remove(site) = &ballot.proposal.change => {
-                let receipts: Vec<ToSite> = self.receipts(state.subjects_from(*site)).collect();
+                let receipts: Vec<ToSite> =
+                    self.receipts(state, state.subjects_from(*site)).collect();
                 for (heir, _) in state.members().filter(|&(heir, _)| state.belongs(heir)) {
                     receipts
                         .iter()
@@ -272,9 +277,15 @@ impl LeaderState {
     }
 
     /// In as many messages as it takes.
-    pub(super) fn receipts(&self, subjects: Vec<Subject>) -> impl Iterator<Item = ToSite> + use<> {
-        let key = self.receipt_key;
-        let mut receipts = subjects.into_iter().map(move |subject| key.issue(subject));
+    pub(super) fn receipts<'a>(
+        &self,
+        state: &'a State,
+        subjects: Vec<Subject>,
+    ) -> impl Iterator<Item = ToSite> + use<'a> {
+        let (key, membership) = (self.receipt_key, state.governance().membership());
+        let mut receipts = subjects
+            .into_iter()
+            .map(move |subject| key.issue(subject, subject.sender_key(membership)));
         std::iter::from_fn(move || {
             let some: Vec<_> = receipts.by_ref().take(CALL_PATIENTS_MAX).collect();
             (!some.is_empty()).then_some(ToSite::Receipts(some))
@@ -288,7 +299,7 @@ impl LeaderState {
         site: SiteId,
         subjects: Vec<Subject>,
     ) {
-        self.receipts(subjects)
+        self.receipts(state, subjects)
             .for_each(|message| self.tell(state, outputs, site, message));
     }
 

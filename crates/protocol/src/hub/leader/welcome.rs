@@ -47,7 +47,7 @@ impl LeaderState {
             .charge(now, site, welcome.roster.len() + searched);
         if !removed {
             outputs.extend(
-                self.receipts(state.subjects_since(known, site))
+                self.receipts(state, state.subjects_since(known, site))
                     .map(|message| Output::Send(link, message)),
             );
         }
