@@ -1,6 +1,7 @@
 # A recovery that forgets nobody
 
-*Sites no longer take the membership or the model on a hub's signature: see [approvals](approvals.md).*
+*Sites no longer take the membership or the model on a hub's signature: see [approvals](approvals.md). Two histories that gave one
+number to two newcomers are [joined by key](whose-ids-a-newcomer-has.md).*
 
 ## The problem
 

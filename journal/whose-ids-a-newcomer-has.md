@@ -31,8 +31,29 @@ remove second. So an invitation that says neither is checked again when it is us
 **The displaced hospital** is told its new number, and its operator edits `site.toml`. Taking the number up unasked would let a hub make a
 site retrain everything, since the number enters each shard's seed.
 
-**Not done.** A hospital that was invited after the displaced one, in the lost history, has an approval that names other members. It is not
-brought back, and must join anew.
+**What followed the displaced hospital** was at first dropped. We had noted that a hospital invited after it "must join anew", and took
+that for an inconvenience. A reader who attacked the work got three wrong answers from it, on real processes:
+
+- An erasure was complete, with a valid certificate, while that later hospital ran and held the patient. A request that it had taken was lost.
+- A removal that followed was undone. The sites that had seen it refused the ledger for good, so no erasure completed again.
+- A holder's trail named the second `site-4` for a request of the first.
+
+The cause was one. We had freed the patients' ids from the site number, but ballots and receipts still named hospitals by it, and the
+recovery discarded in silence each ballot whose numbers did not fit. The options, weighed on paper:
+
+| | why not |
+|---|---|
+| halt until operators invite and remove again | needs a list of what is owed, rights that are suspended but not removed, and a second way to admit a key; sites that saw the removal still refuse the ledger |
+| ballots name hospitals by key | changes every signed statement, and a ballot's electorate still has to be shown to have existed |
+| **keep the other history whole, as one record** | chosen |
+
+If any record of the other history does not fit, all of them go into one `Record::History`. Hubs, sites and auditors replay it from the
+founding, where its numbers mean what they meant, and take over its admissions, removals, successions and model by key. Former members could
+make such a history up, so no site follows one until its operator accepts it. Since a join now loses nothing, a site's rule became simpler:
+it refuses any list that lacks a record that it has verified. The fallback that joined only the records of membership is gone.
+
+A receipt now carries the first 8 bytes of its sender's key, and the hub renumbers it on the way back in. That covers a link's author
+and a completion's holder too, and grew the recovery log's record from 96 to 112 bytes.
 
 **Commands.** `tamsin erase DIR 100234` went to the first site that answered. Now a command stays with one site unless it asks otherwise
 (`Target::any_site`), and a local bare id needs a named hospital.

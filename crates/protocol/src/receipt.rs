@@ -27,7 +27,7 @@ pub enum Subject {
 }
 
 impl Subject {
-    /// The start of the key of the hospital that sent it.
+    /// The start of the key of the hospital that sent the request, the link or the attestation.
     pub fn sender_key(mut self, membership: &Membership) -> Option<KeyPrefix> {
         let key = membership.key(*self.sender_mut()?)?;
         key.as_bytes().first_chunk().copied()
@@ -37,7 +37,7 @@ impl Subject {
         match self {
             Self::Request(request) => request.asked_at.as_mut(),
             Self::Link(link) => Some(&mut link.author.site),
-            Self::Completion(_) => None,
+            Self::Completion(completion) => completion.holder.as_mut(),
         }
     }
 }

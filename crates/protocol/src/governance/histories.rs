@@ -4,8 +4,30 @@
 //! later ballots of one history then make no sense in the other. So they travel inside a
 //! [`Record::History`], are checked there, and take effect here by identity key.
 
+use std::cell::Cell;
+
+use ed25519_dalek::VerifyingKey;
+use serde::de::{Deserialize, Deserializer, Error};
+
 use super::{Governance, Record, Unsound};
 use crate::SiteId;
+
+/// A history holds another only if the ledger was lost, and a number given out twice, once more.
+const NESTING_MAX: u32 = 32;
+
+/// Reads the records of a [`Record::History`]. A hello is read before its signatures are checked,
+/// so without a bound anyone could overflow a hub's stack.
+pub(super) fn read_nested<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<Record>, D::Error> {
+    thread_local!(static NESTING: Cell<u32> = const { Cell::new(0) });
+    let nesting = NESTING.get();
+    if nesting == NESTING_MAX {
+        return Err(Error::custom("histories are nested too deeply"));
+    }
+    NESTING.set(nesting + 1);
+    let records = Vec::deserialize(input);
+    NESTING.set(nesting);
+    records
+}
 
 impl Governance {
     /// These records, and every one of `other`'s. Nothing of either is left out.
@@ -47,7 +69,7 @@ impl Governance {
         number.expect("hospitals are taken over in the order of their admission")
     }
 
-    fn key_of(&self, site: SiteId) -> &ed25519_dalek::VerifyingKey {
+    fn key_of(&self, site: SiteId) -> &VerifyingKey {
         let key = self.membership.key(site);
         key.expect("only an admitted hospital is removed or succeeded")
     }

@@ -38,7 +38,7 @@ pub enum Record {
     /// A newcomer has used an approved invitation, and is the next site.
     Admission(Admission),
     /// All the records of a lost history of the ledger, whose numbers may mean other hospitals here.
-    History(Vec<Record>),
+    History(#[serde(deserialize_with = "histories::read_nested")] Vec<Record>),
 }
 
 /// What a newcomer learns once it is in the ledger.

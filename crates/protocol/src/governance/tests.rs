@@ -278,6 +278,16 @@ fn another_history_must_be_sound_and_no_site_follows_it_unasked() {
 }
 
 #[test]
+fn histories_that_are_nested_without_end_are_not_read() {
+    let read = |depth| {
+        // Each pair of bytes opens a history of one record.
+        let bytes = [[2, 1].repeat(depth), vec![2, 0]].concat();
+        postcard::from_bytes::<Record>(&bytes).is_ok()
+    };
+    assert_eq!([1_000_000, 3].map(read), [false, true]);
+}
+
+#[test]
 fn a_number_that_its_approvers_did_not_know_cannot_be_removed() {
     let mut governance = founded(3, 1);
     let early = ballot(&governance, remove(4), &[1]);

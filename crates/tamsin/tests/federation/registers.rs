@@ -33,7 +33,7 @@ async fn two_hospitals() -> Result<Cluster> {
     Ok(cluster)
 }
 
-async fn events(site: &Client, action: Action) -> Result<Vec<Event>> {
+pub async fn events(site: &Client, action: Action) -> Result<Vec<Event>> {
     let mut trail = retry(PATIENCE, || site.audit_trail(Timestamp(0))).await?;
     trail.retain(|event| event.action == action);
     Ok(trail)

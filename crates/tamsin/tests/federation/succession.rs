@@ -2,14 +2,19 @@
 
 use std::fs;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use serde_json::json;
-use tamsin_client::{Client, Method};
+use tamsin_client::shapes::Action;
+use tamsin_client::{Client, Error, Method};
+use tamsin_node::SiteConfig;
+use tamsin_protocol::SiteId;
+use tamsin_site::saved_governance;
 use tamsin_testbed::{Cluster, PATIENCE, Spec, complete, erase, eventually};
 
 use crate::TAMSIN;
 use crate::identifiers::{holds, ids, load, refused, try_to_erase};
+use crate::registers::events;
 use crate::support::tamsin;
 
 /// Waits until the site's status has `words` in its trouble.
@@ -109,20 +114,8 @@ async fn two_hospitals_that_were_given_one_number_keep_their_patients_apart() ->
 
     cluster.start("site-1")?;
     cluster.start("riverside")?;
-    trouble(&riverside, "set `site = 4`").await?;
-    cluster.kill("riverside");
-    cluster.edit("riverside", "site.toml", |text| {
-        text.replace("site = 3", "site = 4")
-    })?;
-    cluster.start("riverside")?;
-    let sites = [founder, &lakeside, &riverside, cluster.site(1)];
-    eventually("the recovery", PATIENCE, || async {
-        join_all(sites.map(follow_advice))
-            .await
-            .into_iter()
-            .collect::<Result<()>>()
-    })
-    .await?;
+    renumber(&cluster, &riverside, "riverside", 4).await?;
+    recover(&[founder, &lakeside, &riverside, cluster.site(1)]).await?;
 
     forget(founder, "site-4|123").await?;
     assert!(holds(&lakeside, "123").await? && holds(&riverside, "124").await?);
@@ -137,6 +130,86 @@ async fn two_hospitals_that_were_given_one_number_keep_their_patients_apart() ->
     forget(founder, &format!("{permanent_name}|124")).await?;
     assert!(!holds(&lakeside, "124").await?);
     Ok(())
+}
+
+/// The lost history went on after Riverside had joined as site-4: Quayside joined, and site 3 was
+/// removed. The restored one knows of none of that, and gives number 4 to Lakeside.
+#[tokio::test]
+async fn all_that_followed_a_displaced_newcomer_is_recovered() -> Result<()> {
+    let spec = Spec::new(3).with(["--ids=local", "--approvals=1"]);
+    let cluster = Cluster::launch(TAMSIN, spec).await?;
+    let (founder, run) = (cluster.site(2), |line: &str| tamsin(cluster.dir(), line));
+    load(founder, &["1,1,80", "2,1,90"]).await?;
+    cluster.kill_all();
+    let backup = cluster.backup("hub-1")?;
+    cluster.start("hub-1")?;
+    cluster.start("site-1")?;
+    let riverside = admit(&cluster, "site-1", "--new").await?;
+    load(&riverside, &["1,1,80"]).await?;
+    let quayside = admit(&cluster, "site-1", "--new").await?;
+    load(&quayside, &["1,1,70", "2,1,60"]).await?;
+    let asked = erase(&quayside, &ids(&["site-2|1"])).await?;
+    run("remove site-1 site-3 --yes").succeeds();
+    eventually("site 1 to hear of the removal", PATIENCE, || async {
+        let site = SiteConfig::open(&cluster.dir().join("site-1"))?;
+        let saved = saved_governance(&site).context("nothing is saved")?;
+        ensure!(saved.membership().is_removed(SiteId(3)));
+        Ok(())
+    })
+    .await?;
+
+    cluster.kill_all();
+    for (number, name) in [("site-4", "riverside"), ("site-5", "quayside")] {
+        fs::rename(cluster.dir().join(number), cluster.dir().join(name))?;
+    }
+    cluster.restore("hub-1", &backup)?;
+    for node in ["hub-1", "site-2", "site-3"] {
+        cluster.start(node)?;
+    }
+    run("remove site-2 site-1 --yes").succeeds();
+    let lakeside = admit(&cluster, "site-2", "--new").await?;
+    load(&lakeside, &["1,1,50"]).await?;
+
+    for node in ["site-1", "riverside", "quayside"] {
+        cluster.start(node)?;
+    }
+    renumber(&cluster, &riverside, "riverside", 5).await?;
+    renumber(&cluster, &quayside, "quayside", 6).await?;
+    let (first, removed) = (cluster.site(1), cluster.site(3));
+    recover(&[first, founder, removed, &lakeside, &riverside, &quayside]).await?;
+
+    complete(founder, &asked).await?;
+    forget(founder, "site-6|1").await?;
+    assert!(!holds(&quayside, "1").await? && holds(&quayside, "2").await?);
+    assert!(holds(&riverside, "1").await? && holds(&lakeside, "1").await?);
+    let refusal = try_to_erase(removed, &["site-2|2"]).await;
+    assert!(matches!(refusal, Err(Error::Refused { problem, .. }) if problem.status == 403));
+    let line = eventually("the holder's line", PATIENCE, || async {
+        let lines = events(founder, Action::PatientsErased).await?;
+        lines.into_iter().next().context("none yet")
+    });
+    assert_eq!(line.await?.asked_at_site.as_deref(), Some("site-6"));
+    Ok(())
+}
+
+/// Gives the site in `folder` the number that its status asks for.
+async fn renumber(cluster: &Cluster, site: &Client, folder: &str, number: u16) -> Result<()> {
+    let setting = format!("site = {number}");
+    trouble(site, &format!("set `{setting}`")).await?;
+    cluster.kill(folder);
+    let old_setting = site.name().replace('-', " = ");
+    cluster.edit(folder, "site.toml", |text| {
+        text.replace(&old_setting, &setting)
+    })?;
+    cluster.start(folder)
+}
+
+async fn recover(sites: &[&Client]) -> Result<()> {
+    eventually("the recovery", PATIENCE, || async {
+        let outcomes = join_all(sites.iter().map(|site| follow_advice(site))).await;
+        outcomes.into_iter().collect::<Result<()>>()
+    })
+    .await
 }
 
 /// Consents to a recovery, and accepts whatever the site contests. Fails until the site is in an
