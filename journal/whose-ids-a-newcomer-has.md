@@ -52,8 +52,9 @@ founding, where its numbers mean what they meant, and take over its admissions, 
 make such a history up, so no site follows one until its operator accepts it. Since a join now loses nothing, a site's rule became simpler:
 it refuses any list that lacks a record that it has verified. The fallback that joined only the records of membership is gone.
 
-A receipt now carries the first 8 bytes of its sender's key, and the hub renumbers it on the way back in. That covers a link's author
-and a completion's holder too, and grew the recovery log's record from 96 to 112 bytes.
+A receipt now carries the first 4 bytes of its sender's key, and the hub renumbers it on the way back in. That covers a link's author
+and a completion's holder too, and grew the recovery log's record from 96 to 112 bytes. With 8 bytes a receipt grew in memory, and
+the test of how many a hub will queue for one site failed. Where two keys begin alike and the number fits neither, the sender is unknown.
 
 **Commands.** `tamsin erase DIR 100234` went to the first site that answered. Now a command stays with one site unless it asks otherwise
 (`Target::any_site`), and a local bare id needs a named hospital.

@@ -42,8 +42,9 @@ impl Subject {
     }
 }
 
-/// Enough of an identity key to tell hospitals apart.
-pub type KeyPrefix = [u8; 8];
+/// Enough of an identity key to tell hospitals apart. It is short because a hub holds millions of
+/// receipts in a storm.
+pub type KeyPrefix = [u8; 4];
 
 /// Tells receipts apart.
 pub type ReceiptTag = [u8; 12];
@@ -53,7 +54,7 @@ pub type ReceiptTag = [u8; 12];
 pub struct Receipt {
     /// What was accepted.
     pub subject: Subject,
-    sender: Option<KeyPrefix>,
+    sender: KeyPrefix,
     tag: ReceiptTag,
 }
 
@@ -99,7 +100,7 @@ pub struct ReceiptKey(pub [u8; 32]);
 impl ReceiptKey {
     /// The receipt for `subject`, which has this [`Subject::sender_key`].
     pub fn issue(&self, subject: impl Into<Subject>, sender: Option<KeyPrefix>) -> Receipt {
-        let subject = subject.into();
+        let (subject, sender) = (subject.into(), sender.unwrap_or_default());
         let hash = blake3::keyed_hash(&self.0, &encode(&(subject, sender)));
         let tag = *(hash.as_bytes().first_chunk()).expect("a hash is longer than a tag");
         Receipt {
@@ -112,17 +113,23 @@ impl ReceiptKey {
     /// The subject, if a hub accepted it, with the number that its sender has in `membership`.
     pub(crate) fn redeem(&self, receipt: Receipt, membership: &Membership) -> Option<Subject> {
         let differences = self
-            .issue(receipt.subject, receipt.sender)
+            .issue(receipt.subject, Some(receipt.sender))
             .tag
             .into_iter()
             .zip(receipt.tag)
             .fold(0, |all, (a, b)| all | (a ^ b));
         let mut subject = receipt.subject;
         if let Some(number) = subject.sender_mut() {
-            let sender = membership
+            let senders = membership
                 .all()
-                .find(|(_, key)| key.as_bytes().first_chunk() == receipt.sender.as_ref());
-            *number = sender.map_or(SiteId::UNKNOWN, |(site, _)| site);
+                .filter(|(_, key)| key.as_bytes().starts_with(&receipt.sender));
+            let senders: Vec<SiteId> = senders.map(|(site, _)| site).collect();
+            // Two keys can begin alike, by design if not by chance, and then nobody is guessed.
+            *number = match senders[..] {
+                [only] => only,
+                _ if senders.contains(number) => *number,
+                _ => SiteId::UNKNOWN,
+            };
         }
         (differences == 0).then_some(subject)
     }
