@@ -23,6 +23,8 @@ A refusal is of one stay and not of the request, because a request is written in
 
 ## What did an attack on this find?
 
+*Moving a stay is overturned; see [the second attack](#what-did-a-second-attack-find).*
+
 A first reading from outside reproduced seven bugs, and they had two causes.
 
 **Removal was added to a store that assumed that rows only grow.** The check for lost records asks whether the confirmed rows are among the disk's, so a restored
@@ -51,6 +53,23 @@ This closes what the site "cannot see" above, except for the first part that it 
 A stay's key is a hash of its patient and encounter, so the site could not find a copy under another patient. Frames now also keep a hash of the encounter alone.
 A dropped identifier is the operator's to decide, since a retired number and a mistyped one look alike. Neither an identifier that is dropped nor an Observation that moves is
 noticed if the earlier export is not named.
+
+## What did a second attack find?
+
+A second reader reproduced eight more, with one cause: **the loader had answered each doubt by doing more on its own**, and each automatic step was exact only in the case that prompted it.
+Now it refuses where it cannot be certain, and says what to do.
+
+| finding | now |
+|---|---|
+| After a move, the new patient's erasure was `complete` while a checkpoint trained on the stay served. A restored backup brought the stay back under the former patient. | Moving is deleted. The loader refuses any version of an Encounter with another subject. The site keeps a stay its first patient's, even once emptied, until that patient is erased. |
+| `site-1\|right` hid a copy that `right` would have shown. | The site compares the system's permanent name. |
+| A number that became shared kept its link, and a deleted Patient's links were sent. | Both are dropped identifiers. A deletion is a version of the Patient that has no identifiers. |
+| Older exports undid `--fhir-replace`, which had lowered a cell's count of versions. | A cell that is changed on the sender's word can change again only on the sender's word. |
+| An export with nothing usable succeeded, and with `--fhir-replace` emptied the stays. | It fails before anything is sent. |
+| The trail's line for a replacement was only queued, and `withdrawn` had none. | A load of stays that can remove a value is saved in the trail first. |
+
+We were wrong to think that removing the former copy makes a move exact. An erasure follows pseudonyms, and checkpoints and backups know that copy only by the former patient's.
+Adding one to a replaced cell's count was weighed too. It would refuse the fresh export's own increments for a while, and still admit an old series that is long enough.
 
 ## Whose number is a Patient.id?
 

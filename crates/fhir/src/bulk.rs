@@ -13,14 +13,14 @@ use tamsin_records::{PatientId, Row, Stay};
 
 use crate::chart::{Chart, label};
 use crate::error::ChartError;
-use crate::identity::{Doubts, Identity, identities};
+use crate::identity::{Doubts, Identity, Linked, identities};
 use crate::mapping::Mapping;
 use crate::resources::Patient;
 use crate::server::Server;
 use crate::version::Version;
 
 /// Records filed under the wrong patient would outlive that patient's erasure.
-const MISFILED: &str = "the labels give this encounter to another patient";
+pub(crate) const MISFILED: &str = "the labels give this encounter to another patient";
 
 /// Why an export cannot be loaded. The text names a file and a line, never a patient or a value.
 #[derive(Debug, thiserror::Error)]
@@ -42,9 +42,9 @@ pub enum ExportError {
 
 /// What an export held.
 pub struct Export {
-    /// One for each labelled encounter, and one for each Patient whom it was moved away from. An
-    /// hour has a row for each version that the exports gave it, oldest first, so that a site can
-    /// check the stay against what it holds. A stay that never had a value has one empty row.
+    /// One for each labelled encounter. An hour has a row for each version that the exports gave
+    /// it, oldest first, so that a site can check the stay against what it holds. A stay that never
+    /// had a value has one empty row.
     pub stays: Vec<Stay>,
     /// For each stay, its line in the file of labels.
     pub label_lines: Vec<usize>,
@@ -119,8 +119,8 @@ impl Labels {
     }
 }
 
-/// One encounter's hours under each Patient who has had it, and each hour's versions.
-type Past = BTreeMap<PatientId, BTreeMap<u32, Vec<Row>>>;
+/// One encounter's hours, and each hour's versions.
+type Past = BTreeMap<u32, Vec<Row>>;
 
 /// Reads `exports`, each a list of files: a full export and then its increments, oldest first.
 ///
@@ -134,6 +134,7 @@ pub fn read_export(
     let labels = read_labels(labels_file)?;
     let mut server = Server::new(mapping, &labels);
     let mut pasts = vec![Past::new(); labels.stays.len()];
+    let (mut linked, mut newest) = (Linked::new(), (Vec::new(), Doubts::new()));
     for (number, files) in exports.iter().enumerate() {
         for path in files {
             let shared: Arc<Path> = path.as_path().into();
@@ -146,9 +147,10 @@ pub fn read_export(
             }
         }
         add_versions(&server, &labels, &mut pasts);
+        newest = identities(&server.patients, &mut linked);
     }
 
-    let (identities, doubts) = identities(&server.patients);
+    let (identities, doubts) = newest;
     let mut export = Export {
         stays: Vec::new(),
         label_lines: Vec::new(),
@@ -158,22 +160,19 @@ pub fn read_export(
         doubts,
     };
     check_observations(&server, &mut export)?;
-    for (index, (stay, mut past)) in labels.stays.iter().zip(pasts).enumerate() {
+    for (index, (stay, past)) in labels.stays.iter().zip(pasts).enumerate() {
         let admitted = check_stay(&server, index, stay, labels_file)?;
-        past.entry(stay.patient.clone()).or_default();
-        for (patient, hours) in past {
-            let mut rows = Vec::from_iter(hours.into_values().flatten());
-            if rows.is_empty() {
-                rows.push(Row::empty(1));
-            }
-            label(&mut rows, admitted, stay.onset);
-            export.stays.push(Stay {
-                patient,
-                encounter: stay.encounter.clone(),
-                rows,
-            });
-            export.label_lines.push(stay.line);
+        let mut rows = Vec::from_iter(past.into_values().flatten());
+        if rows.is_empty() {
+            rows.push(Row::empty(1));
         }
+        label(&mut rows, admitted, stay.onset);
+        export.stays.push(Stay {
+            patient: stay.patient.clone(),
+            encounter: stay.encounter.clone(),
+            rows,
+        });
+        export.label_lines.push(stay.line);
     }
     Ok(export)
 }
@@ -192,25 +191,18 @@ fn add_versions(server: &Server, labels: &Labels, pasts: &mut [Past]) {
             && admission.start.is_some()
             && !admission.version.is_withdrawn
         {
-            let named = admission.patient.as_deref().and_then(PatientId::new);
-            let patient = named.unwrap_or_else(|| labels.stays[index].patient.clone());
-            let (located, nobody) = (server.patients.get(patient.expose()), Patient::default());
+            let patient = labels.stays[index].patient.expose();
+            let (located, nobody) = (server.patients.get(patient), Patient::default());
             let person = located.map_or(&nobody, |located| &located.patient);
-            let rows = chart.into_rows(admission.start, person);
-            let hours = past.entry(patient.clone()).or_default();
-            for row in &rows {
-                hours.entry(row.hour).or_default();
+            for row in chart.into_rows(admission.start, person) {
+                past.entry(row.hour).or_default();
+                present.insert(row.hour, row);
             }
-            let by_hour = rows.into_iter().map(|row| (row.hour, row));
-            present.insert(patient, BTreeMap::from_iter(by_hour));
         }
-        for (patient, hours) in past {
-            for (hour, versions) in hours {
-                let row = present.get(patient).and_then(|rows| rows.get(hour));
-                let row = row.copied().unwrap_or(Row::empty(*hour));
-                if versions.last() != Some(&row) {
-                    versions.push(row);
-                }
+        for (hour, versions) in past {
+            let row = present.remove(hour).unwrap_or(Row::empty(*hour));
+            if versions.last() != Some(&row) {
+                versions.push(row);
             }
         }
     }
@@ -274,14 +266,10 @@ fn check_stay(
     }
     // Counting from the first observation instead would shift every hour when an earlier one turned
     // up.
-    let Some((admission, start)) = admission.zip(admission.and_then(|known| known.start)) else {
+    let Some(start) = admission.and_then(|known| known.start) else {
         return Err(lacks("Encounter with a period.start"));
     };
-    let (labelled, version) = (stay.patient.expose(), &admission.version);
-    if admission.patient.as_ref().is_some_and(|id| id != labelled) {
-        return Err(bad_line(&version.path, version.line, MISFILED));
-    }
-    match server.patients.get(labelled) {
+    match server.patients.get(stay.patient.expose()) {
         None => Err(lacks("Patient")),
         Some(located) if located.version.is_withdrawn => {
             let reason = "the server has deleted this Patient, but not the Encounter; erase the \

@@ -3,7 +3,7 @@
 //! A wrong link erases a stranger for good, while a missing one can still be added. So whatever may
 //! belong to two people is left out, and counted, so that somebody can look.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fmt;
 use std::path::Path;
 use std::sync::Arc;
@@ -43,8 +43,8 @@ pub struct Identity {
     /// Those of its identifiers that are this person's alone. Former ones are among them, since
     /// records may still lie under a number that a merge has retired.
     pub identifiers: Vec<Identifier>,
-    /// The Patient's other versions, as far as they have ids or identifiers that this one lacks, and
-    /// with only those. An earlier load may have linked them.
+    /// The ids and identifiers that an earlier load may have linked and this one does not, each with
+    /// a version that had them. The Patient has lost them, shares them now, or is deleted.
     pub dropped: Vec<Identity>,
 }
 
@@ -84,8 +84,15 @@ pub(crate) struct Located {
     pub former: Vec<Located>,
 }
 
-/// The identities of `patients`, which are keyed by their ids.
-pub(crate) fn identities(patients: &BTreeMap<String, Located>) -> (Vec<Identity>, Doubts) {
+/// Each Patient's id with each identifier that the exports read so far would have linked to it.
+pub(crate) type Linked = HashSet<(String, Identifier)>;
+
+/// The identities of `patients`, which are keyed by their ids. Call this after each export, with
+/// the same `linked`.
+pub(crate) fn identities(
+    patients: &BTreeMap<String, Located>,
+    linked: &mut Linked,
+) -> (Vec<Identity>, Doubts) {
     let mut doubts = Doubts::new();
     let mut identities: Vec<Identity> = patients
         .iter()
@@ -106,7 +113,19 @@ pub(crate) fn identities(patients: &BTreeMap<String, Located>) -> (Vec<Identity>
         let is_shared = |identifier: &mut Identifier| carriers.contains_key(identifier);
         for shared in identity.identifiers.extract_if(.., is_shared) {
             count(&mut doubts, Doubt::Shared, &shared.system);
+            if linked.contains(&(identity.id.clone(), shared.clone())) {
+                identity.dropped.push(Identity {
+                    path: Arc::clone(&identity.path),
+                    line: identity.line,
+                    id: identity.id.clone(),
+                    same_as: Vec::new(),
+                    identifiers: vec![shared],
+                    dropped: Vec::new(),
+                });
+            }
         }
+        let kept = identity.identifiers.iter();
+        linked.extend(kept.map(|identifier| (identity.id.clone(), identifier.clone())));
     }
     (identities, doubts)
 }

@@ -6,17 +6,16 @@ use std::collections::{BTreeMap, HashMap};
 
 use jiff::Timestamp;
 
-use crate::bulk::{Labels, Skip, Skipped};
+use crate::bulk::{Labels, MISFILED, Skip, Skipped};
 use crate::chart::Readings;
 use crate::identity::Located;
 use crate::mapping::Mapping;
-use crate::resources::{Observation, Resource, printable};
+use crate::resources::{Observation, Patient, Resource, printable};
 use crate::version::{Deletions, Envelope, Version};
 
 /// The newest version of a labelled Encounter.
 pub(crate) struct Admission {
     pub version: Version,
-    pub patient: Option<String>,
     pub start: Option<Timestamp>,
 }
 
@@ -67,27 +66,16 @@ impl<'a> Server<'a> {
         match resource {
             Resource::Patient(patient) => {
                 let id = patient.id.clone().ok_or("this Patient has no id")?;
-                let mut located = Located {
-                    version,
-                    patient,
-                    former: Vec::new(),
-                };
-                if let Some(mut other) = self.patients.remove(&id) {
-                    if !located.version.supersedes(&other.version)? {
-                        std::mem::swap(&mut located, &mut other);
-                    }
-                    located.former.append(&mut other.former);
-                    located.former.push(other);
-                }
-                self.patients.insert(id, located);
+                self.register(id, patient, version)?;
             }
             Resource::Encounter(encounter) => {
-                let admission = Admission {
-                    version,
-                    patient: encounter.subject.id_of("Patient").map(String::from),
-                    start: encounter.start(),
-                };
-                self.admit(encounter.id.as_deref(), admission)?;
+                let start = encounter.start();
+                let subject = encounter.subject.id_of("Patient");
+                self.admit(
+                    encounter.id.as_deref(),
+                    subject,
+                    Admission { version, start },
+                )?;
             }
             Resource::Bundle(_) => self.delete(text, &version)?,
             _ => self.skip(Skip::Unused(printable(&envelope.resource_type))),
@@ -99,7 +87,29 @@ impl<'a> Server<'a> {
         *self.skipped.entry(reason).or_default() += 1;
     }
 
-    fn admit(&mut self, id: Option<&str>, admission: Admission) -> Result<(), String> {
+    fn register(&mut self, id: String, patient: Patient, version: Version) -> Result<(), String> {
+        let mut located = Located {
+            version,
+            patient,
+            former: Vec::new(),
+        };
+        if let Some(mut other) = self.patients.remove(&id) {
+            if !located.version.supersedes(&other.version)? {
+                std::mem::swap(&mut located, &mut other);
+            }
+            located.former.append(&mut other.former);
+            located.former.push(other);
+        }
+        self.patients.insert(id, located);
+        Ok(())
+    }
+
+    fn admit(
+        &mut self,
+        id: Option<&str>,
+        subject: Option<&str>,
+        admission: Admission,
+    ) -> Result<(), String> {
         let Some(stay) = id.and_then(|id| self.labels.index_of(id)) else {
             self.skip(match admission.version.is_withdrawn {
                 true => Skip::UnlabelledChange,
@@ -107,6 +117,13 @@ impl<'a> Server<'a> {
             });
             return Ok(());
         };
+        // Every version is checked, since an earlier load may have stored the stay under its subject.
+        if subject.is_some_and(|subject| subject != self.labels.stays[stay].patient.expose()) {
+            return Err(format!(
+                "{MISFILED}; correct the labels, or, if the Encounter has moved between Patients, \
+                 take it out of them and see \"Later exports\" in the guide to EHR integration"
+            ));
+        }
         match self.admissions.get(&stay) {
             Some(earlier) if !admission.version.supersedes(&earlier.version)? => {}
             _ => drop(self.admissions.insert(stay, admission)),
@@ -182,16 +199,14 @@ impl<'a> Server<'a> {
                 "Encounter" => {
                     let admission = Admission {
                         version,
-                        patient: None,
                         start: None,
                     };
-                    self.admit(Some(&id), admission)?;
+                    self.admit(Some(&id), None, admission)?;
                 }
                 "Patient" => {
                     self.skip(Skip::DeletedPatient);
-                    if let Some(located) = self.patients.get_mut(&id) {
-                        located.version = version;
-                    }
+                    // A deletion is a version without identifiers or links, so it drops them all.
+                    self.register(id, Patient::default(), version)?;
                 }
                 _ => self.skip(Skip::Unused(printable(&kind))),
             }

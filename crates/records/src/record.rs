@@ -88,6 +88,21 @@ impl Stay {
         hours.filter(counts).count() as u64
     }
 
+    /// Whether, as a whole stay, it withdraws a cell, or an hour's last version lacks a value that an
+    /// earlier one has.
+    pub fn takes_values_back(&self) -> bool {
+        let mut hours = self.rows.chunk_by(|a, b| a.hour == b.hour);
+        hours.any(|versions| {
+            let last = &versions[versions.len() - 1];
+            let mut cells = versions
+                .iter()
+                .flat_map(|row| row.values.iter().zip(&last.values));
+            cells.any(|(&value, last)| {
+                value == Row::WITHDRAWN || (value.is_finite() && !last.is_finite())
+            })
+        })
+    }
+
     /// Its rows, each under its key.
     pub fn records(&self) -> impl Iterator<Item = Record<'_>> {
         self.rows.iter().map(|row| Record {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tamsin_protocol::Pseudonym;
 use tamsin_protocol::hub::CALL_PATIENTS_MAX;
 use tamsin_protocol::site::{ClientRequest, Outcome};
-use tamsin_records::{Batch, Stay};
+use tamsin_records::{Batch, PatientId, Stay};
 use tamsin_unlearn::{Engine, LoadMode, Patient, Scrub, StoredLoad};
 use tokio::task::spawn_blocking;
 
@@ -30,7 +30,7 @@ pub struct LoadCounts {
     pub values_removed: u64,
     /// The first row, counted from 1, of each whole stay that was refused.
     pub refused: Vec<u64>,
-    /// Those of `refused` whose encounter is stored under another patient.
+    /// Those of `refused` whose encounter is or was stored under another patient.
     pub under_another_patient: Vec<u64>,
 }
 
@@ -73,10 +73,18 @@ impl Site {
     /// As [`Self::load`], but each stay takes the place of the stored one, or is refused.
     pub async fn load_whole(
         &self,
-        batch: Batch,
+        mut batch: Batch,
         pseudonyms: Vec<Pseudonym>,
         mode: LoadMode,
     ) -> Result<LoadCounts, Error> {
+        // Encounters are compared within a system, however its name was spelt.
+        let systems = self.known_systems();
+        for stay in &mut batch.stays {
+            if let (Some(system), value) = systems.key(&stay.patient) {
+                stay.patient = PatientId::new(format!("{system}|{value}"))
+                    .expect("neither a system's name nor a value is too long for its part");
+            }
+        }
         let _turn = self.whole_stays_turn.lock().await;
         let (engine, first_rows) = (Arc::clone(&self.engine), batch.first_rows());
         let stays = Vec::from_iter(pseudonyms.into_iter().zip(batch.stays));

@@ -9,6 +9,10 @@ use tamsin_records::{MEASUREMENT_COUNT, Row};
 
 use crate::chart::Chart;
 
+/// The count of a cell that was changed on the sender's word alone. Counts from before and after such
+/// a change are of different series of exports and cannot be compared, so no series outnumbers this.
+const OVERRULED: u32 = u32::MAX;
+
 /// What loads of whole stays have done to a patient's records. It has no measurement's value. It
 /// depends on the order of past loads, so training must never read it.
 #[derive(Clone, Default, PartialEq, Eq)]
@@ -16,7 +20,7 @@ pub struct History {
     /// For each stay and hour that was corrected or removed, how many versions each corrected
     /// column has had. Having no value counts as a version once there has been one.
     pub(crate) versions: BTreeMap<(u128, u32), BTreeMap<u8, u32>>,
-    /// Each stay's [`Secret::visit`](crate::Secret::visit).
+    /// The [`Secret::visit`](crate::Secret::visit) of each stay that has ever had a record.
     pub visits: BTreeMap<u128, u128>,
 }
 
@@ -65,14 +69,14 @@ impl Chart {
                 let is_withdrawn = |row: &Row| row.values[column] == Row::WITHDRAWN;
                 let is_vouched_for = versions.iter().any(is_withdrawn);
                 let is_removed = old.is_some() && new.is_none();
-                let is_informed = is_vouched_for || (has_old && shown > seen);
-                revision.is_blind |= old != new && !is_informed;
+                let is_unproven = old != new && !(has_old && shown > seen);
+                revision.is_blind |= is_unproven && !is_vouched_for;
                 revision.values_removed += u64::from(is_removed);
 
-                let mut count = if old == new { shown.max(seen) } else { shown };
-                if is_removed || is_vouched_for {
-                    count = count.max(2);
-                }
+                let count = match is_unproven || is_vouched_for {
+                    true => OVERRULED,
+                    false => shown.max(seen),
+                };
                 if count > 1 {
                     counts.insert(column as u8, count);
                 }

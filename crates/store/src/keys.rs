@@ -32,7 +32,8 @@ impl Secret {
     }
 
     /// Stands for an encounter's id whoever its patient is. Each identifier system has encounters
-    /// of its own, since two servers may give out the same id.
+    /// of its own, since two servers may give out the same id. The stay's patient must be spelt
+    /// with the permanent name of its system.
     pub fn visit(&self, stay: &Stay) -> u128 {
         let system = stay.patient.split().0.unwrap_or_default();
         self.short_hash("visit", &[system.as_bytes(), stay.encounter.as_bytes()])

@@ -1,6 +1,8 @@
-//! Notices a whole stay that is already stored under another patient.
+//! Notices a whole stay that is, or once was, stored under another patient.
 //!
-//! Such a copy would outlive the erasure of the stay's real patient.
+//! An erasure follows pseudonyms. It would not reach the other patient's copy, nor, once that is
+//! removed, the checkpoints and backups that were made of it. So a stay remains its first patient's
+//! until that patient is erased.
 
 use std::collections::HashMap;
 
@@ -56,10 +58,8 @@ impl Visits {
     }
 }
 
-/// The visits of which a frame has records.
+/// The visits of which a frame has ever had records.
 fn stored_visits(frame: Option<Frame>) -> Vec<u128> {
     let chart = frame.map(|frame| frame.chart_with_history());
-    let chart = chart.unwrap_or_default();
-    let visit = |encounter| chart.history.visits.get(encounter).copied();
-    chart.stays.keys().filter_map(visit).collect()
+    Vec::from_iter(chart.unwrap_or_default().history.visits.into_values())
 }

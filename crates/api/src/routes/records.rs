@@ -63,8 +63,9 @@ pub struct StaysOptions {
 /// Each stay takes the place of the stored one. Several rows of one hour are its versions, oldest
 /// first, and the last counts unless it has no value. A stored value is changed or removed only if
 /// the stay has all its versions since the first, or in CSV the word `withdrawn` in that cell. Any
-/// other stay is left as it was and listed in `refused`, as is one whose encounter is stored under
-/// another patient. The other stays are loaded.
+/// other stay is left as it was and listed in `refused`, as is one whose encounter is or was stored
+/// under another patient. The other stays are loaded. A load that can remove values is in the audit
+/// trail before it acts.
 #[utoipa::path(
     post, path = "/v1/stays", tag = "records", params(StaysOptions),
     request_body(content((Table = "text/csv"), (Table = "application/vnd.apache.parquet"))),
@@ -81,17 +82,22 @@ pub async fn load_stays(
         ..app.columns.schema(Labels::Required)
     };
     let (batch, pseudonyms, room) = read(&app, request, schema).await?;
-    let mode = if options.replace {
-        // Noted first, since a load that fails may already have replaced some.
-        let patients = Vec::from_iter(BTreeSet::from_iter(pseudonyms.iter().copied()));
-        let event = Event::new(Action::StaysReplaced, &caller.name);
-        app.office.note(event.about(patients));
-        LoadMode::ReplaceStays
-    } else {
-        LoadMode::WholeStays
+    let mode = match options.replace {
+        true => LoadMode::ReplaceStays,
+        false => LoadMode::WholeStays,
     };
-    let writing = async move { (app.site.load_whole(batch, pseudonyms, mode).await, room).0 };
-    let loaded = finish(writing).await?;
+    // The site refuses any other stay that would remove a value.
+    let removing = std::iter::zip(&batch.stays, &pseudonyms)
+        .filter(|(stay, _)| options.replace || stay.takes_values_back());
+    let removing = BTreeSet::from_iter(removing.map(|(_, &pseudonym)| pseudonym));
+    let site = app.site.clone();
+    let write = || finish(async move { (site.load_whole(batch, pseudonyms, mode).await, room).0 });
+    let loaded = if removing.is_empty() {
+        write().await?
+    } else {
+        let event = Event::new(Action::StaysReplaced, &caller.name);
+        on_record(&app, event.about(Vec::from_iter(removing)), write).await?
+    };
     Ok(Json(StaysReply {
         records: counted(&loaded),
         values_removed: loaded.values_removed,

@@ -157,7 +157,7 @@ pub enum Action {
     Exported,
     /// Missing records were given up.
     WrittenOff,
-    /// Someone vouched for whole stays of these patients, to replace whatever was stored of them.
+    /// Someone sent whole stays of these patients that can remove stored values.
     StaysReplaced,
     /// A change to the federation was proposed.
     Proposed,

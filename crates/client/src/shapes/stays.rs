@@ -16,6 +16,6 @@ pub struct StaysReply {
     /// `under_another_patient`, it would change a stored value whose past it does not show. The site
     /// left those stays as they were.
     pub refused: Vec<u64>,
-    /// Those of `refused` whose encounter is stored under another patient. Remove that copy first.
+    /// Those of `refused` whose encounter is or was stored under another patient, who is not erased.
     pub under_another_patient: Vec<u64>,
 }

@@ -45,6 +45,11 @@ fn encounter(id: &str, patient: &str) -> Value {
     })
 }
 
+fn deletion(url: &str) -> Value {
+    let entry = json!({"request": {"method": "DELETE", "url": url}});
+    json!({"resourceType": "Bundle", "type": "transaction", "entry": [entry]})
+}
+
 async fn hospital() -> Result<Cluster> {
     let spec = Spec::new(1).with(["--ids=local"]).with(SMALL_LAYOUT);
     Cluster::launch(crate::TAMSIN, spec).await
@@ -107,12 +112,10 @@ async fn an_increment_is_refused_alone_and_merged_after_its_full_export() -> Res
     let bare_retraction = json!({
         "resourceType": "Observation", "id": "late", "status": "entered-in-error", "code": {},
     });
-    for alone in [
-        &increment[..1],
-        &increment[1..2],
-        &[next_hour],
-        &[bare_retraction],
-    ] {
+    for alone in [&increment[1..2], &[bare_retraction]] {
+        load(&cluster, &[alone], "").fails(1, "no Observation was usable");
+    }
+    for alone in [&increment[..1], &[next_hour]] {
         load(&cluster, &[alone], "").fails(1, "1 stays were NOT loaded (../labels.csv, line 2)");
     }
     assert_holds(site, &["1,181,", "3,,9"]).await?;
@@ -138,7 +141,7 @@ async fn an_increment_is_refused_alone_and_merged_after_its_full_export() -> Res
     let replaced = trail
         .iter()
         .filter(|event| event.action == Action::StaysReplaced);
-    assert_eq!(Vec::from_iter(replaced.map(|event| event.count)), [1]);
+    assert_eq!(Vec::from_iter(replaced.map(|event| event.count)), [1, 1]);
     Ok(())
 }
 
@@ -177,15 +180,13 @@ async fn a_retraction_counts_however_it_comes_or_the_load_is_refused() -> Result
     let mut timed = lactate.clone();
     timed["meta"] = json!({"lastUpdated": "2026-03-01T20:00:00Z"});
     let full = [observation("pulse", "08:10", PULSE, 90.0), timed];
-    let deletion = |url| {
-        let entry = json!({"request": {"method": "DELETE", "url": url}});
-        json!({"resourceType": "Bundle", "type": "transaction", "entry": [entry]})
-    };
     for retraction in [in_error(lactate), deletion("Observation/lactate")] {
-        load(&cluster, &[&full], " --fhir-replace").succeeds();
+        let cluster = hospital().await?;
+        load(&cluster, &[&full], "").succeeds();
         load(&cluster, &[&full, &[retraction]], "").fails(0, "Removed 3 stored values");
         assert_holds(cluster.site(1), &["1,90,"]).await?;
     }
+    load(&cluster, &[&full], "").succeeds();
     load(&cluster, &[&full, &[deletion("Encounter/e")]], "").succeeds();
     assert_eq!(holds(cluster.site(1), &["p"]).await?, [false]);
 
@@ -197,6 +198,7 @@ async fn a_retraction_counts_however_it_comes_or_the_load_is_refused() -> Result
     load(&cluster, &[&full], " ../packed").fails(1, "Observation.ndjson.gz is not an .ndjson");
 
     let unused = [
+        observation("usable", "12:10", PULSE, 70.0),
         observation("ambulance", "07:50", PULSE, 99.0),
         json!({"resourceType": "Condition"}),
         deletion("Observation/unknown"),
@@ -213,7 +215,8 @@ async fn a_retraction_counts_however_it_comes_or_the_load_is_refused() -> Result
 }
 
 #[tokio::test]
-async fn a_stay_that_moves_to_another_patient_leaves_no_copy() -> Result<()> {
+async fn a_stay_that_moves_to_another_patient_is_refused_until_the_former_is_erased() -> Result<()>
+{
     let cluster = hospital().await?;
     let [wrong, right] = ["a", "b"].map(|id| {
         let pulse = observation("pulse", "08:10", PULSE, 133.0);
@@ -223,9 +226,17 @@ async fn a_stay_that_moves_to_another_patient_leaves_no_copy() -> Result<()> {
     cluster.kill("site-1");
     cluster.start_all().await?;
     import(&cluster, &[&right], "b,e,\n", " --fhir-replace").fails(1, "under other patients");
+    for (labels, flags) in [
+        ("a,e,\n", ""),
+        ("b,e,\n", ""),
+        ("b,e,\n", " --fhir-replace"),
+    ] {
+        import(&cluster, &[&wrong, &right], labels, flags).fails(1, "has moved between Patients");
+    }
     assert_eq!(holds(cluster.site(1), &["a", "b"]).await?, [true, false]);
 
-    import(&cluster, &[&wrong, &right], "b,e,\n", "").succeeds();
+    forget(&cluster, "a").await?;
+    import(&cluster, &[&right], "b,e,\n", "").succeeds();
     assert_eq!(holds(cluster.site(1), &["a", "b"]).await?, [false, true]);
     forget(&cluster, "b").await?;
     assert_eq!(cluster.site(1).status().await?.records, 0);
@@ -251,4 +262,68 @@ async fn a_corrected_number_does_not_join_its_real_owner_to_a_stranger() -> Resu
     forget(&cluster, "urn:mrn|M-1010").await?;
     assert_eq!(holds(cluster.site(1), &["a"]).await?, [false]);
     Ok(())
+}
+
+#[tokio::test]
+async fn a_number_that_a_second_patient_turns_out_to_carry_is_a_dropped_one() -> Result<()> {
+    let cluster = hospital().await?;
+    let pulse = observation("pulse", "08:10", PULSE, 90.0);
+    let full = [patient("a", Some("M-1001")), encounter("e", "a"), pulse];
+    let mut owner = patient("b", Some("M-1001"));
+    owner["birthDate"] = json!("1990-09-09");
+    import(&cluster, &[&full], "a,e,\n", "").succeeds();
+    let both = [&full[..], &[owner]];
+    import(&cluster, &both, "a,e,\n", "").fails(1, "../z/output/all.ndjson, line 1: urn:mrn");
+    import(&cluster, &both, "a,e,\n", " --fhir-dropped-ids withdraw").succeeds();
+    forget(&cluster, "urn:mrn|M-1001").await?;
+    assert_eq!(holds(cluster.site(1), &["a"]).await?, [true]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_deleted_patients_links_are_dropped_and_never_sent() -> Result<()> {
+    let cluster = hospital().await?;
+    let replaces = |id| json!({"type": "replaces", "other": {"reference": id}});
+    let mut merged = patient("merged", None);
+    merged["link"] = json!([replaces("Patient/p"), replaces("Patient/q")]);
+    let pulse = observation("pulse", "08:10", PULSE, 90.0);
+    let deleted = deletion("Patient/merged");
+    let deletion_first = [deleted.clone(), merged.clone(), pulse.clone()];
+    for exports in [&[&[merged, pulse][..], &[deleted]][..], &[&deletion_first]] {
+        load(&cluster, exports, "").fails(1, "Patient.link");
+        load(&cluster, exports, " --fhir-dropped-ids keep").succeeds();
+    }
+    forget(&cluster, "q").await?;
+    assert_eq!(holds(cluster.site(1), &["p"]).await?, [true]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn older_exports_cannot_undo_a_replacement() -> Result<()> {
+    let cluster = hospital().await?;
+    let right = observation("right", "08:10", PULSE, 80.0);
+    let wrong = observation("wrong", "08:40", PULSE, 180.0);
+    let older = [&[right.clone()][..], &[wrong.clone()]];
+    let fresh = [right, in_error(wrong)];
+    load(&cluster, &older, "").succeeds();
+    load(&cluster, &[&fresh], " --fhir-replace").succeeds();
+    load(&cluster, &older, "").fails(1, "an older export");
+    assert_holds(cluster.site(1), &["1,80,"]).await?;
+
+    let next_hour = [observation("next", "09:10", PULSE, 85.0)];
+    load(&cluster, &[&fresh, &next_hour], "").succeeds();
+    load(&cluster, &older, "").fails(1, "an older export");
+    assert_holds(cluster.site(1), &["1,80,", "2,85,"]).await
+}
+
+#[tokio::test]
+async fn an_export_without_a_usable_observation_fails_and_removes_nothing() -> Result<()> {
+    let cluster = hospital().await?;
+    let mut pulse = observation("pulse", "08:10", PULSE, 80.0);
+    load(&cluster, &[&[pulse.clone()]], "").succeeds();
+    pulse["encounter"] = json!({"reference": "urn:uuid:e"});
+    for export in [&[pulse][..], &[]] {
+        load(&cluster, &[export], " --fhir-replace").fails(1, "no Observation was usable");
+    }
+    assert_holds(cluster.site(1), &["1,80,"]).await
 }

@@ -1,7 +1,7 @@
 //! Removing values keeps the promises that were made of a store which only grows.
 
 use anyhow::Result;
-use tamsin_client::shapes::{Outcome, StaysReply};
+use tamsin_client::shapes::{Action, Outcome, StaysReply, Timestamp};
 use tamsin_client::{Client, retry};
 use tamsin_records::{Columns, Format, Labels, Schema, parse};
 use tamsin_testbed::{Cluster, PATIENCE, Spec, complete};
@@ -15,15 +15,19 @@ async fn hospital(flags: &[&str]) -> Result<Cluster> {
 }
 
 async fn send(site: &Client, rows: &str) -> Result<StaysReply> {
+    let reply = offer(site, rows, false).await?;
+    assert!(reply.refused.is_empty());
+    Ok(reply)
+}
+
+async fn offer(site: &Client, rows: &str, replace: bool) -> Result<StaysReply> {
     let schema = Schema {
         whole_stays: true,
         ..Columns::default().schema(Labels::Required)
     };
     let table = format!("patient_id,encounter_id,hour,HR,SepsisLabel\n{rows}");
     let stays = parse(Format::Csv, table.into(), schema)?.stays;
-    let reply = retry(PATIENCE, || site.load_whole_stays(&stays, false)).await?;
-    assert!(reply.refused.is_empty());
-    Ok(reply)
+    Ok(retry(PATIENCE, || site.load_whole_stays(&stays, replace)).await?)
 }
 
 #[tokio::test]
@@ -88,5 +92,43 @@ async fn a_stay_without_values_does_not_make_the_site_a_holder() -> Result<()> {
     let id = forget(&cluster, "p").await?;
     let erasure = complete(site, &[id]).await?.remove(0);
     assert_eq!(erasure.outcome, Some(Outcome::NotFound));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_stay_goes_to_no_other_patient_however_spelt_even_once_it_is_emptied() -> Result<()> {
+    let cluster = hospital(&["--ids=local"]).await?;
+    let site = cluster.site(1);
+    for first in ["wrong,e,1,140,0\n", "wrong,e,1,withdrawn,0\n"] {
+        send(site, first).await?;
+        cluster.kill("site-1");
+        cluster.start_all().await?;
+        for right in ["right", "site-1|right"] {
+            let reply = offer(site, &format!("{right},e,1,140,0\n"), true).await?;
+            assert_eq!(reply.under_another_patient, [1], "{right} after {first}");
+        }
+    }
+    assert_eq!(site.status().await?.records, 0);
+    Ok(())
+}
+
+#[tokio::test]
+async fn each_way_to_remove_a_value_is_in_the_trail_of_a_site_that_dies_at_once() -> Result<()> {
+    let cluster = hospital(&[]).await?;
+    let site = cluster.site(1);
+    send(site, "p,e1,1,80,0\np,e2,1,80,0\np,e3,1,80,0\n").await?;
+    let removals = [
+        ("p,e1,1,,0\n", true),
+        ("p,e2,1,withdrawn,0\n", false),
+        ("p,e3,1,80,0\np,e3,1,,0\n", false),
+    ];
+    for (earlier, (rows, replace)) in removals.into_iter().enumerate() {
+        assert_eq!(offer(site, rows, replace).await?.values_removed, 1);
+        cluster.kill("site-1");
+        cluster.start_all().await?;
+        let mut trail = retry(PATIENCE, || site.audit_trail(Timestamp(0))).await?;
+        trail.retain(|event| event.action == Action::StaysReplaced);
+        assert!(trail.len() > earlier, "no line for {rows}");
+    }
     Ok(())
 }

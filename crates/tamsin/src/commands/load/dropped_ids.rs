@@ -1,4 +1,5 @@
-//! Identifiers that a Patient had in one export, and no longer has.
+//! Identifiers that earlier exports would link and the newest would not: the Patient has lost them,
+//! now shares them with another, or is deleted.
 //!
 //! A mistyped number is a stranger's, who would be erased with the patient. A retired number may
 //! still have the patient's records under it. The export does not say which it is, so the operator
@@ -50,8 +51,8 @@ pub fn links_to_withdraw(links: Vec<Person>, choice: Option<DroppedIds>) -> Resu
         return Ok(links);
     }
     let found = format!(
-        "{} identifiers are gone from their Patients' newest versions, and an earlier load may have \
-         linked them:{}",
+        "{} identifiers are gone from their Patients, are now shared with other Patients, or are \
+         of deleted Patients, and an earlier load may have linked them:{}",
         places.len(),
         String::from_iter(places.iter().take(PLACES_SHOWN).map(String::as_str))
     );

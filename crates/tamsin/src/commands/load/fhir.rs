@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use tamsin_client::shapes::{SystemDeclaration, Systems as KnownSystems};
 use tamsin_client::{Client, retry};
-use tamsin_fhir::{Export, Identity, Mapping, read_export};
+use tamsin_fhir::{Export, Identity, Mapping, Skip, read_export};
 use tamsin_protocol::systems::{NAMES_A_SITE_MAX, SHARED};
 use tamsin_records::{PatientId, Row, Stay};
 
@@ -36,8 +36,8 @@ pub struct Args {
     /// change or remove any stored value of those stays. Never pass this with an increment alone
     #[arg(long, requires = "fhir_labels")]
     pub fhir_replace: bool,
-    /// What to do about the link to an identifier that a Patient had in one export, and no longer
-    /// has [default: refuse to load]
+    /// What to do about the link to an identifier that a Patient has lost, now shares with another,
+    /// or had until it was deleted [default: refuse to load]
     #[arg(long, value_name = "CHOICE", requires = "fhir_labels")]
     fhir_dropped_ids: Option<DroppedIds>,
     #[command(flatten)]
@@ -69,7 +69,8 @@ impl Args {
             None => Mapping::of_site(folder, site.columns())?,
         };
         let mut export = read_export(&list_exports(paths, labels)?, labels, &mapping)?;
-        report_what_is_skipped(&export)?;
+        report_what_is_skipped(&export);
+        ensure_usable(&export)?;
 
         let known = retry(PATIENCE, || site.systems()).await?;
         let mut persons: Vec<Person> = export.identities.iter().map(|it| self.person(it)).collect();
@@ -205,7 +206,7 @@ async fn declare(site: &Client, systems: &BTreeSet<String>) -> Result<()> {
     Ok(())
 }
 
-fn report_what_is_skipped(export: &Export) -> Result<()> {
+fn report_what_is_skipped(export: &Export) {
     if !export.skipped.is_empty() {
         eprintln!("Skipping:");
         for (reason, count) in &export.skipped {
@@ -213,7 +214,9 @@ fn report_what_is_skipped(export: &Export) -> Result<()> {
         }
     }
     if !export.doubts.is_empty() {
-        eprintln!("Not linking these identifiers, so erasing by one of them will find nobody:");
+        eprintln!(
+            "Not linking these identifiers, so erasing by one of them finds nobody, unless it was linked before:"
+        );
         for ((doubt, system), count) in &export.doubts {
             eprintln!("{count:>10}  {system} ({doubt})");
         }
@@ -225,15 +228,21 @@ fn report_what_is_skipped(export: &Export) -> Result<()> {
         for (code, count) in skipped {
             eprintln!("{count:>10}  {code}");
         }
-        let is_blank = |row: &Row| row.values.iter().all(|value| value.is_nan());
-        ensure!(
-            !export
-                .stays
-                .iter()
-                .flat_map(|stay| &stay.rows)
-                .all(is_blank),
-            "every value was skipped; add your codes to fhir.toml, and name it with --fhir-mapping"
-        );
     }
+}
+
+/// Stays without values would empty the stored ones, so an export that gives no value is refused.
+/// One that has neither labels nor Observations only brings links.
+fn ensure_usable(export: &Export) -> Result<()> {
+    let mut rows = export.stays.iter().flat_map(|stay| &stay.rows);
+    let is_only_links =
+        export.stays.is_empty() && !export.skipped.contains_key(&Skip::UnlabelledObservation);
+    ensure!(
+        is_only_links || rows.any(Row::has_values),
+        "no Observation was usable, so nothing was loaded or removed. Each must name a labelled \
+         encounter as Encounter/ID. If every value was skipped for its code, add your codes to \
+         fhir.toml, and name it with --fhir-mapping. If this is an increment, name the full export \
+         first"
+    );
     Ok(())
 }

@@ -33,10 +33,7 @@ pub async fn upload(site: &Client, export: Export, replace: bool) -> Result<(Loa
     let (mut total, mut values_removed, mut refused) =
         (LoadReply::default(), 0, Refused::default());
     let bar = progress::bar("stays loaded", Some(export.stays.len() as u64));
-    // A stay that has moved must leave its former patient before the site takes it for the new one.
-    let (emptied, others): (Vec<_>, Vec<_>) = std::iter::zip(export.stays, export.label_lines)
-        .partition(|(stay, _)| stay.records_that_count() == 0);
-    for (stays, lines) in requests(emptied).into_iter().chain(requests(others)) {
+    for (stays, lines) in requests(export) {
         let reply = retry(PATIENCE, || site.load_whole_stays(&stays, replace)).await?;
         total = add(total, reply.records);
         values_removed += reply.values_removed;
@@ -57,9 +54,9 @@ pub async fn upload(site: &Client, export: Export, replace: bool) -> Result<(Loa
 }
 
 /// Each request's stays, and their lines by their first rows in the request.
-fn requests(stays: Vec<(Stay, usize)>) -> Vec<(Vec<Stay>, BTreeMap<u64, usize>)> {
+fn requests(export: Export) -> Vec<(Vec<Stay>, BTreeMap<u64, usize>)> {
     let (mut requests, mut rows) = (Vec::<(Vec<_>, BTreeMap<_, _>)>::new(), 0);
-    for (stay, line) in stays {
+    for (stay, line) in std::iter::zip(export.stays, export.label_lines) {
         let (mut stays, mut lines) = requests
             .pop_if(|_| rows <= REQUEST_ROWS)
             .unwrap_or_default();
@@ -79,11 +76,11 @@ impl Refused {
         let blind = "they would change or remove values that the site has from exports which were \
             not named, as an increment alone or an older export would. Name the full export and \
             then every increment since, oldest first. If what you named is whole and is the newest, \
-            pass --fhir-replace";
-        let moved = "the site has these encounters under other patients, and that copy would outlive \
-            an erasure. Name the export that loaded them first, and then this one. If that export \
-            is gone, send one row without values for the former patient and the encounter to POST \
-            /v1/stays?replace=true";
+            pass --fhir-replace. A value that --fhir-replace has changed needs that flag to change \
+            again";
+        let moved = "the site has had these encounters under other patients, and never moves a \
+            stay, since erasing the new patient would not reach what the former one's copy left. \
+            Take them out of the labels, and see \"Later exports\" in the guide to EHR integration";
         let mut text = String::new();
         for (lines, reason) in [(&self.blind, blind), (&self.under_another_patient, moved)] {
             if !lines.is_empty() {
