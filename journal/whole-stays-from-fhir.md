@@ -65,7 +65,7 @@ Now it refuses where it cannot be certain, and says what to do.
 | `site-1\|right` hid a copy that `right` would have shown. | The site compares the system's permanent name. |
 | A number that became shared kept its link, and a deleted Patient's links were sent. | Both are dropped identifiers. A deletion is a version of the Patient that has no identifiers. |
 | Older exports undid `--fhir-replace`, which had lowered a cell's count of versions. | A cell that is changed on the sender's word can change again only on the sender's word. |
-| An export with nothing usable succeeded, and with `--fhir-replace` emptied the stays. | It fails before anything is sent. |
+| An export with nothing usable succeeded, and with `--fhir-replace` emptied the stays. | It fails before anything is sent. With that flag, so does one labelled stay that has neither a value nor a retraction. |
 | The trail's line for a replacement was only queued, and `withdrawn` had none. | A load of stays that can remove a value is saved in the trail first. |
 
 We were wrong to think that removing the former copy makes a move exact. An erasure follows pseudonyms, and checkpoints and backups know that copy only by the former patient's.

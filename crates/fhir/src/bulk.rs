@@ -1,6 +1,6 @@
 //! A series of FHIR bulk exports (NDJSON) and a file of labels, as stays to load.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fmt;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader};
@@ -48,6 +48,8 @@ pub struct Export {
     pub stays: Vec<Stay>,
     /// For each stay, its line in the file of labels.
     pub label_lines: Vec<usize>,
+    /// The lines of those stays for which the exports have neither a value nor a retraction.
+    pub unobserved_lines: Vec<usize>,
     /// What else was left out.
     pub skipped: Skipped,
     /// How many values were left out under each code, because the mapping lacks it or they are not
@@ -154,17 +156,31 @@ pub fn read_export(
     let mut export = Export {
         stays: Vec::new(),
         label_lines: Vec::new(),
+        unobserved_lines: Vec::new(),
         skipped: std::mem::take(&mut server.skipped),
         skipped_codes: BTreeMap::new(),
         identities,
         doubts,
     };
     check_observations(&server, &mut export)?;
+    let observations = server
+        .observations
+        .iter()
+        .filter(|observed| observed.version.is_withdrawn);
+    let mut retracted: HashSet<usize> = observations.filter_map(|observed| observed.stay).collect();
+    let admissions = server
+        .admissions
+        .iter()
+        .filter(|(_, admission)| admission.version.is_withdrawn);
+    retracted.extend(admissions.map(|(&stay, _)| stay));
     for (index, (stay, past)) in labels.stays.iter().zip(pasts).enumerate() {
         let admitted = check_stay(&server, index, stay, labels_file)?;
         let mut rows = Vec::from_iter(past.into_values().flatten());
         if rows.is_empty() {
             rows.push(Row::empty(1));
+            export
+                .unobserved_lines
+                .extend((!retracted.contains(&index)).then_some(stay.line));
         }
         label(&mut rows, admitted, stay.onset);
         export.stays.push(Stay {

@@ -157,7 +157,7 @@ async fn only_exports_that_know_a_values_past_can_change_it() -> Result<()> {
     load(&cluster, &[&full, &monday], "").succeeds();
     let amended = [observation("early", "08:10", PULSE, 85.0)];
     let retracted = [in_error(early)];
-    load(&cluster, &[&retracted], "").fails(1, "NOT loaded");
+    load(&cluster, &[&retracted], "").fails(1, "no Observation was usable");
     load(&cluster, &[&amended], "").fails(1, "NOT loaded");
     load(&cluster, &[&amended, &retracted], "").fails(1, "NOT loaded");
     assert_holds(cluster.site(1), &["1,140,"]).await?;
@@ -325,5 +325,15 @@ async fn an_export_without_a_usable_observation_fails_and_removes_nothing() -> R
     for export in [&[pulse][..], &[]] {
         load(&cluster, &[export], " --fhir-replace").fails(1, "no Observation was usable");
     }
+    let mut elsewhere = observation("elsewhere", "08:10", PULSE, 70.0);
+    elsewhere["encounter"] = json!({"reference": "Encounter/f"});
+    let export = [
+        patient("p", None),
+        encounter("e", "p"),
+        encounter("f", "p"),
+        elsewhere,
+    ];
+    import(&cluster, &[&export], "p,e,\np,f,\n", " --fhir-replace")
+        .fails(1, "line 2: --fhir-replace would empty");
     assert_holds(cluster.site(1), &["1,80,"]).await
 }

@@ -71,6 +71,15 @@ impl Args {
         let mut export = read_export(&list_exports(paths, labels)?, labels, &mapping)?;
         report_what_is_skipped(&export);
         ensure_usable(&export)?;
+        if let (true, Some(line)) = (self.fhir_replace, export.unobserved_lines.first()) {
+            bail!(
+                "{}, line {line}: --fhir-replace would empty this stay, for which the export has \
+                 neither a usable Observation nor a retraction ({} such stays in all); mend the \
+                 export, or take those lines out",
+                labels.display(),
+                export.unobserved_lines.len()
+            );
+        }
 
         let known = retry(PATIENCE, || site.systems()).await?;
         let mut persons: Vec<Person> = export.identities.iter().map(|it| self.person(it)).collect();
