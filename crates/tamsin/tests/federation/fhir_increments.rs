@@ -303,7 +303,8 @@ async fn older_exports_cannot_undo_a_replacement() -> Result<()> {
     let cluster = hospital().await?;
     let right = observation("right", "08:10", PULSE, 80.0);
     let wrong = observation("wrong", "08:40", PULSE, 180.0);
-    let older = [&[right.clone()][..], &[wrong.clone()]];
+    let (full, monday) = ([right.clone()], [wrong.clone()]);
+    let older = [&full[..], &monday];
     let fresh = [right, in_error(wrong)];
     load(&cluster, &older, "").succeeds();
     load(&cluster, &[&fresh], " --fhir-replace").succeeds();
