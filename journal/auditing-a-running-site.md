@@ -58,6 +58,22 @@ A checkpoint must have the state that its label names and nothing more, and a ma
 could show that they hide nothing. They are searched for frames at every offset and for a checkpoint's label at either end, and the report names them as taken on trust.
 The price is that a new kind of file in `data/` fails every audit until the survey is told of it.
 
+## Does the report claim more than was checked?
+
+A second outside reader found that it did, as [a card](when-a-risk-is-doubtful.md#a-card-claimed-more-than-was-checked) did. The audit of one certificate looked for the checkpoints that this
+certificate names, and signed "It has kept no retired checkpoint" while those of another erasure lay on disk. And "every bit agrees" was said over an erased patient's records in three places that were read and never judged.
+
+| where | now |
+|---|---|
+| The padding after a frame, up to 15 bytes each | Must be zeros. The frame stays intact, so rot there costs no patient, and a restart wipes it. |
+| A checkpoint's second label | The file must be the very bytes that its first label and its state encode to. |
+| A superseded frame, with a stay that has since moved to another patient | Must be gone. |
+
+Requiring that a superseded frame be of a patient who is held would not do: the stay's former patient was. Failing on any such frame would accuse an honest site, which wipes them at its next
+upkeep. So a site now wipes them before it answers a challenge, and the auditor counts only those that were superseded before an answer and are still there after it. That takes a second scan, and only if the first found any.
+
+A site holds its own key, so it can write any notes or label that it likes, or file a stay under another identifier. No test of form rules that out, and every report now says so under *Taken on trust*.
+
 ## What the tests taught
 
 The binary has no switch for cheating. The tests edit a site's files instead; "attests without retraining" is the old

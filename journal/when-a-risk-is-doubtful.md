@@ -41,3 +41,13 @@ vital sign or laboratory result. That warns of 348 real stays, or 1.15%. Twelve 
 Two kinds of dropped data get a line of text and no warning: observations from over 24 hours before admission that do not name this encounter, and LOINC codes that the model does not take.
 The prefetch asks for all of a patient's vital signs and laboratory results, so nearly every chart has both, and a warning on every card would hide the real ones. Asking only for this
 encounter's observations would instead lose, unseen, the results that name no encounter. We have no real FHIR charts, so the share of cards that warn is not measured.
+
+## A card claimed more than was checked
+
+A second outside reader found more, with the cause that [the audit's report](auditing-a-running-site.md#does-the-report-claim-more-than-was-checked) had: the absence of a warning said more than had been checked.
+
+- **A card never looked at the clock.** A stay ended at its newest reading, so an open encounter with nothing for three days had a calm card, and a reading stamped in the future took the place of the true latest one.
+  Now eight hours without a reading warn, counted to the encounter's end if that has passed, and otherwise to the site's clock. A reading over five minutes ahead is left out with a warning; the five minutes are a guess at the skew of clocks.
+  Adding an empty row at the present hour would have given the same warning, but the risk of an unchanged chart would then drift, and differ from that of the same hours sent to `/v1/predict`.
+- **Any Observation with a component and no Quantity passed for a panel,** so a heart rate sent as an integer beside a body position vanished. An Observation whose own code is a measurement is now a panel only if a component gives that measurement.
+- **A batch flagged only the row of a value that was left out,** though the later risks of that stay lack it too, and the same hour asked for alone was warned. Those rows are now listed. The price is that the list shows only a stay's first bad cell of each column.

@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+from datetime import datetime, timedelta, timezone
 
 import pytest
 from federation import ROOT, TAMSIN, eventually, tamsin
@@ -11,13 +12,14 @@ from fhir.resources.R4B.observation import Observation
 from fhir.resources.R4B.patient import Patient
 
 PATIENT = Patient(id="p1", gender="female", birthDate="1950-06-01")
+END = {"end": "2026-03-01T10:00:00Z"}
 ENCOUNTER = Encounter.model_validate(
     {
         "id": "e1",
-        "status": "in-progress",
+        "status": "finished",
         "class": {"code": "IMP"},
         "subject": {"reference": "Patient/p1"},
-        "period": {"start": "2026-03-01T08:00:00+01:00"},
+        "period": {"start": "2026-03-01T08:00:00+01:00", **END},
     }
 )
 
@@ -161,8 +163,8 @@ def test_a_doubtful_risk_is_a_card_that_says_why(net):
 
     for part, change, code in [
         ("patient", {"birthDate": "2026-02-01"}, "outside_population"),
-        ("encounter", {"period": {"start": "2026-02-27T08:00:00Z"}}, "missing_history"),
-        ("encounter", {"period": {}}, "missing_history"),
+        ("encounter", {"period": {"start": "2026-02-27T08:00:00Z", **END}}, "missing_history"),
+        ("encounter", {"period": END}, "missing_history"),
         ("observations", {"link": [{"relation": "next", "url": "https://ehr.example/2"}]}, "missing_history"),
     ]:
         assert warned(view(net, CHART, lambda prefetch: prefetch[part].update(change))) == [(code, None)]
@@ -193,7 +195,7 @@ def test_nothing_that_is_dropped_foreign_or_unread_leaves_a_card_without_a_warni
             changed("observations", meta={"tag": [{"code": "SUBSETTED"}]}),
         ],
         "outside_stay": [
-            changed("encounter", period={"start": "2026-03-01T07:30:00Z"}),
+            changed("encounter", period={"start": "2026-03-01T07:30:00Z", **END}),
             with_reading(encounter={"reference": "Encounter/another"}),
             with_reading(encounter=None, effectiveDateTime="2026-03-01T05:00:00Z"),
             with_reading(effectiveDateTime="2026-02-01T05:00:00Z"),
@@ -208,12 +210,41 @@ def test_nothing_that_is_dropped_foreign_or_unread_leaves_a_card_without_a_warni
             with_entry({"fullUrl": "Observation/7"}),
             with_reading(resourceType="DiagnosticReport"),
             with_reading(code={"text": "lactate"}),
+            with_reading(valueQuantity=None, valueInteger=9, component=[{"code": loinc("8361-8")}]),
         ],
     }
     for code, doubtful in cards.items():
         for card in doubtful:
             assert card["indicator"] == "warning"
             assert [warning["code"] for warning in card["extension"]["tamsin.prediction"]["warnings"]] == [code]
+
+
+def test_a_card_warns_of_a_stale_chart_and_leaves_out_a_reading_from_the_future(net):
+    now = datetime.now(timezone.utc)
+
+    def card(period, rates):
+        """Times are in hours from now. Gives the risk and the codes of its warnings."""
+        chart = [observation("09:00", measured(["8867-4"], rate, "/min")) for rate in rates.values()]
+        for reading, hours in zip(chart, rates):
+            reading.effectiveDateTime = now + timedelta(hours=hours)
+        times = {key: (now + timedelta(hours=hours)).isoformat() for key, hours in period.items()}
+        shown = view(net, chart, lambda prefetch: prefetch["encounter"].update(period=times))
+        prediction = shown["extension"]["tamsin.prediction"]
+        assert ("This encounter ended" in shown["detail"]) == (period.get("end", 0) < 0)
+        return prediction["risk"], [warning["code"] for warning in prediction.get("warnings", [])]
+
+    for period, codes in [
+        ({"start": -75}, ["missing_history"]),
+        ({"start": -75, "end": 24}, ["missing_history"]),
+        ({"start": -75, "end": -60}, ["missing_history"]),
+        ({"start": -75, "end": -70}, []),
+    ]:
+        assert card(period, {-74: 80, -72: 80})[1] == codes, period
+
+    risk, codes = card({"start": -3, "end": 24}, {-0.1: 150})
+    assert codes == []
+    assert card({"start": -3}, {-0.1: 150, 4: 70}) == (risk, ["outside_stay"])
+    assert card({"start": -3}, {0.02: 150})[1] == []
 
 
 def test_an_unknown_unit_is_left_out_until_the_hospital_adds_it(net):

@@ -31,7 +31,7 @@ pub(crate) struct Readings {
 impl Readings {
     pub fn of(mapping: &Mapping, observation: &Observation) -> Self {
         let mut readings = Self::default();
-        for given in observation.values() {
+        for given in mapping.values(observation) {
             let Some(rule) = mapping.rule(observation, given.code) else {
                 readings.skipped.push(given.code.name());
                 continue;

@@ -8,7 +8,7 @@ use serde::Deserialize;
 use tamsin_records::{Column, Columns, MEASUREMENTS};
 
 use crate::error::ChartError;
-use crate::resources::{Concept, LOINC, Lenient, Observation, Quantity};
+use crate::resources::{Concept, LOINC, Lenient, Observation, Quantity, Value};
 
 /// The mapping's name in a site's folder.
 const MAPPING_FILE: &str = "fhir.toml";
@@ -157,6 +157,22 @@ impl Mapping {
         };
         let first = listed.filter(|&&rule| applies(&self.rules[rule])).min();
         first.map(|&rule| &self.rules[rule])
+    }
+
+    /// The values of an observation that must be accounted for: its components', and its own unless
+    /// it is a panel. If its own code is a measurement that no component gives, it is no panel.
+    pub(crate) fn values<'a>(
+        &self,
+        observation: &'a Observation,
+    ) -> impl Iterator<Item = Value<'a>> {
+        let column_of = |value: &Value| Some(self.rule(observation, value.code)?.column);
+        let own = observation.own_value();
+        let is_panel = own.quantity.is_none()
+            && observation.components().any(|component| {
+                column_of(&own).is_none_or(|column| column_of(&component) == Some(column))
+            });
+        let own = (!is_panel).then_some(own);
+        own.into_iter().chain(observation.components())
     }
 }
 

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use jiff::{SignedDuration, Timestamp};
-use tamsin_records::Row;
+use tamsin_records::{GAP_HOURS, Row};
 
 use crate::chart::Chart;
 use crate::error::ChartError;
@@ -16,6 +16,8 @@ use crate::resources::{Bundle, Encounter, LOINC, Observation, Patient, Reference
 /// The search finds the patient's earlier stays too. What precedes admission by less than this may
 /// be of the same illness, as an emergency department's lactate is.
 const LEAD_UP: SignedDuration = SignedDuration::from_hours(24);
+/// How far the clock of an EHR or a monitor may be ahead of the site's.
+const CLOCK_SKEW: SignedDuration = SignedDuration::from_mins(5);
 const CODES_SHOWN: usize = 10;
 const OTHER_PATIENT: &str = "the EHR sent data of another patient";
 
@@ -40,6 +42,10 @@ pub enum Caveat {
     Incomplete,
     /// There is no Encounter, or its start cannot be read.
     NoAdmission,
+    /// The newest reading is too long before now, or before the end of an encounter that is over.
+    Stale,
+    /// A measurement was left out, because its time is still to come.
+    Postdated,
     /// There is no Patient, or its date of birth cannot be read.
     UnknownAge,
     /// A resource was used that does not say whose it is.
@@ -63,6 +69,14 @@ impl Caveat {
                 Doubt::MissingHistory.code(),
                 "The EHR sent no time of admission, so the stay is taken to begin at its first \
                  observation.",
+            ),
+            Self::Stale => (
+                Doubt::MissingHistory.code(),
+                "The latest hours of this stay have no measurement, so the risk is out of date.",
+            ),
+            Self::Postdated => (
+                "outside_stay",
+                "Left out: results that are dated in the future.",
             ),
             Self::UnknownAge => (
                 "unknown_age",
@@ -92,6 +106,8 @@ pub struct ChartedStay {
     pub rows: Vec<Row>,
     /// The time of its newest reading.
     pub as_of: Timestamp,
+    /// When the encounter ended, if it is over.
+    ended: Option<Timestamp>,
     /// Why the rows may mislead.
     pub caveats: BTreeSet<Caveat>,
     /// The first error of each measurement, which bounds a card.
@@ -133,6 +149,7 @@ impl ChartedStay {
             encounter_id: call.encounter_id.or(sent_id),
             start: encounter.as_ref().and_then(Encounter::start),
             end: encounter.as_ref().and_then(Encounter::end),
+            now: Timestamp::now(),
         };
         let chart = match call.observations {
             Some(Resource::Bundle(bundle)) => stay.read_bundle(mapping, &bounds, bundle)?,
@@ -142,8 +159,16 @@ impl ChartedStay {
         let Some(latest) = chart.latest() else {
             let reason = "this stay has no vital sign or laboratory result that the model can use";
             let errors = stay.unreadable.values().map(|error| format!("; {error}"));
-            return Err(format!("{reason}{}", String::from_iter(errors)));
+            let postdated = stay.caveats.contains(&Caveat::Postdated);
+            let postdated = postdated.then(|| "; results are dated in the future".into());
+            let errors = String::from_iter(errors.chain(postdated));
+            return Err(format!("{reason}{errors}"));
         };
+        stay.ended = bounds.end.filter(|&end| end <= bounds.now);
+        let unmeasured = stay.ended.unwrap_or(bounds.now).duration_since(latest);
+        if unmeasured.as_hours() >= GAP_HOURS.into() {
+            stay.caveats.insert(Caveat::Stale);
+        }
         (stay.as_of, stay.rows) = (latest, chart.into_rows(bounds.start, &patient));
         let age = column_index("Age").expect("age is a standard column");
         if stay.rows.iter().all(|row| row.values[age].is_nan()) {
@@ -155,9 +180,16 @@ impl ChartedStay {
         Ok(stay)
     }
 
-    /// What was left out that nearly every chart has, and that is no reason for doubt.
+    /// What a reader should know that is no reason for doubt: that the encounter is over, and what
+    /// was left out that nearly every chart has.
     pub fn notes(&self) -> Vec<String> {
         let mut notes = Vec::new();
+        if let Some(ended) = self.ended {
+            let ended = ended.strftime("%Y-%m-%d %H:%M UTC");
+            notes.push(format!(
+                "This encounter ended at {ended}, so the risk is not the patient's present one."
+            ));
+        }
         if self.earlier > 0 {
             let (count, hours) = (self.earlier, LEAD_UP.as_hours());
             notes.push(format!(
@@ -248,17 +280,22 @@ impl ChartedStay {
         let is_after_end = since(bounds.end).is_some_and(|time| time.is_positive());
         // A result that names this encounter may come in after its end.
         let is_inside = !stay_time.is_negative() && is_of_encounter.unwrap_or(!is_after_end);
-        for value in observation.values() {
+        let is_postdated = since(Some(bounds.now)).is_some_and(|ahead| ahead > CLOCK_SKEW);
+        let caveat = match (is_postdated, is_inside) {
+            (true, _) => Some(Caveat::Postdated),
+            (false, false) => Some(Caveat::OutsideStay),
+            (false, true) => None,
+        };
+        for value in mapping.values(observation) {
             if mapping.rule(observation, value.code).is_some() {
-                self.caveats
-                    .extend((!is_inside).then_some(Caveat::OutsideStay));
+                self.caveats.extend(caveat);
             } else if let Some(code) = value.code.codes_in(LOINC).find(|code| is_loinc(code)) {
                 self.unlisted.insert(code.into());
             } else {
                 self.caveats.insert(Caveat::Unrecognised);
             }
         }
-        Ok(is_inside)
+        Ok(caveat.is_none())
     }
 }
 
@@ -268,6 +305,8 @@ struct Bounds<'a> {
     encounter_id: Option<&'a str>,
     start: Option<Timestamp>,
     end: Option<Timestamp>,
+    /// By the site's clock.
+    now: Timestamp,
 }
 
 /// Whether `subject` is the patient. `None` if it names nobody by a resource's id.

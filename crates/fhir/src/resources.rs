@@ -252,22 +252,24 @@ impl Observation {
             .ok()
     }
 
-    /// Its own value and its components', as blood pressure has them.
-    pub(crate) fn values(&self) -> impl Iterator<Item = Value<'_>> {
-        let is_absent =
-            self.data_absent_reason.is_some() || self.status.as_deref() == Some("registered");
-        let components = self.component.iter().map(move |component| Value {
+    /// The value that goes with its own code, which a panel lacks.
+    pub(crate) fn own_value(&self) -> Value<'_> {
+        Value {
+            code: &self.code,
+            quantity: self.value_quantity.as_ref(),
+            is_absent: self.data_absent_reason.is_some()
+                || self.status.as_deref() == Some("registered"),
+        }
+    }
+
+    /// The values of its components, as blood pressure has them.
+    pub(crate) fn components(&self) -> impl Iterator<Item = Value<'_>> {
+        let is_absent = self.own_value().is_absent;
+        self.component.iter().map(move |component| Value {
             code: &component.code,
             quantity: component.value_quantity.as_ref(),
             is_absent: is_absent || component.data_absent_reason.is_some(),
-        });
-        let is_panel = self.value_quantity.is_none() && !self.component.is_empty();
-        let own = Value {
-            code: &self.code,
-            quantity: self.value_quantity.as_ref(),
-            is_absent,
-        };
-        (!is_panel).then_some(own).into_iter().chain(components)
+        })
     }
 }
 

@@ -31,7 +31,7 @@ const DEMOGRAPHICS: Range<usize> = AGE..MEASUREMENTS.len();
 const ADULT_YEARS: f32 = 18.0;
 /// This many hours in a row without a measurement are a whole nursing shift that the model cannot
 /// see.
-const GAP_HOURS: u32 = 8;
+pub const GAP_HOURS: u32 = 8;
 
 /// A reason to doubt a risk. Its text quotes no value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -130,6 +130,14 @@ impl Doubts {
     /// Whether there are none.
     pub fn is_empty(&self) -> bool {
         *self == Self::default()
+    }
+
+    /// Extends each value that was left out to the later rows of its stay, whose risks lack it too.
+    pub fn carry_forward(stay: &mut [Self]) {
+        for later in 1..stay.len() {
+            stay[later].impossible |= stay[later - 1].impossible;
+            stay[later].unreadable |= stay[later - 1].unreadable;
+        }
     }
 
     /// Whether `doubt` is among them.

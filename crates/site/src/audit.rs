@@ -7,6 +7,7 @@ use std::time::Duration;
 use tamsin_proof::audit::{Challenge, Statement};
 use tamsin_protocol::{Digest, Wanted};
 use tokio::sync::{Mutex, OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock};
+use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use crate::{Error, Site};
@@ -32,8 +33,8 @@ impl LoadGate {
 }
 
 impl Site {
-    /// Answers an auditor, with no load under way. This ends any pause that an earlier challenge
-    /// began.
+    /// Answers an auditor, with no load under way and no superseded frame left. This ends any
+    /// pause that an earlier challenge began.
     pub async fn statement(
         &self,
         Challenge { nonce, pause_loads }: Challenge,
@@ -43,6 +44,10 @@ impl Site {
             Some((_, closed)) => closed,
             None => Arc::clone(&self.loads.lock).write_owned().await,
         };
+        let engine = Arc::clone(&self.engine);
+        spawn_blocking(move || engine.wipe_superseded())
+            .await
+            .map_err(|_| Error::stopping())??;
         let patience = if pause_loads {
             SETTLING
         } else {

@@ -126,7 +126,7 @@ impl Folders {
     }
 
     /// Visits all of a segment that is not zeros: intact frames, and as `None` the remains of
-    /// others.
+    /// others. Padding that is not zeros counts as remains, and leaves its frame intact.
     pub fn scan(
         &self,
         folder: &Path,
@@ -146,15 +146,17 @@ impl Folders {
             let end = bytes
                 .len()
                 .min(start + frame.as_ref().map_or(ALIGNMENT_BYTES, Frame::length_bytes));
+            let unchecked = start + frame.as_ref().map_or(0, Frame::unpadded_bytes);
             if frame.is_some() {
                 remains
                     .take()
                     .into_iter()
                     .for_each(|remains| visit(remains, None));
                 visit(extent(start, end), frame);
-            } else if bytes[start..end].iter().any(|&byte| byte != 0) {
+            }
+            if bytes[unchecked..end].iter().any(|&byte| byte != 0) {
                 remains = Some(extent(
-                    remains.map_or(start, |remains| remains.offset as usize),
+                    remains.map_or(unchecked, |remains| remains.offset as usize),
                     end,
                 ));
             }

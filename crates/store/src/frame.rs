@@ -103,8 +103,12 @@ impl Frame {
 
     /// How much of a segment the frame takes.
     pub fn length_bytes(&self) -> usize {
-        (HEADER_BYTES + self.notes.len() + size_of::<u128>() + self.body.len())
-            .next_multiple_of(ALIGNMENT_BYTES)
+        self.unpadded_bytes().next_multiple_of(ALIGNMENT_BYTES)
+    }
+
+    /// How much of the frame its checks cover. Zeros follow.
+    pub(crate) fn unpadded_bytes(&self) -> usize {
+        HEADER_BYTES + self.notes.len() + size_of::<u128>() + self.body.len()
     }
 
     pub(crate) fn write(&self, secret: &Secret, out: &mut Vec<u8>) {

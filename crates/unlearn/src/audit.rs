@@ -26,6 +26,8 @@ pub struct Inspection {
     pub pseudonyms: BTreeSet<Pseudonym>,
     /// Bytes of the record files that are neither zeros nor part of an intact frame.
     pub stray_bytes: u64,
+    /// Every distinct frame with its length, by pseudonym, sequence number and fingerprint.
+    lengths_bytes: BTreeMap<(Pseudonym, u64, u128), u32>,
     /// The digest of every checkpoint file, from its bytes.
     pub checkpoints: BTreeSet<Digest>,
     /// The newest frame of each patient in the wanted shards.
@@ -41,7 +43,7 @@ pub struct Inspection {
 pub enum FileContent {
     /// Some patient's frame, anywhere in it.
     Records,
-    /// A checkpoint with the state that its label names, and no room for more.
+    /// A checkpoint with the state that its label names, and that same label at both ends.
     Checkpoint,
     /// A checkpoint's label and nothing else.
     Label,
@@ -64,7 +66,7 @@ impl FileContent {
         let (labels, state) = (encode(&secret, &[], &label), state_in(file));
         if file == labels {
             Self::Label
-        } else if file.len() == labels.len() + state.len()
+        } else if file == encode(&secret, state, &label)
             && digest_of(&secret, state) == label.head.checkpoint
         {
             Self::Checkpoint
@@ -107,6 +109,7 @@ impl Inspection {
 
         let (mut pseudonyms, mut stray_bytes, mut frames) =
             (BTreeSet::new(), 0, BTreeMap::<Pseudonym, Frame>::new());
+        let mut lengths_bytes = BTreeMap::new();
         let folders = Folders::new(disk, secret.clone(), settings.record_folders());
         for folder in &folders.paths {
             // Compaction may move frames to a new segment meanwhile, so the folder is listed again
@@ -122,6 +125,8 @@ impl Inspection {
                         return stray_bytes += u64::from(extent.length);
                     };
                     pseudonyms.insert(frame.pseudonym);
+                    let key = (frame.pseudonym, frame.sequence, frame.summary.fingerprint);
+                    lengths_bytes.insert(key, extent.length);
                     if plan
                         .shards_of(frame.pseudonym)
                         .any(|it| shards.contains(&it))
@@ -137,6 +142,7 @@ impl Inspection {
         Ok(Self {
             pseudonyms,
             stray_bytes,
+            lengths_bytes,
             checkpoints,
             frames,
             site: settings.site,
@@ -144,6 +150,17 @@ impl Inspection {
             secret,
             plan,
         })
+    }
+
+    /// The length of each frame that is not its patient's newest. Retraining never reads such a
+    /// frame, which may have a stay that has since moved to another patient.
+    pub fn superseded(&self) -> BTreeMap<(Pseudonym, u64, u128), u32> {
+        let frames = self.lengths_bytes.iter();
+        let pairs = frames.zip(self.lengths_bytes.keys().skip(1));
+        pairs
+            .filter(|(((pseudonym, ..), _), (next, ..))| pseudonym == next)
+            .map(|((&key, &length), _)| (key, length))
+            .collect()
     }
 
     /// [`Self::checkpoints`] alone.
@@ -181,6 +198,7 @@ impl Inspection {
         Self {
             pseudonyms,
             stray_bytes: 0,
+            lengths_bytes: BTreeMap::new(),
             checkpoints,
             frames,
             site: SiteId(1),

@@ -6,7 +6,7 @@ use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use tamsin_client::shapes::{BatchPrediction, CandidatePrediction, Driver, Prediction, Warning};
 use tamsin_learn::Vote;
-use tamsin_records::{Batch, Labels, Row, parse_question, screen};
+use tamsin_records::{Batch, Doubts, Labels, Row, parse_question, screen};
 use utoipa::IntoParams;
 
 use crate::app::App;
@@ -84,7 +84,10 @@ pub async fn assess(app: App, mut stay: Vec<Row>, explain: bool) -> Result<Predi
 /// Leaves out of each stay what the model must not see, and says what is doubtful.
 fn screen_table(batch: &mut Batch) -> Vec<Warning> {
     let stays = batch.stays.iter_mut();
-    let by_stay = Vec::from_iter(stays.map(|stay| screen(&mut stay.rows)));
+    let mut by_stay = Vec::from_iter(stays.map(|stay| screen(&mut stay.rows)));
+    for doubts in &mut by_stay {
+        Doubts::carry_forward(doubts);
+    }
     warnings::of_table(&batch.in_row_order(by_stay), &batch.columns)
 }
 

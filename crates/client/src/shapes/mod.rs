@@ -105,7 +105,7 @@ pub struct Warning {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub column: Option<String>,
     /// In a batch, the first 1,000 rows that it is about, counted from 1. For a value that was left
-    /// out, that is the value's own row.
+    /// out, those are the value's own row and the later hours of its stay.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub rows: Vec<u64>,
     /// In a batch, how many rows it is about in all.

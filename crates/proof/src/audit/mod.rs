@@ -89,9 +89,10 @@ pub struct Files {
     pub erased_patients: usize,
     /// Those of them who are not on its roster, so that no erasure would wait for it.
     pub unlisted_patients: usize,
-    /// Bytes among the records that belong to no patient.
+    /// Bytes among the records that are not part of any patient's newest frame.
     pub stray_bytes: usize,
-    /// Checkpoint files that retraining does not give; nothing where that cannot be judged.
+    /// Checkpoint files that retraining does not give; nothing where that cannot be judged. The
+    /// audit of an erasure may have judged only those that the certificate names as retired.
     pub stray_checkpoints: Option<usize>,
     /// Files and folders that a site does not make, or that are not what their names say.
     pub unaccounted: Vec<String>,
@@ -123,7 +124,7 @@ impl Files {
             (
                 self.stray_bytes,
                 "byte",
-                "that are no patient's intact records",
+                "that are no patient's present, intact records",
             ),
             (
                 self.stray_checkpoints.unwrap_or(0),
@@ -250,6 +251,15 @@ impl Report {
             ),
             format!("{site} has no records or checkpoints outside its data folder and its mirror."),
         ]);
+        trusted.push(
+            "The records filed under a patient are that patient's own. What the site authenticates \
+             with its own key and training does not read (the notes beside a patient's records, \
+             and the labels of checkpoints) hides no records."
+                .into(),
+        );
+        if self.scope != Scope::All {
+            trusted.push("Any shard that was not retrained is what its records give.".into());
+        }
         if !last.files.on_trust.is_empty() {
             trusted.push(format!(
                 "Its bookkeeping hides no records or checkpoints in a form that the audit does not \
@@ -260,7 +270,15 @@ impl Report {
         if favourable {
             let patients = counted(last.files.patients, "patient");
             checked.push(format!(
-                "Its files hold {patients}: all on its roster, and none that it has erased."
+                "Its record files hold {patients}, all filed under identifiers that are on its \
+                 roster and that it has not erased, and no superseded records or other bytes."
+            ));
+            let compared_checkpoints = last.files.stray_checkpoints.is_some();
+            let is_of_erasure = matches!(self.scope, Scope::Erasure(_));
+            let of_certificate = is_of_erasure.then_some((
+                compared_checkpoints,
+                "It has kept no checkpoint that the certificate names as retired, unless its present \
+                 records give that checkpoint too.",
             ));
             let extras = [
                 (
@@ -268,12 +286,12 @@ impl Report {
                     "Its contribution to the model is made of those checkpoints.",
                 ),
                 (
-                    last.files.stray_checkpoints.is_some(),
+                    compared_checkpoints && !is_of_erasure,
                     "It has kept no retired checkpoint.",
                 ),
             ];
-            for (is_checked, claim) in extras {
-                // Both compare with the checkpoints that retraining gave.
+            for (is_checked, claim) in of_certificate.into_iter().chain(extras) {
+                // Each compares with the checkpoints that retraining gave.
                 let list = if is_checked && !self.members_on_trust {
                     &mut checked
                 } else {
@@ -292,8 +310,10 @@ impl Report {
             format!(
                 "Passed in part: nothing differs at {site}, but its members are taken on trust."
             )
-        } else if favourable {
+        } else if favourable && self.scope == Scope::All {
             format!("Passed: every bit agrees at {site}.")
+        } else if favourable {
+            format!("Passed: every bit agrees at {site}, in the shards that were retrained.")
         } else {
             format!("FAILED: {site} did not pass its audit.")
         };

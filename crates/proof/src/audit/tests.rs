@@ -97,6 +97,22 @@ fn members_that_the_sites_worker_retrained_are_never_listed_as_checked() {
 }
 
 #[test]
+fn the_audit_of_an_erasure_vouches_only_for_the_checkpoints_that_its_certificate_names() {
+    let explain = |scope| {
+        let mut report = Report { scope, ..report() };
+        report.readings[0].files.stray_checkpoints = Some(0);
+        crate::verify(issue(report).to_json().as_bytes(), &trust()).unwrap()
+    };
+    let whole_claim = "It has kept no retired checkpoint.".to_owned();
+    assert!(explain(Scope::All).checked.contains(&whole_claim));
+    let narrow = explain(Scope::Erasure(patient(0)));
+    assert!(narrow.trusted.contains(&whole_claim) && !narrow.checked.contains(&whole_claim));
+    assert!(narrow.checked.concat().contains("the certificate names"));
+    assert!(narrow.trusted.concat().contains("was not retrained"));
+    assert!(narrow.verdict.contains("in the shards that were retrained"));
+}
+
+#[test]
 fn a_patient_counts_as_erased_from_the_purge_on_though_the_retraining_may_take_days() {
     let mut story = Story::new();
     story.enrol(ISSUER, 0..2);

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use anyhow::Result;
@@ -214,6 +215,46 @@ async fn a_copy_of_records_or_checkpoints_is_caught_wherever_in_the_data_folder(
     command.arg("audit").arg(cluster.dir().join("site-1"));
     let output = tokio::task::spawn_blocking(move || command.output()).await??;
     assert!(String::from_utf8_lossy(&output.stderr).contains(&format!("-0{number}")));
+    Ok(())
+}
+
+#[tokio::test]
+async fn records_are_caught_in_a_superseded_frame_in_padding_and_in_a_second_label() -> Result<()> {
+    let (cluster, mut stays) = federation(Spec::new(3)).await?;
+    let only_segment = || files(&cluster, "records").pop_first().unwrap();
+    let (path, old_segment) = only_segment();
+    stays[1].rows[0].label = stays[1].rows[0].label.map(|label| !label);
+    load(cluster.site(1), &stays[1..2]).await?;
+    cluster.settle().await?;
+    expect(&cluster, &[], 0, "no superseded records").await;
+
+    // Every patient of the old segment is still held, so only the corrected one's frame differs.
+    let name = path.to_string_lossy();
+    let copy = format!("{}-{:016x}", name.rsplit_once('-').unwrap().0, 1);
+    fs::write(&copy, old_segment)?;
+    expect(&cluster, &[], 1, "no patient's present, intact records").await;
+    fs::remove_file(copy)?;
+
+    let (path, segment) = only_segment();
+    let number_at =
+        |bytes: &[u8], at: usize| u32::from_le_bytes(*bytes[at..].first_chunk().unwrap()) as usize;
+    let starts = (0..segment.len()).step_by(16);
+    let padding = starts
+        .filter(|&start| segment[start..].starts_with(b"TRF1"))
+        .map(|start| start + 72 + number_at(&segment, start + 4) + number_at(&segment, start + 52))
+        .find(|end| end % 16 != 0)
+        .unwrap();
+    let segment_file = fs::File::options().write(true).open(path)?;
+    segment_file.write_all_at(b"x", padding as u64)?;
+    expect(&cluster, &[], 1, "no patient's present, intact records").await;
+    segment_file.write_all_at(&[0], padding as u64)?;
+
+    let (path, mut checkpoint) = files(&cluster, "checkpoints").pop_first().unwrap();
+    let label_end = checkpoint.len() - 4;
+    let label_start = label_end - number_at(&checkpoint, label_end);
+    checkpoint[label_start..label_end].fill(b'x');
+    fs::write(path, checkpoint)?;
+    expect(&cluster, &[], 1, "patients in it: data/checkpoints/").await;
     Ok(())
 }
 

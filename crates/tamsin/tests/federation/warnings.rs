@@ -56,7 +56,7 @@ async fn a_bad_value_is_left_out_and_named_and_the_stay_keeps_its_risk() -> Resu
             ("missing_history", None, &[4]),
             ("impossible_value", Some("HR"), &[1]),
             ("unreadable_value", Some("HR"), &[5]),
-            ("unreadable_value", Some("Temp"), &[3]),
+            ("unreadable_value", Some("Temp"), &[1, 3]),
         ]
     );
     let refusal = site.load(Format::Csv, table).await.unwrap_err();
@@ -65,7 +65,7 @@ async fn a_bad_value_is_left_out_and_named_and_the_stay_keeps_its_risk() -> Resu
     // The command prints each stay's rows together, in order of hour.
     fs::write(region.scratch().join("ward.csv"), table)?;
     tamsin(region.dir(), "predict site-1 ../ward.csv")
-        .fails(0, "warning: row 1: Temp was left out");
+        .fails(0, "warning: row 1-2: Temp was left out");
     let question = json!({"hours": [{"hour": 1, "HR": "secret", "Resp": 28}]});
     fs::write(region.scratch().join("stay.json"), question.to_string())?;
     let printed = tamsin(region.dir(), "predict site-1 ../stay.json").succeeds();

@@ -146,6 +146,11 @@ impl Engine {
         Ok(read?)
     }
 
+    /// Wipes now the frames that later ones have superseded, which otherwise wait for upkeep.
+    pub fn wipe_superseded(&self) -> Result<(), Error> {
+        Ok(self.resources.store.purge(Vec::new())?)
+    }
+
     /// What is durable and not known to be damaged, in order of pseudonym.
     pub fn holdings(&self) -> Vec<(Pseudonym, Holding)> {
         self.resources.holdings()

@@ -204,6 +204,14 @@ impl Auditor<'_> {
         let inspection = Inspection::read(&settings, plan.clone(), shards);
         let survey = Survey::of(&settings).context("cannot list the site's folders");
         let (after, inspection, survey) = (self.challenge(false).await?, inspection?, survey?);
+        // A site wipes superseded frames before it answers a challenge. Only a frame that was
+        // superseded before the answer, and is still there after it, has been kept.
+        let mut kept = inspection.superseded();
+        if !kept.is_empty() {
+            let later = Inspection::read(&settings, plan.clone(), &[])?.superseded();
+            kept.retain(|frame, _| later.contains_key(frame));
+        }
+        let kept_bytes: u64 = kept.into_values().map(u64::from).sum();
         let budget = budget::in_force(&*plan.learner, before.annex.budget, before.annex.hospitals);
         ensure!(
             (&before.annex.spec, before.layout, budget) == (&plan.spec, plan.layout, plan.budget),
@@ -283,7 +291,7 @@ impl Auditor<'_> {
             // safe side.
             erased_patients: count(&|pseudonym| before.annex.is_erased(pseudonym)),
             unlisted_patients: count(&|pseudonym| !after.annex.is_listed(pseudonym)),
-            stray_bytes: inspection.stray_bytes as usize,
+            stray_bytes: (inspection.stray_bytes + kept_bytes) as usize,
             stray_checkpoints,
             unaccounted: survey.unaccounted,
             on_trust: survey.on_trust,
