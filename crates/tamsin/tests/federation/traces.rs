@@ -165,11 +165,14 @@ fn holders(cluster: &Cluster, needle: &[u8]) -> Vec<PathBuf> {
     files
 }
 
-/// Some bytes of a checkpoint that no `clean` checkpoint has; none if it is clean itself.
+/// Some bytes of a checkpoint's state that no `clean` checkpoint has; none if it is clean itself.
 fn telling_window(checkpoint: &[u8], clean: &[u8]) -> Option<Vec<u8>> {
-    let mut windows = checkpoint
+    // Each end of the file has a length, and a label of that length: pseudonyms and keyed digests.
+    let label_bytes = 4 + u32::from_le_bytes(*checkpoint.first_chunk()?) as usize;
+    let state = &checkpoint[label_bytes..checkpoint.len() - label_bytes];
+    let mut windows = state
         .chunks_exact(WINDOW_BYTES)
-        .step_by(checkpoint.len() / WINDOW_BYTES / 50 + 1)
+        .step_by(state.len() / WINDOW_BYTES / 50 + 1)
         .skip(1);
     windows
         .find(|window| memmem::find(clean, window).is_none())
