@@ -69,7 +69,8 @@ We deleted that filter, and the certificate now proves the whole person.
 
 On an overloaded machine, a withdrawal got 409 although the erasure that raced it had not followed the link. We read the record so: the withdrawal was written, the
 leader changed, and the site sent it again after the erasure. The caller then believes that both ends are erased. A site now marks what it sends again, and the hub
-confirms a repeated withdrawal that it has already made. The bug was older than this design.
+confirms a repeated withdrawal that it has already made. The bug was older than this design. Our first mark was a single bit, and the next overloaded run
+confirmed a *new* call because an earlier one had withdrawn the link. The mark is now the ledger's length at the first sending.
 
 ## What the first reader found
 

@@ -12,7 +12,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ErasureStatus, Position, Pseudonym, SiteId, Tag};
+use crate::{ErasureStatus, LogIndex, Position, Pseudonym, SiteId, Tag};
 
 /// The most identifiers that links may join. A placeholder such as `UNKNOWN`, or a family's
 /// insurance number, would otherwise make one person of a whole ward.
@@ -169,8 +169,8 @@ pub struct LinkChange {
     pub author: Tag,
     /// What to do.
     pub action: LinkAction,
-    /// Whether the site sent it to an earlier leader, whose reply it never heard.
-    pub is_repeat: bool,
+    /// If the site has sent it before and heard no reply: how long the ledger was known to be then.
+    pub first_sent_at: Option<LogIndex>,
 }
 
 /// The kinds of [`LinkChange`]. Each list of identifiers is one person.
@@ -193,7 +193,7 @@ impl LinkChange {
         Self {
             author,
             action,
-            is_repeat: false,
+            first_sent_at: None,
         }
     }
 

@@ -8,9 +8,12 @@ use super::entry_builder::{EntryBuilder, LinkReply, Outcome};
 use super::quota::{Priority, Quotas};
 use crate::state::{Graph, ends};
 use crate::{
-    Author, Event, Identifier, LinkAction, LinkChange, LinkRefusal, LinkState,
+    Author, Event, Identifier, LinkAction, LinkChange, LinkRefusal, LinkState, LogIndex,
     PERSON_IDENTIFIERS_MAX, PatientLink, Reply, SiteId,
 };
+
+/// How far back a leader looks for the first sending of a repeated call.
+const RECENT_LINKS_MAX: usize = 100_000;
 
 /// Links that join the entry all together, or not at all.
 struct Attempt<'a> {
@@ -41,7 +44,9 @@ impl<'a> EntryBuilder<'a> {
         match &change.action {
             LinkAction::Add(lists) => self.link(quotas, author, lists, false),
             LinkAction::Restore(lists) => self.link(quotas, author, lists, true),
-            LinkAction::Withdraw(lists) => self.withdraw(quotas, author, lists, change.is_repeat),
+            LinkAction::Withdraw(lists) => {
+                self.withdraw(quotas, author, lists, change.first_sent_at)
+            }
             LinkAction::Cancel(links) => self.cancel(quotas, author, links),
         }
     }
@@ -146,20 +151,14 @@ impl<'a> EntryBuilder<'a> {
         quotas: &mut Quotas,
         author: Author,
         lists: &[Vec<Identifier>],
-        is_repeat: bool,
+        first_sent_at: Option<LogIndex>,
     ) -> Result<LinkReply, Reply> {
         let links = lists.iter().flat_map(|list| self.links_in(list, author));
         let links = links.collect_vec();
-        // An erasure may have come between a withdrawal and its repeat. A refusal would then tell the
-        // caller that the erasure had followed the link.
-        let is_done = |link: &PatientLink| {
-            let known = self.links.get(link.ends);
-            known.is_some_and(|known| !known.holds() && known.author == author)
-        };
         let has_erased =
             |list: &Vec<Identifier>| list.iter().any(|end| self.is_erased(end.pseudonym));
         if let Some(row) = lists.iter().position(has_erased)
-            && !(is_repeat && links.iter().all(is_done))
+            && !first_sent_at.is_some_and(|since| self.has_withdrawn(author, &links, since))
         {
             return refuse(row, LinkRefusal::Erased);
         }
@@ -179,6 +178,20 @@ impl<'a> EntryBuilder<'a> {
             }
         }
         Ok(reply)
+    }
+
+    /// Whether `author` has withdrawn all of `links` after the entry at `since`. An erasure may come
+    /// between a withdrawal and its repeat, and a refusal would then tell the caller that the erasure
+    /// had followed the link.
+    fn has_withdrawn(&self, author: Author, links: &[PatientLink], since: LogIndex) -> bool {
+        let recent = self
+            .state
+            .links()
+            .since(since.saturating_add(1))
+            .take(RECENT_LINKS_MAX);
+        let withdrawn = recent.filter(|link| !link.holds() && link.author == author);
+        let withdrawn: BTreeSet<_> = withdrawn.map(|link| link.ends).collect();
+        links.iter().all(|link| withdrawn.contains(&link.ends))
     }
 
     /// Withdraws the links of a draft, if each still waits as it was `shown`. One that is withdrawn

@@ -15,6 +15,7 @@ impl Session {
     /// Sends every client request that this session has not sent yet.
     pub(super) fn send_requests(&mut self, core: &mut Core) {
         let mut calls = Vec::new();
+        let known_size = core.memory.head.map_or(0, |signed| signed.head.size);
         for (&id, pending) in core.requests.range_mut(self.requests_sent + 1..) {
             calls.push(match &mut pending.request {
                 ClientRequest::Enrol(_) => continue,
@@ -24,7 +25,7 @@ impl Session {
                 ClientRequest::Erase(orders) => (id, Call::Erase(orders.clone())),
                 ClientRequest::Link(change) => {
                     let call = Call::Link(change.clone());
-                    change.is_repeat = true;
+                    change.first_sent_at.get_or_insert(known_size);
                     (id, call)
                 }
                 ClientRequest::Query(query) => (id, Call::Query(query.clone())),

@@ -162,11 +162,15 @@ fn a_withdrawal_that_took_effect_is_not_refused_when_the_site_repeats_it_after_a
         let Call::Link(mut withdrawal) = withdraw(&[PATIENT, ALIAS]) else {
             unreachable!();
         };
+        let first_sent_at = script.hub.state().last_index();
         if took_effect {
             script.call(HOLDER, Call::Link(withdrawal.clone()));
         }
         script.erase();
-        withdrawal.is_repeat = true;
+        withdrawal.first_sent_at = Some(script.hub.state().last_index());
+        let too_late = script.call(HOLDER, Call::Link(withdrawal.clone()));
+        assert_eq!(too_late, Some(Reply::LinkRefused(0, LinkRefusal::Erased)));
+        withdrawal.first_sent_at = Some(first_sent_at);
         let reply = script.call(HOLDER, Call::Link(withdrawal));
         assert_eq!(matches!(reply, Some(Reply::Linked(_))), took_effect);
         assert_eq!(script.status(ALIAS).is_none(), took_effect);
