@@ -66,7 +66,7 @@ impl Links {
     }
 
     /// Those that changed at `log_index` or after it. One that changed twice comes twice.
-    pub(super) fn since(&self, log_index: LogIndex) -> impl Iterator<Item = PatientLink> {
+    pub(crate) fn since(&self, log_index: LogIndex) -> impl Iterator<Item = PatientLink> {
         let changes = self.changes.iter().rev();
         changes
             .take_while(move |(changed, _)| *changed >= log_index)
