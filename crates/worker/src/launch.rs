@@ -93,10 +93,16 @@ impl Launch {
         Ok(by_label.remove(label).map(|launch| Self { ray, ..launch }))
     }
 
-    /// Makes this the site's way to start the learner of this label.
+    /// Makes this the site's way to start the learner of this label. Limits that the operator has
+    /// set for that learner stay.
     pub(crate) fn save(&self, site_folder: &Path, label: String) -> io::Result<()> {
         let mut launches: Launches = read(site_folder, FILE)?;
-        launches.by_label.insert(label, self.clone());
+        let launch = launches
+            .by_label
+            .entry(label)
+            .or_insert_with(|| self.clone());
+        launch.command.clone_from(&self.command);
+        launch.directory.clone_from(&self.directory);
         write(site_folder, FILE, PREAMBLE, &launches)
     }
 }
@@ -131,4 +137,23 @@ pub(crate) fn write(
     )?;
     fs::File::open(&temporary)?.sync_all()?;
     fs::rename(temporary, path)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn installing_a_learner_again_keeps_its_limits() {
+        let folder = tempfile::tempdir().unwrap();
+        let usual = Launch::new(vec!["python".into()], folder.path().into());
+        let patient = Launch {
+            timeout: 12 * usual.timeout,
+            ..usual.clone()
+        };
+        for launch in [&patient, &usual] {
+            launch.save(folder.path(), "trees".into()).unwrap();
+        }
+        assert_eq!(Launch::find(folder.path(), "trees").unwrap(), Some(patient));
+    }
 }
