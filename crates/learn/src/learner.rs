@@ -46,6 +46,14 @@ pub trait Learner: Send + Sync {
         false
     }
 
+    /// Whether it has no worker on that cluster, or its runs have waited a while with none coming free.
+    fn is_short_of_places(&self) -> bool {
+        false
+    }
+
+    /// Ends workers that no run is using, until it holds at most `kept` places on that cluster.
+    fn keep_places(&self, _kept: usize) {}
+
     /// Present if this learner can take a stay back out of a checkpoint.
     fn reversible(&self) -> Option<&dyn Reversible> {
         None

@@ -68,6 +68,14 @@ impl Learner for WorkerLearner {
         self.pool.is_crowded_out()
     }
 
+    fn is_short_of_places(&self) -> bool {
+        self.pool.is_short_of_places()
+    }
+
+    fn keep_places(&self, kept: usize) {
+        self.pool.keep_places(kept);
+    }
+
     fn tally(&self) -> Box<dyn Tally> {
         let tally = ensemble::tally(|bytes| {
             Checkpoint::decode(bytes).map(|head| (head.rows, head.export.to_vec()))

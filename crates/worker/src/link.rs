@@ -3,18 +3,16 @@
 //! Each message is three fields, each after its length as a little-endian `u64`: a JSON header, the
 //! learner's state, and a payload.
 
-use std::io::{self, BufReader, ErrorKind, Read, Write};
-use std::os::fd::OwnedFd;
+use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::process::{Child, Command, Stdio};
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use rustix::net::sockopt::{Timeout, set_socket_timeout, socket_timeout};
-use rustix::net::{Shutdown, shutdown};
 use rustix::process::{Pid, Signal, kill_process};
-use tamsin_learn::Error;
+use tamsin_learn::{Error, Stop};
 
 use crate::launch::Launch;
 
@@ -23,6 +21,9 @@ const FIELD_BYTES_MAX: u64 = 1 << 30;
 /// How long a program that has been hung up on gets to end by itself. A worker uses the time to
 /// remove its scratch folder.
 const GRACE: Duration = Duration::from_secs(1);
+
+/// How often a wait for a worker looks whether it is still needed.
+pub const GLANCE: Duration = Duration::from_millis(20);
 
 /// Who reads what a worker prints.
 #[derive(Clone, Copy, PartialEq)]
@@ -116,58 +117,97 @@ fn is_frozen(process: Pid) -> bool {
 trait Stream: Read + Write + Send {}
 impl<T: Read + Write + Send> Stream for T {}
 
+/// Each call fails with [`ErrorKind::TimedOut`] once its [`Stop`] is requested, unless bytes keep
+/// flowing. If that happens between two messages, the link can still be used.
 pub struct Link {
-    socket: Arc<OwnedFd>,
     stream: BufReader<Box<dyn Stream>>,
+    /// How long a call may wait for a byte to pass.
+    pub silence: Duration,
+    /// Whether a message has passed only in part, so that no other can follow.
+    is_torn: bool,
 }
 
 impl Link {
-    /// `stream` runs over `socket`.
-    pub fn new(socket: OwnedFd, stream: impl Read + Write + Send + 'static) -> Self {
-        Self {
-            socket: Arc::new(socket),
+    /// `stream` runs over `socket`, whose timeout for reading becomes the link's `silence`.
+    pub fn new(socket: impl AsFd, stream: impl Read + Write + Send + 'static) -> io::Result<Self> {
+        let silence = socket_timeout(&socket, Timeout::Recv)?.unwrap_or(Duration::MAX);
+        set_socket_timeout(&socket, Timeout::Recv, Some(GLANCE))?;
+        set_socket_timeout(&socket, Timeout::Send, Some(GLANCE))?;
+        Ok(Self {
             stream: BufReader::new(Box::new(stream)),
-        }
+            silence,
+            is_torn: false,
+        })
     }
 
-    /// Makes a call that is waiting on this link fail, from any thread.
-    pub fn interrupter(&self) -> impl FnOnce() + Send + use<> {
-        let socket = Arc::clone(&self.socket);
-        move || _ = shutdown(socket, Shutdown::Both)
-    }
-
-    pub fn send(&mut self, fields: [&[u8]; 3]) -> io::Result<()> {
-        let stream = self.stream.get_mut();
+    pub fn send(&mut self, fields: [&[u8]; 3], stop: &Stop) -> io::Result<()> {
+        self.begin_message()?;
         for field in fields {
-            stream.write_all(&(field.len() as u64).to_le_bytes())?;
-            stream.write_all(field)?;
+            for mut rest in [&(field.len() as u64).to_le_bytes(), field] {
+                while !rest.is_empty() {
+                    match self.retry(stop, |stream| stream.get_mut().write(rest))? {
+                        0 => return Err(ErrorKind::WriteZero.into()),
+                        written => rest = &rest[written..],
+                    }
+                }
+            }
         }
-        stream.flush()
+        self.retry(stop, |stream| stream.get_mut().flush())?;
+        self.is_torn = false;
+        Ok(())
     }
 
-    pub fn receive(&mut self) -> io::Result<[Vec<u8>; 3]> {
-        Ok([self.field()?, self.field()?, self.field()?])
+    pub fn receive(&mut self, stop: &Stop) -> io::Result<[Vec<u8>; 3]> {
+        self.retry(stop, |stream| stream.fill_buf().map(drop))?;
+        self.begin_message()?;
+        let message = [self.field(stop)?, self.field(stop)?, self.field(stop)?];
+        self.is_torn = false;
+        Ok(message)
     }
 
-    /// As [`Self::receive`], but gives up at `deadline` if nothing has come.
-    pub fn receive_by(&mut self, deadline: Instant) -> io::Result<[Vec<u8>; 3]> {
-        let left = deadline.saturating_duration_since(Instant::now());
-        if left.is_zero() {
-            return Err(ErrorKind::TimedOut.into());
+    fn begin_message(&mut self) -> io::Result<()> {
+        if std::mem::replace(&mut self.is_torn, true) {
+            return Err(ErrorKind::BrokenPipe.into());
         }
-        let usual = socket_timeout(&self.socket, Timeout::Recv)?;
-        set_socket_timeout(&self.socket, Timeout::Recv, Some(left))?;
-        let message = self.receive();
-        set_socket_timeout(&self.socket, Timeout::Recv, usual)?;
-        message
+        Ok(())
     }
 
-    fn field(&mut self) -> io::Result<Vec<u8>> {
+    fn field(&mut self, stop: &Stop) -> io::Result<Vec<u8>> {
         let mut length = [0; size_of::<u64>()];
-        self.stream.read_exact(&mut length)?;
+        self.fill(&mut length, stop)?;
         let length = Some(u64::from_le_bytes(length)).filter(|length| *length <= FIELD_BYTES_MAX);
         let mut field = vec![0; length.ok_or(ErrorKind::InvalidData)? as usize];
-        self.stream.read_exact(&mut field)?;
+        self.fill(&mut field, stop)?;
         Ok(field)
+    }
+
+    fn fill(&mut self, mut rest: &mut [u8], stop: &Stop) -> io::Result<()> {
+        while !rest.is_empty() {
+            match self.retry(stop, |stream| stream.read(rest))? {
+                0 => return Err(ErrorKind::UnexpectedEof.into()),
+                count => rest = &mut rest[count..],
+            }
+        }
+        Ok(())
+    }
+
+    /// Repeats `call`, which the socket cuts short after each [`GLANCE`].
+    fn retry<T>(
+        &mut self,
+        stop: &Stop,
+        mut call: impl FnMut(&mut BufReader<Box<dyn Stream>>) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let began = Instant::now();
+        loop {
+            match call(&mut self.stream) {
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    if stop.check().is_err() || began.elapsed() > self.silence {
+                        return Err(ErrorKind::TimedOut.into());
+                    }
+                }
+                outcome => return outcome,
+            }
+        }
     }
 }

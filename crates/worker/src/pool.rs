@@ -15,10 +15,14 @@ use crate::process::Worker;
 use crate::sample::Sample;
 use crate::serving::Form;
 use crate::source::Source;
-use crate::starting::Starting;
+use crate::starting::Starts;
 
 /// The scheduler asks for the capacity at every step, and the site's files are read less often.
 const REREADING: Duration = Duration::from_secs(1);
+
+/// How long runs wait for one of the pool's own workers before they need another learner's place.
+/// Ray takes longer than this to start a worker there.
+const STALLING: Duration = Duration::from_secs(2);
 
 /// Whose word it is how a learner's workers start, and what they must make of the sample.
 pub enum Workers {
@@ -26,6 +30,12 @@ pub enum Workers {
     OfSite(Option<PathBuf>),
     /// An auditor's.
     Brought(Box<Launch>, SampleModel),
+}
+
+/// A worker that a run is using.
+pub struct Lease {
+    pub worker: Worker,
+    _counted: Arc<()>,
 }
 
 /// Starts workers, checks that they run the pinned code on the pinned hardware, and keeps them
@@ -38,8 +48,9 @@ pub struct Pool {
     workers: Workers,
     /// No more than there have been runs under way at once.
     idle: Arc<Mutex<Vec<Worker>>>,
-    /// Workers on this machine whose runs were stopped while they started.
-    unclaimed: Mutex<Vec<Starting>>,
+    starts: Starts,
+    /// Each [`Lease`] holds a clone.
+    leases: Arc<()>,
     cluster: Mutex<Option<Arc<Cluster>>>,
     /// Whether the site's settings name a cluster, and when they were read.
     has_cluster: Mutex<Option<(bool, Instant)>>,
@@ -61,22 +72,23 @@ impl Pool {
             sample: Arc::new(sample),
             workers,
             idle: Arc::default(),
-            unclaimed: Mutex::default(),
+            starts: Starts::default(),
+            leases: Arc::default(),
             cluster: Mutex::default(),
             has_cluster: Mutex::default(),
         }
     }
 
     /// A worker whose trainer has seen no record, and has been checked.
-    pub fn take(&self, stop: &Stop) -> Result<Worker, Error> {
-        let source = self.source()?;
+    pub fn take(&self, stop: &Stop) -> Result<Lease, Error> {
+        let source = Arc::new(self.source()?);
         // Workers from before the site moved to a cluster, or off one, are let go.
         let (has_cluster, idle) = (source.cluster.is_some(), Arc::clone(&self.idle));
+        let is_useful =
+            move |worker: &mut Worker| worker.is_on_ray() == has_cluster && worker.is_there();
         let freed = move || {
             let mut idle = lock(&idle);
-            let is_useless =
-                |worker: &mut Worker| worker.is_on_ray() != has_cluster || !worker.is_there();
-            let useless: Vec<Worker> = idle.extract_if(.., is_useless).collect();
+            let useless: Vec<Worker> = idle.extract_if(.., |worker| !is_useful(worker)).collect();
             let worker = idle.pop();
             // Ending a worker takes time, so it is done without the lock.
             drop(idle);
@@ -90,24 +102,17 @@ impl Pool {
             pinned.require_hardware(&worker.greeting().hardware)?;
             pinned.require(&sample.on_own_hardware(worker)?)
         };
-        // A stopped run's place on a cluster is wanted by another lineage, so its start ends too.
-        if has_cluster {
-            return source.obtain(stop, admit, freed);
-        }
-        let unclaimed = lock(&self.unclaimed).pop();
-        let starting = match unclaimed {
-            Some(starting) => starting,
-            None => Starting::begin(move |stop| source.obtain(stop, admit, freed))?,
-        };
-        starting.wait(stop).unwrap_or_else(|| {
-            lock(&self.unclaimed).push(starting);
-            Err(Error::Stopped)
+        let start = move |stop: &Stop| source.obtain(stop, admit, freed);
+        Ok(Lease {
+            worker: self.starts.next(stop, is_useful, start)?,
+            _counted: Arc::clone(&self.leases),
         })
     }
 
     /// Keeps a worker that says within `patience` that its trainer has ended, and ends any
     /// other.
-    pub fn give_back(&self, mut worker: Worker, patience: Duration) {
+    pub fn give_back(&self, lease: Lease, patience: Duration) {
+        let mut worker = lease.worker;
         if worker.is_there() && worker.forget(patience).is_ok() {
             lock(&self.idle).push(worker);
         }
@@ -141,6 +146,29 @@ impl Pool {
     pub fn is_crowded_out(&self) -> bool {
         let cluster = lock(&self.cluster);
         cluster.as_ref().is_some_and(|cluster| cluster.is_crowded())
+    }
+
+    /// See [`Learner::is_short_of_places`](tamsin_learn::Learner::is_short_of_places).
+    pub fn is_short_of_places(&self) -> bool {
+        let has_none = lock(&self.cluster)
+            .as_ref()
+            .is_some_and(|cluster| cluster.workers() == 0);
+        has_none || self.starts.stall().is_some_and(|stall| stall > STALLING)
+    }
+
+    /// See [`Learner::keep_places`](tamsin_learn::Learner::keep_places).
+    pub fn keep_places(&self, kept: usize) {
+        let spare = kept.saturating_sub(Arc::strong_count(&self.leases) - 1);
+        let idle_count = lock(&self.idle).len();
+        let starting = self.starts.keep(spare.saturating_sub(idle_count));
+        // A run that waits is about to take an idle worker, and then drops its request for a place.
+        if self.starts.stall().is_none() {
+            let mut idle = lock(&self.idle);
+            let surplus = idle.len().saturating_sub(spare.saturating_sub(starting));
+            let ended: Vec<Worker> = idle.drain(..surplus).collect();
+            drop(idle);
+            drop(ended);
+        }
     }
 
     fn source(&self) -> Result<Source, Error> {

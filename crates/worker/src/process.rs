@@ -11,14 +11,13 @@
 //! | `rewind` | | drops its slices, and does not reply. Only `check` asks this |
 //! | `forget` | | ends the trainer and its descendants, removes its files, and only then replies |
 //!
-//! So a run sends each slice once. A reply has the new state, and an export as its payload. The
+//! So a run sends each slice once. A reply has the new state, and an export as its payload. Only
+//! `forget` may be sent while a reply is owed, and the supervisor then kills the trainer at once. The
 //! worker exits when its input ends, even in the middle of a slice.
 //!
 //! While the site waits, [`Pulse`]s tell a slow worker from a hung one, and both from a lost node.
 
 use std::io::{self, ErrorKind};
-use std::sync::mpsc::{self, RecvTimeoutError};
-use std::thread;
 use std::time::{Duration, Instant};
 
 use humantime::format_duration;
@@ -32,7 +31,7 @@ use crate::launch::Launch;
 use crate::link::{Audience, Link, Process};
 use crate::slice::Slice;
 
-const PROTOCOL: u32 = 5;
+const PROTOCOL: u32 = 6;
 
 /// Where training takes up.
 #[derive(Clone, Copy)]
@@ -109,6 +108,8 @@ struct Training {
 #[derive(Deserialize)]
 struct Reply {
     failure: Option<String>,
+    #[serde(default)]
+    forgotten: bool,
 }
 
 /// What ends a worker, by being dropped.
@@ -127,6 +128,8 @@ pub struct Worker {
     slice_limit: Duration,
     audience: Audience,
     last_used: Instant,
+    /// Cuts short every wait for the worker. See [`Self::until`].
+    stop: Stop,
     /// Whether it ended or broke off, rather than gave an answer that was refused.
     pub is_lost: bool,
 }
@@ -141,6 +144,7 @@ impl Worker {
             slice_limit: launch.slice_limit,
             audience,
             last_used: Instant::now(),
+            stop: Stop::default(),
             is_lost: false,
         }
     }
@@ -197,17 +201,22 @@ impl Worker {
     /// Ends the trainer, and fails unless the supervisor says within `patience` that nothing is left
     /// of it. The worker must [`begin`](Self::begin) again before any other request.
     pub fn forget(&mut self, patience: Duration) -> Result<(), Error> {
-        self.send(&Request::Forget, &[], &[], "forgetting")?;
-        self.greeting = None;
+        let usual_silence = std::mem::replace(&mut self.link.silence, patience);
         let deadline = Instant::now() + patience;
-        loop {
-            let [header, ..] = self.link.receive_by(deadline).map_err(|error| {
-                Error::Training(format!("the worker did not forget its slices: {error}"))
-            })?;
-            if serde_json::from_slice::<Pulse>(&header).is_err() {
+        self.greeting = None;
+        self.send(&Request::Forget, &[], &[], "forgetting")?;
+        // Pulses may come first, and so may the reply to a step that was stopped.
+        while Instant::now() < deadline
+            && let Ok([header, ..]) = self.link.receive(&self.stop)
+        {
+            if serde_json::from_slice(&header).is_ok_and(|reply: Reply| reply.forgotten) {
+                self.link.silence = usual_silence;
                 return Ok(());
             }
         }
+        Err(Error::Training(
+            "the worker did not forget its slices".into(),
+        ))
     }
 
     fn ask(
@@ -231,7 +240,7 @@ impl Worker {
             rehearsal: self.audience == Audience::Author,
         });
         self.send(&request, state, payload, "training")?;
-        let (Reply { failure }, trained) = self.receive("training")?;
+        let (Reply { failure, .. }, trained) = self.receive("training")?;
         failure.map_or(Ok(trained), |failure| {
             Err(Error::Training(format!(
                 "the learner raised {failure:.500}"
@@ -239,34 +248,17 @@ impl Worker {
         })
     }
 
-    /// Runs `talk`, and hangs up if `stop` is requested meanwhile. After an error the worker must
-    /// be dropped.
+    /// Runs `talk`, and cuts it short if `stop` is requested. After [`Error::Stopped`] the worker
+    /// must [`forget`](Self::forget), and after any other error it must be dropped.
     pub fn until<T>(
         &mut self,
         stop: &Stop,
         talk: impl FnOnce(&mut Self) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        stop.interrupting(self.link.interrupter(), || talk(self))?
-    }
-
-    /// As [`Self::until`], but hangs up only if `talk` is still going on `grace` after the request.
-    pub fn until_after<T>(
-        &mut self,
-        grace: Duration,
-        stop: &Stop,
-        talk: impl FnOnce(&mut Self) -> Result<T, Error>,
-    ) -> Result<T, Error> {
-        let (hang_up, (_talking, ended)) = (self.link.interrupter(), mpsc::channel::<()>());
-        let hang_up_later = move || {
-            thread::spawn(move || {
-                if ended.recv_timeout(grace) == Err(RecvTimeoutError::Timeout) {
-                    hang_up();
-                }
-            });
-        };
-        let mut outcome = Err(Error::Stopped);
-        let unstopped = stop.interrupting(hang_up_later, || outcome = talk(self));
-        outcome.or_else(|error| unstopped.and(Err(error)))
+        self.stop = stop.clone();
+        let outcome = talk(self);
+        self.stop = Stop::default();
+        outcome
     }
 
     /// Whether it can still be counted on. A scheduler may end a worker that has been idle, and one
@@ -296,8 +288,9 @@ impl Worker {
         payload: &[u8],
         doing: &str,
     ) -> Result<(), Error> {
+        self.stop.check()?;
         let header = serde_json::to_vec(request).expect("a request is plain data");
-        let sent = self.link.send([&header, state, payload]);
+        let sent = self.link.send([&header, state, payload], &self.stop);
         self.last_used = Instant::now();
         sent.map_err(|error| self.explain(&error, doing))
     }
@@ -314,7 +307,8 @@ impl Worker {
                     format_duration(self.slice_limit)
                 )));
             }
-            let message = self.link.receive();
+            self.stop.check()?;
+            let message = self.link.receive(&self.stop);
             let [header, state, export] = message.map_err(|error| self.explain(&error, doing))?;
             self.last_used = Instant::now();
             match serde_json::from_slice(&header) {
@@ -338,14 +332,17 @@ impl Worker {
     }
 
     fn explain(&mut self, error: &io::Error, doing: &str) -> Error {
+        if let Err(stopped) = self.stop.check() {
+            return stopped;
+        }
         self.is_lost = true;
         Error::Training(match error.kind() {
-            ErrorKind::WouldBlock | ErrorKind::TimedOut if self.is_on_ray() => {
+            ErrorKind::TimedOut if self.is_on_ray() => {
                 let silent = Error::Training(format!("a Ray node fell silent while {doing}"));
                 self.shun_node(&silent);
                 return silent;
             }
-            ErrorKind::WouldBlock | ErrorKind::TimedOut => return self.hung(doing),
+            ErrorKind::TimedOut => return self.hung(doing),
             ErrorKind::InvalidData => {
                 format!("the worker wrote something else to its standard output while {doing}")
             }

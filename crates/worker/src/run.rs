@@ -7,7 +7,7 @@ use tamsin_learn::{Error, Run, Seed, Stop};
 use tamsin_records::Row;
 
 use crate::checkpoint::Checkpoint;
-use crate::pool::Pool;
+use crate::pool::{Lease, Pool};
 use crate::process::{Step, Trained, Worker};
 use crate::serving::Form;
 use crate::slice::Slice;
@@ -15,11 +15,7 @@ use crate::slice::Slice;
 /// How many workers on a cluster may fail at one step before the run does.
 const ATTEMPTS: u32 = 3;
 
-/// How long a worker on this machine gets to finish a step that is no longer wanted. It is about what
-/// starting another would cost, which a candidate would otherwise pay for every erasure.
-const FINISHING: Duration = Duration::from_secs(5);
-
-/// How long a worker gets to end its trainer after a run's last step, before it is ended.
+/// How long a worker gets to end its trainer when a run ends or is stopped, before it is ended.
 const FORGETTING: Duration = Duration::from_secs(5);
 /// The same for a run that is given up between two steps. The scheduler's own thread waits then.
 const HASTY_FORGETTING: Duration = Duration::from_secs(1);
@@ -35,7 +31,7 @@ pub struct WorkerRun {
     /// How many of them the worker has.
     sent: usize,
     /// Taken from the pool only once there are rows to train.
-    worker: Option<Worker>,
+    worker: Option<Lease>,
 }
 
 impl WorkerRun {
@@ -57,38 +53,29 @@ impl WorkerRun {
     fn persist(&mut self, step: Step, stop: &Stop) -> Result<Trained, Error> {
         let mut failures = 0;
         loop {
-            // A stopped run must not sit on a place in the cluster.
-            let is_in_the_way = |worker: &Worker| worker.is_on_ray() && stop.check().is_err();
-            self.worker
-                .take_if(|worker| !worker.is_there() || is_in_the_way(worker));
-            stop.check()?;
-            let mut worker = match self.worker.take() {
-                Some(worker) => worker,
+            self.worker.take_if(|lease| !lease.worker.is_there());
+            let mut lease = match self.worker.take() {
+                Some(lease) => lease,
                 None => {
                     self.sent = 0;
                     self.pool.take(stop)?
                 }
             };
-            // On any failure the worker is dropped.
-            let take_step = |worker: &mut Worker| self.step(worker, step);
-            let outcome = match worker.is_on_ray() {
-                // Another lineage may be waiting for its place.
-                true => worker.until(stop, take_step),
-                false => worker.until_after(FINISHING, stop, take_step),
-            };
+            let outcome = lease.worker.until(stop, |worker| self.step(worker, step));
             let error = match outcome {
-                Ok(_) if stop.check().is_err() => {
-                    self.pool.give_back(worker, FORGETTING);
-                    return Err(Error::Stopped);
-                }
-                Ok(trained) => {
-                    self.worker = Some(worker);
+                Ok(trained) if stop.check().is_ok() => {
+                    self.worker = Some(lease);
                     return Ok(trained);
                 }
+                Ok(_) | Err(Error::Stopped) => {
+                    self.pool.give_back(lease, FORGETTING);
+                    return Err(Error::Stopped);
+                }
+                // On any failure the worker is dropped.
                 Err(error) => error,
             };
             failures += 1;
-            if failures == ATTEMPTS || !worker.is_on_ray() || matches!(error, Error::Stopped) {
+            if failures == ATTEMPTS || !lease.worker.is_on_ray() {
                 return Err(error);
             }
             tracing::warn!(%error, "taking a step again on another worker");

@@ -1,17 +1,13 @@
 //! Where new workers come from: this machine, or a Ray cluster.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use tamsin_learn::{Error, Stop};
 
 use crate::cluster::Cluster;
 use crate::launch::Launch;
-use crate::link::{Audience, Link, Process};
+use crate::link::{Audience, GLANCE, Link, Process};
 use crate::process::{Keeper, Worker};
-
-/// How often a wait for a worker looks whether it is still needed.
-pub const GLANCE: Duration = Duration::from_millis(50);
 
 /// How many workers may be lost before they have started, with no node blamed. Ray ends workers when
 /// memory is short, and places them on a dead node until it notices.
@@ -56,6 +52,7 @@ impl Source {
         freed: impl Fn() -> Option<Worker>,
     ) -> Result<Worker, Error> {
         let reuse = || {
+            stop.check().ok()?;
             let mut worker = freed()?;
             worker.begin(stop, &admit).ok().map(|()| worker)
         };
@@ -98,8 +95,9 @@ impl Source {
 
     fn spawn(&self) -> Result<Worker, Error> {
         let (process, socket) = Process::spawn(&self.launch, &[], self.audience)?;
-        let copy = (socket.try_clone()).map_err(|error| Error::Training(error.to_string()))?;
-        Ok(self.worker(Link::new(copy.into(), socket), Keeper::Local(process)))
+        let link = socket.try_clone().and_then(|copy| Link::new(copy, socket));
+        let link = link.map_err(|error| Error::Training(error.to_string()))?;
+        Ok(self.worker(link, Keeper::Local(process)))
     }
 
     fn worker(&self, link: Link, keeper: Keeper) -> Worker {
@@ -110,6 +108,7 @@ impl Source {
 #[cfg(test)]
 mod tests {
     use std::fs;
+    use std::time::Duration;
 
     use super::*;
 

@@ -16,11 +16,13 @@ from pathlib import Path
 
 from tamsin import machine
 from tamsin.confinement import Scratch
-from tamsin.wire import Replies
+from tamsin.wire import Replies, receive
 
 GLANCE_SECONDS = 0.5
 # Libraries' own threads use a little of a processor even while the learner waits for ever.
 WORKING_SECONDS = 0.005
+# How often to look again at a request that the trainer has yet to read.
+REQUEST_GLANCE_SECONDS = 0.01
 # The exit status of a trainer that has been told to forget.
 RUN_IS_OVER = 77
 
@@ -56,7 +58,7 @@ def fork_trainers(replies: Replies) -> Scratch:
             for end in tether:
                 os.close(end)
             # This answers `forget`. The next trainer's greeting is owed from here on.
-            replies.send({})
+            replies.send({"forgotten": True})
             replies.owe()
         except BaseException:
             os._exit(0)
@@ -94,16 +96,26 @@ def _signal_on_change(file: int, receiver: int, number: int) -> None:
 
 
 def _watch(trainer: int, replies: Replies) -> bool:
-    """Sends pulses, until the site hangs up or the trainer has ended or is frozen.
+    """Sends pulses, until the site hangs up or stops the run, or the trainer has ended or is frozen.
 
-    True if the trainer has ended because its run is over.
+    True if the run is over.
     """
     with open(machine.call("syscall", _PIDFD_OPEN, trainer, 0), "rb", buffering=0) as ending:
         events = select.poll()
         events.register(sys.stdin, select.POLLHUP)
         events.register(ending, select.POLLIN)
-        used, was_frozen = 0.0, False
-        while not events.poll(1000 * GLANCE_SECONDS):
+        used, was_frozen, glanced_at = 0.0, False, time.monotonic()
+        while True:
+            select.select([sys.stdin, ending], [], [], GLANCE_SECONDS)
+            if events.poll(0):
+                break
+            if replies.while_owed(lambda: _kill_if_stopped(trainer)):
+                with open(sys.stdin.fileno(), "rb", buffering=0, closefd=False) as requests:
+                    return receive(requests) is not None
+            if time.monotonic() < glanced_at + GLANCE_SECONDS:
+                events.poll(1000 * REQUEST_GLANCE_SECONDS)
+                continue
+            glanced_at = time.monotonic()
             is_frozen = _stat(trainer)[0] == "T"
             # One glance may fall between the signals that wake a whole machine's processes.
             if is_frozen and was_frozen:
@@ -114,6 +126,14 @@ def _watch(trainer: int, replies: Replies) -> bool:
                 replies.pulse()
     ended, status = os.waitpid(trainer, os.WNOHANG)
     return bool(ended) and os.waitstatus_to_exitcode(status) == RUN_IS_OVER
+
+
+def _kill_if_stopped(trainer: int) -> bool:
+    """While a reply is owed the site sends only `forget`. So any input then ends the trainer, and holds no record."""
+    has_input = bool(select.select([sys.stdin], [], [], 0)[0])
+    if has_input:
+        os.kill(trainer, signal.SIGKILL)
+    return has_input
 
 
 def _end_descendants() -> None:

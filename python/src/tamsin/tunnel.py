@@ -23,7 +23,6 @@ from tamsin import machine, wire
 
 # A fixed range, so that a firewall can name it. Ray's own workers listen from 10002 on.
 PORTS = range(9700, 10000)
-CHUNK_BYTES = 1 << 20
 
 
 def main() -> None:
@@ -87,7 +86,7 @@ class Tunnel:
             stdout=asyncio.subprocess.PIPE,
             process_group=0,
         )
-        await asyncio.start_server(self.serve, sock=listener, ssl=context, limit=CHUNK_BYTES)
+        await asyncio.start_server(self.serve, sock=listener, ssl=context, limit=wire.CHUNK_BYTES)
         watching = asyncio.create_task(self.watch())
         await self.ended.wait()
         watching.cancel()
@@ -115,7 +114,7 @@ class Tunnel:
     async def carry_requests(self, requests: asyncio.StreamReader) -> None:
         assert self.worker.stdin
         # This never waits for the worker: the site would take that for a silent node.
-        while chunk := await requests.read(CHUNK_BYTES):
+        while chunk := await requests.read(wire.CHUNK_BYTES):
             self.last_used = time.monotonic()
             self.worker.stdin.write(chunk)
 

@@ -5,10 +5,13 @@ import fcntl
 import json
 import os
 import struct
-from collections.abc import Iterator
-from typing import Any, BinaryIO
+from collections.abc import Callable, Iterator
+from typing import Any, BinaryIO, TypeVar
+
+T = TypeVar("T")
 
 LENGTH = struct.Struct("<Q")
+CHUNK_BYTES = 1 << 20
 
 
 def encode(header: dict[str, Any], state: bytes = b"", payload: bytes = b"") -> bytes:
@@ -23,10 +26,21 @@ ALIVE = encode({"pulse": "alive"})
 def receive(stream: BinaryIO) -> tuple[dict[str, Any], bytes, bytes] | None:
     """The next request, or None once the site has gone."""
     try:
-        header, state, payload = [stream.read(*LENGTH.unpack(stream.read(LENGTH.size))) for _ in range(3)]
-    except struct.error:
+        header, state, payload = [_read(stream, *LENGTH.unpack(_read(stream, LENGTH.size))) for _ in range(3)]
+    except EOFError:
         return None
     return json.loads(header), state, payload
+
+
+def _read(stream: BinaryIO, count: int) -> bytes:
+    """Exactly `count` bytes, even from a stream that has no buffer."""
+    chunks = []
+    while count:
+        if not (chunk := stream.read(min(count, CHUNK_BYTES))):
+            raise EOFError
+        chunks.append(chunk)
+        count -= len(chunk)
+    return b"".join(chunks)
 
 
 class Replies:
@@ -49,10 +63,17 @@ class Replies:
             self._write(encode(header, state, payload))
 
     def pulse(self) -> None:
-        """Never waits for the trainer, which may have been frozen in the middle of a reply."""
+        self.while_owed(lambda: self._write(WORKING))
+
+    def while_owed(self, action: Callable[[], T]) -> T | None:
+        """Does `action` if a reply is owed, and keeps the trainer from beginning that reply meanwhile.
+
+        Never waits for the trainer, which may have been frozen in the middle of a reply.
+        """
         with contextlib.suppress(BlockingIOError), self._turn(fcntl.LOCK_NB):
             if os.fstat(self.owed).st_size:
-                self._write(WORKING)
+                return action()
+        return None
 
     @contextlib.contextmanager
     def _turn(self, flags: int = 0) -> Iterator[None]:

@@ -26,7 +26,7 @@ from tamsin.shard import Shard
 from tamsin.supervisor import RUN_IS_OVER, fork_trainers, pulsing
 from tamsin.wire import Replies, receive
 
-PROTOCOL = 5
+PROTOCOL = 6
 
 # Numerical libraries choose their order of summation by thread count and processor unless told otherwise.
 REPRODUCIBLE = {
@@ -61,7 +61,8 @@ def main() -> None:
         import_ahead(file)
     confine(fork_trainers(replies))
     # A program that the learner starts must not hold the site's connection open, or read from it.
-    requests = os.fdopen(os.dup(0), "rb")
+    # Nothing is read ahead, so that the supervisor sees a `forget` that comes in the middle of a step.
+    requests = os.fdopen(os.dup(0), "rb", buffering=0)
     os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
     identity: dict[str, Any] = {"name": file.stem, "fingerprint": fingerprint(file)}
     kind = load(file)

@@ -4,6 +4,11 @@
 //! its own learner's capacity. The leading lineage takes its share first, and never waits for
 //! another's slice. Its erasures may take the whole cluster, and its loads half while another
 //! lineage has work there. The others get what is left, and their jobs beyond that are stopped.
+//!
+//! A worker outlasts its job, and takes seconds to replace. So each other lineage keeps one place
+//! even while it may have no job, until the leading lineage is really short of places. The leading
+//! lineage's idle workers leave it that one place.
+//!
 //! An audit runs in a process of its own, and keeps out of the [`places_for_erasures`].
 
 use std::time::Duration;
@@ -66,6 +71,8 @@ pub(super) fn share_the_rest(
         Some(capacity) => Share::WHOLE.without(leader.jobs(), capacity),
         None => Share::WHOLE,
     };
+    let is_leader_short = leader.jobs() > 0 && leader.plan.learner.is_short_of_places();
+    let mut left_to_leader = Share::WHOLE;
     let mut jobs = Vec::new();
     for lineage in &mut lineages.active[1..] {
         let Some(capacity) = lineage.cluster_capacity() else {
@@ -79,7 +86,21 @@ pub(super) fn share_the_rest(
         {
             jobs.push(job);
         }
+        // A run that has no job between two slices would sit on a place that no share counts.
+        if lineage.jobs() >= allowed {
+            lineage.trainer.end_paused_runs();
+        }
+        let kept = allowed.max(usize::from(!is_leader_short));
+        lineage.plan.learner.keep_places(kept);
+        left_to_leader = left_to_leader.without(lineage.jobs().min(allowed).min(1), capacity);
         free = free.without(lineage.jobs(), capacity);
+    }
+    let leader = lineages.leading();
+    if let Some(capacity) = leader.cluster_capacity()
+        && let kept = left_to_leader.jobs(capacity).max(1)
+        && kept < capacity
+    {
+        leader.plan.learner.keep_places(kept);
     }
     jobs
 }

@@ -247,6 +247,15 @@ impl Trainer for Replay {
         }
     }
 
+    fn end_paused_runs(&mut self) {
+        for shard in 0..self.plan.layout.shards {
+            if self.is_training(shard) && self.shards[shard as usize].training.is_none() {
+                self.replay_queue.fail(shard);
+                self.release_ended_run(shard);
+            }
+        }
+    }
+
     fn serving(&self, shard: u32) -> Option<&Checkpoint> {
         self.shards[shard as usize].slots.last()
     }

@@ -119,6 +119,9 @@ pub(crate) trait Trainer: Send {
     /// Takes in the result of a shard's task.
     fn finish(&mut self, shard: u32, made: Result<Made, Error>, now: Timestamp) -> Ended;
 
+    /// Ends the runs that are between two slices. Each goes on later from its last checkpoint.
+    fn end_paused_runs(&mut self) {}
+
     /// A shard's best checkpoint that owes nothing to an erased patient.
     fn serving(&self, shard: u32) -> Option<&Checkpoint>;
 

@@ -131,6 +131,11 @@ impl Cluster {
         self.state().nodes.capacity(Instant::now())
     }
 
+    /// How many workers have been reached and are still held.
+    pub fn workers(&self) -> usize {
+        self.state().workers
+    }
+
     /// Whether a worker waits for a place that others are using.
     pub fn is_crowded(&self) -> bool {
         let state = self.state();

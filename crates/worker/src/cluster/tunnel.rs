@@ -55,10 +55,7 @@ impl Credentials {
         socket.set_read_timeout(Some(SILENCE))?;
         socket.set_write_timeout(Some(SILENCE))?;
         tls.complete_io(&mut socket)?;
-        Ok(Link::new(
-            socket.try_clone()?.into(),
-            StreamOwned::new(tls, socket),
-        ))
+        Link::new(socket.try_clone()?, StreamOwned::new(tls, socket))
     }
 
     fn connection(

@@ -53,6 +53,7 @@ pub fn retrain_all(
                     turns.give_way();
                 }
             }
+            learner.keep_places(share);
             if let Some(done) = finished.recv_timeout(GLANCE).ok().transpose()? {
                 begun.retain(|turns| turns.shard != done.shard);
                 retrained.push(done);
