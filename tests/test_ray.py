@@ -118,6 +118,10 @@ def show(federation, tmp_path, stage):
     return Show(federation, tmp_path)
 
 
+def parent_of(process):
+    return int(Path(f"/proc/{process}/stat").read_text().rpartition(")")[2].split()[1])
+
+
 def twin_of(show, federation):
     """Starts the same federation without Ray, and without the patients who will be erased."""
     twin = federation(1)
@@ -254,6 +258,30 @@ def test_a_candidate_gives_its_places_to_an_erasure_and_can_write_nothing_on_a_n
     show.complete(PATIENTS[:1])
     eventually(lambda: len(stage.held()) == 2)
     assert not loss_curve.exists()
+
+
+@pytest.mark.parametrize("places", [1, 2])
+def test_an_erasure_takes_a_candidates_last_place_only_if_it_has_no_other(stage, show, tmp_path, places):
+    stage.ray.start_head()
+    stage.ray.start("a", cpus=places)
+    stage.move(show).begin().settled_version()
+    # The candidate has one shard, and its last slice never ends. So every erasure stops its run.
+    endless = """
+    if data.count == 2 and data.number == 1:
+        Path(os.environ["STRINGS"], f"held-{os.getpid()}").touch()
+        while True:
+            pass
+    """
+    candidate = f"{sys.executable} -m tamsin.worker {puppet(tmp_path / 'candidate', endless)}"
+    tamsin("learner", "install", candidate, show.site)
+    tamsin("model", "propose", show.site, "--worker", candidate, "--shards", 1, "--slices", 2)
+    (trainer,) = eventually(stage.held)
+    supervisor = parent_of(trainer)
+
+    show.complete(PATIENTS[:1])
+    assert trainer not in stage.held()
+    (trainer,) = eventually(stage.held)
+    assert (parent_of(trainer) == supervisor) == (places == 2)
 
 
 @pytest.mark.parametrize("places", [1, 2])

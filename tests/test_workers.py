@@ -63,7 +63,9 @@ def test_temporary_files_last_one_run_though_the_site_and_its_workers_are_killed
     spill = """
     spilled = Path(os.environ["TMPDIR"], "spilled")
     if data.count == 2:
-        assert not spilled.exists() or globals().get("has_spilled")
+        # An exception would show nothing, since the site would try again on a new worker.
+        if spilled.exists() and not globals().get("has_spilled"):
+            Path(os.environ["STRINGS"], "inherited").touch()
         globals()["has_spilled"] = spilled.write_bytes(data.inputs.tobytes())
     if (stay := Path(os.environ["STRINGS"], "stay")).exists() and data.count == 2:
         Path(os.environ["STRINGS"], "scratch").symlink_to(spilled.parent)
@@ -86,6 +88,7 @@ def test_temporary_files_last_one_run_though_the_site_and_its_workers_are_killed
             assert not (strings / "scratch").exists()
         eventually(lambda: not (strings / "scratch").exists())
         (strings / "scratch").unlink()
+    assert not (strings / "inherited").exists()
 
 
 def test_no_process_or_file_that_has_seen_a_patient_outlasts_its_run(federation, tmp_path, strings):
@@ -110,6 +113,30 @@ def test_no_process_or_file_that_has_seen_a_patient_outlasts_its_run(federation,
     assert not any(map(os.path.exists, folders))
     # Four shards were trained, and one of them again. The libraries were not imported for each.
     assert len(trainers) >= 5 and len(supervisors) <= 2
+
+
+def test_an_erasure_kills_a_candidates_trainer_in_mid_step_and_keeps_its_supervisor(
+    federation, tmp_path, strings
+):
+    show = Show(federation, tmp_path).begin()
+    show.settled_version()
+    # The candidate has one shard, and its last slice never ends. So every erasure stops its run.
+    endless = """
+    if data.count == 2 and data.number == 1:
+        Path(os.environ["STRINGS"], f"family {os.getppid()} {os.getpid()}").touch()
+        while True:
+            pass
+    """
+    candidate = f"{sys.executable} -m tamsin.worker {puppet(tmp_path / 'candidate', endless)}"
+    tamsin("learner", "install", candidate, show.site)
+    tamsin("model", "propose", show.site, "--worker", candidate, "--shards", 1, "--slices", 2)
+    (first,) = eventually(lambda: list(strings.glob("family *")))
+    supervisor, trainer = map(int, first.name.split()[1:])
+
+    show.complete(PATIENTS[:1])
+    assert trainer not in living()
+    (second,) = eventually(lambda: set(strings.glob("family *")) - {first})
+    assert int(second.name.split()[1]) == supervisor
 
 
 def test_what_a_learner_started_does_not_outlive_a_killed_supervisor(federation, tmp_path, strings):

@@ -98,6 +98,14 @@ impl Learner for Blended {
         self.members.cluster_capacity()
     }
 
+    fn is_short_of_places(&self) -> bool {
+        self.members.is_short_of_places()
+    }
+
+    fn keep_places(&self, kept: usize) {
+        self.members.keep_places(kept);
+    }
+
     fn is_crowded_out(&self) -> bool {
         self.members.is_crowded_out()
     }

@@ -300,10 +300,15 @@ async fn erasures_do_not_end_a_candidates_workers_while_they_start() -> Result<(
 
     // So many that every shard's first slice has one of them.
     cluster.forget(&cluster.first(60)).await?;
+    let require_alive =
+        |pid: &str| assert!(Path::new("/proc").join(pid).exists(), "{pid} was ended");
+    let (supervisors, trainers): (Vec<_>, Vec<_>) = first_workers
+        .iter()
+        .filter_map(|pids| pids.split_once('-'))
+        .unzip();
+    trainers.into_iter().for_each(require_alive);
     fs::remove_file(flaky.file("fault"))?;
     model(&cluster, "switch", &["--wait"]).await?;
-    for pid in first_workers {
-        assert!(Path::new("/proc").join(&pid).exists(), "{pid} was ended");
-    }
+    supervisors.into_iter().for_each(require_alive);
     Ok(())
 }

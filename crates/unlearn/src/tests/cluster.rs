@@ -58,6 +58,24 @@ fn a_candidate_leaves_altogether_while_a_replay_finds_no_place() {
 }
 
 #[test]
+fn a_candidate_keeps_one_place_until_a_replay_is_short_of_places() {
+    let setup = Setup::replayed(4, 1);
+    let (rig, candidate) = filled_by_a_candidate(&setup);
+    let until_kept = |toy: &Toy, places| {
+        rig.until(&format!("it keeps {places} places"), || {
+            toy.places_kept.load(Ordering::SeqCst) == places
+        });
+    };
+    until_kept(&setup.toy, 3);
+    setup.toy.endless.store(true, Ordering::SeqCst);
+    rig.erase(&[0, 1, 2, 3].map(|shard| setup.people_in(shard, 0)[0]));
+    until_training(&rig, &candidate, 0);
+    until_kept(&candidate, 1);
+    setup.toy.short_of_places.store(true, Ordering::SeqCst);
+    until_kept(&candidate, 0);
+}
+
+#[test]
 fn loads_leave_half_of_the_cluster_to_a_candidate() {
     let setup = Setup::replayed(4, 1);
     let (rig, candidate) = filled_by_a_candidate(&setup);

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::sync::{Arc, Weak, mpsc};
+use std::sync::{Arc, Weak};
 
 use parking_lot::{Condvar, Mutex};
 use tamsin_learn::{Combiner, Error, Learner, Reversible, Run, Seed, Stop, Tally};
@@ -97,6 +97,9 @@ pub struct Toy {
     /// If not zero, it trains on a cluster with room for this many runs.
     pub cluster_capacity: AtomicUsize,
     pub crowded_out: AtomicBool,
+    pub short_of_places: AtomicBool,
+    /// How many places it was last told to keep at most.
+    pub places_kept: AtomicUsize,
     /// How many stays its runs have read.
     pub stays_read: AtomicUsize,
     /// Every checkpoint, if `keeps_made`.
@@ -220,6 +223,14 @@ impl Learner for Toy {
         Some(self.cluster_capacity.load(Ordering::SeqCst)).filter(|&capacity| capacity > 0)
     }
 
+    fn is_short_of_places(&self) -> bool {
+        self.short_of_places.load(Ordering::SeqCst)
+    }
+
+    fn keep_places(&self, kept: usize) {
+        self.places_kept.store(kept, Ordering::SeqCst);
+    }
+
     fn is_crowded_out(&self) -> bool {
         self.crowded_out.load(Ordering::SeqCst)
     }
@@ -253,11 +264,12 @@ impl Run for ToyRun {
     fn train(&mut self, checkpoint: Vec<u8>, seed: Seed, stop: &Stop) -> Result<Vec<u8>, Error> {
         let toy = &self.toy;
         if toy.endless.load(Ordering::SeqCst) {
-            let (interrupt, interrupted) = mpsc::channel::<()>();
             toy.endless_slices.fetch_add(1, Ordering::SeqCst);
-            let stopped = stop.interrupting(|| drop(interrupt), || interrupted.recv());
+            while stop.check().is_ok() {
+                std::thread::sleep(std::time::Duration::from_millis(1));
+            }
             toy.endless_slices.fetch_sub(1, Ordering::SeqCst);
-            _ = stopped?;
+            return Err(Error::Stopped);
         }
         let stays: Vec<&[Row]> = self.newest.iter().map(Vec::as_slice).collect();
         let mut checkpoint = toy.update(checkpoint, &[], &stays)?;

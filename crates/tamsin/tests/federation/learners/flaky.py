@@ -42,7 +42,7 @@ class Flaky(tamsin.Learner):
                 fault.with_suffix(".hanging").touch()
                 time.sleep(3600)
             case "start slowly" if is_a_sites_worker():
-                (fault.parent / f"starting-{os.getppid()}").touch()
+                (fault.parent / f"starting-{os.getppid()}-{os.getpid()}").touch()
                 while fault.exists():
                     time.sleep(0.05)
             case "stall":
