@@ -5,9 +5,9 @@
 //! another's slice. Its erasures may take the whole cluster, and its loads half while another
 //! lineage has work there. The others get what is left, and their jobs beyond that are stopped.
 //!
-//! A worker outlasts its job, and takes seconds to replace. So each other lineage keeps one place
-//! even while it may have no job, until the leading lineage is really short of places. The leading
-//! lineage's idle workers leave it that one place.
+//! A worker takes seconds to replace, and steady erasures would take every place again and again.
+//! So another lineage keeps one place until the leading one is really short of places, and the
+//! leading lineage's idle workers leave it that place.
 //!
 //! An audit runs in a process of its own, and keeps out of the [`places_for_erasures`].
 
@@ -64,21 +64,23 @@ pub(super) fn share_the_rest(
     now: Timestamp,
 ) -> Vec<StagedJob<TaskOutcome>> {
     let leader = lineages.leading();
+    // The shares add up, and yet its worker has no place: small workers are spread over the nodes
+    // where a large one would fit, or an audit is using the cluster too.
+    let is_crowded_out = leader.jobs() > 0 && leader.plan.learner.is_crowded_out();
+    let is_short = leader.jobs() > 0 && leader.plan.learner.is_short_of_places();
+    let jobs_min = usize::from(!is_crowded_out && !is_short);
     let mut free = match leader.cluster_capacity() {
-        // The shares add up, and yet its worker has no place: small workers are spread over the
-        // nodes where a large one would fit, or an audit is using the cluster too.
-        Some(_) if leader.jobs() > 0 && leader.plan.learner.is_crowded_out() => Share::NONE,
+        Some(_) if is_crowded_out => Share::NONE,
         Some(capacity) => Share::WHOLE.without(leader.jobs(), capacity),
         None => Share::WHOLE,
     };
-    let is_leader_short = leader.jobs() > 0 && leader.plan.learner.is_short_of_places();
     let mut left_to_leader = Share::WHOLE;
     let mut jobs = Vec::new();
     for lineage in &mut lineages.active[1..] {
         let Some(capacity) = lineage.cluster_capacity() else {
             continue;
         };
-        let allowed = free.jobs(capacity);
+        let allowed = free.jobs(capacity).max(jobs_min);
         lineage.give_way(allowed);
         while may_begin
             && lineage.jobs() < allowed
@@ -90,8 +92,7 @@ pub(super) fn share_the_rest(
         if lineage.jobs() >= allowed {
             lineage.trainer.end_paused_runs();
         }
-        let kept = allowed.max(usize::from(!is_leader_short));
-        lineage.plan.learner.keep_places(kept);
+        lineage.plan.learner.keep_places(allowed);
         left_to_leader = left_to_leader.without(lineage.jobs().min(allowed).min(1), capacity);
         free = free.without(lineage.jobs(), capacity);
     }

@@ -67,11 +67,14 @@ fn a_candidate_keeps_one_place_until_a_replay_is_short_of_places() {
         });
     };
     until_kept(&setup.toy, 3);
+    setup.toy.has_turnover.store(true, Ordering::SeqCst);
     setup.toy.endless.store(true, Ordering::SeqCst);
     rig.erase(&[0, 1, 2, 3].map(|shard| setup.people_in(shard, 0)[0]));
-    until_training(&rig, &candidate, 0);
+    until_training(&rig, &setup.toy, 4);
     until_kept(&candidate, 1);
-    setup.toy.short_of_places.store(true, Ordering::SeqCst);
+    until_training(&rig, &candidate, 1);
+    setup.toy.has_turnover.store(false, Ordering::SeqCst);
+    until_training(&rig, &candidate, 0);
     until_kept(&candidate, 0);
 }
 

@@ -97,7 +97,8 @@ pub struct Toy {
     /// If not zero, it trains on a cluster with room for this many runs.
     pub cluster_capacity: AtomicUsize,
     pub crowded_out: AtomicBool,
-    pub short_of_places: AtomicBool,
+    /// Whether its workers come free so often that it is not short of places.
+    pub has_turnover: AtomicBool,
     /// How many places it was last told to keep at most.
     pub places_kept: AtomicUsize,
     /// How many stays its runs have read.
@@ -224,7 +225,7 @@ impl Learner for Toy {
     }
 
     fn is_short_of_places(&self) -> bool {
-        self.short_of_places.load(Ordering::SeqCst)
+        !self.has_turnover.load(Ordering::SeqCst)
     }
 
     fn keep_places(&self, kept: usize) {
