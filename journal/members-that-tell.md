@@ -42,6 +42,8 @@ Each cell is one run with the flags of the short test of that kind.
 
 ## What it found
 
+**Overturned in part.** The five seconds are gone, and seed 9503 passes: see [stopping a run](stopping-a-run.md).
+
 **Erasures kept a Python candidate from ever becoming ready.** Each erasure in a shard killed the candidate's worker there, even one that was still starting and held no record.
 Erasures came faster than a worker starts, so `tamsin model switch --wait` did not return. A start now goes on without the run that asked for it. That alone was not enough, so a worker
 also gets five seconds to finish a step that is no longer wanted, and is then used again. An erasure can wait that long for it.

@@ -3,6 +3,8 @@
 **Problem.** Each lineage counted the whole cluster as its own. A slow candidate took every place and reused it from slice to slice, so an erasure's worker waited in Ray's
 queue until the candidate was abandoned. Ray has no priorities for actors.
 
+**Overturned in part.** A candidate now keeps its last place [until the serving model is short of places](stopping-a-run.md#who-keeps-a-place).
+
 | option | against |
 |---|---|
 | stop the candidate whenever an erasure is open | with a slow model one nearly always is, so the candidate would never finish |

@@ -13,7 +13,7 @@ replacements the certificate names.
 - Any other lineage now only *forgets*: it deletes what saw the patient, and stops a slice that has read them. It retrains
   as it would for a load. A learner that subtracts does that instead, and gives up the head if it fails.
 - `Learner::train_until` takes a `Stop`. The built-in learners check it in their loops. For a worker it shuts the socket, and
-  the worker is killed (overturned in part: [it may first finish its start or a short step](members-that-tell.md#what-it-found)); a worker also exits by itself when its site dies in mid-slice.
+  the worker is killed (overturned in part: [only its trainer is](stopping-a-run.md)); a worker also exits by itself when its site dies in mid-slice.
 - A slice that never ends also held a *thread*. Taking the thread back would starve a candidate under steady erasures, so
   each lineage may always run one job instead, and an erasure counts only its own lineage's jobs. The price is up to twice
   `threads` workers during a change of model.
