@@ -22,6 +22,7 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [What may one hospital's members cost the others?](one-budget.md) One budget of bytes, memory and operations.
 - [How can a worker be kept from leaving anything behind?](confining-a-worker.md) The kernel confines it, and its trainer ends with each run.
 - [How do a candidate and the serving model share one Ray cluster?](sharing-a-cluster.md) Erasures first, also before audits.
+- [How can a candidate make progress under steady erasures?](stopping-a-run.md) Only the trainer is killed, and one place on Ray is kept.
 - [When should a risk carry a warning?](when-a-risk-is-doubtful.md) Limits of physiology, and how often real stays cross them.
 - [Was it right to loosen the bound for a hospital without records?](the-newcomers-bound.md) No: the sample was too small.
 - [A runtime for trees and sequence models](a-runtime-for-trees-and-sequences.md): RTen at home, and our interpreter for what other hospitals send.
