@@ -127,17 +127,16 @@ impl Graph<'_> {
 
     /// Every identifier of the person who has this one.
     pub(crate) fn person(&self, pseudonym: Pseudonym) -> BTreeSet<Pseudonym> {
-        self.reach(pseudonym, |_, _| true)
+        self.walk(pseudonym, |_, _| true)
     }
 
     /// How many links the persons who have these identifiers have in all.
     pub(crate) fn links_among(&self, pseudonyms: impl Iterator<Item = Pseudonym>) -> usize {
         let (mut counted, mut ways) = (BTreeSet::new(), 0);
-        for pseudonym in pseudonyms {
-            if !counted.contains(&pseudonym) {
-                let person = self.person(pseudonym);
-                ways += person.iter().flat_map(|&end| self.neighbours(end)).count();
-                counted.extend(person);
+        let mut frontier = Vec::from_iter(pseudonyms);
+        while let Some(from) = frontier.pop() {
+            if counted.insert(from) {
+                frontier.extend(self.neighbours(from).inspect(|_| ways += 1));
             }
         }
         ways / 2
@@ -150,14 +149,23 @@ impl Graph<'_> {
         start: Pseudonym,
         mut follows: impl FnMut(PatientLink, Pseudonym) -> bool,
     ) -> BTreeSet<Pseudonym> {
+        self.walk(start, |from, to| {
+            let link = self.get(ends(from, to));
+            link.is_some_and(|link| follows(link, to))
+        })
+    }
+
+    /// As [`Self::reach`], but `follows` is given only the two ends, the reached one first. That
+    /// saves a search of all links for each step.
+    pub(super) fn walk(
+        &self,
+        start: Pseudonym,
+        mut follows: impl FnMut(Pseudonym, Pseudonym) -> bool,
+    ) -> BTreeSet<Pseudonym> {
         let (mut reached, mut frontier) = (BTreeSet::from([start]), vec![start]);
         while let Some(from) = frontier.pop() {
             for to in self.neighbours(from) {
-                if !reached.contains(&to)
-                    && self
-                        .get(ends(from, to))
-                        .is_some_and(|link| follows(link, to))
-                {
+                if !reached.contains(&to) && follows(from, to) {
                     reached.insert(to);
                     frontier.push(to);
                 }

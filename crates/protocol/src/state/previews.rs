@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use itertools::Itertools;
 
-use super::State;
+use super::{State, ends};
 use crate::{Preview, Pseudonym, Remainder};
 
 /// A [`Remainder`] lists this many drafts, and as many erasures. One reply may have 50,000.
@@ -29,12 +29,9 @@ impl<'a> Remainders<'a> {
 
     /// What is left of the person beyond these `erased` identifiers.
     pub(super) fn of(&mut self, erased: impl Iterator<Item = Pseudonym>) -> Remainder {
-        let (links, own) = (&self.state.links, erased.collect_vec());
-        let linked = own
-            .iter()
-            .copied()
-            .filter(|&pseudonym| links.neighbours(pseudonym).next().is_some());
-        let parts = linked.map(|pseudonym| self.around(pseudonym)).collect_vec();
+        let own = erased.collect_vec();
+        let parts = own.iter().filter_map(|&pseudonym| self.around(pseudonym));
+        let parts = parts.collect_vec();
         let distinct = parts.iter().unique_by(|part| Rc::as_ptr(part));
         let open = distinct.flat_map(|part| part.unfinished.iter().copied());
         Remainder {
@@ -44,14 +41,19 @@ impl<'a> Remainders<'a> {
         }
     }
 
-    fn around(&mut self, pseudonym: Pseudonym) -> Rc<Remainder> {
+    /// The remainder of the erased identifiers that are joined to `pseudonym`, if it has any links.
+    fn around(&mut self, pseudonym: Pseudonym) -> Option<Rc<Remainder>> {
         if let Some(known) = self.found.get(&pseudonym) {
-            return Rc::clone(known);
+            return Some(Rc::clone(known));
         }
-        let (erasures, mut drafts) = (&self.state.erasures, Vec::new());
-        let erased = self.state.links.graph().reach(pseudonym, |link, to| {
+        let (links, erasures) = (&self.state.links, &self.state.erasures);
+        links.neighbours(pseudonym).next()?;
+        let mut drafts = Vec::new();
+        let erased = links.graph().walk(pseudonym, |from, to| {
             let is_erased = erasures.get(to).is_some();
-            drafts.extend((!is_erased).then_some(link.position));
+            if !is_erased {
+                drafts.extend(links.get(ends(from, to)).map(|link| link.position));
+            }
             is_erased
         });
         let is_open = |member: &Pseudonym| erasures.get(*member).is_some_and(|e| e.completed == 0);
@@ -65,7 +67,7 @@ impl<'a> Remainders<'a> {
             .into_iter()
             .map(|member| (member, Rc::clone(&remainder)));
         self.found.extend(shared);
-        remainder
+        Some(remainder)
     }
 }
 
