@@ -60,6 +60,7 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [Welcoming in turns](welcoming-in-turns.md): why no new leader lasted at 400 hospitals.
 - [Large persons](large-persons.md): a short call that names many identifiers, and what it cost the leader.
 - [What the fixes cost](what-the-fixes-cost.md): little time, and half as much memory again at a hub.
+- [What did the second round of fixes cost a storm?](what-the-second-fixes-cost.md) 2 to 12%, and 11 to 19% with links.
 - [What sealing and a base cost](what-sealing-and-a-base-cost.md): nothing with the default learner, and time and memory with a slow one.
 - [Quotas, and nothing too large](quotas-and-sizes.md): what one hospital may write.
 - [Loss by content](loss-by-content.md): recognising lost rows inside a stay that went on, and the scrub.
