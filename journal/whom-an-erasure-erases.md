@@ -103,6 +103,15 @@ What they had in common: the design treated a leftover link as if it were a late
 
 In each, a fact was inferred from a stand-in: a position for a list, "recorded" for "erased".
 
+## What the third reader found
+
+Seconding was lost wherever one copy of a link replaced another: when a wrong list was sent with `restore`, and when a recovery brought one back. Cancelling
+that list then withdrew a pair that a right list had made, and a later erasure missed an identifier. Both places now go through `PatientLink::replacing`.
+
+It has to tell a second list from the same list sent again, or a nightly feed would second its own mistake and a stranger would be erased. We weighed three
+signs. Two positions differ for the same list too. Two authors may pass on one regional index. A shorter list misses a right list of equal length. So each link
+keeps a short hash of its list, for five bytes.
+
 ## What it costs
 
 A request is 6 to 12 bytes longer in the ledger, so a site's daily quota holds about 1.6 million where it held 1.7. A hub keeps 16 more bytes for each

@@ -49,10 +49,22 @@ pub struct PatientLink {
     pub late: bool,
     /// Whether another list has named the same two, so that cancelling the first list leaves it.
     pub seconded: bool,
+    /// The list that put it in this state.
+    pub list: ListMark,
     /// Who put it in this state.
     pub author: Author,
     /// When. The links of one list share their position.
     pub position: Position,
+}
+
+/// What a link remembers of its list. A position cannot tell a second list from the first one sent
+/// again, since a restoration or a lost ledger gives the same list a new position.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListMark {
+    /// A short hash of the list's pseudonyms.
+    pub hash: [u8; 4],
+    /// Whether the list named an erased identifier. It may then be cancelled, so it seconds no other.
+    pub late: bool,
 }
 
 /// Whether a link holds.
@@ -77,6 +89,16 @@ impl PatientLink {
         self.holds() && !self.late && self.position.precedes(position)
     }
 
+    /// This link, taking the place of `other`, which has the same ends.
+    pub(crate) fn replacing(self, other: Self) -> Self {
+        let is_second_list = other.list.hash != self.list.hash && !other.list.late;
+        let both_hold = self.holds() && other.holds();
+        Self {
+            seconded: self.seconded || (both_hold && (other.seconded || is_second_list)),
+            ..self
+        }
+    }
+
     /// What stands once a site has `shown` its copy of this link to a ledger that may have lost it:
     /// the latest withdrawal or restoration, or else the first time that the link was made.
     ///
@@ -93,7 +115,9 @@ impl PatientLink {
             _ if (Self { seconded, ..self }) == (Self { seconded, ..shown }) => {
                 Self { seconded, ..self }
             }
-            (Made, Made) if shown.position < self.position => shown,
+            // A link that was made before a restoration may have been withdrawn in between.
+            (_, Made) if self.position < shown.position => self.replacing(shown),
+            (Made, _) if shown.position < self.position => shown.replacing(self),
             (_, Made) => self,
             (Made, _) => shown,
             _ if is_before(self, shown) => shown,

@@ -8,8 +8,8 @@ use super::entry_builder::{EntryBuilder, LinkReply, Outcome};
 use super::quota::{Priority, Quotas};
 use crate::state::{Graph, ends};
 use crate::{
-    Author, Event, Identifier, LinkAction, LinkChange, LinkRefusal, LinkState, LogIndex,
-    PERSON_IDENTIFIERS_MAX, PatientLink, Reply, SiteId,
+    Author, Digest, Event, Identifier, LinkAction, LinkChange, LinkRefusal, LinkState, ListMark,
+    LogIndex, PERSON_IDENTIFIERS_MAX, PatientLink, Reply, SiteId,
 };
 
 /// How far back a leader looks for the first sending of a repeated call.
@@ -57,8 +57,15 @@ impl<'a> EntryBuilder<'a> {
         let sorted = list
             .iter()
             .sorted()
-            .dedup_by(|a, b| a.pseudonym == b.pseudonym);
-        let pairs = sorted.collect_vec().into_iter().tuple_combinations();
+            .dedup_by(|a, b| a.pseudonym == b.pseudonym)
+            .collect_vec();
+        let pseudonyms = sorted.iter().map(|end| &end.pseudonym.0[..]).collect_vec();
+        let Digest([a, b, c, d, ..]) = Digest::of("tamsin list 1", &pseudonyms);
+        let list = ListMark {
+            hash: [a, b, c, d],
+            late: sorted.iter().any(|end| self.is_erased(end.pseudonym)),
+        };
+        let pairs = sorted.into_iter().tuple_combinations();
         pairs
             .map(|(one, other)| PatientLink {
                 ends: ends(one.pseudonym, other.pseudonym),
@@ -66,6 +73,7 @@ impl<'a> EntryBuilder<'a> {
                 state: LinkState::Made,
                 late: self.is_erased(one.pseudonym) || self.is_erased(other.pseudonym),
                 seconded: false,
+                list,
                 author,
                 position,
             })
@@ -89,8 +97,7 @@ impl<'a> EntryBuilder<'a> {
                 continue;
             }
             let named = list.iter().map(|end| end.pseudonym).collect();
-            // A list with an erased identifier may be cancelled itself, so it seconds no other.
-            let seconded_lists = match links.iter().any(|link| link.late) {
+            let seconded_lists = match links.iter().any(|link| link.list.late) {
                 true => BTreeSet::new(),
                 false => attempt.graph.lists_beyond(&named),
             };
@@ -99,10 +106,11 @@ impl<'a> EntryBuilder<'a> {
                 match attempt.graph.get(link.ends) {
                     Some(known) if known.holds() && is_spent => {}
                     // Written even if the link holds, since the ledger may have lost a withdrawal.
-                    _ if restores => attempt.set(PatientLink {
-                        state: LinkState::Restored,
-                        ..link
-                    }),
+                    known if restores => {
+                        let state = LinkState::Restored;
+                        let restored = PatientLink { state, ..link };
+                        attempt.set(known.map_or(restored, |known| restored.replacing(known)));
+                    }
                     None => attempt.set(link),
                     Some(known) if self.is_hidden_draft(author.site, known) => {
                         repeated_drafts.push(known.ends);

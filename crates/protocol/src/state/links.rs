@@ -6,10 +6,10 @@ use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 
 use super::paged::Map;
-use crate::{Author, LinkState, LogIndex, PatientLink, Position, Pseudonym, Tag};
+use crate::{Author, LinkState, ListMark, LogIndex, PatientLink, Position, Pseudonym, Tag};
 
 /// A [`PatientLink`] without its ends, which are its key.
-type Details = ([Tag; 2], LinkState, [bool; 2], Author, Position);
+type Details = ([Tag; 2], LinkState, [bool; 2], ListMark, Author, Position);
 
 /// Every link ever made or withdrawn.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -28,6 +28,7 @@ impl Links {
             link.systems,
             link.state,
             [link.late, link.seconded],
+            link.list,
             link.author,
             link.position,
         );
@@ -42,13 +43,14 @@ impl Links {
     }
 
     pub(crate) fn get(&self, ends: [Pseudonym; 2]) -> Option<PatientLink> {
-        let (systems, state, [late, seconded], author, position) = self.by_ends.get(ends)?;
+        let (systems, state, [late, seconded], list, author, position) = self.by_ends.get(ends)?;
         Some(PatientLink {
             ends,
             systems,
             state,
             late,
             seconded,
+            list,
             author,
             position,
         })

@@ -3,6 +3,7 @@
 use tamsin_protocol::*;
 
 use crate::links::*;
+use crate::lost_links::give_back_link;
 use crate::script::*;
 
 const STRANGER: Pseudonym = Pseudonym([10; 16]);
@@ -30,6 +31,12 @@ impl Script {
     /// Sends a link that has to wait.
     fn link_late(&mut self, site: u16, person: &[Pseudonym]) -> WaitingLink {
         linked(self.call(site, add(&[person]))).waiting[0]
+    }
+
+    /// Cancels the draft that `waiting` belongs to, as a privacy office does.
+    fn cancel_whole(&mut self, waiting: WaitingLink) {
+        let links = self.hub.state().links_of_draft(waiting.link.position);
+        linked(self.call(HOLDER, by_somebody(LinkAction::Cancel(links))));
     }
 
     /// The identifiers that wait in the drafts of `site`.
@@ -159,10 +166,45 @@ fn cancelling_a_draft_leaves_a_pair_that_another_list_has_named_too() {
         script.erase();
         let draft = script.link_late(HOLDER, &wrong);
         script.call(BYSTANDER, add(&[second]));
-        let links = script.hub.state().links_of_draft(draft.link.position);
-        script.call(HOLDER, by_somebody(LinkAction::Cancel(links)));
+        script.cancel_whole(draft);
         script.call(HOLDER, Call::erase([ALIAS]));
         assert_eq!(script.status(UNHELD).is_some(), stays_linked);
+    }
+}
+
+#[test]
+fn cancelling_a_restored_list_leaves_a_pair_that_another_list_had_made() {
+    let wrong = [PATIENT, ALIAS, UNHELD];
+    for (first, stays_linked) in [(&wrong[1..], true), (&wrong[..], false)] {
+        let mut script = with_alias();
+        script.call(HOLDER, withdraw(&wrong[..2]));
+        script.erase();
+        linked(script.call(HOLDER, change(LinkAction::Restore, &[first])));
+        let restored = linked(script.call(HOLDER, change(LinkAction::Restore, &[wrong])));
+        script.cancel_whole(restored.waiting[0]);
+        script.call(HOLDER, Call::erase([ALIAS]));
+        assert_eq!(script.status(UNHELD).is_some(), stays_linked);
+    }
+}
+
+#[test]
+fn a_list_that_a_recovery_brings_back_is_seconded_only_by_a_different_one() {
+    let wrong = [PATIENT, UNHELD, STRANGER];
+    for (sent_since, stays_linked) in [(&wrong[1..], true), (&wrong[..], false)] {
+        let mut lost = with_alias();
+        lost.erase();
+        let draft = lost.link_late(HOLDER, &wrong);
+
+        let mut script = with_alias();
+        script.pass(1_000, &[HOLDER, BYSTANDER]);
+        script.call(BYSTANDER, add(&[sent_since]));
+        for link in lost.hub.state().links_of_draft(draft.link.position) {
+            script.call(HOLDER, give_back_link(link));
+        }
+        script.call(HOLDER, erase_reviewed(PATIENT, &[ALIAS]));
+        script.cancel_whole(draft);
+        script.call(HOLDER, Call::erase([UNHELD]));
+        assert_eq!(script.status(STRANGER).is_some(), stays_linked);
     }
 }
 

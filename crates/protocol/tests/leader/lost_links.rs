@@ -21,6 +21,7 @@ fn give_back(state: LinkState, epoch: u32, wall_ms: Millis) -> Call {
         state,
         late: false,
         seconded: false,
+        list: ListMark::default(),
         author: Author {
             site: SiteId(HOLDER),
             name: Tag::default(),
@@ -30,6 +31,10 @@ fn give_back(state: LinkState, epoch: u32, wall_ms: Millis) -> Call {
             tick: wall_ms * 1_000,
         },
     };
+    give_back_link(link)
+}
+
+pub fn give_back_link(link: PatientLink) -> Call {
     let sender = key(HOLDER)
         .verifying_key()
         .as_bytes()
