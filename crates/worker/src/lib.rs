@@ -6,6 +6,7 @@
 //! The model spec says *which* code must train, by its fingerprint. *How* and *where* to start that
 //! code is each site's own setting: nothing that comes from a hub or the ledger is ever run.
 
+mod bounds;
 mod check;
 mod checkpoint;
 mod cluster;

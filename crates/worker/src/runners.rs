@@ -7,7 +7,7 @@ use std::cell::OnceCell;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 
 use rten::{RunOptions, ThreadPool};
-use tamsin_records::contain_panic;
+use tamsin_records::{contain_panic, contain_panics_of_this_thread};
 
 /// The runners of one model, through all its versions.
 #[derive(Default)]
@@ -61,19 +61,33 @@ pub struct Runner<'a> {
 }
 
 impl Runner<'_> {
+    fn pool(&self) -> &Arc<ThreadPool> {
+        self.thread.get_or_init(|| {
+            let pool = Arc::new(ThreadPool::with_num_threads(1));
+            apart(|| pool.run(contain_panics_of_this_thread));
+            pool
+        })
+    }
+
+    /// The options that make RTen do a run's arithmetic on this runner's thread.
+    pub fn options(&self) -> RunOptions {
+        RunOptions::default().with_thread_pool(Some(Arc::clone(self.pool())))
+    }
+
     /// Does `work` on this runner's thread, and gives nothing if RTen panics.
     pub fn in_rten<T: Send>(&self, work: impl FnOnce(&RunOptions) -> T + Send) -> Option<T> {
-        let start = || Arc::new(ThreadPool::with_num_threads(1));
-        let pool = self.thread.get_or_init(start);
-        let options = RunOptions::default().with_thread_pool(Some(Arc::clone(pool)));
-        let run = || pool.run(|| contain_panic(|| work(&options)));
-        if rayon::current_thread_index().is_none() {
-            return run();
-        }
-        // A thread of one rayon pool that waits for another pool takes further jobs of its own
-        // meanwhile, on the same stack and without limit. So an ordinary thread does the waiting.
-        std::thread::scope(|scope| scope.spawn(run).join().ok()?)
+        let (pool, options) = (self.pool(), self.options());
+        apart(|| pool.run(|| contain_panic(|| work(&options))))?
     }
+}
+
+/// A thread of one rayon pool that waits for another pool takes further jobs of its own meanwhile,
+/// on the same stack and without limit. So an ordinary thread does the waiting.
+fn apart<T: Send>(wait: impl FnOnce() -> T + Send) -> Option<T> {
+    if rayon::current_thread_index().is_none() {
+        return Some(wait());
+    }
+    std::thread::scope(|scope| scope.spawn(wait).join().ok())
 }
 
 impl Drop for Runner<'_> {

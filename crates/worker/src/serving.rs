@@ -98,7 +98,8 @@ impl Form {
             // The sample and the check have no plan's budget to keep such a model from RTen.
             let affordable = Budget::WHOLE.spend(self.measure(bytes)?);
             affordable.map_err(|overrun| format!("no site could afford it: {overrun}"))?;
-            Scorer::Home(Box::new(Session::read(export.onnx, width)?))
+            let session = Session::read(export.onnx, width, &self.runners.take())?;
+            Scorer::Home(Box::new(session))
         };
         if scorer.window() != export.window {
             return Err(format!(

@@ -1,7 +1,8 @@
 //! Runs a member that stays at its hospital, with the RTen runtime.
 //!
 //! RTen has nearly every ONNX operator, but bounds neither time nor memory, so it is given only
-//! what this site's own workers have exported, and have found to fit the budget.
+//! what this site's own workers have exported, and have found to fit the budget, and what
+//! [`bounds`] accepts.
 //!
 //! A model takes either one hour's inputs, or those of a *window* of hours and then gives a risk
 //! for each. Every hour that is served has a run of its own, in which the hours after it are zeros.
@@ -14,7 +15,11 @@ use std::sync::Once;
 use rten::{Dimension, RunOptions, ValueView};
 use tamsin_records::{contain_panic, contain_panics_of_this_thread};
 
+use crate::bounds;
 use crate::runners::Runner;
+
+/// The stack on which a graph is loaded and planned. Only the pages that are used take memory.
+const PLANNING_STACK_BYTES: usize = bounds::DEPTH_MAX * 8192;
 
 const PANICKED: &str = "the runtime failed on it";
 
@@ -28,16 +33,31 @@ pub struct Session {
 
 impl Session {
     /// Reads an ONNX model whose hours have `width` inputs.
-    pub fn read(onnx: &[u8], width: usize) -> Result<Self, String> {
+    ///
+    /// RTen recurses along the graph as it loads it, and as it plans the first run, in the calling
+    /// thread. It keeps that plan. So both happen here on a large stack, and later runs need none.
+    pub fn read(onnx: &[u8], width: usize, runner: &Runner) -> Result<Self, String> {
+        let options = runner.options();
+        let prepare = move || {
+            contain_panic(|| bounds::require(onnx)).ok_or(PANICKED)??;
+            let session = Self::load(onnx, width)?;
+            session.run(&[], &options).map(|_| session)
+        };
+        std::thread::scope(|scope| {
+            let thread = std::thread::Builder::new().stack_size(PLANNING_STACK_BYTES);
+            let started = thread.spawn_scoped(scope, prepare);
+            let started = started.map_err(|error| format!("no thread could load it: {error}"))?;
+            started.join().map_err(|_| PANICKED)?
+        })
+    }
+
+    fn load(onnx: &[u8], width: usize) -> Result<Self, String> {
         // Loading works out the graph's constants, in RTen's own pool.
         static MARKED: Once = Once::new();
         let mark = || rayon::broadcast(|_| contain_panics_of_this_thread());
         MARKED.call_once(|| _ = rten::thread_pool().run(mark));
         let loaded = contain_panic(|| rten::Model::load(onnx.to_vec())).ok_or(PANICKED)?;
-        let model = loaded.map_err(|error| match error.to_string() {
-            text if text.contains("TreeEnsemble") => format!("{text}; use `tamsin.trees.export`"),
-            text => text,
-        })?;
+        let model = loaded.map_err(|error| error.to_string())?;
         if model.input_ids().len() != 1 || model.output_ids().len() != 1 {
             return Err("it must have one input and one output".into());
         }
@@ -137,8 +157,9 @@ mod tests {
             risks,
         } in cases
         {
-            let (session, runners) = (Session::read(&onnx, stay[0].len()), Runners::default());
-            let (session, runner) = (session.unwrap(), runners.take());
+            let runners = Runners::default();
+            let runner = runners.take();
+            let session = Session::read(&onnx, stay[0].len(), &runner).unwrap();
             let batch = session.score(&runner, &stay.concat(), 0..stay.len());
             let single = |row| session.score(&runner, &stay[..=row].concat(), row..row + 1)[0];
             assert_eq!(batch, Vec::from_iter((0..stay.len()).map(single)), "{name}");

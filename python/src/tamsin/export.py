@@ -11,26 +11,6 @@ from tamsin.learner import Learner
 # Making one number counts as this many multiply-adds, since a matrix product is the fastest of all kernels.
 OPERATIONS_PER_NUMBER = 8
 
-# The operators that can make a value of any size, and the positions of the operands that say how large.
-SIZE_OPERANDS = {
-    "AffineGrid": [1],
-    "BlackmanWindow": [0],
-    "CenterCropPad": [1],
-    "Col2Im": [1],
-    "ConstantOfShape": [0],
-    "DFT": [1],
-    "Expand": [1],
-    "HammingWindow": [0],
-    "HannWindow": [0],
-    "MaxUnpool": [2],
-    "OneHot": [1],
-    "Pad": [1],
-    "Range": [0, 1, 2],
-    "Resize": [2, 3],
-    "Tile": [1],
-    "Upsample": [1],
-}
-
 
 def export(learner: Learner, probe: Any) -> bytes:
     """The learner's ONNX model, after its window, its cost and its own risks for the rows of `probe`."""
@@ -53,6 +33,7 @@ def cost(model: bytes, row: Any) -> tuple[int, int]:
     """The bytes that one run of a model makes, and its multiply-adds, found by running it on hours like `row`.
 
     A site's runtime cannot say this without running the model itself, and so risking the site.
+    One run stands for all, since a site refuses a graph in which a shape depends on the inputs.
     """
     import numpy
     import onnx
@@ -64,7 +45,6 @@ def cost(model: bytes, row: Any) -> tuple[int, int]:
         raise ValueError("a model with a Loop, Scan or If has no fixed cost, and cannot be served")
     weights = {tensor.name for tensor in graph.initializer}
     (given,) = (value for value in graph.input if value.name not in weights)
-    _require_sizes_apart_from(given.name, graph)
     dims = given.type.tensor_type.shape.dim
     hours = [dims[1].dim_value] if len(dims) == 3 else []
     inputs = {given.name: numpy.tile(row, (1, *hours, 1))}
@@ -79,19 +59,6 @@ def cost(model: bytes, row: Any) -> tuple[int, int]:
         memory_bytes += sum(result.nbytes for result in results)
         operations += OPERATIONS_PER_NUMBER * made + _products(node.op_type, operands, made)
     return memory_bytes, operations
-
-
-def _require_sizes_apart_from(given: str, graph: Any) -> None:
-    """Refuses a graph in which a patient's values say how large a value is, since one run cannot bound its cost."""
-    dependent = {given}
-    for node in graph.node:
-        operands = {place for place, name in enumerate(node.input) if name in dependent}
-        if operands.intersection(SIZE_OPERANDS.get(node.op_type, ())):
-            raise ValueError(
-                f"the size of a {node.op_type} depends on the inputs, so the model has no fixed cost"
-            )
-        if operands and node.op_type not in ("Shape", "Size"):
-            dependent.update(name for name in node.output if name)
 
 
 def _products(operator: str, operands: list[Any], made: int) -> int:

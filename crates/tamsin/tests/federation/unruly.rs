@@ -41,6 +41,15 @@ async fn a_member_that_panics_when_it_is_loaded_is_left_out_and_named() -> Resul
     Ok(())
 }
 
+#[tokio::test]
+#[ignore = "needs the Python environment that scripts/test makes"]
+async fn the_deepest_member_that_is_allowed_is_served() -> Result<()> {
+    let region = Region::launch(spec("deep").with(["--no-base"])).await?;
+    risk(region.site(1), json!({ "HR": 92 })).await?;
+    assert!(region.site(1).status().await?.left_out.is_empty());
+    Ok(())
+}
+
 #[test]
 #[ignore = "needs the Python environment that scripts/test makes"]
 fn a_learner_that_cannot_be_served_as_trained_or_within_a_budget_is_refused() {
@@ -48,6 +57,8 @@ fn a_learner_that_cannot_be_served_as_trained_or_within_a_budget_is_refused() {
         ("looks-ahead", "depends on later hours"),
         ("differs-late", "where the learner's own `predict` gives"),
         ("sized-by-the-patient", "has no fixed cost"),
+        ("sized-by-a-count", "the size of a NonZero may depend"),
+        ("too-deep", "operators one after another"),
     ] {
         let refusal = format!("{:#}", Region::init(spec(flaw)).err().expect(flaw));
         assert!(refusal.contains(saying), "{flaw}: {refusal}");
