@@ -4,7 +4,7 @@
 //! the risks are a function of the model and owe nothing more to any patient. They travel with the
 //! member and are compared whenever it is loaded, so no checkpoint depends on the verdict.
 
-use tamsin_learn::features::INPUT_LIMIT;
+use tamsin_learn::features::{Features, INPUT_LIMIT};
 
 /// How many different hours the probe has. A sequence model takes them as stays of one window each.
 pub const PROBE_ROWS: usize = 128;
@@ -14,9 +14,28 @@ const LOG_ODDS_TOLERANCE: f32 = 4e-4;
 /// A sigmoid that is approximated is off by less than this near 0 and 1.
 const ROUNDING: f32 = 1e-6;
 
-/// The probe's rows, one after another. The first is normal throughout. The others stray from
-/// normal by ever more, up to the limit of an input, and half of them have many unknown inputs.
-pub fn probe(width: usize) -> Vec<f32> {
+/// The second half of the probe is the last four hours of each of these many made-up stays.
+const STAYS: u8 = 16;
+const STAY_ROWS: usize = 4;
+
+/// How many of the probe's risks must show that the export has the learner's own log-odds.
+const TELLING_ROWS_MIN: usize = 4;
+
+/// The probe's rows, one after another: extreme inputs, and then plausible ones. A model that
+/// standardises its inputs may give nothing but 0 and 1 for the extreme ones.
+pub fn probe(features: &Features) -> Vec<f32> {
+    let width = features.width();
+    let mut rows = extreme_rows(PROBE_ROWS - usize::from(STAYS) * STAY_ROWS, width);
+    for number in 0..STAYS {
+        let inputs = features.all(&features.made_up_stay(number));
+        rows.extend(&inputs[inputs.len() - STAY_ROWS * width..]);
+    }
+    rows
+}
+
+/// The first row is normal throughout. The others stray from normal by ever more, up to the limit
+/// of an input, and half of them have many unknown inputs.
+fn extreme_rows(count: usize, width: usize) -> Vec<f32> {
     let input = |index: usize| {
         let row = index / width;
         let mixed = (index as u64 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
@@ -31,13 +50,13 @@ pub fn probe(width: usize) -> Vec<f32> {
             reach * f32::from(size.cast_signed()) / 128.0
         }
     };
-    (0..PROBE_ROWS * width).map(input).collect()
+    (0..count * width).map(input).collect()
 }
 
 /// The probe for a model with this `window`. It reaches every position of the window, by repeating
 /// all rows but the first as often as that takes.
-pub fn probe_for(window: usize, width: usize) -> Vec<f32> {
-    let rows = probe(width);
+pub fn probe_for(window: usize, features: &Features) -> Vec<f32> {
+    let (rows, width) = (probe(features), features.width());
     let endless = rows.iter().chain(rows[width..].iter().cycle());
     endless
         .take(PROBE_ROWS.max(window) * width)
@@ -75,6 +94,26 @@ impl<'a> Export<'a> {
             })
         };
         read().ok_or_else(|| "it lacks the learner's own risks".into())
+    }
+
+    /// Refuses a model whose `outputs` for the whole probe prove nothing. Any two models agree to
+    /// within [`ROUNDING`] where both give about 0 or about 1.
+    ///
+    /// A float keeps its precision near 0. So a very low risk still counts, if it is matched to
+    /// within a twentieth of itself.
+    pub fn require_telling(&self, outputs: &[f32]) -> Result<(), String> {
+        let own_risks = self.own_risks.iter().copied().map(f32::from_le_bytes);
+        let is_telling = |&(served, own): &(&f32, f32)| {
+            (1e-30..1.0 - 20.0 * ROUNDING).contains(&own) && (served - own).abs() <= own / 20.0
+        };
+        match outputs.iter().zip(own_risks).filter(is_telling).count() {
+            TELLING_ROWS_MIN.. => Ok(()),
+            _ => Err(
+                "it gives a risk of 0 or 1 for nearly all of the probe, so its export cannot be \
+                 checked. Is an input that never varied in training divided by its spread?"
+                    .into(),
+            ),
+        }
     }
 
     /// Refuses a model that gives these `outputs` for the probe's rows from `first` on, unless they

@@ -81,7 +81,8 @@ impl Form {
                 true => ensemble::shared_cost(export, serving),
                 false => serving,
             };
-            Ok((self.read(export)?, cost))
+            // The sample is too small to make a sensible model, and its model is never served.
+            Ok((self.compare(export)?.0, cost))
         };
         vet().map_err(|why: String| {
             Error::Training(format!("the learner's model cannot be served: {why}"))
@@ -91,6 +92,13 @@ impl Form {
     /// Reads an export, and requires that it gives the learner's own risks in the runtime that will
     /// serve it.
     pub fn read(&self, bytes: &[u8]) -> Result<Scorer, String> {
+        let (scorer, outputs) = self.compare(bytes)?;
+        Export::read(bytes)?.require_telling(&outputs)?;
+        Ok(scorer)
+    }
+
+    /// Loads an export that agrees with its learner on the probe, and gives its outputs there.
+    fn compare(&self, bytes: &[u8]) -> Result<(Scorer, Vec<f32>), String> {
         let (export, width) = (Export::read(bytes)?, self.features.width());
         let scorer = if self.shared {
             Scorer::Shared(self.network(export.onnx)?)
@@ -108,16 +116,17 @@ impl Form {
                 export.window
             ));
         }
-        let mut probe = export::probe_for(export.window, width);
+        let mut probe = export::probe_for(export.window, &self.features);
         directions::hide(&self.features, self.monotone, &mut probe);
-        match &scorer {
+        let outputs = match &scorer {
             Scorer::Home(session) => self.compare_stays(session, &export, &probe)?,
-            Scorer::Shared(_) => export.require_own_risks(0, &self.score(&scorer, &probe, 0))?,
-        }
+            Scorer::Shared(_) => self.score(&scorer, &probe, 0),
+        };
+        export.require_own_risks(0, &outputs)?;
         if self.monotone {
             directions::refute(&self.features, |row| self.score(&scorer, row, 0)[0])?;
         }
-        Ok(scorer)
+        Ok((scorer, outputs))
     }
 
     /// Compares every position of the window with the learner's own risks. The learner saw each stay
@@ -128,8 +137,9 @@ impl Form {
         session: &Session,
         export: &Export,
         probe: &[f32],
-    ) -> Result<(), String> {
+    ) -> Result<Vec<f32>, String> {
         let (window, width) = (session.window, self.features.width());
+        let mut outputs = Vec::new();
         for (number, stay) in probe.chunks(window * width).enumerate() {
             let whole = session.score_whole(&self.runners.take(), stay)?;
             export.require_own_risks(number * window, &whole)?;
@@ -142,8 +152,9 @@ impl Form {
                                 be bidirectional, and attention needs a causal mask",
                 ))?;
             }
+            outputs.extend(whole);
         }
-        Ok(())
+        Ok(outputs)
     }
 
     /// What it takes to serve an export. This never runs the model, and is the same on any machine.

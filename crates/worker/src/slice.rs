@@ -59,7 +59,7 @@ fn encode(
     ];
     let batch = RecordBatch::try_from_iter(columns)?;
     let directions = features.directions().map(directions::code);
-    let probe = export::probe(features.width());
+    let probe = export::probe(features);
     let probe: Vec<String> = probe.iter().map(f32::to_string).collect();
     let metadata = HashMap::from([
         ("probe".to_owned(), probe.join("\n")),

@@ -3,6 +3,7 @@
 mod direction;
 mod file;
 mod history;
+mod made_up;
 mod signal;
 
 use std::ops::Range;

@@ -97,6 +97,17 @@ impl Signal {
         }
     }
 
+    /// Gives a row the measurement that scales to `scaled`. A derived signal has none.
+    pub fn write(&self, row: &mut Row, scaled: f32) {
+        let value = self.centre + scaled * self.half_width;
+        let value = if self.log { libm::expf(value) } else { value };
+        match self.source {
+            Source::Column(column) => row.values[column] = value,
+            Source::HoursBefore { column } => row.values[column] = 1.0 - value,
+            _ => {}
+        }
+    }
+
     /// Maps the normal range onto -1 to 1, and any value but NaN within [`INPUT_LIMIT`].
     pub fn scale(&self, value: f32) -> f32 {
         let value = if self.log {

@@ -50,6 +50,22 @@ async fn the_deepest_member_that_is_allowed_is_served() -> Result<()> {
     Ok(())
 }
 
+#[tokio::test]
+#[ignore = "needs the Python environment that scripts/test makes"]
+async fn risks_of_0_and_1_do_not_vouch_for_an_export_but_very_low_ones_do() -> Result<()> {
+    let left_out = async |flaw| -> Result<String> {
+        let region = Region::launch(spec_of("saturated.py", 1, flaw)).await?;
+        let mut left_out = region.site(1).status().await?.left_out;
+        Ok(left_out.remove("site-1").unwrap_or_default())
+    };
+    let wrong = left_out("standardised").await?;
+    assert!(wrong.contains("its export gives a risk of"), "{wrong}");
+    let mute = left_out("always-zero").await?;
+    assert!(mute.contains("its export cannot be checked"), "{mute}");
+    assert_eq!(left_out("very-low").await?, "");
+    Ok(())
+}
+
 #[test]
 #[ignore = "needs the Python environment that scripts/test makes"]
 fn a_learner_that_cannot_be_served_as_trained_or_within_a_budget_is_refused() {
