@@ -36,10 +36,12 @@ pub fn of_table(doubts: &[Doubts], columns: &Columns) -> Vec<Warning> {
 pub fn of_partial_model(extent: Extent) -> Warning {
     Warning {
         code: "partial_model".into(),
-        detail: format!(
-            "The risk comes from only {} of the model's {} shards.",
-            extent.shards_serving, extent.shards_total
-        ),
+        detail: match (extent.shards_serving, extent.shards_total) {
+            (serving, total) if serving < total => {
+                format!("The risk comes from only {serving} of the model's {total} shards.")
+            }
+            _ => "The risk comes from shards that are trained on only some of their slices.".into(),
+        },
         ..Warning::default()
     }
 }

@@ -34,6 +34,9 @@ pub struct Extent {
     /// The share of a hospital's slices that is served, as a mean over those that have patients.
     /// Each counts alike, so none can change it much by what it claims. A base counts alone.
     share: f64,
+    /// Whether a hospital that contributes has slices out of service, as when an erasure has rolled
+    /// a member back. Such a member still counts among `shards_serving`.
+    lacks_slices: bool,
     min_share: f64,
     members: u32,
     has_base: bool,
@@ -61,6 +64,7 @@ impl Extent {
                 // The hospital does not contribute, so its shards are no part of the model.
                 continue;
             }
+            extent.lacks_slices |= presence.share_serving.is_some_and(|share| share < 1.0);
             let serving = presence.shards_serving.saturating_sub(seating.left_out);
             if !seating.is_refused {
                 extent.shards_serving = extent.shards_serving.saturating_add(serving);
@@ -88,9 +92,9 @@ impl Extent {
         Ok(self)
     }
 
-    /// Whether members are missing, and no base stands in for what they had learned.
+    /// Whether members or slices of them are missing, and no base stands in for them.
     pub fn is_partial(self) -> bool {
-        !self.has_base && self.shards_serving < self.shards_total
+        !self.has_base && (self.lacks_slices || self.shards_serving < self.shards_total)
     }
 }
 
@@ -117,6 +121,16 @@ mod tests {
                 left_out,
             },
         )
+    }
+
+    #[test]
+    fn a_member_that_is_rolled_back_makes_a_model_without_a_base_partial() {
+        let mut hospitals = [hospital(10, 0), hospital(10, 0)];
+        assert!(!Extent::new(&hospitals, Makeup::MembersAlone, 0.0).is_partial());
+        hospitals[1].0.share_serving = Some(73.0 / 80.0);
+        let alone = Extent::new(&hospitals, Makeup::MembersAlone, 0.0);
+        assert_eq!((alone.shards_serving, alone.is_partial()), (20, true));
+        assert!(!Extent::new(&hospitals, Makeup::MembersOverBase, 0.0).is_partial());
     }
 
     #[test]
