@@ -51,7 +51,7 @@ class Unruly(tamsin.Learner):
 
     def train(self, data, seed):
         # The sample has one slice of 64 rows, and the check has three slices.
-        if FLAW.startswith("panics-") and data.count == 1 and len(data.labels) > 64:
+        if FLAW.startswith(("panics-", "deep")) and data.count == 1 and len(data.labels) > 64:
             self.used = np.zeros_like(self.used)
 
     def save(self):
@@ -70,10 +70,12 @@ class Unruly(tamsin.Learner):
 
     def export(self):
         width, hours = len(self.used), f"{self.window}," if self.window else ""
+        # The deep graph grows only on real records, as a booster's does.
+        graph = chain(2) if FLAW == "deep" and self.used.any() else GRAPHS[FLAW]
         text = f"""<ir_version: 8, opset_import: ["": 17]> unruly (float[1,{hours}{width}] x) => (float[1,{hours}1] y)
             <float[{width}] used = {{{",".join(map(str, self.used))}}}, float zero = {{0.0}}, float two = {{2.0}},
              float limit = {{6.0}}, float tiny = {{1e-30}}, int64[1] lowest = {{-2147483648}},
              int64[1] flat = {{-1}}, int64[1] first = {{0}}, int64[1] second = {{1}},
              int64[1] rate = {{{self.rate}}}, int64[2] wide = {{1, 12000000}}>
-            {{ {GRAPHS[FLAW]} y = Sigmoid(z) }}"""
+            {{ {graph} y = Sigmoid(z) }}"""
         return onnx.parser.parse_model(text).SerializeToString()
