@@ -38,7 +38,7 @@ A second reading from outside found three bugs with one cause: the probe was tak
 | A window of 336 was compared with its learner at 128 positions, so a branch that tracing dropped went unseen. | The probe fills the window. |
 
 Guarding the caller's thread is not enough: RTen works out a graph's constants in a global pool of its own, and the hook runs on the thread that panics. Those threads are marked too.
-A failed allocation cannot be contained, so the worker refuses a graph in which a patient's values set the size of an Expand, a Range or the like. A count of selected values, as from NonZero, still may.
+A failed allocation cannot be contained, so the worker refuses a graph in which a patient's values set the size of an Expand, a Range or the like. A count of selected values, as from NonZero, still could. (Overturned below: the site now refuses both.)
 
 **The cost of a run for each hour.** One batch of 250 stays of 40 hours, three times, in development builds on a 32-core VM at a load of 50 to 100; processor time of the site, for each row:
 
@@ -49,3 +49,20 @@ A failed allocation cannot be contained, so the worker refuses a graph in which 
 
 A single prediction makes one run, as before. We rejected a wider trial, which the next threshold would pass, and proving causality from the graph, which needs a rule for every operator and for the values of masks.
 The probe still refuses a model that it sees look ahead, since that model was trained on another function than is served. It remains a sample: an export that is wrong only for other inputs is not found.
+
+## A trial on small, made-up data is not a bound
+
+A third reading found that what held for the sample, the check and the probe was again taken to hold for real records and real stays.
+
+| finding | now |
+|---|---|
+| A booster added its rounds one after another. On 50,000 records the chain overflowed the stack of RTen's recursive planner, and the site aborted at every restart. | The site refuses more than 32,768 operators on a path. It loads and plans on a stack of 256 MiB, and RTen keeps the plan. |
+| An Expand was sized by the Shape of a NonZero. The worker took every Shape for constant, and one ill patient made an allocation fail. | The site lists the operands that cannot change a shape, and a patient's values may reach no others. The worker's list of dangerous operands is deleted: what it forgot was allowed. |
+| A learner that standardises its inputs gave 0 or 1 for all of the probe, so an export without its calibration agreed. | Half of the probe is made-up stays through the real features. Four risks at least must show their log-odds, or the member is left out. |
+| Without a base, a member rolled back to one slice of eight gave 0.06 for 0.40, with no warning, since shards were counted. | `partial_model` is also given when a hospital's share of slices is below 1. |
+
+A floor such as 0.001 on the risks that count would have left out an honest member whose shard has no cases. A float is precise near 0, so a risk down to 1e-30 counts if it is matched in proportion.
+The sample's model is exempt: 64 rows leave many inputs constant, and it is never served. RTen's thread pools take no stack size, which is why the first run is planned from a thread of ours.
+
+**Still open.** The sizes that do not depend on a patient are counted by the site's own worker, and believed. And members are loaded and probed on the one thread that installs versions,
+so a slow member delays the next version, and with an erasure the lease can run out meanwhile. Serving the base first under the same version would give one version two functions.
