@@ -113,12 +113,12 @@ impl EntryBuilder<'_> {
                 None => {}
             }
         }
-        // These cost no quota: hubs issued them, and the ledger takes each only once.
+        // Completions and links cost no quota: hubs issued them, and the ledger takes each only once.
         completions.retain(|completion| self.state.lacks_completion(completion));
         if !completions.is_empty() {
             self.events.push(Event::WereComplete(completions));
         }
-        self.restore_links(quotas, site, links)?;
+        self.restore_links(links);
         self.restore_requests(quotas, site, requests)
     }
 

@@ -170,7 +170,7 @@ impl<'a> EntryBuilder<'a> {
         {
             return refuse(row, LinkRefusal::Erased);
         }
-        let mut reply = self.withdraw_all(quotas, author, links)?;
+        let mut reply = self.withdraw_all(quotas, author, links, Priority::Corrective)?;
         // Each identifier's person is named by its least identifier, and found only once.
         let mut names = BTreeMap::new();
         for (row, list) in lists.iter().enumerate() {
@@ -218,7 +218,7 @@ impl<'a> EntryBuilder<'a> {
         if !shown.iter().all(may_cancel) {
             return refuse(0, LinkRefusal::Decided);
         }
-        self.withdraw_all(quotas, author, shown.to_vec())
+        self.withdraw_all(quotas, author, shown.to_vec(), Priority::Vital)
     }
 
     /// A link that the ledger does not know is withdrawn too, and so is one that was withdrawn before:
@@ -228,6 +228,7 @@ impl<'a> EntryBuilder<'a> {
         quotas: &mut Quotas,
         author: Author,
         links: Vec<PatientLink>,
+        priority: Priority,
     ) -> Result<LinkReply, Reply> {
         let (mut attempt, mut reply) = (self.attempt(), LinkReply::default());
         let position = self.next_position();
@@ -240,17 +241,12 @@ impl<'a> EntryBuilder<'a> {
             });
             reply.links.push(link.ends);
         }
-        self.commit_links(quotas, author.site, attempt, Priority::Vital)?;
+        self.commit_links(quotas, author.site, attempt, priority)?;
         Ok(reply)
     }
 
     /// Puts back those of `links` that [overrule](PatientLink::merge) the ledger's own.
-    pub(super) fn restore_links(
-        &mut self,
-        quotas: &mut Quotas,
-        site: SiteId,
-        links: Vec<PatientLink>,
-    ) -> Outcome {
+    pub(super) fn restore_links(&mut self, links: Vec<PatientLink>) {
         let mut attempt = self.attempt();
         for link in links {
             let known = attempt.graph.get(link.ends);
@@ -260,7 +256,10 @@ impl<'a> EntryBuilder<'a> {
                 attempt.set(merged);
             }
         }
-        self.commit_links(quotas, site, attempt, Priority::Vital)
+        if !attempt.changed.is_empty() {
+            self.events.push(Event::Link(attempt.changed));
+            self.links = attempt.graph;
+        }
     }
 
     fn attempt(&self) -> Attempt<'a> {

@@ -3,6 +3,8 @@
 use tamsin_protocol::hub::{CALL_PATIENTS_MAX, Output};
 use tamsin_protocol::*;
 
+use crate::links::withdraw;
+use crate::lost_links::give_back;
 use crate::script::*;
 
 /// Well below what the ledger takes.
@@ -134,6 +136,32 @@ fn a_member_that_floods_uses_up_its_own_quota_and_delays_no_other_request() {
         script.enrol(BYSTANDER, Pseudonym([9; 16])),
         Some(Reply::Done)
     );
+}
+
+#[test]
+fn withdrawals_leave_quota_for_erasures_and_cost_none_to_give_back() {
+    let mut flooded = Script::new();
+    let mut batch = 0;
+    for identifiers in [PERSON_IDENTIFIERS_MAX, 8, 2] {
+        while let Some(Reply::Linked(_)) =
+            flooded.call(HOLDER, withdraw(&pseudonyms(batch, identifiers)))
+        {
+            batch += 1;
+        }
+    }
+    let erasures = || Call::erase(pseudonyms(1_000_000, 1_000));
+    let is_refused = |reply| matches!(reply, None | Some(Reply::Unavailable(_)));
+    assert!(!is_refused(flooded.call(HOLDER, erasures())));
+
+    let mut recovering = Script::new();
+    for count in [CALL_PATIENTS_MAX, 1_000, 30, 1] {
+        while !is_refused(recovering.call(HOLDER, Call::erase(pseudonyms(batch, count)))) {
+            batch += 1;
+        }
+    }
+    recovering.call(HOLDER, give_back(LinkState::Made, 0, 1));
+    let previews = recovering.hub.state().previews(&[PATIENT]);
+    assert_eq!(previews[0].identifiers, 2);
 }
 
 #[test]

@@ -14,7 +14,7 @@ fn restore() -> Call {
 }
 
 /// What a site gives back of a history that had reached this epoch, and this time on its clock.
-fn give_back(state: LinkState, epoch: u32, wall_ms: Millis) -> Call {
+pub fn give_back(state: LinkState, epoch: u32, wall_ms: Millis) -> Call {
     let link = PatientLink {
         ends: PERSON,
         systems: Default::default(),
