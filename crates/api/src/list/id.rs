@@ -31,6 +31,10 @@ pub fn read(
              hospital in a column, or make a file for each",
         );
     }
+    let named = named.map(|(name, source)| match names.is_uri(name) {
+        true => (name, Source::Issuer),
+        false => (name, source),
+    });
     let system = match (written, named) {
         (None, None) => None,
         (Some(written), None | Some(("", _))) => Some(names.renaming(written).unwrap_or(written)),

@@ -14,7 +14,8 @@ pub struct Names {
     systems: BTreeMap<String, String>,
     /// The systems of the hospitals that have each [`plain`] name.
     hospitals: BTreeMap<String, BTreeSet<String>>,
-    /// The built-in systems under which nobody was ever loaded, linked or erased.
+    /// The built-in systems that have no other name, and under which nobody was ever loaded, linked
+    /// or erased.
     unused: BTreeSet<String>,
     /// The federation's name for each of a file's own names.
     renamed: BTreeMap<String, String>,
@@ -35,6 +36,11 @@ impl Names {
         for (name, system) in meanings {
             names.systems.insert(name.into(), system.into());
             names.plain.insert(plain(name));
+            // A hospital that declares a name for its own system says that it has its own numbers.
+            // Names that begin with `site-` are built in, and say nothing.
+            if name != system && !name.starts_with("site-") {
+                names.unused.remove(system);
+            }
         }
         for (code, name) in hospitals {
             let Some(system) = names.systems.get(&code) else {
@@ -71,6 +77,11 @@ impl Names {
         let cell = plain(cell);
         cell.contains(char::is_alphabetic)
             && (self.plain.contains(&cell) || self.hospitals.contains_key(&cell))
+    }
+
+    /// Whether `name` is a system's declared URI, which cannot be a place of treatment.
+    pub(super) fn is_uri(&self, name: &str) -> bool {
+        name.contains(':') && self.systems.contains_key(name)
     }
 
     /// The system that an id is in if it has `name` before its `|`.

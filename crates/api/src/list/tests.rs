@@ -4,17 +4,17 @@ use super::*;
 
 /// Three hospitals that number their own patients, of which two have one name.
 pub fn local() -> Names {
-    federation(&[], &[])
+    federation(&[("STM", "site-2")], &[])
 }
 
 /// The same hospitals with shared ids, where site-2 has no numbers of its own.
 pub fn shared() -> Names {
-    federation(&["shared"], &["site-2"])
+    federation(&[("shared", "shared")], &["site-2"])
 }
 
-fn federation(more: &[&str], unused: &[&str]) -> Names {
-    let systems = ["site-1", "site-2", "site-3", "nhs"].iter().chain(more);
-    let meanings = systems.map(|&name| (name, name)).chain([("STM", "site-2")]);
+fn federation(more: &[(&str, &str)], unused: &[&str]) -> Names {
+    let systems = ["site-1", "site-2", "site-3", "nhs"].map(|name| (name, name));
+    let meanings = systems.iter().chain(more).copied();
     let hospitals = [
         ("site-1", "General"),
         ("site-2", "St Mary's"),
@@ -220,4 +220,21 @@ fn where_ids_are_shared_a_hospital_is_only_where_the_patient_was_treated() {
         &["line 2: this hospital has its own numbers"],
     );
     check("Facility,MRN\nsite-1,shared|7", &["2: shared|7"]);
+}
+
+#[test]
+fn a_name_for_a_hospitals_own_numbers_is_never_read_as_shared() {
+    for (name, expected) in [
+        ("urn:oid:2.999.2", "2: site-2|7"),
+        ("STM", "line 2: this hospital has its own numbers"),
+    ] {
+        let names = federation(&[("shared", "shared"), (name, "site-2")], &["site-2"]);
+        let check = |file: &str, expected| check_with(&names, &[], file.as_bytes(), &[expected]);
+        check(&format!("{name}\n7"), expected);
+        check(&format!("Domain,Value\n{name},7"), expected);
+        check(
+            "Facility,MRN\nsite-2,7",
+            "line 2: this hospital has its own numbers",
+        );
+    }
 }
