@@ -58,3 +58,12 @@ the test of how many a hub will queue for one site failed. Where two keys begin 
 
 **Commands.** `tamsin erase DIR 100234` went to the first site that answered. Now a command stays with one site unless it asks otherwise
 (`Target::any_site`), and a local bare id needs a named hospital.
+
+**A later reader's findings.** Both were shown on real processes.
+
+- A `join` that was cut short after its admission, and run again with a `--succeeds` invitation, said that it had succeeded that hospital.
+  The first admission stood, so it stored an erased patient again. The hub now refuses an admitted key whose new ticket promises other ids.
+  Changing the admission instead would move the pseudonyms of a member that may already hold patients.
+- Where ids are shared, the URI of a hospital's own numbers was resolved to `site-2`, which was then taken for a place of treatment, and a
+  stranger with that shared number was erased. A declared URI now always means its system. A name such as `STM` could be either a system
+  or a place, so declaring any name counts as having numbers of one's own, and such a row is refused.

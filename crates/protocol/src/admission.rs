@@ -137,6 +137,12 @@ pub enum Denial {
          model, and ask for a new invitation"
     )]
     NoRoom,
+    #[error(
+        "an earlier attempt in this folder was admitted as {0}, on an invitation that differs in \
+         whom it succeeds; have {0} removed, then join again, with a new invitation if this one \
+         is refused"
+    )]
+    AdmittedWithOtherIds(SiteId),
 }
 
 fn statement(origin: &str, key: &[u8; 32], name: &Option<HospitalName>) -> Vec<u8> {

@@ -115,6 +115,44 @@ fn an_invitation_ends_with_its_time_or_its_issuer() {
 }
 
 #[test]
+fn a_second_ticket_cannot_change_whose_ids_an_admitted_key_has() {
+    let (mut state, first) = invited();
+    let admission = judge(&state, &first, 2, 0).unwrap();
+    apply(&mut state, Event::Admit(admission));
+    let removal = Change::Remove(SiteId(1));
+    let proposal = state.governance().propose(SiteId(2), removal, 0, 1);
+    let approvals = vec![Approval::sign(proposal.id(ORIGIN), SiteId(2), &key(2))];
+    apply(
+        &mut state,
+        Event::Enact(Box::new(Ballot {
+            proposal,
+            approvals,
+        })),
+    );
+    apply(&mut state, Event::Vouch { site: SiteId(2) });
+
+    let (new, successor) = (Ticket(key(101)), Ticket(key(102)));
+    for (ticket, succession) in [
+        (&new, Succession::New),
+        (&successor, Succession::Succeeds(SiteId(1))),
+    ] {
+        decide(
+            &mut state,
+            2,
+            ticket.invitation(None, succession, PSEUDONYM_KEY),
+        );
+    }
+    let refusal = |site| Err(Denial::AdmittedWithOtherIds(SiteId(site)));
+    assert!(judge(&state, &new, 2, 0).is_ok());
+    assert_eq!(judge(&state, &successor, 2, 0), refusal(2));
+
+    let admission = judge(&state, &successor, 3, 0).unwrap();
+    apply(&mut state, Event::Admit(admission));
+    assert!(judge(&state, &successor, 3, 0).is_ok());
+    assert_eq!(judge(&state, &new, 3, 0), refusal(3));
+}
+
+#[test]
 fn a_hub_can_neither_invent_a_site_nor_swap_its_key_nor_read_the_pseudonym_key() {
     let (mut state, ticket) = invited();
     assert_eq!(judge(&state, &Ticket(key(101)), 2, 0), Err(Denial::Unknown));

@@ -6,7 +6,7 @@ use tamsin_transparency::Roster;
 
 use super::{Member, State};
 use crate::governance::{Ballot, Change, OpenProposal, Record};
-use crate::{Admission, Admitted, Application, Denial, SiteId, Slot};
+use crate::{Admission, Admitted, Application, Denial, SiteId, Slot, Succession};
 
 impl State {
     /// One site, if it was ever admitted.
@@ -84,7 +84,7 @@ impl State {
 impl Application {
     /// What admitting `key` would write, if the rules allow it. An applicant that is a member
     /// already, because the reply to its first attempt was lost, is told its number again. If the
-    /// ledger has lost its invitation too, a new one will do.
+    /// ledger has lost its invitation too, a new one will do, provided that it gives the same ids.
     pub(crate) fn judge(
         &self,
         state: &State,
@@ -115,12 +115,21 @@ impl Application {
                 .is_some_and(|most| hospitals >= most as usize),
             _ => false,
         };
+        // The first admission stands, so a later ticket cannot change whose ids a member has.
+        let gives_other_ids = |site| {
+            let promised = match governance.succession(&self.ticket) {
+                Some(Succession::Succeeds(removed)) => governance.original(removed),
+                _ => site,
+            };
+            governance.user_of(&self.ticket).is_none() && promised != governance.original(site)
+        };
         let site = state.site_of(key.as_bytes());
         match site {
             _ if (governance.user_of(&self.ticket)).is_some_and(|user| Some(user) != site) => {
                 Err(Denial::Used)
             }
             Some(site) if !state.belongs(site) || !is_newcomer(site) => Err(Denial::Used),
+            Some(site) if gives_other_ids(site) => Err(Denial::AdmittedWithOtherIds(site)),
             Some(_) => Ok(admission),
             None if wall_ms >= invited.expires_ms => Err(Denial::Expired),
             None if !state.belongs(invited.by) => Err(Denial::InviterRemoved),
