@@ -65,3 +65,14 @@ The same review found three more faults:
 - **A search for an 8-digit number** showed "Erased" for a stranger's request whose id began with it. Demanding more digits would only make that rarer.
   The reply now says how each erasure matched, a request's id is tried last, and the console shows no status for it if the text could be a patient's id
   and is all digits, or shorter than the 12 that the console shows.
+
+## A heading with two meanings
+
+A later reader found four cases in which the reader chose one of two meanings without a word. Each is now refused.
+
+| the file | what happened | the rule now |
+|---|---|---|
+| `Facility,Facility #`, with the second ignored | Both were ignored, and a stranger was erased. | A name to ignore must fit one column. Headings that are alike are quoted with their numbers. Comparing punctuation would not have told two `Facility` columns apart. |
+| A list headed `mrn`, which is also a declared system | The ids were read as the asking hospital's own. | Refused, unless each row gives its `system`. Letting the system win would turn the accident on those who meant their own numbers. |
+| An index's `eid`, which is also a declared system | The column was not linked, so an erasure missed a hospital. | `--system` links it, and `--ignore-system` keeps it as enterprise ids. |
+| `John Smith`, `UNMATCHED` or `-1` as an enterprise id | Strangers became one person. | A line that is a whole person is never joined to another. With a line for each identifier, words and negative numbers are refused. A mark such as `12345` cannot be told from an id there. |

@@ -2,6 +2,7 @@
 //! caller has said to ignore. Any other refuses the list.
 
 use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use tamsin_client::shapes::ListFault;
 use tamsin_records::headings::plain;
@@ -91,7 +92,9 @@ pub enum Source {
 }
 
 pub struct Column {
-    /// The heading, or `column N` if the heading cannot be quoted.
+    pub heading: String,
+    /// What faults call the column: its heading, its number if the heading cannot be quoted, or
+    /// both if another heading is alike.
     pub label: String,
     pub purpose: Purpose,
 }
@@ -103,24 +106,57 @@ pub struct Columns {
 }
 
 impl Columns {
-    /// Reads the `headings` on `line`, and leaves out the `ignored` ones.
-    pub fn of(line: u64, headings: &[Cow<str>], names: &Names, ignored: &[&str]) -> Self {
-        let ignored = ignored.iter().map(|heading| plain(heading));
-        let ignored: Vec<_> = ignored.filter(|heading| !heading.is_empty()).collect();
-        let column = |(index, cell): (usize, &Cow<str>)| {
+    /// Reads the `headings` on `line`, and leaves out the `ignored` ones. A name to ignore that
+    /// fits several columns is a fault, since the caller may need one of them.
+    pub fn of(
+        line: u64,
+        headings: &[Cow<str>],
+        names: &Names,
+        ignored: &[&str],
+        faults: &mut Vec<ListFault>,
+    ) -> Self {
+        let mut counts: HashMap<String, usize> = HashMap::new();
+        for heading in headings {
+            *counts.entry(plain(heading)).or_default() += 1;
+        }
+        let column = |(number, cell): (usize, &Cow<str>)| {
             // A first line may be a patient's row, and so may have an id that must not be quoted.
             let may_be_id = cell.matches(char::is_numeric).count() > 2 && !names.knows(cell);
-            let label = match cell.is_empty() || may_be_id {
-                true => format!("column {}", index + 1),
-                false => cell.to_string(),
+            let label = if plain(cell).is_empty() || may_be_id {
+                format!("column {number}")
+            } else if counts[&plain(cell)] > 1 {
+                format!("{cell} (column {number})")
+            } else {
+                cell.to_string()
             };
-            let purpose = match ignored.contains(&plain(&label)) || ignored.contains(&plain(cell)) {
-                true => Purpose::Ignored,
-                false => Purpose::of(cell, names),
-            };
-            Column { label, purpose }
+            Column {
+                heading: cell.to_string(),
+                label,
+                purpose: Purpose::of(cell, names),
+            }
         };
-        let all = headings.iter().enumerate().map(column).collect();
+        let mut all: Vec<_> = (1..).zip(headings).map(column).collect();
+        let mut fitting: BTreeMap<String, BTreeSet<usize>> = ignored
+            .iter()
+            .map(|name| (plain(name), BTreeSet::new()))
+            .collect();
+        fitting.remove("");
+        for (index, column) in all.iter().enumerate() {
+            for name in [&column.heading, &column.label] {
+                if let Some(indexes) = fitting.get_mut(&plain(name)) {
+                    indexes.insert(index);
+                }
+            }
+        }
+        let problem = "is one of several that fit a name to ignore; give the name as quoted here";
+        for indexes in fitting.values() {
+            for &index in indexes {
+                match indexes.len() {
+                    1 => all[index].purpose = Purpose::Ignored,
+                    _ => faults.push(ListFault::of_column(line, &all[index].label, problem)),
+                }
+            }
+        }
         Self { line, all }
     }
 
@@ -146,10 +182,26 @@ impl Columns {
 
     /// For a file with one id to a row, which has a column of ids: that column, and any that says
     /// whose numbers they are. The rows can be checked only if both are clear.
-    pub fn id_and_source(&self, faults: &mut Vec<ListFault>) -> Option<(usize, Option<usize>)> {
+    pub fn id_and_source(
+        &self,
+        names: &Names,
+        faults: &mut Vec<ListFault>,
+    ) -> Option<(usize, Option<usize>)> {
         let ids = [Purpose::Id, Purpose::IdOfHeading];
         let sources = [Purpose::Issuer, Purpose::Place, Purpose::IdOfHeading];
+        // A heading such as `MRN` may mean a system of that name, unless each row gives the issuer.
+        let is_in_doubt = |column: &Column| {
+            let heading = &column.heading;
+            let is_system =
+                names.knows(heading) || (names.resembles(heading) && heading != "patient_id");
+            column.purpose == Purpose::Id && is_system && self.find(&[Purpose::Issuer]).is_empty()
+        };
         match (&self.find(&ids)[..], &self.find(&sources)[..]) {
+            (&[id], _) if is_in_doubt(&self.all[id]) => {
+                let problem = "may mean the system of that name, or any ids; head it patient_id, \
+                               and say whose numbers they are in a column `system`";
+                self.refuse(&ids, problem, faults);
+            }
             (&[id], &[]) => return Some((id, None)),
             (&[id], &[source]) => return Some((id, Some(source))),
             ([_], _) => {
@@ -176,7 +228,7 @@ impl Columns {
             let problem = format!("{cells} cells stand under {headings} headings");
             return Err(ListFault::new(line, &problem));
         }
-        for (Column { label, purpose }, cell) in self.all.iter().zip(cells) {
+        for (Column { label, purpose, .. }, cell) in self.all.iter().zip(cells) {
             let problem = match purpose {
                 Purpose::Blank if !cell.is_empty() => "has a value, but no heading",
                 Purpose::Harmless if names.resembles(cell) => "names a hospital or a system",
@@ -190,7 +242,7 @@ impl Columns {
     /// What the column at `index` says of whose number a row's id is.
     pub fn source<'a>(&'a self, index: usize, cells: &'a [Cow<str>]) -> (&'a str, Source) {
         match &self.all[index] {
-            column if column.purpose == Purpose::IdOfHeading => (&column.label, Source::Place),
+            column if column.purpose == Purpose::IdOfHeading => (&column.heading, Source::Place),
             column if column.purpose == Purpose::Issuer => (cells[index].trim(), Source::Issuer),
             _ => (cells[index].trim(), Source::Place),
         }

@@ -61,8 +61,8 @@ impl Reading {
         if let Some((line, Ok(first))) = rows.peek() {
             let others = lines.iter().filter(|(number, _)| number > line);
             if first.iter().any(is_heading) {
-                let columns = Columns::of(*line, first, names, ignored);
-                let Some((id, source)) = self.id_and_source(&columns) else {
+                let columns = Columns::of(*line, first, names, ignored, &mut self.faults);
+                let Some((id, source)) = self.id_and_source(&columns, names) else {
                     return Ok(());
                 };
                 self.unused_columns = columns.unused();
@@ -102,7 +102,11 @@ impl Reading {
         Ok(())
     }
 
-    fn id_and_source(&mut self, columns: &Columns) -> Option<(usize, Option<usize>)> {
+    fn id_and_source(
+        &mut self,
+        columns: &Columns,
+        names: &Names,
+    ) -> Option<(usize, Option<usize>)> {
         let strays = [Purpose::Unknown, Purpose::Person];
         let has = |purposes: &[Purpose]| !columns.find(purposes).is_empty();
         // A hospital's name beside unknown cells is a patient's row in a file without headings.
@@ -113,7 +117,7 @@ impl Reading {
             return None;
         }
         columns.refuse_strays(&strays, &mut self.faults);
-        columns.id_and_source(&mut self.faults)
+        columns.id_and_source(names, &mut self.faults)
     }
 }
 

@@ -12,7 +12,7 @@ pub fn shared() -> Names {
     federation(&[("shared", "shared")], &["site-2"])
 }
 
-fn federation(more: &[(&str, &str)], unused: &[&str]) -> Names {
+pub fn federation(more: &[(&str, &str)], unused: &[&str]) -> Names {
     let systems = ["site-1", "site-2", "site-3", "nhs"].map(|name| (name, name));
     let meanings = systems.iter().chain(more).copied();
     let hospitals = [
@@ -236,5 +236,34 @@ fn a_name_for_a_hospitals_own_numbers_is_never_read_as_shared() {
             "Facility,MRN\nsite-2,7",
             "line 2: this hospital has its own numbers",
         );
+    }
+}
+
+#[test]
+fn a_name_to_ignore_never_leaves_out_two_columns() {
+    let file = b"Facility,Facility #,MRN\nsite-2,17,7";
+    let (first, second) = (
+        "line 1: the column “Facility (column 1)” is one of several",
+        "line 1: the column “Facility # (column 2)” is one of several",
+    );
+    check_with(
+        &local(),
+        &["Facility #"],
+        file,
+        &[first, second, first, second],
+    );
+    check_with(&local(), &["Facility # (column 2)"], file, &["2: site-2|7"]);
+}
+
+#[test]
+fn a_common_heading_that_is_also_a_systems_name_is_refused() {
+    let names = federation(&[("mrn", "mrn"), ("patient-id", "patient-id")], &[]);
+    for (file, expected) in [
+        ("mrn\n7", "line 1: the column “mrn” may mean the system"),
+        ("Site,MRN\nsite-1,7", "line 1: the column “MRN” may mean"),
+        ("system,mrn\nmrn,7", "2: mrn|7"),
+        ("patient_id\n7", "2: 7"),
+    ] {
+        check_with(&names, &[], file.as_bytes(), &[expected]);
     }
 }

@@ -60,6 +60,13 @@ pub fn looks_like_words(cell: &str) -> bool {
         && (!cell.contains(char::is_numeric) || cell.split_whitespace().any(is_word))
 }
 
+/// Whether an enterprise id reads like what strangers may share, such as `John Smith`, `UNMATCHED`
+/// or `-1`. A long hexadecimal id may happen to have no digit.
+pub fn looks_like_marker(cell: &str) -> bool {
+    let is_hexadecimal = cell.len() >= 6 && cell.bytes().all(|byte| byte.is_ascii_hexdigit());
+    cell.starts_with('-') || (looks_like_words(cell) && !is_hexadecimal)
+}
+
 /// Finds the lines of mere words that stand above numbers. Such a line may name a hospital in a way
 /// that the federation does not know, and the numbers below would be read as another hospital's.
 #[derive(Default)]

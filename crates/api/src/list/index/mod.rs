@@ -73,9 +73,15 @@ pub fn read(bytes: &[u8], names: &Names, options: &Options) -> Result<Index, Vec
         Some((line, Err(problem))) => return Err(vec![ListFault::new(*line, problem)]),
         Some((_, Ok(first))) if first.iter().any(|cell| cell.contains('|')) => None,
         Some((line, Ok(first))) => {
-            let columns = Columns::of(*line, first, names, &options.ignored_columns);
+            let columns = Columns::of(
+                *line,
+                first,
+                names,
+                &options.ignored_columns,
+                &mut reader.faults,
+            );
             let ignored = &options.ignored_systems;
-            let Some(shape) = Shape::of(columns, first, names, ignored, &mut reader.faults) else {
+            let Some(shape) = Shape::of(columns, names, ignored, &mut reader.faults) else {
                 return Err(reader.faults);
             };
             reader.index.unused_columns = shape.columns.unused();
@@ -130,13 +136,20 @@ impl Reader<'_> {
                 Err(problem) => self.faults.push(ListFault::new(line, &problem)),
             }
         }
-        if !ids.is_empty() && !shape.is_some_and(Shape::has_source_column) {
+        let is_whole_person = !shape.is_some_and(Shape::has_source_column);
+        if !ids.is_empty() && is_whole_person {
             let is_words = cells.iter().all(|cell| value::looks_like_words(cell));
             self.titles.see(line, is_words, &mut self.faults);
         }
         let (next, mut place) = (self.index.persons.len(), self.index.persons.len());
         if let Some(column) = shape.and_then(|shape| shape.person) {
-            if let Some(problem) = value::objection(&cells[column]) {
+            let is_marker =
+                !is_whole_person && !ids.is_empty() && value::looks_like_marker(&cells[column]);
+            let marker = is_marker.then_some(
+                "the id may be a name, or a mark that strangers share; give each person a number, \
+                 or remove the line",
+            );
+            if let Some(problem) = value::objection(&cells[column]).or(marker) {
                 let problem = format!("in the column of enterprise ids, {problem}");
                 return Err(ListFault::new(line, &problem));
             }
@@ -146,6 +159,17 @@ impl Reader<'_> {
         if place == next {
             let ids = BTreeMap::new();
             self.index.persons.push(Person { line, ids });
+        } else if is_whole_person {
+            let first = &self.index.persons[place];
+            if !ids.iter().all(|id| first.ids.contains_key(id)) {
+                let problem = format!(
+                    "this person and that of line {} share an enterprise id; if they are \
+                     strangers, give `--ignore-column` for its column, and otherwise write a line \
+                     for each identifier",
+                    first.line
+                );
+                return Err(ListFault::new(line, &problem));
+            }
         }
         for id in ids {
             self.index.persons[place].ids.entry(id).or_insert(line);

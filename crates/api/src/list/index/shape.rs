@@ -25,11 +25,31 @@ impl Shape {
     /// rows can be checked as long as it is clear which columns have the ids.
     pub fn of(
         mut columns: Columns,
-        headings: &[Cow<str>],
         names: &Names,
         ignored_systems: &[&str],
         faults: &mut Vec<ListFault>,
     ) -> Option<Self> {
+        let has_line_per_person = columns.find(&[Purpose::Issuer, Purpose::Place]).is_empty();
+        let mut ids = Vec::new();
+        // A heading of enterprise ids may also be a system's name. Only the caller can say whether
+        // hospitals know patients by those ids.
+        for index in columns.find(&[Purpose::Person]) {
+            let column = &mut columns.all[index];
+            if ignored_systems.contains(&&*column.heading) {
+                continue;
+            }
+            match names.renaming(&column.heading) {
+                Some(_) if has_line_per_person => column.purpose = Purpose::IdOfHeading,
+                Some(_) => ids.push((index, None)),
+                None if names.resembles(&column.heading) => {
+                    let problem = "may have enterprise ids, or those of the system of that name; \
+                                   give `--system HEADING=SYSTEM` to link them, or \
+                                   `--ignore-system HEADING` if they are only enterprise ids";
+                    faults.push(ListFault::of_column(columns.line, &column.label, problem));
+                }
+                None => {}
+            }
+        }
         let person = match columns.find(&[Purpose::Person])[..] {
             [] => None,
             [person] => Some(person),
@@ -39,16 +59,16 @@ impl Shape {
                 return None;
             }
         };
-        let ids = if columns.find(&[Purpose::Issuer, Purpose::Place]).is_empty() {
-            columns_of_systems(&mut columns, headings, names, ignored_systems, faults)
+        if has_line_per_person {
+            ids = columns_of_systems(&mut columns, names, ignored_systems, faults);
         } else if person.is_some() && !columns.find(&[Purpose::Id]).is_empty() {
             columns.refuse_strays(&[Purpose::Unknown], faults);
-            vec![columns.id_and_source(faults)?]
+            ids.push(columns.id_and_source(names, faults)?);
         } else {
             let problem = "expected the columns enterprise_id,system,value";
             faults.push(ListFault::new(columns.line, problem));
             return None;
-        };
+        }
         Some(Self {
             columns,
             person,
@@ -65,7 +85,7 @@ impl Shape {
         let entry = |&(id, source): &(usize, Option<usize>)| {
             let named = match source {
                 Some(source) => self.columns.source(source, cells),
-                None => (self.columns.all[id].label.as_str(), Source::Assigned),
+                None => (self.columns.all[id].heading.as_str(), Source::Assigned),
             };
             (&*cells[id], Some(named))
         };
@@ -77,17 +97,16 @@ impl Shape {
 /// is also a common heading, such as `mrn`, and here the system is meant.
 fn columns_of_systems(
     columns: &mut Columns,
-    headings: &[Cow<str>],
     names: &Names,
     ignored_systems: &[&str],
     faults: &mut Vec<ListFault>,
 ) -> Vec<(usize, Option<usize>)> {
-    for (column, heading) in columns.all.iter_mut().zip(headings) {
+    for column in &mut columns.all {
         if column.purpose == Purpose::Person || column.purpose == Purpose::Ignored {
             continue;
-        } else if ignored_systems.contains(&&**heading) {
+        } else if ignored_systems.contains(&&*column.heading) {
             column.purpose = Purpose::Ignored;
-        } else if names.knows(heading) {
+        } else if names.knows(&column.heading) {
             column.purpose = Purpose::IdOfHeading;
         }
     }

@@ -1,7 +1,7 @@
 //! Indexes in each shape, and what could join strangers or leave a number out.
 
 use super::*;
-use crate::list::tests::{local, shared};
+use crate::list::tests::{federation, local, shared};
 
 fn options() -> Options<'static> {
     Options {
@@ -181,5 +181,38 @@ fn where_ids_are_shared_no_number_is_linked_under_a_system_that_nobody_uses() {
         ("shared,site-2\n7,8", "line 2: this hospital has no numbers"),
     ] {
         check_with(&names, &options(), file, &[expected]);
+    }
+}
+
+#[test]
+fn enterprise_ids_headed_by_a_systems_name_are_linked_or_left_out_only_as_told() {
+    let mut names = federation(&[("eid", "eid")], &[]);
+    names.rename("EMPI", "nhs");
+    for (file, expected) in [
+        ("eid,site-1\n9,1", "line 1: the column “eid” may have"),
+        ("EID,Site,MRN\n9,site-1,1", "line 1: the column “EID” may"),
+        ("EMPI,site-1\n9,1", "2: nhs|9 site-1|1"),
+        ("EMPI,Site,MRN\n9,site-1,1", "2: nhs|9 site-1|1"),
+    ] {
+        check_with(&names, &options(), file, &[expected]);
+    }
+    let options = Options {
+        ignored_systems: vec!["eid"],
+        ..options()
+    };
+    check_with(&names, &options, "eid,site-1\n9,1", &["2: site-1|1"]);
+}
+
+#[test]
+fn neither_a_name_nor_a_mark_makes_one_person_of_two_lines() {
+    for cell in ["John Smith", "UNMATCHED", "-1"] {
+        check(
+            &format!("Person,site-1,site-2\n{cell},1,2\n{cell},3,4"),
+            &["line 3: this person and that of line 2 share an enterprise id"],
+        );
+        check(
+            &format!("Person,Site,MRN\n{cell},site-1,1\nfacade,site-1,2"),
+            &["line 2: in the column of enterprise ids, the id may be a name"],
+        );
     }
 }
