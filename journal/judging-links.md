@@ -23,10 +23,27 @@ That also settles what the benchmark compares. A linked patient has more holders
 | A link can be withdrawn until either end is erased. | `whole-person`: 200 after that, or 409 before. `nobody-else`: the other end is suppressed or gone. |
 | The same value in two systems is two people. | `records-kept`, `same-id` and `twin`, since all numbers collide. |
 | "Nobody held this id" is its own outcome. | `outcome`. |
-| Links survive whatever requests survive. | All of these hold across crashes, lost disks and recoveries. Only a link that a recovery left out with the site that took it is excused, until that site is back. |
+| Links survive whatever requests survive. | All of these hold across crashes, lost disks and recoveries. A link that a recovery left out with the site that took it is excused until that site is back. One that was made while the request was left out may become [a draft](#a-link-made-while-the-request-is-left-out). |
 | Links change no model bit. | `twin`: the twin is told of no link. |
 
 Asking for a linked id would erase it, and so hide a lost link. The clients therefore look first, and ask for only three in ten.
+
+## A link made while the request is left out
+
+A run with `recover-without-site` broke `late-link`, and the test was wrong. Site 3 alone kept a request, and a recovery left it out. A link to
+the erased id was confirmed meanwhile with no draft, since the ledger knew of no erasure. When site 3 returned, the link became a draft, and the
+record shows it listed at both sites. [A request that returns follows no later link](../docs/guarantees.md#if-the-ledger-is-lost), but the
+clients and the judge still expected the other end to be erased.
+
+The judge now lets the other end wait only if all of these hold:
+
+- A try at the link overlapped the absence of the request's only known keeper. The backup may have lacked the request, and no other site had
+  confirmed it again.
+- The sender's first list of drafts after the return shows the draft, beside any that a reply had announced.
+- The other end's own request is not yet confirmed, and the final checks have not begun.
+
+The clients ask for the other end when they see its draft, so the twin stays exact. Without a draft they treat it as any linked id, and a lost
+link breaks `late-link` as before. Excusing every link of that period would have been shorter, but would hide a link that the recovery drops.
 
 ## What it found
 

@@ -89,6 +89,22 @@ impl<'a> Knowledge<'a> {
         })
     }
 
+    /// When the request's only keeper came back, if a recovery had left that site out and the
+    /// ledger may therefore have lacked the request for some of `span`.
+    pub(super) fn return_of_keeper(&self, id: Pseudonym, span: Span) -> Option<Micros> {
+        let keepers = self.keepers.get(&id)?;
+        let came_back = self.rollbacks.iter().find_map(|rollback| {
+            let (absent, back) = rollback.without?;
+            let earlier = keepers.iter().filter(|(_, since)| *since < rollback.at);
+            let mut sites = earlier.map(|&(site, _)| site).peekable();
+            let is_only_keeper = sites.peek().is_some() && sites.all(|site| site == absent);
+            let is_lost = rollback.backup.0 <= self.first(id, State::Accepted);
+            let overlaps = rollback.at < span.1 && span.0 < back.1;
+            (is_only_keeper && is_lost && overlaps).then_some(back.1)
+        });
+        came_back.filter(|_| !self.binds(id, State::Accepted, span))
+    }
+
     /// Whether what only `site` was told in `told` may be unknown for some of `span`, because a
     /// recovery went on without it.
     pub(super) fn is_left_out(&self, site: Site, told: Span, span: Span) -> bool {

@@ -64,6 +64,8 @@ pub(super) struct Memory {
     pub removed: Vec<Site>,
     /// The site that a recovery is going on without.
     pub left_out: Option<Site>,
+    /// The sites that were left out and are back, in order.
+    pub returned: Vec<Site>,
     /// The site whose lost records nobody sends again yet, because its backup is being fetched.
     pub awaiting_backup: Option<Site>,
 }

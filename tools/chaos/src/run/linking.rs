@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tamsin_client::Client;
+use tamsin_protocol::Pseudonym;
 use tamsin_testbed::Dice;
 use tokio::time::sleep;
 
@@ -29,14 +30,18 @@ struct Story {
     dice: Dice,
     /// Each id, and the site that holds its records, if any does.
     cast: Vec<(Patient, Option<Site>)>,
+    /// How many left-out sites had returned when the story began.
+    earlier_returns: usize,
 }
 
 /// Plays one story, chosen by `dice`.
 pub(super) async fn play(clients: Arc<Clients>, _: Site, dice: Dice) {
+    let earlier_returns = lock(&clients.memory).returned.len();
     let mut story = Story {
         clients,
         dice,
         cast: Vec::new(),
+        earlier_returns,
     };
     let pair = [story.admit().await, story.admit().await];
     match story.dice.below(7) {
@@ -94,17 +99,17 @@ impl Story {
     async fn link_late(&mut self, pair: [Patient; 2]) {
         let (to_erase, to_link) = (self.fork(), self.fork());
         erase(&self.clients, pair[0], to_erase).await;
-        link(&self.clients, pair, to_link).await;
-        self.follows(pair[1]).await;
+        let (sender, _) = link(&self.clients, pair, to_link).await;
+        self.follows_late(pair, sender).await;
     }
 
     async fn race_a_link(&mut self, pair: [Patient; 2]) {
         let (to_erase, to_link) = (self.fork(), self.fork());
-        tokio::join!(
+        let ((), (sender, _)) = tokio::join!(
             erase(&self.clients, pair[0], to_erase),
             link(&self.clients, pair, to_link)
         );
-        self.follows(pair[1]).await;
+        self.follows_late(pair, sender).await;
     }
 
     /// The link comes from a client that may not erase. If it is late, a second one follows, and
@@ -123,23 +128,28 @@ impl Story {
             false => (erasure.await, link.await),
         };
         if !is_draft {
-            return self.follows(pair[1]).await;
+            return self.follows_late(pair, HOME).await;
         }
         let (other, [to_link, to_erase]) = (self.admit().await, [self.fork(), self.fork()]);
-        match link_only(&self.clients, &index, [pair[0], other], to_link).await {
-            true => self.stays(other),
-            false => self.follows(other).await,
+        let is_second_draft = link_only(&self.clients, &index, [pair[0], other], to_link).await;
+        if is_second_draft {
+            self.stays(other);
         }
         self.clients.recorder.drafts(HOME).await;
         self.look().await;
         erase(&self.clients, pair[1], to_erase).await;
+        // Only now, so that the first draft cannot be taken for a second one.
+        if !is_second_draft {
+            self.follows_late([pair[0], other], HOME).await;
+        }
     }
 
     async fn withdraw(&mut self, pair: [Patient; 2], is_race: bool) {
         let [to_link, to_withdraw, to_erase] = [self.fork(), self.fork(), self.fork()];
         let clients = &self.clients;
         // A try that got no answer could still land after the withdrawal, and link them again.
-        if link(clients, pair, to_link).await > 1 {
+        let (_, tries) = link(clients, pair, to_link).await;
+        if tries > 1 {
             erase(clients, pair[0], to_erase).await;
             return self.follows(pair[1]).await;
         }
@@ -171,6 +181,32 @@ impl Story {
             let dice = self.fork();
             erase(&self.clients, patient, dice).await;
         }
+    }
+
+    /// As [`Self::follows`], for a link that `sender` confirmed with no draft, and that may have
+    /// come after the request. If a recovery has left out the request's taker, the link may become
+    /// a draft when that site returns. We ask for `other` only if the draft is listed, so a lost
+    /// link still shows.
+    async fn follows_late(&mut self, [erased, other]: [Patient; 2], sender: Site) {
+        if let Some(id) = self.request_left_out(erased) {
+            self.look().await;
+            let drafts = drafts_after_recovery(&self.clients, sender).await;
+            self.look().await;
+            if drafts.contains(&id) {
+                let dice = self.fork();
+                return erase(&self.clients, other, dice).await;
+            }
+        }
+        self.follows(other).await;
+    }
+
+    /// The patient's erasure, if the site that took it has been left out since the story began.
+    fn request_left_out(&self, patient: Patient) -> Option<Pseudonym> {
+        let memory = lock(&self.clients.memory);
+        let mut requests = memory.erased.iter();
+        let first = requests.find(|request| request.patient == patient)?;
+        let has_returned = memory.returned[self.earlier_returns..].contains(&first.taker);
+        (has_returned || memory.left_out == Some(first.taker)).then_some(first.id)
     }
 
     /// From now on, the EHR holds the site to the patient's records.
@@ -212,19 +248,36 @@ async fn erase(clients: &Clients, patient: Patient, mut dice: Dice) {
     clients.erase(site, &[patient], &mut dice).await;
 }
 
-/// Tries one site after another until one confirms, and says how many tries that took.
-async fn link(clients: &Clients, pair: [Patient; 2], mut dice: Dice) -> u32 {
+/// Tries one site after another until one confirms, and says which did and after how many tries.
+async fn link(clients: &Clients, pair: [Patient; 2], mut dice: Dice) -> (Site, u32) {
     hesitate(&mut dice).await;
     let mut tries = 1;
-    while !clients
-        .recorder
-        .link(clients.any_site(&mut dice), pair)
-        .await
-    {
+    loop {
+        let site = clients.any_site(&mut dice);
+        if clients.recorder.link(site, pair).await {
+            return (site, tries);
+        }
         tries += 1;
         sleep(RETRY_AFTER).await;
     }
-    tries
+}
+
+/// The erasures on which the drafts of `sender` wait, once no site is left out.
+async fn drafts_after_recovery(clients: &Clients, sender: Site) -> Vec<Pseudonym> {
+    let is_everyone_back = || lock(&clients.memory).left_out.is_none();
+    loop {
+        let site = match clients.is_removed(sender) {
+            true => HOME,
+            false => sender,
+        };
+        if is_everyone_back()
+            && let Some(drafts) = clients.recorder.drafts(site).await
+            && is_everyone_back()
+        {
+            return drafts;
+        }
+        sleep(RETRY_AFTER).await;
+    }
 }
 
 /// Tries until the site confirms, and says whether it made a draft.

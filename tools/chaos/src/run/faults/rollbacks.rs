@@ -125,7 +125,7 @@ impl Operator<'_> {
         self.recorder.write(&Event::Rollback(rollback));
 
         let memory = &mut *lock(&self.clients.memory);
-        memory.left_out = None;
+        memory.returned.extend(memory.left_out.take());
         memory
             .open
             .extend(memory.erased.iter().map(|erased| erased.id));
