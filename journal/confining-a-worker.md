@@ -78,3 +78,27 @@ enforces, and the run that removes an abandoned folder kills them. A PID namespa
 
 Not tried: a forked trainer on a real GPU. The test asks PyTorch's CUDA build whether CUDA was touched before the fork. Not changed: the tunnel on a Ray node passes the bytes of several runs. It runs
 no learner's code and keeps no buffer, but like the site it does not wipe the memory that it frees.
+
+## A third reading: what outlasts a process, and who remembers a worker
+
+After `complete`, an erased patient's heart rate was still in an extended attribute of the site's `data/` folder, and in a System V segment. Landlock covers neither.
+And a worker that was frozen behind `sh -c 'cat | ...'` outlived its site's crash, with its folder: the frozen `cat` passed on no hang-up, and the folder's lock was still held.
+The common cause: we had written a promise about everything ("any other write fails", "a frozen worker is ended") from a mechanism that covered the one route we had tested.
+The guide now lists what is confined and what is not.
+
+**A seccomp filter** refuses the calls that leave state in attributes or in the kernel. IPC and mount namespaces would be plainer, but our systemd unit forbids them. The filter lists what is refused
+and not what is allowed, since we cannot know every library's calls. It cannot read a path, and refusing `chmod` or `utime` would break `shutil.copy2` in the temporary folder, so those report success
+and do nothing. Our first version ignored every `utime`. That would have stopped `Path.touch` from creating files, so setting the present time is allowed.
+Not tried: the filter on aarch64, and with a real GPU.
+
+| how to end a dead site's workers | against |
+|---|---|
+| have the kernel signal the worker's process group when the site's socket closes | `setsid` and `timeout` leave the group, and nobody removes the folder |
+| have any new run end a worker that is stopped | misses a running trainer behind a frozen wrapper, and ends other sites' workers |
+| record each worker's id and start time | the site knows only the wrapper, whose children may outlive it, and a wiped disk loses the record |
+| a variable in the environment | only root can read that of a process that is not dumpable |
+| **a mark in `RLIMIT_RSS`, from the site's folder and key** | misses a worker of another user, and one left before the folder was moved |
+
+Only the last was built. Every descendant inherits the mark, and each scratch folder has part of it in its number. (At first the mark was a further part of the name. Workers of the version before
+then removed such a folder without ending its processes.) Before a site opens its records it kills the marked processes through pidfds, waits until they
+have no memory, and removes the folders. If that takes over a minute it refuses to start.

@@ -98,7 +98,8 @@ def test_no_process_or_file_that_has_seen_a_patient_outlasts_its_run(federation,
         scratch = Path(os.environ["TMPDIR"])
         globals().setdefault("log", open(scratch / "train.log", "a")).write(str(data.inputs.max()))
         (scratch / f"loss={{seed}}/inner").mkdir(parents=True, exist_ok=True)
-        (scratch / f"loss={{seed}}").chmod(0o500)
+        (scratch / f"loss={{seed}}/unreadable").mkdir(0o300, exist_ok=True)
+        (scratch / f"loss={{seed}}/unreadable/file").touch()
         child = subprocess.Popen(["sleep", "600"], start_new_session=True)
         with open(Path(os.environ["STRINGS"], "runs"), "a") as runs:
             print(os.getppid(), os.getpid(), child.pid, scratch, file=runs)

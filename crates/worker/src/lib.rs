@@ -17,6 +17,8 @@ mod identity;
 mod installation;
 mod launch;
 mod learner;
+#[cfg(target_os = "linux")]
+mod leftovers;
 mod link;
 mod pool;
 mod process;
@@ -41,6 +43,8 @@ pub use self::identity::{Identity, LEARNER, SampleModel};
 pub use self::installation::Installation;
 pub use self::launch::{Launch, Ray};
 use self::learner::WorkerLearner;
+#[cfg(target_os = "linux")]
+pub use self::leftovers::end_earlier_workers;
 use self::pool::Workers;
 
 /// The layout that suits the learner that a model spec describes, built in or not.

@@ -1,6 +1,7 @@
 """Keeps a worker from writing any file that could outlast an erasure.
 
 The kernel's Landlock lets the trainer, and all that it starts, write only in a scratch folder that lies in memory.
+A seccomp filter covers the other places that outlast a process. Neither holds back a hostile learner, which has the network.
 """
 
 import contextlib
@@ -16,7 +17,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from tamsin import machine
+from tamsin import machine, seccomp
 
 # Further places where the operator lets a worker write, separated by colons. No erasure reaches them.
 WRITABLE = "TAMSIN_WRITABLE"
@@ -36,6 +37,7 @@ _PR_SET_NO_NEW_PRIVS = 38
 # run's processes carry their folder's number in it. They can then be found even in a session of their own.
 _RLIMIT_LOCKS = 10
 _MARKS = range(1 << 61, 1 << 62)
+_RUN_BITS = 29
 
 
 class Scratch:
@@ -43,12 +45,14 @@ class Scratch:
 
     def __init__(self) -> None:
         _remove_abandoned()
+        # The folder's number holds 32 bits of its site's mark, by which crates/worker/src/leftovers.rs finds it.
+        site = resource.getrlimit(resource.RLIMIT_RSS)[1] & 0xFFFFFFFF
         while True:
-            self.mark = secrets.choice(_MARKS)
+            self.mark = _MARKS.start | site << _RUN_BITS | secrets.randbits(_RUN_BITS)
             self.path = _MEMORY / f"{_PREFIX}{self.mark}"
-            self.path.mkdir(0o700)
             # Another worker may take the folder for abandoned before it is locked.
-            with contextlib.suppress(FileNotFoundError):
+            with contextlib.suppress(FileExistsError, FileNotFoundError):
+                self.path.mkdir(0o700)
                 self.lock = os.open(self.path, os.O_RDONLY)
                 fcntl.flock(self.lock, fcntl.LOCK_EX)
                 if self.path.exists():
@@ -121,3 +125,4 @@ def confine(scratch: Scratch) -> None:
     machine.prctl(_PR_SET_NO_NEW_PRIVS, 1)
     machine.call("syscall", _RESTRICT_SELF, ruleset, 0)
     os.close(ruleset)
+    seccomp.filter_calls(f"Confine the worker yourself, and set {WRITABLE}=/")

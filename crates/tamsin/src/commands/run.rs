@@ -68,6 +68,8 @@ async fn serve(node: Node) -> anyhow::Result<()> {
         Node::Site(config) => {
             let listener = tamsin_api::listen(config.listen)?;
             config.claim_data()?;
+            #[cfg(target_os = "linux")]
+            end_earlier_workers(&config)?;
             Ok(tamsin_api::serve(listener, Site::start(config)?).await?)
         }
         Node::Hub(config) => {
@@ -80,4 +82,18 @@ async fn serve(node: Node) -> anyhow::Result<()> {
             }
         }
     }
+}
+
+/// Comes before the site starts, so that it attests no erasure while an old worker has the patient.
+#[cfg(target_os = "linux")]
+fn end_earlier_workers(config: &tamsin_node::SiteConfig) -> anyhow::Result<()> {
+    use anyhow::Context;
+
+    // A running site holds this lock, and its workers must be left alone.
+    let data = std::fs::File::open(&config.data_dir)?;
+    data.try_lock()
+        .with_context(|| format!("{} is in use by another process", config.data_dir.display()))?;
+    let key = config.signing_key.verifying_key();
+    tamsin_worker::end_earlier_workers(&config.folder, key.as_bytes())
+        .context("cannot end the workers that this site left when it last ran")
 }
