@@ -35,7 +35,7 @@ pub struct Options {
 /// it is in doubt, the reply has every fault and no patient.
 #[utoipa::path(
     post, path = "/v1/lists/read", tag = "erasures", params(Options),
-    request_body(content = String, content_type = "text/csv"),
+    request_body(content(("text/csv")), description = "The file's bytes, whatever they are."),
     responses((status = 200, description = "The patients, or else the faults.", body = PatientList))
 )]
 pub async fn read(
