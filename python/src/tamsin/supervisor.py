@@ -67,13 +67,19 @@ def fork_trainers(replies: Replies) -> Scratch:
 @contextlib.contextmanager
 def pulsing(replies: Replies) -> Iterator[None]:
     """Sends pulses for the supervisor's own work, by a timer that runs only while it uses a processor."""
-    signal.signal(signal.SIGPROF, lambda *_: replies.pulse())
-    signal.setitimer(signal.ITIMER_PROF, 10 * WORKING_SECONDS, 10 * WORKING_SECONDS)
+
+    def pulse(*_: object) -> None:
+        # The timer is set only afterwards. A pulse within a pulse would raise in the middle of an import.
+        replies.pulse()
+        signal.setitimer(signal.ITIMER_PROF, 10 * WORKING_SECONDS)
+
+    signal.signal(signal.SIGPROF, pulse)
+    signal.setitimer(signal.ITIMER_PROF, 10 * WORKING_SECONDS)
     try:
         yield
     finally:
-        signal.setitimer(signal.ITIMER_PROF, 0)
         signal.signal(signal.SIGPROF, signal.SIG_IGN)
+        signal.setitimer(signal.ITIMER_PROF, 0)
 
 
 def _end_with_supervisor(tether: tuple[int, int]) -> None:
