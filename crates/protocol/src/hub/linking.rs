@@ -170,7 +170,7 @@ impl<'a> EntryBuilder<'a> {
         {
             return refuse(row, LinkRefusal::Erased);
         }
-        let mut reply = self.withdraw_all(quotas, author, links, Priority::Corrective)?;
+        let mut reply = self.withdraw_all(quotas, author, links, Priority::Ordinary)?;
         // Each identifier's person is named by its least identifier, and found only once.
         let mut names = BTreeMap::new();
         for (row, list) in lists.iter().enumerate() {

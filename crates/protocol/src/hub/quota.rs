@@ -18,9 +18,6 @@ const DAY_MS: Millis = 24 * 3_600_000;
 pub(super) enum Priority {
     /// Erasing, serving, and finishing a load that has begun. These may use all of the quota.
     Vital,
-    /// Withdrawing links. It outlasts loads, so that a wrong link can still be taken back, and leaves
-    /// an eighth, since a feed may send any number of withdrawals.
-    Corrective,
     /// All else. It leaves a quarter, so that a site's loads cannot starve its own erasures.
     Ordinary,
 }
@@ -57,7 +54,6 @@ impl Quotas {
             repaid_at.saturating_sub(now) + (bytes as u64 * DAY_MS).div_ceil(self.daily_bytes);
         let credit_ms = match priority {
             Priority::Vital => DAY_MS,
-            Priority::Corrective => DAY_MS / 8 * 7,
             Priority::Ordinary => DAY_MS / 4 * 3,
         };
         if debt_ms <= credit_ms {
