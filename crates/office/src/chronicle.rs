@@ -20,6 +20,8 @@ pub(crate) struct Chronicle {
     patients: HashSet<Pseudonym>,
     /// The identifiers that were erased from here, and whose line came from the ledger.
     taken: HashSet<Pseudonym>,
+    /// Those of `taken` whose line names nobody, because the request's own line was lost.
+    unattributed: HashSet<Pseudonym>,
     /// What was asked for under each case reference, in lower case.
     cases: HashMap<String, Vec<Pseudonym>>,
     gaps: Vec<Event>,
@@ -44,6 +46,9 @@ impl Chronicle {
             (Action::PatientsErased, _) => self.patients.extend(&event.pseudonyms),
             (Action::LinkedIdentifiersErased | Action::RequestRecovered, _) => {
                 self.taken.extend(&event.pseudonyms);
+                if event.who.is_none() {
+                    self.unattributed.extend(&event.pseudonyms);
+                }
             }
             (Action::ErasureRequested | Action::DraftApproved, Some(reference)) => {
                 let case = self.cases.entry(reference.to_lowercase()).or_default();
@@ -148,6 +153,17 @@ impl Office {
     /// Every gap that was ever marked, and every time that one could not be ruled out, oldest first.
     pub fn gaps(&self) -> Vec<Event> {
         lock(&self.chronicle).gaps.clone()
+    }
+
+    /// Whether the request that erased `id` at the time `accepted` may be missing from the trail. The
+    /// [`requests`](Self::requests) that remain may then all be repeats by other people.
+    pub fn may_lack_request(&self, id: Pseudonym, accepted: Timestamp) -> bool {
+        let chronicle = lock(&self.chronicle);
+        // A repeat that arrives before the trail has caught up leaves the gap as the only sign.
+        let is_in_gap = |gap: &Event| {
+            gap.action == Action::Gap && gap.since <= Some(accepted) && accepted <= gap.at
+        };
+        chronicle.unattributed.contains(&id) || chronicle.gaps.iter().any(is_in_gap)
     }
 
     /// What this site was asked to erase under a case reference, whatever its capitals.

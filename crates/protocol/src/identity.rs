@@ -10,9 +10,11 @@
 //! 2. Any link that is left between an erased identifier and one that is not erased is a *draft*,
 //!    which a person approves or cancels.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{ErasureStatus, LogIndex, Position, Pseudonym, SiteId, Tag};
+use crate::{Digest, ErasureStatus, LogIndex, Position, Pseudonym, SiteId, Tag};
 
 /// The most identifiers that links may join. A placeholder such as `UNKNOWN`, or a family's
 /// insurance number, would otherwise make one person of a whole ward.
@@ -65,6 +67,16 @@ pub struct ListMark {
     pub hash: [u8; 4],
     /// Whether the list named an erased identifier. It may then be cancelled, so it seconds no other.
     pub late: bool,
+}
+
+impl ListMark {
+    /// The [`hash`](Self::hash) of a list of these pseudonyms, whatever their order and repeats.
+    pub fn hash_of(list: impl Iterator<Item = Pseudonym>) -> [u8; 4] {
+        let sorted = BTreeSet::from_iter(list);
+        let parts = Vec::from_iter(sorted.iter().map(|pseudonym| &pseudonym.0[..]));
+        let Digest([a, b, c, d, ..]) = Digest::of("tamsin list 1", &parts);
+        [a, b, c, d]
+    }
 }
 
 /// Whether a link holds.

@@ -11,7 +11,9 @@ use itertools::Itertools;
 use serde::Deserialize;
 use tamsin_client::shapes::{Draft, DraftKind, Drafts, Receipts, Timestamp};
 use tamsin_office::{Action, Error, Event, List, ListStage, Patients};
-use tamsin_protocol::{Answer, ErasureOrder, LinkRefusal, Position, Pseudonym, Query, WaitingLink};
+use tamsin_protocol::{
+    Answer, ErasureOrder, LinkRefusal, ListMark, Position, Pseudonym, Query, WaitingLink,
+};
 use utoipa::IntoParams;
 
 use super::erasures::{Options, acknowledge};
@@ -98,7 +100,7 @@ async fn name_holders(app: &App, who: &str, draft: &mut Draft) -> Result<()> {
 #[into_params(parameter_in = Query)]
 pub struct Shown {
     /// The `review` of the draft as you were shown it. Without it, you approve only the identifiers
-    /// that the draft named when it was made.
+    /// that the draft named when it was made. A link's draft needs it if its list has been split.
     #[param(nullable = false)]
     review: Option<String>,
 }
@@ -135,6 +137,12 @@ pub async fn approve(
     Params(options): Params<Options>,
     Params(shown): Params<Shown>,
 ) -> Result<Response> {
+    // Until the ledger has been asked, a restored trail may show a cancelled list as waiting, or lack
+    // the approver's own request.
+    if !app.office.is_checked() && follower::catch_up_briefly(&app).await.is_none() {
+        let reason = "this site has yet to compare its audit trail with the ledger";
+        return Err(tamsin_site::Error::unavailable(reason).into());
+    }
     match link_position(&id) {
         Some(position) => approve_links(&app, &caller.name, position, shown, options).await,
         None => approve_list(&app, &caller.name, &id, shown, options).await,
@@ -148,11 +156,6 @@ async fn approve_list(
     shown: Shown,
     options: Options,
 ) -> Result<Response> {
-    // Until the ledger has been asked, a restored trail may show a cancelled list as waiting.
-    if !app.office.is_checked() && follower::catch_up_briefly(app).await.is_none() {
-        let reason = "this site has yet to compare its audit trail with the ledger";
-        return Err(tamsin_site::Error::unavailable(reason).into());
-    }
     let list = app.office.list(id).ok_or(Error::UnknownDraft)?;
     let current = review_list(app, &list).await;
     if let (ListStage::Waiting, Ok(review)) = (list.stage, &current) {
@@ -192,22 +195,38 @@ async fn approve_links(
     }
     let waiting = waiting_ends(&links);
     let review = Review::of(app, waiting.clone()).await?;
-    let first_persons: Option<Vec<String>> = links
-        .iter()
-        .map(|each| first_person(app, who, each))
+    let erased = links.iter().map(|each| each.erased).collect();
+    let erasures = app.site.lookup(erased).await?;
+    let first_persons: Option<Vec<String>> = std::iter::zip(&links, erasures)
+        .map(|(each, erasure)| first_person(app, who, each, Timestamp(erasure?.accepted_ms)))
         .collect();
     let second_to = first_persons.and_then(|names| names.into_iter().next());
     let second_to = second_to.filter(|_| !has_added_to(app, who, &review));
     if second_to.is_none() && app.office.needs_approval(who, review.patients().all()) {
         return Err(Error::OwnDraft.into());
     }
-    shown.confirm(&id, &waiting, &review.patients())?;
+    let original = if is_whole_list(&links) {
+        &waiting[..]
+    } else {
+        &[]
+    };
+    shown.confirm(&id, original, &review.patients())?;
     app.office
         .approve_links(&id, who, second_to, review.patients())?;
     app.office.sync().await?;
     let reply = acknowledge(app, approving(&review, &links), options).await;
     let overtaken = Event::new(Action::ApprovalOvertaken, who).of_draft(&id);
     conclude(app, overtaken, reply).await
+}
+
+/// Whether `links` join each erased identifier of their list to each of its other identifiers. All
+/// that wait have then waited since the first of those erasures made the draft. A list that has been
+/// split gives no such assurance, since erasing any of its parts adds to the same draft.
+fn is_whole_list(links: &[WaitingLink]) -> bool {
+    let erased = links.iter().map(|each| each.erased).unique().count();
+    let hash = ListMark::hash_of(links.iter().flat_map(|each| each.link.ends));
+    links.len() == erased * waiting_ends(links).len()
+        && links.iter().all(|each| each.link.list.hash == hash)
 }
 
 /// Whether a link of `who` brings an identifier into `review`.
@@ -217,8 +236,14 @@ fn has_added_to(app: &App, who: &str, review: &Review) -> bool {
 }
 
 /// Who, other than `who`, has caused a link to wait: its sender if it came late, and otherwise
-/// whoever asked for its erased end. Nothing if `who` has a part in it, or might have.
-fn first_person(app: &App, who: &str, waiting: &WaitingLink) -> Option<String> {
+/// whoever asked for its erased end, which was `accepted` then. Nothing if `who` has a part in it,
+/// or might have.
+fn first_person(
+    app: &App,
+    who: &str,
+    waiting: &WaitingLink,
+    accepted: Timestamp,
+) -> Option<String> {
     let author = waiting.link.author;
     if app.site.is_author(author, who) {
         None
@@ -228,7 +253,8 @@ fn first_person(app: &App, who: &str, waiting: &WaitingLink) -> Option<String> {
     } else if app.site.is_this_hospital(waiting.asked_at) {
         let requests = app.office.requests(waiting.erased).into_iter();
         let names = requests.map(|request| request.requested_by).collect_vec();
-        let is_stranger = !names.iter().any(|name| name == who);
+        let is_stranger = !names.iter().any(|name| name == who)
+            && !app.office.may_lack_request(waiting.erased, accepted);
         names.into_iter().next().filter(|_| is_stranger)
     } else {
         Some(waiting.asked_at.to_string())

@@ -8,8 +8,8 @@ use super::entry_builder::{EntryBuilder, LinkReply, Outcome};
 use super::quota::{Priority, Quotas};
 use crate::state::{Graph, ends};
 use crate::{
-    Author, Digest, Event, Identifier, LinkAction, LinkChange, LinkRefusal, LinkState, ListMark,
-    LogIndex, PERSON_IDENTIFIERS_MAX, PatientLink, Reply, SiteId,
+    Author, Event, Identifier, LinkAction, LinkChange, LinkRefusal, LinkState, ListMark, LogIndex,
+    PERSON_IDENTIFIERS_MAX, PatientLink, Reply, SiteId,
 };
 
 /// How far back a leader looks for the first sending of a repeated call.
@@ -59,10 +59,8 @@ impl<'a> EntryBuilder<'a> {
             .sorted()
             .dedup_by(|a, b| a.pseudonym == b.pseudonym)
             .collect_vec();
-        let pseudonyms = sorted.iter().map(|end| &end.pseudonym.0[..]).collect_vec();
-        let Digest([a, b, c, d, ..]) = Digest::of("tamsin list 1", &pseudonyms);
         let list = ListMark {
-            hash: [a, b, c, d],
+            hash: ListMark::hash_of(sorted.iter().map(|end| end.pseudonym)),
             late: sorted.iter().any(|end| self.is_erased(end.pseudonym)),
         };
         let pairs = sorted.into_iter().tuple_combinations();

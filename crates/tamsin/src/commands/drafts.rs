@@ -42,8 +42,8 @@ enum Command {
     Approve {
         #[command(flatten)]
         choice: Choice,
-        /// The fingerprint that `drafts show` printed. It is needed if links have added to the draft,
-        /// and nothing is erased if the identifiers have changed since
+        /// The fingerprint that `drafts show` printed. It is needed if links have added to the draft
+        /// or its list has been split, and nothing is erased if the identifiers have changed since
         #[arg(long, value_name = "FINGERPRINT")]
         review: Option<String>,
     },

@@ -168,6 +168,31 @@ async fn nobody_passes_her_limit_by_leaving_links_out_of_a_review_and_approving_
 }
 
 #[tokio::test]
+async fn a_later_asker_does_not_stand_in_for_a_reviewer_whom_the_trail_has_lost() -> Result<()> {
+    let cluster = hospitals(2, Some(1)).await?;
+    let (site, patients) = (cluster.site(1), ids(&["A"]));
+    let mallory = caller(&cluster, 1, "mallory", Role::Erase)?;
+    link(site, &["A", "site-2|A", "site-2|B"]).await?;
+    let erasure = mallory.erase_under(None, &patients, Some(&[]), State::Complete);
+    let draft = erasure.await?.remove(0).drafts.remove(0);
+    eventually("the ledger to witness the request", PATIENCE, || async {
+        ensure!(site.latest_events(None).await?.is_witnessed);
+        Ok(())
+    })
+    .await?;
+
+    cluster.kill("site-1");
+    cluster.wipe("site-1")?;
+    cluster.start("site-1")?;
+    retry(PATIENCE, || site.erase(&patients, State::Accepted)).await?;
+    assert_eq!(
+        refusal(retry(PATIENCE, || mallory.approve_draft(&draft, None)).await),
+        "own-draft"
+    );
+    Ok(())
+}
+
+#[tokio::test]
 async fn nobody_approves_a_list_that_her_earlier_link_adds_to_even_while_no_hub_answers()
 -> Result<()> {
     let cluster = hospitals(2, Some(0)).await?;
@@ -243,6 +268,38 @@ async fn a_link_draft_that_has_grown_is_approved_only_as_it_is_now() -> Result<(
         ["CD", "AB"]
     );
     Ok(())
+}
+
+#[tokio::test]
+async fn approving_one_person_of_a_split_list_never_erases_another() -> Result<()> {
+    let cluster = hospitals(2, None).await?;
+    let site = cluster.site(1);
+    let [a, b, c, d] = ["A", "site-2|B", "C", "site-2|D"];
+    link(site, &[a, b, c, d]).await?;
+    let wrong = [[a, c], [a, d], [b, c], [b, d]].map(|pair| ids(&pair));
+    site.withdraw_links(&wrong).await?;
+    let ask = async |number| {
+        let patients = ids(&[number]);
+        let erasure = site.erase_under(None, &patients, Some(&[]), State::Accepted);
+        anyhow::Ok(erasure.await?.remove(0).drafts.remove(0))
+    };
+    let id = ask(a).await?;
+    let shown = site.draft(&id).await?.review;
+    assert_eq!(ask(c).await?, id);
+    for review in [None, shown.as_deref()] {
+        assert_eq!(
+            refusal(site.approve_draft(&id, review).await),
+            "draft-changed"
+        );
+    }
+
+    // Once B is erased by name, D alone waits under the id that was shown with B.
+    erase(site, &ids(&[b])).await?;
+    assert_eq!(
+        refusal(site.approve_draft(&id, None).await),
+        "draft-changed"
+    );
+    approve(site, &id, site.draft(&id).await?.review.as_deref()).await
 }
 
 #[tokio::test]
