@@ -222,12 +222,18 @@ impl Office {
     fn line_of_own(&self, item: &TrailItem) -> Option<Line> {
         let first_request = |pseudonym| self.requests(pseudonym).into_iter().next();
         let is_noted = lock(&self.chronicle).taken.contains(&item.pseudonym);
-        if is_noted || (item.is_asked && first_request(item.pseudonym).is_some()) {
+        let request = item.erased_with.and_then(first_request);
+        let by_name = first_request(item.pseudonym).filter(|_| item.is_asked);
+        // A request by name does not explain an erasure that an earlier request had brought about.
+        let is_explained = by_name.is_some_and(|own| {
+            let cause = request.as_ref();
+            cause.is_none_or(|cause| own.requested_at <= cause.requested_at)
+        });
+        if is_noted || is_explained {
             return None;
         } else if item.is_asked && item.erased_with.is_none() {
             return Some(Line::Recovered);
         }
-        let request = item.erased_with.and_then(first_request);
         Some(Line::Linked {
             reference: request.as_ref().and_then(|first| first.reference.clone()),
             who: request.map(|first| first.requested_by),

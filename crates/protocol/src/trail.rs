@@ -43,8 +43,8 @@ pub struct TrailItem {
     pub is_held: bool,
     /// Whether anybody has asked for this very identifier.
     pub is_asked: bool,
-    /// Another identifier of the person, that was asked for when this one was erased. Only the site
-    /// that took the request is told.
+    /// The other identifier of the person whose request erased this one. Only the site that took
+    /// the request is told.
     pub erased_with: Option<Pseudonym>,
 }
 

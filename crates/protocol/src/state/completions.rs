@@ -7,6 +7,8 @@
 
 use std::collections::BTreeSet;
 
+use itertools::Itertools;
+
 use super::State;
 use crate::{Completion, CompletionTimes, LogIndex, Pseudonym, SiteId};
 
@@ -100,8 +102,17 @@ impl State {
         self.completions(news.map(|(pseudonym, _)| pseudonym).collect())
     }
 
-    /// One for each holder of each of these identifiers that is complete, or one without a holder.
-    pub(crate) fn completions(&self, pseudonyms: Vec<Pseudonym>) -> Vec<Completion> {
+    /// One for each holder of each complete identifier of these persons, or one without a holder.
+    /// Identifiers that earlier requests erased are included, because [`Self::earlier_completion`]
+    /// needs their receipts too, and their own keepers may be gone by then.
+    pub(crate) fn completions(&self, erased: Vec<Pseudonym>) -> Vec<Completion> {
+        let mut seen = BTreeSet::new();
+        let persons = erased.into_iter().filter(|&pseudonym| {
+            let person = self.erasures.person_number(pseudonym);
+            person.is_none_or(|person| seen.insert(person))
+        });
+        let members = persons.flat_map(|pseudonym| self.erasures.members(pseudonym));
+        let pseudonyms = members.map(|&(member, _)| member).unique().collect_vec();
         let mut completions = Vec::new();
         for status in self.statuses(&pseudonyms).into_iter().flatten() {
             let (Some(completed_ms), Some(purged_ms), Some(fenced_ms)) =

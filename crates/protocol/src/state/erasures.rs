@@ -455,6 +455,18 @@ impl Erasures {
             .map(|index| self.request(index))
     }
 
+    /// The identifier whose request took the erasure at `index` with it. A request is accepted
+    /// ahead of the identifiers that it takes, so asking for one of those later changes nothing.
+    pub(super) fn erased_with(&self, index: usize) -> Option<Pseudonym> {
+        let accepted_ms = self.all[index].1.accepted_ms;
+        let asked = self.persons.members(index).filter(|&member| {
+            let (_, erasure) = &self.all[member];
+            erasure.asked && erasure.accepted_ms == accepted_ms
+        });
+        let first = asked.min().filter(|&first| first != index)?;
+        Some(self.all[first].0)
+    }
+
     /// The request that erases `pseudonym`, if one was accepted.
     pub(crate) fn request_for(&self, pseudonym: Pseudonym) -> Option<ErasureRequest> {
         Some(self.request(self.indexes.get(pseudonym)? as usize))

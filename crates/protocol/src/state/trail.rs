@@ -29,9 +29,7 @@ impl State {
                 accepted_ms: erasure.accepted_ms,
                 is_held,
                 is_asked: erasure.asked,
-                erased_with: is_own
-                    .then(|| self.erased_with(pseudonym, erasure))
-                    .flatten(),
+                erased_with: is_own.then(|| self.erasures().erased_with(index)).flatten(),
             })
         };
         Some(TrailPage {
@@ -40,13 +38,5 @@ impl State {
             reached: TrailPlace { epoch, searched },
             has_more: searched < total,
         })
-    }
-
-    fn erased_with(&self, pseudonym: Pseudonym, own: Erasure) -> Option<Pseudonym> {
-        let mut person = self.erasures().members(pseudonym);
-        let request = person.find(|(other, erasure)| {
-            *other != pseudonym && erasure.asked && erasure.accepted_ms == own.accepted_ms
-        });
-        request.map(|&(other, _)| other)
     }
 }

@@ -156,3 +156,20 @@ fn one_holder_brings_back_the_times_of_an_erasure_that_had_two() {
     let script = recovered(&lost, receipts(&lost, HOLDER), &BOTH);
     assert_eq!(overdue_in_four_days(&script), 0);
 }
+
+#[test]
+fn a_late_links_erasure_keeps_its_times_without_the_keepers_of_the_earlier_request() {
+    let mut lost = Script::new();
+    lost.call(HOLDER, Call::erase([PATIENT]));
+    let erased_at = lost.hub.state().last_index();
+    lost.offer(HOLDER, erased_at, "without the patient");
+    finish(&mut lost, &[HOLDER]);
+    lost.call(BYSTANDER, add(&[&[PATIENT, UNHELD]]));
+    lost.call(BYSTANDER, Call::erase([UNHELD]));
+
+    let mut script = recovered(&lost, receipts(&lost, BYSTANDER), &[HOLDER]);
+    script.pass(10 * LEASE_MS, &BOTH);
+    finish(&mut script, &[HOLDER]);
+    let completed_ms = |script: &Script| script.status(UNHELD).unwrap().completed_ms.unwrap();
+    assert_eq!(completed_ms(&script), completed_ms(&lost));
+}

@@ -246,6 +246,17 @@ fn a_site_that_enrols_a_linked_patient_later_gets_a_copy_of_the_link() {
     assert_eq!(script.receipts(BYSTANDER), script.receipts(HOLDER)[..1]);
 }
 
+#[test]
+fn the_trail_names_the_first_request_although_another_identifier_is_asked_for_later() {
+    let mut script = Script::new();
+    script.call(HOLDER, add(&[&[PATIENT, ALIAS, UNHELD]]));
+    script.call(HOLDER, Call::erase([UNHELD]));
+    script.call(HOLDER, Call::erase([PATIENT]));
+    let page = script.hub.state().trail_page(SiteId(HOLDER), None).unwrap();
+    let causes = Vec::from_iter(page.items.iter().map(|item| item.erased_with));
+    assert_eq!(causes, [None, Some(UNHELD), Some(UNHELD)]);
+}
+
 /// A verifier takes a request that is not marked as linked for a whole person.
 #[test]
 fn asking_for_a_linked_identifier_by_name_does_not_record_it_as_standing_alone() {

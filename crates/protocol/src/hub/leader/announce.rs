@@ -129,10 +129,14 @@ impl LeaderState {
                 _ => {}
             }
         }
-        let completed = state.erasures().completed_since(state.last_index());
-        for completion in state.completions(completed.map(|(pseudonym, _)| pseudonym).collect()) {
-            let keepers = state.keepers(completion.pseudonym);
-            give(keepers, &[Subject::Completion(completion)]);
+        let mut completed = BTreeMap::<BTreeSet<SiteId>, Vec<Pseudonym>>::new();
+        for (pseudonym, _) in state.erasures().completed_since(state.last_index()) {
+            let keepers = state.keepers(pseudonym);
+            completed.entry(keepers).or_default().push(pseudonym);
+        }
+        for (keepers, pseudonyms) in completed {
+            let completions = state.completions(pseudonyms).into_iter();
+            give(keepers, &completions.map(Subject::Completion).collect_vec());
         }
         for (site, copies) in copies {
             self.tell_receipts(state, outputs, site, copies);
