@@ -75,7 +75,11 @@ impl Reading {
             }
         }
         let mut titles = value::Titles::default();
-        for (line, cells) in rows {
+        while let Some((line, cells)) = rows.next() {
+            let column = layout.as_ref().map_or(0, |(_, id, _)| *id);
+            let below = rows
+                .peek()
+                .and_then(|(_, row)| row.as_ref().ok()?.get(column));
             let fault = |problem| ListFault::new(line, problem);
             let read = |cells: Vec<Cow<str>>| {
                 let (cell, named) = match &layout {
@@ -88,7 +92,8 @@ impl Reading {
                 };
                 let id = id::read(cell, named, names).map_err(fault)?;
                 let is_alone = cells.iter().filter(|cell| !cell.is_empty()).count() == 1;
-                Ok((id, is_alone && value::looks_like_words(cell)))
+                let is_label = below.is_some_and(|below| value::looks_like_label(cell, below));
+                Ok((id, is_alone && (is_label || value::looks_like_words(cell))))
             };
             match cells.map_err(fault).and_then(read) {
                 Ok((id, is_words)) => {

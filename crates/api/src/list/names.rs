@@ -7,11 +7,15 @@ use tamsin_protocol::SiteId;
 use tamsin_protocol::systems::SHARED;
 use tamsin_records::headings::plain;
 
+const TWO_MEANINGS: &str = "this name was given two meanings while the ledger was lost; write \
+    another name that `tamsin systems list` shows for the system that you mean";
+
 /// The names that a federation has for its hospitals and systems.
 #[derive(Default)]
 pub struct Names {
-    /// The system that each exact name means, such as `site-2` or a FHIR system's URI.
-    systems: BTreeMap<String, String>,
+    /// The systems that each exact name may mean, such as `site-2` or a FHIR system's URI. There is
+    /// one, unless two histories of the ledger disagree.
+    systems: BTreeMap<String, BTreeSet<String>>,
     /// The systems of the hospitals that have each [`plain`] name.
     hospitals: BTreeMap<String, BTreeSet<String>>,
     /// The built-in systems that have no other name, and under which nobody was ever loaded, linked
@@ -24,7 +28,7 @@ pub struct Names {
 }
 
 impl Names {
-    /// From the system that each name means, the systems that are `unused`, and the code and name
+    /// From each system that a name may mean, the systems that are `unused`, and the code and name
     /// of each hospital.
     pub fn new<'a>(
         meanings: impl IntoIterator<Item = (&'a str, &'a str)>,
@@ -34,7 +38,8 @@ impl Names {
         let mut names = Self::default();
         names.unused.extend(unused);
         for (name, system) in meanings {
-            names.systems.insert(name.into(), system.into());
+            let systems = names.systems.entry(name.into()).or_default();
+            systems.insert(system.into());
             names.plain.insert(plain(name));
             // A hospital that declares a name for its own system says that it has its own numbers.
             // Names that begin with `site-` are built in, and say nothing.
@@ -43,13 +48,13 @@ impl Names {
             }
         }
         for (code, name) in hospitals {
-            let Some(system) = names.systems.get(&code) else {
+            let Some(systems) = names.systems.get(&code) else {
                 continue;
             };
             let spellings = [plain(&name), plain(&hospital_label(&code, Some(&name)))];
             for spelling in spellings.into_iter().filter(|text| !text.is_empty()) {
                 let meanings = names.hospitals.entry(spelling).or_default();
-                meanings.insert(system.clone());
+                meanings.extend(systems.iter().cloned());
             }
         }
         names
@@ -72,11 +77,13 @@ impl Names {
     }
 
     /// Whether `cell` is any hospital's or system's name, whatever its capitals and punctuation. A
-    /// file's code of digits alone does not count, since a patient may have the same number.
+    /// file's code of digits alone does not count, since a patient may have the same number. Any
+    /// `site-N` counts, since this site may not have heard of that hospital yet.
     pub(super) fn resembles(&self, cell: &str) -> bool {
+        let is_code = is_hospital(&cell.to_lowercase());
         let cell = plain(cell);
         cell.contains(char::is_alphabetic)
-            && (self.plain.contains(&cell) || self.hospitals.contains_key(&cell))
+            && (is_code || self.plain.contains(&cell) || self.hospitals.contains_key(&cell))
     }
 
     /// Whether `name` is a system's declared URI, which cannot be a place of treatment.
@@ -85,8 +92,13 @@ impl Names {
     }
 
     /// The system that an id is in if it has `name` before its `|`.
-    pub(super) fn meaning(&self, name: &str) -> Option<&str> {
-        self.systems.get(name).map(String::as_str)
+    pub(super) fn meaning(&self, name: &str) -> Result<&str, &'static str> {
+        let mut systems = self.systems.get(name).into_iter().flatten();
+        match (systems.next(), systems.next()) {
+            (Some(system), None) => Ok(system),
+            (Some(_), Some(_)) => Err(TWO_MEANINGS),
+            (None, _) => Err("the id names an unknown system before its `|`"),
+        }
     }
 
     /// The one system that `name` means. The message quotes nothing, since a cell that has slipped
@@ -97,9 +109,11 @@ impl Names {
         }
         let name = self.renaming(name).unwrap_or(name);
         let of_hospitals = self.hospitals.get(&plain(name)).into_iter().flatten();
-        let mut meanings: BTreeSet<_> = of_hospitals.chain(self.systems.get(name)).collect();
+        let exact = self.systems.get(name);
+        let mut meanings: BTreeSet<_> = of_hospitals.chain(exact.into_iter().flatten()).collect();
         match meanings.pop_first() {
             Some(system) if meanings.is_empty() => Ok(system),
+            Some(_) if exact.is_some_and(|systems| systems.len() > 1) => Err(TWO_MEANINGS),
             Some(_) => Err("several hospitals have this name; write the code, such as site-2"),
             None => Err(
                 "no hospital or system has this name; write the hospital's full name, or its code, \

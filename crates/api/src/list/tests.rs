@@ -69,6 +69,42 @@ fn a_column_that_names_the_hospital_is_used() {
 }
 
 #[test]
+fn a_number_that_two_hospitals_have_had_is_refused_and_so_is_its_hospitals_name() {
+    let meanings = [
+        ("site-4", "new"),
+        ("site-4", "site-5"),
+        ("site-5", "site-5"),
+        ("new", "new"),
+    ];
+    let hospitals = ["site-4", "site-5"].map(|code| (code.into(), "General".into()));
+    let names = Names::new(meanings, Vec::new(), hospitals);
+    let check = |file: &str, expected| check_with(&names, &[], file.as_bytes(), expected);
+    check("hospital,id\nGeneral,123", &["line 2: several hospitals"]);
+    check(
+        "hospital,id\nsite-4,123",
+        &["line 2: this name was given two"],
+    );
+    check("site-4\n123", &["line 2: this name was given two"]);
+    check("site-5\n123\nsite-4\n124", &["line 3: a hospital's or"]);
+    check("hospital,id\nnew,1\nsite-5,2", &["2: new|1", "3: site-5|2"]);
+}
+
+#[test]
+fn an_unknown_title_with_digits_is_not_an_id() {
+    check("site-41\np124", &["line 1: a hospital's or"]);
+    check("urn:oid:2.999.7\np124", &["line 1: this may be a heading"]);
+    check("123\nClinic-12\n124", &["line 2: this may be a heading"]);
+    for (first, second) in [
+        ("case-12", "case-13"),
+        ("beef0012", "124"),
+        ("site-1-07", "nhs|9"),
+    ] {
+        let expected = [format!("1: {first}"), format!("2: {second}")];
+        check(format!("{first}\n{second}"), &[&expected[0], &expected[1]]);
+    }
+}
+
+#[test]
 fn encodings_separators_and_padding_change_nothing() {
     let file = "\r\nMRN \tHospital\t\r\n\t\t\r\n 101200\u{a0}\t \"site-2\" \t\r\n";
     let expected = ["4: site-2|101200"];

@@ -53,11 +53,22 @@ pub fn looks_like_heading<'a>(first: &str, others: impl Iterator<Item = &'a str>
     }
 }
 
-/// Whether `cell` reads like words, such as `Riverside` or `Ward 3`, rather than like a number.
+/// Whether `cell` reads like words, such as `Riverside`, `Ward 3` or a system's URI, rather than
+/// like a number.
 pub fn looks_like_words(cell: &str) -> bool {
     let is_word = |word: &str| word.chars().count() > 3 && !word.contains(char::is_numeric);
+    let is_uri = cell.starts_with("urn:") || cell.contains("://");
     !cell.contains('|')
-        && (!cell.contains(char::is_numeric) || cell.split_whitespace().any(is_word))
+        && (is_uri || !cell.contains(char::is_numeric) || cell.split_whitespace().any(is_word))
+}
+
+/// Whether `cell` begins with a word, as `Clinic-12` does, while the `next` cell has only digits.
+/// Among ids of its own kind such a cell is an id. Hexadecimal letters do not make a word.
+pub fn looks_like_label(cell: &str, next: &str) -> bool {
+    let word = cell.split(|c: char| !c.is_alphabetic()).next();
+    let is_word =
+        |word: &str| word.chars().count() > 3 && !word.bytes().all(|b| b.is_ascii_hexdigit());
+    !cell.contains('|') && word.is_some_and(is_word) && next.parse::<u128>().is_ok()
 }
 
 /// Whether an enterprise id reads like what strangers may share, such as `John Smith`, `UNMATCHED`

@@ -155,10 +155,13 @@ impl Systems {
             .collect()
     }
 
-    /// Each name that has one meaning, with the name that people know that system by.
+    /// Each name with each system that it may mean, under the name that people know the system by.
+    /// A name that two histories gave different meanings comes twice.
     pub fn meanings(&self) -> impl Iterator<Item = (&str, &str)> {
-        let names = self.names.keys();
-        names.filter_map(|name| Some((name.as_str(), self.label(self.meaning_of(name).ok()?))))
+        self.names.iter().flat_map(move |(name, systems)| {
+            let labels = systems.iter().map(|system| self.label(system));
+            labels.map(|label| (name.as_str(), label))
+        })
     }
 
     /// The system of `id`, and the hospital that numbers its patients in that system now, if any.

@@ -1,6 +1,6 @@
 //! `tamsin link`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -99,24 +99,19 @@ async fn read(args: &Args, site: &Client) -> Result<Vec<Person>> {
     let bytes = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
     let known = retry(PATIENCE, || site.systems()).await?;
     let hospitals = retry(PATIENCE, || site.status()).await?.names;
-    let mut meanings: BTreeMap<&str, BTreeSet<&str>> = BTreeMap::new();
+    let mut meanings: Vec<(&str, &str)> = Vec::new();
     let mut forms: BTreeMap<&str, Vec<Checker>> = BTreeMap::new();
     for name in &known.undeclared {
-        meanings.entry(name).or_default().insert(name);
+        meanings.push((name, name));
     }
     for declared in &known.declared {
         let system = declared.same_as.as_ref().unwrap_or(&declared.name);
-        meanings.entry(&declared.name).or_default().insert(system);
+        meanings.push((&declared.name, system));
         let meaning = declared.clone().to_ledger().map(|entry| entry.meaning);
         if let Some(Meaning::System(form)) = meaning {
             forms.entry(system).or_default().push(Checker::new(form));
         }
     }
-    // A name that two histories gave different meanings means nothing.
-    meanings.retain(|_, systems| systems.len() == 1);
-    let meanings = meanings
-        .iter()
-        .filter_map(|(&name, systems)| Some((name, *systems.first()?)));
     let mut names = Names::new(meanings, known.undeclared.clone(), hospitals);
     for (theirs, ours) in &args.systems.renamed {
         names.rename(theirs, ours);

@@ -190,8 +190,7 @@ impl Reader<'_> {
         let id = id::read(cell, named, self.names)?;
         let (name, value) = id.split();
         self.index.has_bare_id |= name.is_none();
-        let system = self.names.meaning(name.unwrap_or(self.options.bare));
-        let system = system.ok_or("the id names an unknown system before its `|`")?;
+        let system = self.names.meaning(name.unwrap_or(self.options.bare))?;
         match (self.options.broken_rule)(system, value) {
             Some(rule) => Err(format!("an id of the system {system} must {rule}")),
             None => Ok(Some((system.into(), value.into()))),
