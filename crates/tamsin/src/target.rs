@@ -39,6 +39,11 @@ impl Target {
         Path::new(&self.place)
     }
 
+    /// Whether SITE is a whole federation's folder, however few sites it has.
+    pub fn is_federation(&self) -> bool {
+        self.folder().join("cluster.json").exists()
+    }
+
     /// The site that was named, or each of the federation's. There is at least one.
     pub fn sites(&self) -> Result<Vec<Client>> {
         let folder = self.folder();
@@ -52,7 +57,7 @@ impl Target {
                     .as_ref()
                     .context("a URL needs --token-file; make a token with `tamsin token`")?;
                 vec![Client::new(&self.place, ca)?]
-            } else if folder.join("cluster.json").exists() {
+            } else if self.is_federation() {
                 Client::sites(folder)?
             } else {
                 let site = SiteConfig::open(folder)?;

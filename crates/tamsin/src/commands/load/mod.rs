@@ -5,7 +5,7 @@ mod exports;
 mod fhir;
 mod stays;
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
@@ -13,6 +13,7 @@ use indicatif::ProgressBar;
 use rayon::prelude::*;
 use tamsin_client::shapes::{BODY_BYTES_MAX, LoadReply};
 use tamsin_client::{Client, retry};
+use tamsin_protocol::SiteId;
 use tamsin_records::{Columns, CsvWriter, Format, Labels, Record, check_files, list_files, scan};
 use tokio::runtime::Runtime;
 
@@ -72,7 +73,8 @@ pub fn run(args: Args) -> Result<()> {
         return refused.ensure_none(labels);
     }
 
-    let shares = share_out(&args.paths, &sites)?;
+    let names = Vec::from_iter(sites.iter().map(Client::name));
+    let shares = share_out(&args.paths, &names, args.target.is_federation())?;
     // Every site has the same columns, and this one has to be up anyway.
     let first = shares.iter().take_while(|files| files.is_empty()).count();
     let site = informed(&sites[first])?;
@@ -131,8 +133,8 @@ fn add(a: LoadReply, b: LoadReply) -> LoadReply {
     }
 }
 
-/// The files for each site.
-fn share_out(paths: &[PathBuf], sites: &[Client]) -> Result<Vec<Vec<PathBuf>>> {
+/// The files for each of the `sites`, which are a whole federation's or the one that was named.
+fn share_out(paths: &[PathBuf], sites: &[&str], is_federation: bool) -> Result<Vec<Vec<PathBuf>>> {
     let mut shares = vec![Vec::new(); sites.len()];
     for path in paths {
         let files = list_files(path).with_context(|| format!("cannot read {}", path.display()))?;
@@ -142,20 +144,16 @@ fn share_out(paths: &[PathBuf], sites: &[Client]) -> Result<Vec<Vec<PathBuf>>> {
             path.display()
         );
         for file in files {
-            let owner = |part: &Path| {
-                sites
-                    .iter()
-                    .position(|site| part.file_stem().is_some_and(|stem| stem == site.name()))
-            };
             let within = file.ancestors().take_while(|part| part.starts_with(path));
-            match if sites.len() == 1 {
-                Some(0)
-            } else {
-                within.filter_map(owner).next()
-            } {
+            let mut stems = within.filter_map(|part| part.file_stem()?.to_str());
+            let owner = match stems.find(|stem| is_federation && stem.parse::<SiteId>().is_ok()) {
+                Some(name) => sites.iter().position(|site| *site == name),
+                None => (sites.len() == 1).then_some(0),
+            };
+            match owner {
                 Some(site) => shares[site].push(file),
                 None => eprintln!(
-                    "Skipping {}, which is not named after a site.",
+                    "Skipping {}, which is not named after a site in this folder.",
                     file.display()
                 ),
             }
@@ -246,5 +244,22 @@ impl<'a> Upload<'a> {
             self.send()?;
         }
         Ok(self.total)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_federations_only_site_is_not_sent_the_files_of_another() -> Result<()> {
+        let folder = tempfile::tempdir()?;
+        let files = ["icu.csv", "site-1.csv", "site-2.csv"].map(|name| folder.path().join(name));
+        for file in &files {
+            std::fs::write(file, "")?;
+        }
+        assert_eq!(share_out(&files, &["site-1"], true)?, [&files[..2]]);
+        assert_eq!(share_out(&files, &["site-1"], false)?, [&files]);
+        Ok(())
     }
 }
