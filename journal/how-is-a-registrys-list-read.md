@@ -76,3 +76,9 @@ A later reader found four cases in which the reader chose one of two meanings wi
 | A list headed `mrn`, which is also a declared system | The ids were read as the asking hospital's own. | Refused, unless each row gives its `system`. Letting the system win would turn the accident on those who meant their own numbers. |
 | An index's `eid`, which is also a declared system | The column was not linked, so an erasure missed a hospital. | `--system` links it, and `--ignore-system` keeps it as enterprise ids. |
 | `John Smith`, `UNMATCHED` or `-1` as an enterprise id | Strangers became one person. | A line that is a whole person is never joined to another. With a line for each identifier, words and negative numbers are refused. A mark such as `12345` cannot be told from an id there. |
+
+## A name with two meanings
+
+A recovery can give `site-4` to two hospitals. The reader used to forget such a name, which made the title `site-4` look like a patient's id, and made a name
+that both hospitals have look unique. It now keeps every meaning, and refuses the name. Any `site-N` or URI where an id should stand is refused too. An unknown
+title that is shaped like the ids below it, such as `RJ122`, is still read as an id. We did not take every hyphenated word for a title, since that would refuse lists of UUIDs.

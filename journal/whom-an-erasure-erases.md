@@ -112,6 +112,26 @@ It has to tell a second list from the same list sent again, or a nightly feed wo
 signs. Two positions differ for the same list too. Two authors may pass on one regional index. A shorter list misses a right list of equal length. So each link
 keeps a short hash of its list, for five bytes.
 
+| other bug | rule that now holds |
+|---|---|
+| The two halves of a split row shared one draft, so approving the first erased the second unseen. | Without a fingerprint, only a draft that is its whole list can be approved. Refusing drafts with several erased ends would have missed one person replacing another. |
+| After a loss of the trail, a later asker stood in for the first, and the first approved her own draft. | If the request may lie in a gap, the approver's own limit applies. |
+| A recovery moved the times of an erasure that had followed a late link. | Its keepers also get the receipts of the identifiers that were erased earlier. |
+| The trail named a later asker for identifiers that an earlier request had erased. | The cause is the request that the ledger accepted first. |
+| A feed's withdrawals used up the quota that is kept for erasures. | They share the quota of loads. We first gave them half of the reserve, which only made the promised quarter an eighth. |
+| A recovery charged every hospital's withdrawals to whichever site gave them back, which could then not vouch. | A link with a hub's receipt is free. |
+
+The common cause is twofold. One record for each pair stands for every list that ever named it, and an erasure does not record which request caused it, so
+both are inferred later from state that changes.
+
+**These are not fixed yet.** The first is reproduced, and the others were found by reading.
+
+- A link that only a left-out site knew precedes an erasure, and the same row is sent with `restore` before that site returns. The restoration replaces the
+  earlier link, so the other identifier waits in a draft although the erasure should have followed it. Keeping the earlier position is no cure by itself, since
+  the link may have been withdrawn when the request came. A pair needs the periods in which it held.
+- If the ledger is lost within about a second of a second request by name, the trail can still name the later asker. If the trail is lost and no gap covers the
+  erasure, a later asker can still stand in for the first. If an earlier request for the person is still open when a later one completes, a recovery can still move its times.
+
 ## What it costs
 
 A request is 6 to 12 bytes longer in the ledger, so a site's daily quota holds about 1.6 million where it held 1.7. A hub keeps 16 more bytes for each
