@@ -102,3 +102,10 @@ Not tried: the filter on aarch64, and with a real GPU.
 Only the last was built. Every descendant inherits the mark, and each scratch folder has part of it in its number. (At first the mark was a further part of the name. Workers of the version before
 then removed such a folder without ending its processes.) Before a site opens its records it kills the marked processes through pidfds, waits until they
 have no memory, and removes the folders. If that takes over a minute it refuses to start.
+
+## A pulse within a pulse
+
+Twice a worker failed with "module 'onnx' has no attribute 'external_data_helper'". We first blamed a full disk. The cause was the timer that sends pulses while
+libraries are imported ahead: it counts the processor time of all threads, so it could fire again inside its own handler. The second write raised inside the import, the
+error was suppressed, and the library stayed half loaded. In 40 bare starts, ten at a time on a busy 32-core VM, 15 failed in this way. The handler now sets the timer
+once it has written, and none of 80 did.

@@ -8,7 +8,7 @@ import sys
 from pathlib import Path
 
 import pytest
-from federation import TAMSIN, eventually, tamsin
+from federation import PATIENCE_SECONDS, TAMSIN, eventually, tamsin
 from puppetry import PATIENTS, Show, puppet
 from ray_cluster import processes
 
@@ -321,3 +321,28 @@ def test_an_audit_takes_only_the_pinned_learner_and_reads_none_of_the_sites_work
             [TAMSIN, "audit", show.site, "--worker", worker], capture_output=True, text=True
         )
         assert done.returncode == 1 and words in done.stderr
+
+
+def test_a_pulse_never_interrupts_a_pulse():
+    """The second would raise inside whichever library was being imported, and leave it half loaded."""
+    script = """
+import time
+from tamsin.supervisor import pulsing
+
+class SlowReplies:
+    begun = ended = 0
+
+    def pulse(self):
+        assert self.begun == self.ended
+        self.begun += 1
+        until = time.process_time() + 0.2
+        while time.process_time() < until:
+            pass
+        self.ended += 1
+
+replies = SlowReplies()
+with pulsing(replies):
+    while replies.ended < 2:
+        pass
+"""
+    subprocess.run([sys.executable, "-c", script], check=True, timeout=PATIENCE_SECONDS)
