@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 /// Where a link or a request stands among all others. It is a hybrid logical clock (Kulkarni et al.,
 /// 2014) within the ledger's epoch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+// Without padding, since hubs keep one for every link and erasure, and queue millions of receipts.
+#[repr(C, packed(4))]
 pub struct Position {
     /// How often the ledger had been found to have lost entries.
     pub epoch: u32,
@@ -49,7 +51,8 @@ impl Position {
 
 impl fmt::Display for Position {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}-{}", self.epoch, self.tick)
+        let Self { epoch, tick } = *self;
+        write!(f, "{epoch}-{tick}")
     }
 }
 
