@@ -34,6 +34,18 @@ pub(crate) fn in_session(leader: u32) -> Vec<u32> {
     entries.filter_map(member).collect()
 }
 
+/// Whether a process has neither ended nor begun to stop. SIGSTOP is left to one of its threads,
+/// and the others work on until that one is given a processor.
+pub(crate) fn is_running(process: u32) -> bool {
+    let threads = fs::read_dir(format!("/proc/{process}/task")).into_iter();
+    let state = |thread: fs::DirEntry| {
+        let stat = fs::read_to_string(thread.path().join("stat")).ok()?;
+        stat.rsplit_once(')')?.1.trim_start().chars().next()
+    };
+    let states: String = threads.flatten().flatten().filter_map(state).collect();
+    states.contains(['R', 'S', 'D']) && !states.contains('T')
+}
+
 /// Signals those of the processes that have not ended.
 pub fn signal_all(processes: &[u32], signal: Signal) {
     for &process in processes {

@@ -8,6 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 use std::path::PathBuf;
 use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::thread;
+use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use rustix::process::Signal;
@@ -17,6 +19,7 @@ use tamsin_protocol::Digest;
 
 pub use self::disk::{SmallDisk, files_below};
 pub use self::usage::Usage;
+use crate::processes;
 
 /// A [`LocalFederation`] whose nodes can also be frozen, measured, copied and damaged.
 pub struct Cluster {
@@ -95,11 +98,14 @@ impl Cluster {
         lock(&self.paused).clear();
     }
 
-    /// Freezes a node's process group, as a suspended machine is frozen.
+    /// Freezes a node's process group, as a suspended machine is frozen, and waits until the node stops.
     pub fn pause(&self, node: &str) {
         let mut paused = lock(&self.paused);
         if self.signal(node, Signal::STOP) {
             paused.insert(node.into());
+            while self.pid(node).is_some_and(processes::is_running) {
+                thread::sleep(Duration::from_millis(1));
+            }
         }
     }
 
