@@ -1,7 +1,9 @@
 //! Ports that no other cluster on this machine will take, even while a node is down.
 
-use std::net::{Ipv4Addr, TcpListener, UdpSocket};
+use std::io::ErrorKind;
+use std::net::{Ipv4Addr, TcpStream, UdpSocket};
 use std::ops::Range;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 
@@ -49,6 +51,10 @@ impl Ports {
     }
 }
 
+/// Tries to connect rather than to listen. A child that another thread forks would inherit the
+/// listener, and keep the port from its node until the child has called `exec`.
 pub(super) fn is_free(port: u16) -> bool {
-    TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok()
+    let address = (Ipv4Addr::LOCALHOST, port).into();
+    let connection = TcpStream::connect_timeout(&address, Duration::from_secs(5));
+    connection.is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused)
 }
