@@ -5,7 +5,7 @@ A seccomp filter cannot read a path, so these rules hold in the scratch folder t
 
 import ctypes
 import errno
-import platform
+import os
 import struct
 import sys
 
@@ -69,9 +69,9 @@ _PR_SET_SECCOMP, _MODE_FILTER = 22, 2
 
 def filter_calls(advice: str) -> None:
     """Binds this thread and all that it starts. Exits with `advice` if the system has no such filters."""
-    if platform.machine() not in _ARCHITECTURES:
-        sys.exit(f"a worker cannot filter system calls on {platform.machine()}. {advice}")
-    program = _program(*_ARCHITECTURES[platform.machine()])
+    if os.uname().machine not in _ARCHITECTURES:
+        sys.exit(f"a worker cannot filter system calls on {os.uname().machine}. {advice}")
+    program = _program(*_ARCHITECTURES[os.uname().machine])
     code = ctypes.create_string_buffer(b"".join(program))
     description = struct.pack("HP", len(program), ctypes.addressof(code))
     try:
