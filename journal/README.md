@@ -109,3 +109,8 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [Two programs](two-programs.md): keeping the tools out of what hospitals run.
 - [A benchmark that checks](a-benchmark-that-checks.md): measuring from outside, and checking the answers.
 - [Synthetic hospitals](synthetic-hospitals.md): 120M records from a seed, and what they are no evidence of.
+
+## Bugs
+
+One page for each: how it showed, its cause, the fix and its test, and what the fix cost.
+
