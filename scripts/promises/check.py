@@ -1,0 +1,30 @@
+"""Records a run under faults, and judges it against docs/promises.md. Exits with 1 and `BUG: ...` if a promise was broken, and with 2 if the run proved too little.
+
+    python3 -B scripts/promises/check.py [--tamsin PATH] [--seed N] [--seconds S] [--learner ridge|mlp|mlp-alone] [--self-test]
+
+It needs root, nft, ip and etcd, and only Python's own library. The record and the nodes' logs are kept unless all went well.
+"""
+import shutil, subprocess, sys, tempfile
+from pathlib import Path
+
+import judge, plants, record
+
+parser = record.options()
+parser.description = __doc__
+parser.add_argument("--self-test", action="store_true", help="also plant a violation of each promise in the record, for the judge to catch")
+self_test, out = parser.parse_args().self_test, Path(tempfile.mkdtemp(prefix="promises-"))
+flags = [word for word in sys.argv[1:] if word != "--self-test"]
+if subprocess.run([sys.executable, "-B", record.__file__, out, *flags]).returncode:
+    print("INCOMPLETE: the recorder could not run")
+    sys.exit(2)
+for folder in [*out.glob("*/*/data"), *out.glob("*/*/mirror"), out / "backups"]:
+    shutil.rmtree(folder, ignore_errors=True)
+print(f"The record and the logs are in {out}")
+events = judge.read(out / "record.jsonl")
+missed = self_test and plants.self_test(events)
+if code := judge.report(events):
+    sys.exit(code)
+if missed:
+    print("INCOMPLETE: the self-test failed, as shown above")
+    sys.exit(2)
+shutil.rmtree(out)

@@ -1,0 +1,506 @@
+"""Judges a record of record.py against docs/promises.md. It reads nothing else.
+
+Exits with 1 if a promise was broken, and with 2 if one was never put to the test or the recorder itself failed.
+Every event has `t0` and `t1`, when it was sent and answered. "A before B" always means A's t1 < B's t0.
+"""
+import argparse, json, re, sys
+from bisect import bisect
+from collections import Counter, defaultdict
+from itertools import accumulate, combinations
+
+NEVER, UNSURE, RANK = float("inf"), (0, 503), {"accepted": 1, "fenced": 2, "complete": 3}
+TIMES = ("accepted_at", "fenced_at", "purged_at", "completed_at")
+PROMISES = {}  # number -> (name, a check that yields (kept, event, what was seen) for each case)
+
+
+def promise(number):
+    return lambda check: PROMISES.setdefault(number, (check.__name__, check))[1]
+
+
+class Earliest(dict):
+    def __missing__(self, _):
+        return NEVER
+
+    def note(self, key, time):
+        if time < self[key]:
+            self[key] = time
+            return True
+
+
+class History:
+    """What the record shows for certain, and what it leaves possible."""
+
+    def __init__(self, events):
+        self.twin = [e for e in events if e["op"] == "twin"]
+        self.events = events[:next((n for n, e in enumerate(events) if e["op"] == "twin-starts"), None)]
+        self.by_op = defaultdict(list)
+        for e in self.events:
+            self.by_op[e["op"]].append(e)
+        self.terms, self.end = self.by_op["begin"][0], min([e["t0"] for e in self.by_op["end"]] + [NEVER])
+        self.grace = 3 * self.terms["lease"] + 3
+        self.disks = [e for e in self.by_op["disk"] if e["node"] in self.terms["sites"]]
+        self.losses = [min(d["t0"] for d in self.by_op["disk"] if d["t0"] > e["t0"]) for e in self.by_op["ledger-lost"]]
+        self.named = [(e, p, id) for e in self.ok("preview") for p, id in zip(e["patient_ids"], e["got"])]
+        self.named += [(e, p, r["id"]) for e in self.ok("erase") for p, r in zip(e["patient_ids"], e["got"]["erasures"])]
+        self.id, self.patient = {p: id for _, p, id in self.named}, {id: p for _, p, id in self.named}
+        self.follow_requests(), self.follow_states(), self.follow_records(), self.follow_lineage()
+
+    def ok(self, *ops):
+        return [e for op in ops for e in self.by_op[op] if 200 <= e["status"] < 300]
+
+    def epoch(self, e):
+        return bisect(self.losses, e["t1"])
+
+    def lost_disk(self, site, since, until):
+        return any(d["node"] == site and d["lost"] and since < d["t0"] < until for d in self.disks)
+
+    def draft(self, e):
+        """A list's draft is named by its site alone, and a link's is the same everywhere."""
+        return (e["site"], e["draft"]) if (e["site"], e["draft"]) in self.lists else e["draft"]
+
+    def too_long(self, e):
+        return e["site"] in self.terms["limited"] and len(e["patient_ids"]) > self.terms["limit"]
+
+    def follow_requests(self):
+        """From `may` on, somebody with the right has asked for a patient's erasure. From `must` on, it has been promised."""
+        self.may, self.must, self.cancelling = Earliest(), Earliest(), Earliest()
+        for e in self.by_op["erase"]:
+            for p in e["patient_ids"] if e["who"] != "feed" and not self.too_long(e) else []:
+                self.may.note(p, e["t0"] if e["status"] in (202, *UNSURE) else NEVER)
+                self.must.note(p, e["t1"] if e["status"] == 202 else NEVER)
+        self.lists = {(e["site"], e["got"].get("draft")): e["t0"] for e in self.by_op["erase"] if e["status"] == 409}
+        self.cancelled = {self.draft(e) for e in self.ok("cancel")}
+        for e in self.by_op["approve"]:
+            for p in map(self.patient.get, e["shown"]):
+                self.may.note(p, e["t0"] if e["status"] == 202 or e["status"] in UNSURE and self.draft(e) not in self.cancelled else NEVER)
+                self.must.note(p, e["t1"] if e["status"] == 202 else NEVER)
+        for e in self.by_op["cancel"]:
+            self.cancelling.note(e["draft"], e["t0"])
+        self.sent, self.linked, self.withdrawing, self.withdrawn, senders = Earliest(), Earliest(), Earliest(), Earliest(), defaultdict(set)
+        for e in self.by_op["link"] + self.by_op["withdraw"]:
+            tried, done = (self.sent, self.linked) if e["op"] == "link" else (self.withdrawing, self.withdrawn)
+            for pair in (tuple(e["links"][0]), tuple(reversed(e["links"][0]))):
+                tried.note(pair, e["t0"]), senders[pair].add(e["who"])
+                done.note(pair, e["t1"] if e["status"] == 200 and not e["got"].get("withdrawn") else NEVER)
+        self.person = {p: {p} for p in self.id}  # the identifiers that surely share an erasure
+        self.kin = {p: {p} for p in self.id}  # and those that possibly do
+        self.origin = Earliest(self.may)  # the first moment at which anyone of the person may have been asked for
+        for _ in range(4):  # the longest chain of links
+            for (a, b), sent in self.sent.items():
+                self.kin[a] |= self.kin[b]
+                if self.may[a] < self.withdrawn[a, b] and (sent < self.must[a] or senders[a, b] != {"feed"}):
+                    self.may.note(b, max(self.may[a], sent))
+                if self.linked[a, b] < self.origin[a] <= self.origin[b] and self.origin[a] < NEVER == self.withdrawing[a, b]:
+                    self.origin.note(b, self.origin[a]), self.must.note(b, self.must[a])
+                    self.person[a] = self.person[b] = self.person[a] | self.person[b]
+        for e in self.ok("link"):
+            for receipt in e["got"].get("erasures", []):
+                self.must.note(self.patient[receipt["id"]], e["t1"])
+
+    def follow_states(self):
+        """Every statement about an erasure, as (event, patient, what was said), and when each state was first reported."""
+        self.said = [(e, self.patient[id], r) for e in self.ok("lookup") for id, r in zip(e["ids"], e["got"]["erasures"])]
+        self.said += [(e, self.patient[r["id"]], r) for e in self.ok("erase", "approve", "link") for r in e["got"].get("erasures", [])]
+        self.said += [(e, self.patient[e["id"]], e["got"] | {"state": "complete"}) for e in self.ok("certificate")]
+        self.reached, self.fenced, self.purged, self.complete = Earliest(), Earliest(), Earliest(), Earliest()
+        for e, p, r in self.said:
+            for rank in range(1, RANK[r["state"]] + 1 if r else 0):
+                self.reached.note((p, self.epoch(e), rank), e["t1"])
+            for first, holds in r and [(self.fenced, r["state"] != "accepted"), (self.complete, r["state"] == "complete"),
+                                       (self.purged, r["state"] == "complete" or r.get("purged_at"))] or []:
+                first.note(p, e["t1"] if holds else NEVER)
+        self.final = {p: r for e, p, r in self.said if e["t0"] > self.end}
+
+    def follow_records(self):
+        """`holders` surely stored a patient, and `sent_to` was at least sent them."""
+        self.loads = sorted(self.ok("load", "resend"), key=lambda e: e["t0"])
+        self.holders, self.sent_to = defaultdict(Earliest), defaultdict(Earliest)
+        for e in self.by_op["load"] + self.by_op["resend"]:
+            for p in e["charts"]:
+                self.sent_to[p].note(e["site"], e["t0"])
+                if e["status"] == 200 and (not e["got"]["suppressed"] or e["t1"] < self.may[p]):
+                    self.holders[p].note(e["site"], e["t1"])
+
+    def follow_lineage(self):
+        """Which contributions and checkpoints saw whom. A settled site's contribution has everyone whom it had confirmed and nobody had
+        yet asked to erase, and so has the checkpoint of each one's shard. Certificates name more, on the holder's own word."""
+        self.slots = {e["name"]: {s["site"]: s["contribution"] for s in e["got"]["sites"]} for e in self.ok("version")}
+        self.parts, self.saw, placed = {e["name"]: e["got"] for e in self.ok("contribution")}, defaultdict(set), defaultdict(dict)
+        for e in self.ok("place"):
+            placed[e["site"]] |= {p: at[0] for p, at in zip(e["patient_ids"], e["got"]["placements"]) if at and self.may[p] < NEVER}
+        for e in self.ok("status"):
+            site, name = e["site"], self.slots.get(e["got"]["model_version"], {}).get(e["site"])
+            if name and e["got"]["settled"] and not e["got"]["records_missing"] and (site, name) not in self.saw:
+                seen = self.saw[site, name] = {p for p in placed[site] if self.holders[p][site] < e["t0"] and e["t1"] < self.may[p]}
+                for part, key in (("shards", "shard"), ("base", "base_shard")):
+                    for shard in self.parts.get(name, {}).get(part) or []:
+                        self.saw[site, shard["checkpoint"]] |= {p for p in seen if placed[site][p].get(key) == shard["shard"]}
+        for e in self.ok("certificate"):
+            for site, id, checkpoint in e["got"]["retired"]:
+                self.saw[site, checkpoint].add(self.patient[id])
+
+    def first_of(self, times):
+        """For each contribution and checkpoint, the earliest of these times among those whom it saw, and whose that is."""
+        return defaultdict(lambda: (NEVER, None), {key: min((times[p], p) for p in seen) for key, seen in self.saw.items() if seen})
+
+    def served_after(self, times, delay=0):
+        first, barred = self.first_of(times), {}
+        for version, slots in self.slots.items():
+            names = [(site, name) for site, name in slots.items()]
+            names += [(site, s["checkpoint"]) for site, name in slots.items() for part in self.parts.get(name, {}).values() for s in part or []]
+            barred[version] = min((first[name] for name in names), key=lambda pair: pair[0], default=(NEVER, None))
+        start = min([time for time, _ in first.values()] + [NEVER]) + delay
+        for e in self.ok("predict"):
+            if e["t0"] > start and e["got"].get("model_version") in barred:
+                time, p = barred[e["got"]["model_version"]]
+                yield e["t0"] < time + delay, e, f"the version saw {p}, and was asked {e['t0'] - time - delay:.3f} s too late"
+
+    def outages(self, node):
+        return [o for o in self.by_op["outage"] if node in o["nodes"]]
+
+    def no_majority(self, behind):
+        return [(max(a["t0"], b["t0"]), min(a["t1"], b["t1"])) for one, other in combinations(self.terms["hubs"], 2)
+                for a in self.outages(one) for b in self.outages(other) if ("behind" in (a["how"], b["how"])) == behind]
+
+    def during(self, op, spans, after=0):
+        return [e for t0, t1 in spans if t0 < t1 for e in self.by_op[op] if t0 + after < e["t0"] and e["t1"] < t1]
+
+    def awaited(self):
+        """Statements made while a holder had been out of action ever since the request."""
+        away = {p: [(site, o["t1"]) for q in self.person[p] for site in self.holders[q] for o in self.outages(site)
+                    if o["t0"] < min(self.may[k] for k in self.kin[p]) < o["t1"]] for p in self.person}
+        return [(e, p, r, site) for e, p, r in self.said if r for site, back in away.get(p, []) if e["t1"] < back]
+
+    def scans(self):
+        """Scans of sites, but not of one that has an old disk and has answered nobody since."""
+        answers = self.ok("predict", "place")
+        unsure = [(d["node"], d["t0"], min([e["t1"] for e in answers if e["site"] == d["node"] and e["t0"] > d["t1"]] + [NEVER])) for d in self.disks]
+        return [e for e in self.by_op["scan"] if not any(site == e["site"] and t0 < e["t1"] and e["t0"] < t1 for site, t0, t1 in unsure)]
+
+    def kept(self, after_loss):
+        """Rows that were confirmed count as unchanged when they are sent again, unless a disk was lost and the site said that they were missing."""
+        for site in self.terms["sites"]:
+            confirmed, doubted, vouched = {}, {}, {}
+            steps = [e for e in self.loads + self.ok("status", "missing") if e["site"] == site] + [d for d in self.disks if d["node"] == site and d["lost"]]
+            for e in sorted(steps, key=lambda e: e["t0"]):
+                if e["op"] == "disk":
+                    confirmed, doubted, vouched = {}, doubted | vouched | confirmed, {}
+                elif e["op"] == "status" and e["got"]["serving"] and not e["got"]["records_missing"] and doubted:
+                    doubted, vouched = {}, vouched | doubted
+                elif e["op"] == "missing":
+                    vouched |= {p: doubted.pop(p) for p, missing in zip(e["patient_ids"], e["got"]["missing"]) if not missing and p in doubted}
+                elif "charts" in e:
+                    same = lambda known: sum(chart[0] for p, chart in e["charts"].items() if known.get(p) == chart and e["t1"] < self.may[p])
+                    if same(vouched if after_loss else confirmed):
+                        yield e["got"]["unchanged"] >= (least := same(confirmed) + same(vouched) * after_loss), e, f"at least {least} rows should be unchanged"
+                    for p, chart in e["charts"].items():
+                        confirmed[p] = chart
+                        doubted.pop(p, None), vouched.pop(p, None)
+            rows, added = Counter(), [(0, 0)]
+            for e in self.loads:
+                for p, (count, _) in e["charts"].items() if e["site"] == site else []:
+                    if e["t1"] < self.may[p]:
+                        added.append((e["t1"], count - rows[p]))
+                        rows[p] = count
+            removed = sorted([(0, 0)] + [(self.may[p], count) for p, count in rows.items()])
+            plus, minus = ([*accumulate(count for _, count in steps)] for steps in (added, removed))
+            for e in self.ok("status"):
+                if e["site"] == site and e["got"]["serving"] and self.lost_disk(site, 0, e["t1"]) == after_loss:
+                    least = plus[bisect(added, (e["t0"],)) - 1] - minus[bisect(removed, (e["t1"],)) - 1]
+                    yield after_loss if e["got"]["records_missing"] else e["got"]["records"] >= least, e, f"it confirmed at least {least} records"
+
+
+@promise(1)
+def durable(h):
+    return ((r is not None, e, f"{p} is unknown") for e, p, r in h.said if h.must[p] < e["t0"])
+
+@promise(2)
+def same_id(h):
+    return ((h.id[p] == id and h.patient[id] == p, e, f"{p} is {id} here, and {h.id[p]} elsewhere") for e, p, id in h.named)
+
+def behind(h, e, r, others):
+    return [q for q in others if h.reached[q, h.epoch(e), (RANK[r["state"]] if r else 0) + 1] < e["t0"]]
+
+@promise(3)
+def forward(h):
+    return ((not behind(h, e, r, [p]), e, f"{p} is back at {r and r['state']}") for e, p, r in h.said if h.reached[p, h.epoch(e), 1] < e["t0"])
+
+@promise(4)
+def needs_majority(h):
+    return ((e["status"] != 202, e, "acknowledged with two hubs out") for e in h.during("erase", h.no_majority(False)))
+
+@promise(5)
+def never_early(h):
+    return ((r["state"] != "complete" and not r.get("purged_at"), e, f"{p} did not wait for {site}") for e, p, r, site in h.awaited())
+
+@promise(6)
+def names_holder(h):
+    return ((site in r["waiting_for"], e, f"{p} waits for {site}, not {r['waiting_for']}") for e, p, r, site in h.awaited() if "waiting_for" in r)
+
+@promise(7)
+def times_agree(h):
+    first = {}
+    for e, p, r in h.said:
+        if r and "accepted_at" in r and not r.get("recovered"):
+            accepted, fenced, purged, completed = (r.get(key) for key in TIMES)
+            same = all(first.setdefault((p, h.epoch(e), key), r[key]) == r[key] for key in TIMES if r.get(key))
+            ordered = not completed or bool(fenced and purged) and accepted <= min(fenced, purged) and max(fenced, purged) <= completed
+            yield same and ordered, e, f"{p} has {[r.get(key) for key in TIMES]}, and had {[first.get((p, h.epoch(e), key)) for key in TIMES]}"
+
+@promise(8)
+def outcome(h):
+    for e, p, r in h.said:
+        if r and "accepted_at" in r:
+            held, sent = any(h.holders[q] for q in h.person[p]), any(t < h.must[q] for q in h.kin[p] for t in h.sent_to[q].values())
+            right = [None] if r["state"] != "complete" else ["erased"] if held else ["erased", "not_found"] if sent else ["not_found"]
+            yield r.get("outcome") in right, e, f"{p} has the outcome {r.get('outcome')}, not {right}"
+
+@promise(9)
+def records_gone(h):
+    for e in h.scans():
+        if e["patients"]:  # which shows that the scan can find records
+            yield not (left := [p for p in e["patients"] if h.purged[p] < e["t0"]]), e, f"its files still have {left[:3]}"
+    for e in h.ok("place"):
+        yield from ((not at, e, f"{p} is still placed") for p, at in zip(e["patient_ids"], e["got"]["placements"]) if h.purged[p] < e["t0"])
+
+@promise(10)
+def checkpoints_gone(h):
+    first = h.first_of(h.purged)
+    for e in h.scans():
+        if known := [first[e["site"], name] for name in e["names"] if (e["site"], name) in h.saw]:
+            yield not (left := [p for time, p in known if time < e["t0"]]), e, f"it has checkpoints that saw {left[:3]}"
+
+@promise(11)
+def suppressed(h):
+    for e in h.loads:
+        if least := sum(rows for p, (rows, _) in e["charts"].items() if h.must[p] < e["t0"]):
+            yield e["got"]["suppressed"] >= least, e, f"{least} rows were of erased patients"
+
+@promise(15)
+def one_function(h):
+    first = {}
+    for e in h.ok("predict"):
+        version, risk = e["got"].get("model_version"), e["got"]["risk"]
+        yield bool(version) and 0 <= risk <= 1 and first.setdefault((e["site"], version), risk) == risk, e, f"it gave {first.get((e['site'], version))} before"
+
+@promise(16)
+def clean_once_complete(h):
+    return h.served_after(h.complete)
+
+@promise(17)
+def clean_once_fenced(h):
+    return h.served_after(h.fenced)
+
+@promise(18)
+def stops_serving(h):
+    return h.served_after(h.must, h.grace)
+
+@promise(19)
+def lease_ends(h):
+    cases = h.during("predict", h.no_majority(False), lease := h.terms["lease"] * 1.05)
+    cases += [e for site in h.terms["sites"] for e in h.during("predict", [(o["t0"], o["t1"]) for o in h.outages(site)], lease) if e["site"] == site]
+    return ((e["status"] != 200, e, "it answered with no majority of hubs in reach for over a lease") for e in cases)
+
+@promise(20)
+def others_go_on(h):
+    for e in h.by_op["endured"]:
+        span, kind = [(e["late"], e["t1"])], next((f["kind"] for f in h.by_op["fault"] if f["t1"] > e["t1"]), "a fault")
+        silent = set(e["spared"]) - {p["site"] for p in h.during("predict", span) if p["status"] == 200}
+        fenced = any(r["status"] == 202 and r["got"]["erasures"][0]["state"] != "accepted" for r in h.during("erase", span))
+        yield fenced and not silent, e, f"in {e['t1'] - e['t0']:.0f} s of {kind}, a request was fenced: {fenced}; never answered: {sorted(silent)}"
+
+@promise(21)
+def traceable(h):
+    served = Earliest()  # A lost ledger takes its versions with it, and a removed hospital answers 403.
+    for e in h.ok("predict"):
+        for name in [version := e["got"].get("model_version"), *h.slots.get(version, {}).values()]:
+            served.note(name, e["t0"])
+    return ((e["status"] == 200, e, f"a {e['op']} that was served is unknown") for e in h.by_op["version"] + h.by_op["contribution"]
+            if e["status"] in (200, 404) and bisect(h.losses, served[e["name"]] - h.grace) == h.epoch(e))
+
+@promise(26)
+def exact(h):
+    for ours, twin in zip(h.by_op["model"], h.twin):
+        yield from ((bool(a) and "risks" in a and a == b, ours, f"the twin's version is {b.get('model_version')}, and ours {a.get('model_version')}")
+                    for a, b in zip(ours["risks"], twin["risks"], strict=True))
+
+@promise(27)
+def audit_passes(h):
+    return ((e["exit"] == 0, e, e["said"]) for e in h.by_op["audit"])
+
+@promise(28)
+def checkpoints_level(h):
+    for ours, twin in zip(h.by_op["model"], h.twin):
+        yield from ((a["checkpoints"] == b["checkpoints"], ours, f"{a['site']} has {a['checkpoints']} checkpoints, and its twin {b['checkpoints']}")
+                    for a, b in zip(ours["statuses"], twin["statuses"]))
+
+@promise(32)
+def records_kept(h):
+    return h.kept(after_loss=False)
+
+@promise(33)
+def loss_is_told(h):
+    return h.kept(after_loss=True)
+
+@promise(37)
+def whole_person(h):
+    return ((r is not None and not behind(h, e, r, h.person[p]), e, f"{p} is {r and r['state']}, behind {h.person[p]}")
+            for e, p, r in h.said if len(h.person[p]) > 1 and h.must[p] < e["t0"])
+
+@promise(38)
+def nobody_else(h):
+    yield from ((r is None, e, f"nobody asked to erase {p}") for e, p, r in h.said if e["t1"] < h.may[p])
+    for e in h.loads:
+        yield e["got"]["suppressed"] <= (most := sum(rows for p, (rows, _) in e["charts"].items() if h.may[p] < e["t1"])), e, f"only {most} rows may be suppressed"
+
+@promise(39)
+def late_link(h):
+    waiting, listed = {}, {e["site"]: {draft["id"] for draft in e["got"]["drafts"]} for e in h.ok("drafts")}
+    for e in h.ok("link"):
+        cancelling = min([h.cancelling[draft] for draft in e["got"].get("drafts", [])] + [NEVER])
+        for a, b in (e["links"][0], reversed(e["links"][0])):
+            if h.must[a] < NEVER == h.withdrawing[a, b] and not e["got"].get("withdrawn"):
+                waiting[a] = (max(e["t1"], h.must[a]), min(h.may[b], cancelling))
+                if h.final.get(a) and not h.final[b] and cancelling == NEVER:
+                    drafts = set(h.final[a].get("drafts", []))
+                    yield bool(drafts & listed.get(e["site"], drafts)), e, f"{b} is neither erased nor in a draft that {a} and this site name"
+    for e, p, r in h.said:
+        if r and "accepted_at" in r and p in waiting and waiting[p][0] < e["t0"] and e["t1"] < waiting[p][1]:
+            yield bool(r.get("drafts") or r.get("identifiers_remain")), e, f"{p} does not name the draft of a linked id"
+
+@promise(40)
+def stays_withdrawn(h):
+    return ((e["got"].get("withdrawn") == [1], e, "it was linked again") for e in h.ok("link") if h.withdrawn[tuple(e["links"][0])] < e["t0"])
+
+@promise(41)
+def second_person(h):
+    cases = [e for e in h.by_op["erase"] if h.too_long(e)] + [e for e in h.by_op["approve"] if e["who"] == "alice"]
+    return ((e["status"] != 202, e, "alice erased a long list alone") for e in cases if e["status"] not in UNSURE)
+
+@promise(42)
+def one_decision(h):
+    yield from ((h.draft(e) not in h.cancelled, e, "it was approved and cancelled") for e in h.ok("approve"))
+    yield from ((e["status"] != 404, e, "an undecided draft is gone") for e in h.by_op["draft"] if not h.lost_disk(e["site"], h.lists.get(h.draft(e), NEVER), e["t1"]))
+
+@promise(45)
+def certified(h):
+    yield from ((e["exit"] == 0, e, e["said"]) for e in h.by_op["verify"] if not e["forged"])
+    for e in h.by_op["certificate"]:
+        p = h.patient[e["id"]]
+        if e["status"] in (404, 409):
+            yield not h.reached[p, h.epoch(e), 3] < e["t0"], e, f"{p} is complete, and has no certificate"
+        elif e["status"] == 200:
+            least = set() if e["got"]["recovered"] else {site for q in h.person[p] for site in h.holders[q]}
+            most = {site for q in h.kin[p] for site, time in h.sent_to[q].items() if time < h.must[q]}
+            yield least <= set(e["got"]["holders"]) <= most, e, f"the holders of {p} are at least {sorted(least)}, and at most {sorted(most)}"
+
+@promise(46)
+def forgery_fails(h):
+    return ((e["exit"] != 0, e, "a certificate with a changed digit verifies") for e in h.by_op["verify"] if e["forged"])
+
+@promise(47)
+def one_history(h):
+    heads, roots = h.ok("head"), {}
+    for e in heads:
+        size, root = int(e["got"][0]), e["got"][1]
+        longest = max([int(old["got"][0]) for old in heads if old["t1"] < e["t0"] and h.epoch(old) == h.epoch(e)] + [0])
+        yield size >= longest and roots.setdefault((h.epoch(e), size), root) == root, e, f"the size was {longest}, or this one had another root"
+
+@promise(48)
+def trail_kept(h):
+    for e in h.ok("trail"):
+        lines = {(line["who"], line["reference"], id) for line in e["got"] if line["action"] == "erasure_requested" for id in line["pseudonyms"]}
+        recovered = {id for line in e["got"] if line["action"] == "request_recovered" for id in line["pseudonyms"]}
+        has_gap = any(line["action"] in ("gap", "unwitnessed") for line in e["got"])
+        for asked in h.ok("erase"):
+            if asked["site"] == e["site"] and asked["t1"] < e["t0"]:
+                id, lost = asked["got"]["erasures"][0]["id"], h.lost_disk(e["site"], asked["t0"], e["t1"])
+                yield (asked["who"], asked.get("reference"), id) in lines or lost and (has_gap or id in recovered), e, f"it lacks the request on line {asked['line']}"
+
+@promise(49)
+def holders_trail(h):
+    for e in h.ok("trail"):
+        ids = {id for line in e["got"] for id in line["pseudonyms"]} if e["t0"] > h.end else None
+        yield from ((h.id[p] in ids, e, f"it lacks the erasure of {p}") for p, r in h.final.items() if r and ids is not None and e["site"] in h.holders[p])
+
+@promise(51)
+def hub_catches_up(h):
+    return ((e["status"] != 202, e, "two hubs that lacked entries made a quorum") for e in h.during("erase", h.no_majority(True)))
+
+@promise(52)
+def recovers(h):
+    for e in h.by_op["healed"]:
+        yield e["healed"], e, f"for 40 s not every site served and every hub voted, after {[f['kind'] for f in h.by_op['fault'] if f['t1'] < e['t0']][-1:]}"
+    yield from ((r["state"] == "complete", e, f"{p} never completed: {r}") for e, p, r in h.said if r and e["t0"] > h.end)
+    yield from ((bool(e["statuses"]) and not any(s["records_missing"] for s in e["statuses"]), e, "the sites did not settle") for e in h.by_op["model"])
+
+@promise(53)
+def documented(h):
+    yield from ((e["exit"] is None, e, f"{e['node']} exited by itself") for e in h.by_op["alive"])
+    leaving = {e["leaving"] for e in h.by_op["propose"]}
+    also = {"erase": [409], "approve": [403, 404, 409], "cancel": [404, 409], "certificate": [404, 409], "draft": [404], "version": [404], "contribution": [404]}
+    for e in h.events:
+        if "status" in e:
+            forbidden = e["site"] in leaving or (e["op"], e["who"]) == ("erase", "feed")
+            yield e["status"] in (200, 202, 204, *UNSURE, *also.get(e["op"], []), *[403] * forbidden), e, "an undocumented reply"
+
+@promise(54)
+def removal(h):
+    if len(agreed := h.ok("agree")) == 2:  # with the proposer, three of the four others
+        site = agreed[0]["leaving"]
+        yield any(e["site"] == site and e["status"] == 200 for e in h.during("predict", [(agreed[0]["t1"], agreed[1]["t0"])])), agreed[0], "two approvals were enough"
+        for e in h.during("predict", [(agreed[1]["t1"], NEVER)], h.grace):
+            yield e["status"] != 200 or e["site"] != site and site not in h.slots.get(e["got"].get("model_version"), {}), e, f"{site} still has a part"
+
+@promise(58)
+def stays_home(h):
+    for e in h.by_op["scan"]:
+        strays = [p for p in e["patients"] if e["site"] not in h.sent_to[p]]
+        yield not strays and not e["ids"], e, f"its files or log have {e['ids']} ids, and the records of {strays[:3]}"
+    yield from ((not re.search(r"MRN\d", str(e["got"])), e, "an error quotes an id") for e in h.events if e.get("status", 0) >= 400)
+
+@promise(59)
+def roles(h):
+    return ((e["status"] == 403, e, "a token that may only load was let in") for e in h.by_op["erase"] if e["who"] == "feed" and e["status"] not in UNSURE)
+
+
+def verdict(history, number):
+    """The number of cases, and the broken ones."""
+    count, broken = 0, []
+    for kept, e, seen in PROMISES[number][1](history):
+        count += 1
+        broken += [] if kept else [(e, seen)]
+    return count, broken
+
+
+def read(path):
+    with open(path) as file:
+        return [json.loads(text) | {"line": line} for line, text in enumerate(file, 1)]
+
+
+def report(events):
+    h, bugs, untested = History(events), [], []
+    for number, (name, _) in PROMISES.items():
+        count, broken = verdict(h, number)
+        print(f"{number:3} {name:20} {count:8} checks {len(broken):6} violations")
+        untested += [] if count else [f"{number} ({name})"]
+        if broken:
+            e, seen = min(broken, key=lambda case: case[0]["t1"])
+            bugs.append(f"{number} ({name})")
+            print(f"      first on line {e['line']}, {e['t0'] - h.terms['t0']:.3f} s in: {seen}\n      {json.dumps(e)[:400]}")
+    totals = (f"seed {h.terms['seed']}, {events[-1]['t1'] - h.terms['t0']:.0f} s, {sum('status' in e for e in events)} requests, "
+              f"{sum(map(bool, h.final.values()))} erasures, {len(h.by_op['fault'])} faults")
+    print(*[e["trace"] for e in h.by_op["broken"]], totals, sep="\n")
+    code = 1 if bugs else 2 if untested or h.by_op["broken"] else 0
+    print([f"All {len(PROMISES)} promises were kept", f"BUG: broken promises: {', '.join(bugs)}", f"INCOMPLETE: a client failed, or these had no checks: {untested}"][code])
+    return code
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("record")
+    parser.add_argument("--self-test", action="store_true", help="plant a violation of each promise in the record, and see that it is caught")
+    given = parser.parse_args()
+    if given.self_test:
+        from plants import self_test
+    sys.exit((self_test if given.self_test else report)(read(given.record)))
