@@ -114,3 +114,15 @@ The entries use today's names, but quote commands as they were run. To read the 
 
 One page for each: how it showed, its cause, the fix and its test, and what the fix cost.
 
+- [A merge from another server erased a stranger](fhir_merge_from_another_server_erases_stranger.md): its Patient/7 was taken for ours.
+- [Two names of one system joined two Patients](fhir_alias_joins_two_patients.md): sharing was judged before names were resolved.
+- [A number that was another's `Patient.id` joined the two](fhir_number_that_is_anothers_id_joins_two.md): the flag that the refusal advised skipped the check.
+- [The system `MRN` joined two hospitals' patients](fhir_local_system_name_joins_hospitals.md): a name that is no URI was declared for everyone.
+- [Renaming the system of `Patient.id` parted records from their links](fhir_renamed_id_system_misses_records.md): the erasure found nobody.
+- [A merge that was not `Patient/ID` was dropped](fhir_unread_merge_is_dropped.md): the merged chart outlived its patient's erasure.
+- [A merge by identifier was taken for a shared number](fhir_merge_by_identifier_is_not_linked.md): both charts were held after `not_found`.
+- [An id with outer spaces outlived its erasure](padded_id_outlives_its_erasure.md): loads kept the spaces, and lists dropped them.
+- [The Python client dropped the rest of a long list](python_client_drops_rest_of_list.md): it stopped at the first part that became a draft.
+- [`tamsin link` exited with 0 when half done](link_exits_0_half_done.md): a script went on to erase a stranger.
+- [A card used values that its call took back](cds_uses_retracted_value.md): a prefetch was not read as an export is.
+- [Suspected bugs in identifiers and loads](suspects-identifiers.md): three were real.

@@ -289,3 +289,24 @@ def test_a_load_reports_the_codes_that_it_skips_and_fails_if_that_leaves_nothing
         counts = [line.split() for line in done.stderr.splitlines() if line.startswith(" ")]
         assert counts == [["2", "29463-7"], ["1", "9279-1"], ["1", "urn:icu|220045"]]
         assert done.returncode == code
+
+
+def test_a_card_uses_no_value_that_the_same_call_takes_back(net):
+    def pulse(rate, version, **change):
+        reading = as_json(observation("09:50", measured(["8867-4"], rate, "/min")))
+        return reading | {"id": "o1", "meta": {"lastUpdated": f"2026-03-01T1{version}:00:00Z"}} | change
+
+    def card(*resources):
+        entries = [{"resource": resource} for resource in resources]
+        return view(net, CHART, lambda prefetch: prefetch["observations"]["entry"].extend(entries))
+
+    slip, without, corrected = pulse(180, 1), card(), card(pulse(80, 2))
+    assert card(slip) == card(slip, slip) != without
+    for newer, right in [(pulse(180, 2, status="entered-in-error"), without), (pulse(80, 2), corrected)]:
+        assert card(slip, newer) == card(newer, slip) == right
+    assert card(slip | {"dataAbsentReason": {"text": "error"}}) == without
+    assert "two versions" in refusal(card(slip, pulse(80, 1)))
+
+    in_error = {"status": "entered-in-error"}
+    assert "in error" in refusal(view(net, CHART, lambda prefetch: prefetch["encounter"].update(in_error)))
+    assert "in error" in refusal(card(as_json(ENCOUNTER) | in_error))

@@ -52,3 +52,32 @@ def test_the_python_client_raises_for_a_draft(federation):
     erasure, _ = admin.wait(admin.approve_draft(second))
     assert (erasure.outcome, erasure.reference, erasure.requested_by) == ("not_found", "DSR-42", "ann")
     assert admin.drafts() == []
+
+
+def test_the_python_client_sends_every_part_of_a_list_and_names_every_draft(federation, monkeypatch):
+    net = federation(1)
+    with open(net.folder / "site-1/site.toml", "a") as settings:
+        settings.write("[approval]\nabove = 1\n")
+    admin = tamsin.Client.from_cluster(net.start().folder)
+    token = run("token", "create", net.folder / "site-1", "ann", "--role", "erase").strip()
+    ann = tamsin.Client(net.url("site-1"), token=token, ca=net.folder / "ca.pem")
+    monkeypatch.setattr(tamsin.client, "_MAX_IDS", 2)
+
+    with pytest.raises(tamsin.ApprovalRequired) as refusal:
+        ann.erase(list("abcdef"))
+    drafts = [draft["id"] for draft in admin.drafts()]
+    for draft in drafts:
+        admin.approve_draft(draft)
+    assert {one.forecast for one in admin.preview(list("abcdef"))} == {"already_requested"}
+    assert refusal.value.drafts == drafts and all(draft in str(refusal.value) for draft in drafts)
+
+
+def test_the_python_client_waits_for_a_linked_identifier_that_is_still_being_erased(federation):
+    net = federation(2, "--lease", "2s").start()
+    net.load("site-2", ["late"])
+    site = tamsin.Client.from_cluster(net.folder)
+    [erasure] = site.erase(["first"])
+    net.kill("site-2")
+    assert site.link([["first", "late"]]).erasures
+    with pytest.raises(TimeoutError):
+        site.wait([erasure.id], timeout=0)

@@ -2,7 +2,7 @@
 //! terminals.
 
 use tamsin_client::shapes::REFERENCE_CHARS_MAX;
-use tamsin_records::PatientId;
+use tamsin_records::{PatientId, is_invisible};
 
 use crate::problem::{Refusal, Result};
 
@@ -29,11 +29,4 @@ pub fn check(reference: &str, ids: &[PatientId]) -> Result<String> {
         return refuse("not hold a patient's id, because it is kept for good");
     }
     Ok(reference.into())
-}
-
-/// Control characters, and those that hide or reorder the text around them.
-pub fn is_invisible(c: char) -> bool {
-    c.is_control()
-        || matches!(c, '\u{200b}' | '\u{200e}' | '\u{200f}' | '\u{feff}')
-        || matches!(c, '\u{2028}'..='\u{202e}' | '\u{2060}'..='\u{206f}')
 }

@@ -13,9 +13,10 @@ use tamsin_records::{PatientId, Row, Stay};
 
 use crate::chart::{Chart, label};
 use crate::error::ChartError;
-use crate::identity::{Doubts, Identity, Linked, identities};
+use crate::identity::{Doubts, Fault, Identity, LeftOut, Linked, identities};
 use crate::mapping::Mapping;
-use crate::resources::Patient;
+use crate::naming::Naming;
+use crate::resources::{Patient, is_resource_id};
 use crate::server::Server;
 use crate::version::Version;
 
@@ -59,6 +60,8 @@ pub struct Export {
     pub identities: Vec<Identity>,
     /// The identifiers and links that are not in `identities`.
     pub doubts: Doubts,
+    /// Those of `doubts` that an operator must settle, in order of line.
+    pub faults: Vec<Fault>,
 }
 
 #[derive(Deserialize)]
@@ -132,11 +135,12 @@ pub fn read_export(
     exports: &[Vec<PathBuf>],
     labels_file: &Path,
     mapping: &Mapping,
+    naming: &Naming,
 ) -> Result<Export, ExportError> {
     let labels = read_labels(labels_file)?;
     let mut server = Server::new(mapping, &labels);
     let mut pasts = vec![Past::new(); labels.stays.len()];
-    let (mut linked, mut newest) = (Linked::new(), (Vec::new(), Doubts::new()));
+    let (mut linked, mut newest) = (Linked::new(), (Vec::new(), LeftOut::default()));
     for (number, files) in exports.iter().enumerate() {
         for path in files {
             let shared: Arc<Path> = path.as_path().into();
@@ -149,10 +153,10 @@ pub fn read_export(
             }
         }
         add_versions(&server, &labels, &mut pasts);
-        newest = identities(&server.patients, &mut linked);
+        newest = identities(&server.patients, naming, &mut linked);
     }
 
-    let (identities, doubts) = newest;
+    let (identities, left_out) = newest;
     let mut export = Export {
         stays: Vec::new(),
         label_lines: Vec::new(),
@@ -160,7 +164,8 @@ pub fn read_export(
         skipped: std::mem::take(&mut server.skipped),
         skipped_codes: BTreeMap::new(),
         identities,
-        doubts,
+        doubts: left_out.doubts,
+        faults: left_out.faults.into_iter().collect(),
     };
     check_observations(&server, &mut export)?;
     let observations = server
@@ -307,6 +312,11 @@ fn read_labels(path: &Path) -> Result<Labels, ExportError> {
             label.map_err(|_| bad("expected the columns patient_id,encounter_id,sepsis_onset"))?;
         let patient = PatientId::new(label.patient_id)
             .ok_or_else(|| bad("patient_id must have 1 to 128 bytes"))?;
+        if !is_resource_id(patient.expose()) {
+            return Err(bad(
+                "patient_id must be a Patient's id, without `|` or outer spaces",
+            ));
+        }
         let onset = Some(label.sepsis_onset)
             .filter(|text| !text.is_empty())
             .map(|text| text.parse())

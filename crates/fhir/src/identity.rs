@@ -1,34 +1,41 @@
 //! Which of a Patient's identifiers and links say who the person is.
 //!
 //! A wrong link erases a stranger for good, while a missing one can still be added. So whatever may
-//! belong to two people is left out, and counted, so that somebody can look.
+//! belong to two people is left out, and counted, so that somebody can look. What is left out
+//! although it plainly names the person, as a merge does, is a [`Fault`] as well.
+//!
+//! Every id is compared under the federation's name for its system, `Patient.id` included.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::fmt;
 use std::path::Path;
 use std::sync::Arc;
 
-use crate::resources::{self, Patient, PatientLink};
+use tamsin_records::is_padded;
+
+use crate::naming::{Identifier, Naming};
+use crate::resources::{self, Patient, PatientLink, Target};
 use crate::version::Version;
 
 /// The types in HL7's table 0203 that number an account, a visit, an order, a guarantor, an
 /// employer or an insurance policy. A family may share those.
 const IMPERSONAL_TYPES: [&str; 9] = ["ACSN", "AN", "EN", "GI", "GN", "MB", "NIIP", "SN", "VN"];
 
-/// What clerks type into a field that may not stay empty, without its punctuation.
-const PLACEHOLDERS: [&str; 7] = ["", "na", "none", "null", "pending", "unk", "unknown"];
+/// What clerks and programs put into a field that may not stay empty, without its punctuation.
+const PLACEHOLDERS: [&str; 9] = [
+    "",
+    "na",
+    "nil",
+    "none",
+    "null",
+    "pending",
+    "undefined",
+    "unk",
+    "unknown",
+];
 
 /// More Patients than this with one identifier are not duplicates of one chart, whenever born.
 const DUPLICATES_MAX: usize = 3;
-
-/// A number that some system gave to a person.
-#[derive(Clone, PartialEq, Eq, Hash)]
-pub struct Identifier {
-    /// A URI.
-    pub system: String,
-    /// The number.
-    pub value: String,
-}
 
 /// All that one Patient resource is known by.
 pub struct Identity {
@@ -38,8 +45,8 @@ pub struct Identity {
     pub line: usize,
     /// The server's id for it.
     pub id: String,
-    /// The server's ids for the other resources of the same person.
-    pub same_as: Vec<String>,
+    /// The charts that its links say are the same person's.
+    pub same_as: Vec<Identifier>,
     /// Those of its identifiers that are this person's alone. Former ones are among them, since
     /// records may still lie under a number that a merge has retired.
     pub identifiers: Vec<Identifier>,
@@ -58,6 +65,11 @@ pub enum Doubt {
     Placeholder,
     Shared,
     OtherServer,
+    LocalSystem,
+    Padded,
+    AnothersId,
+    UnreadLink,
+    AmbiguousLink,
 }
 
 impl fmt::Display for Doubt {
@@ -69,12 +81,54 @@ impl fmt::Display for Doubt {
             Self::Placeholder => "a placeholder",
             Self::Shared => "carried by Patients who may be different people",
             Self::OtherServer => "a link that may lead to another server",
+            Self::LocalSystem => "a name that another hospital may use for its own numbers",
+            Self::Padded => "a value that begins or ends with a space",
+            Self::AnothersId => "this Patient's number is another's Patient.id",
+            Self::UnreadLink => "a link that does not say which Patient is the same person",
+            Self::AmbiguousLink => "a link by an identifier that may be several people's",
         })
     }
 }
 
 /// How many were left out, by reason and system.
 pub type Doubts = BTreeMap<(Doubt, String), u64>;
+
+/// An identifier or a merge that is left out, although the person's records may lie under it.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub struct Fault {
+    /// The file that has the Patient.
+    pub path: Arc<Path>,
+    /// Its line, counted from 1.
+    pub line: usize,
+    /// Why it is left out.
+    pub doubt: Doubt,
+    /// The system or the server, if it names one.
+    pub system: String,
+}
+
+/// All that is left out.
+#[derive(Default)]
+pub(crate) struct LeftOut {
+    pub doubts: Doubts,
+    pub faults: BTreeSet<Fault>,
+}
+
+impl LeftOut {
+    fn count(&mut self, doubt: Doubt, system: &str) {
+        let key = (doubt, resources::printable(system));
+        *self.doubts.entry(key).or_default() += 1;
+    }
+
+    fn fault(&mut self, identity: &Identity, doubt: Doubt, system: &str) {
+        self.count(doubt, system);
+        self.faults.insert(Fault {
+            path: Arc::clone(&identity.path),
+            line: identity.line,
+            doubt,
+            system: resources::printable(system),
+        });
+    }
+}
 
 /// A Patient, and where in the export it lies.
 pub(crate) struct Located {
@@ -91,104 +145,247 @@ pub(crate) type Linked = HashSet<(String, Identifier)>;
 /// the same `linked`.
 pub(crate) fn identities(
     patients: &BTreeMap<String, Located>,
+    naming: &Naming,
     linked: &mut Linked,
-) -> (Vec<Identity>, Doubts) {
-    let mut doubts = Doubts::new();
+) -> (Vec<Identity>, LeftOut) {
+    let (reader, mut left_out) = (Reader { patients, naming }, LeftOut::default());
     let mut identities: Vec<Identity> = patients
         .iter()
-        .map(|(id, located)| identity(id, located, &mut doubts))
+        .map(|(id, located)| reader.identity(id, located, &mut left_out))
         .collect();
+    let mut charts = Charts::new(patients);
+    let ambiguous = reader.merge(&identities, &mut charts);
+    let shared = reader.shared(&identities, &charts);
 
-    let mut carriers: HashMap<Identifier, Vec<usize>> = HashMap::new();
-    for (index, identity) in identities.iter().enumerate() {
-        for identifier in &identity.identifiers {
-            carriers.entry(identifier.clone()).or_default().push(index);
-        }
-    }
-    carriers.retain(|_, carriers| {
-        let carriers: Vec<_> = carriers.iter().map(|&index| &identities[index]).collect();
-        !are_one_person(&carriers, patients)
-    });
     for identity in &mut identities {
-        let is_shared = |identifier: &mut Identifier| carriers.contains_key(identifier);
-        for shared in identity.identifiers.extract_if(.., is_shared) {
-            count(&mut doubts, Doubt::Shared, &shared.system);
-            if linked.contains(&(identity.id.clone(), shared.clone())) {
+        let targets = identity.same_as.extract_if(.., |id| ambiguous.contains(id));
+        let mut unsure = Vec::from_iter(targets.map(|id| (id, Doubt::AmbiguousLink)));
+        let is_unsure = |id: &mut Identifier| shared.contains_key(id) || ambiguous.contains(id);
+        for id in identity.identifiers.extract_if(.., is_unsure) {
+            let doubt = shared.get(&id).copied().unwrap_or(Doubt::Shared);
+            unsure.push((id, doubt));
+        }
+        for (id, doubt) in unsure {
+            match doubt {
+                Doubt::Shared => left_out.count(doubt, &id.system),
+                _ => left_out.fault(identity, doubt, &id.system),
+            }
+            if linked.contains(&(identity.id.clone(), id.clone())) {
                 identity.dropped.push(Identity {
                     path: Arc::clone(&identity.path),
                     line: identity.line,
                     id: identity.id.clone(),
                     same_as: Vec::new(),
-                    identifiers: vec![shared],
+                    identifiers: vec![id],
                     dropped: Vec::new(),
                 });
             }
         }
-        let kept = identity.identifiers.iter();
+        let kept = identity.same_as.iter().chain(&identity.identifiers);
         linked.extend(kept.map(|identifier| (identity.id.clone(), identifier.clone())));
     }
-    (identities, doubts)
+    (identities, left_out)
 }
 
-fn identity(id: &str, located: &Located, doubts: &mut Doubts) -> Identity {
-    let mut identity = Identity {
-        path: Arc::clone(&located.version.path),
-        line: located.version.line,
-        id: id.into(),
-        same_as: Vec::new(),
-        identifiers: Vec::new(),
-        dropped: Vec::new(),
-    };
-    let mut given: Vec<_> = located.patient.identifier.iter().collect();
-    for PatientLink { other, kind } in &located.patient.link {
-        match (kind.as_deref(), other.id_of("Patient")) {
-            // A merge stays within one server. Another server's Patient/7 is not this one's.
-            (Some("refer"), Some(_)) if other.is_absolute() => {
-                count(doubts, Doubt::OtherServer, "")
-            }
-            (Some("replaced-by" | "replaces" | "refer"), id) => {
-                identity.same_as.extend(id.map(String::from));
-                given.extend(other.identifier.as_deref());
-            }
+impl Identity {
+    fn has(&self, id: &Identifier) -> bool {
+        self.same_as.contains(id) || self.identifiers.contains(id)
+    }
+}
+
+struct Reader<'a> {
+    patients: &'a BTreeMap<String, Located>,
+    naming: &'a Naming,
+}
+
+impl Reader<'_> {
+    /// What one Patient says of itself.
+    fn identity(&self, id: &str, located: &Located, left_out: &mut LeftOut) -> Identity {
+        let mut identity = Identity {
+            path: Arc::clone(&located.version.path),
+            line: located.version.line,
+            id: id.into(),
+            same_as: Vec::new(),
+            identifiers: Vec::new(),
+            dropped: Vec::new(),
+        };
+        let own = self.naming.resource(id);
+        let mut given: Vec<_> = located.patient.identifier.iter().collect();
+        for link in &located.patient.link {
+            let kind = link.kind.as_deref();
             // `seealso` also leads to a mother or a next of kin.
-            _ => {}
+            if kind == Some("seealso") {
+                continue;
+            }
+            match self.target(link) {
+                Ok(target) => {
+                    given.extend(link.other.identifier.as_deref());
+                    if target != own && !identity.has(&target) {
+                        identity.same_as.push(target);
+                    }
+                }
+                // A referral only says where else to look.
+                Err((doubt, system)) if kind == Some("refer") => left_out.count(doubt, &system),
+                Err((doubt, system)) => left_out.fault(&identity, doubt, &system),
+            }
+        }
+        for identifier in given {
+            let system = identifier.system.as_deref().unwrap_or("");
+            if self.naming.ignores(system) {
+                continue;
+            }
+            match self.personal(identifier) {
+                Ok(personal) if personal == own || identity.has(&personal) => {}
+                Ok(personal) => identity.identifiers.push(personal),
+                Err(doubt @ (Doubt::LocalSystem | Doubt::Padded)) => {
+                    left_out.fault(&identity, doubt, system)
+                }
+                Err(doubt) => left_out.count(doubt, system),
+            }
+        }
+        for former in &located.former {
+            let mut former = self.identity(id, former, &mut LeftOut::default());
+            for later in identity.dropped.iter().chain([&identity]) {
+                former.same_as.retain(|id| !later.has(id));
+                former.identifiers.retain(|id| !later.has(id));
+            }
+            if !former.same_as.is_empty() || !former.identifiers.is_empty() {
+                identity.dropped.push(former);
+            }
+        }
+        identity
+    }
+
+    /// The chart that a link leads to, or why that is in doubt, and in which system.
+    fn target(&self, link: &PatientLink) -> Result<Identifier, (Doubt, String)> {
+        let unread = || (Doubt::UnreadLink, String::new());
+        let by_identifier = |given: &resources::Identifier| {
+            let system = given.system.clone().unwrap_or_default();
+            match self.personal(given) {
+                _ if self.naming.ignores(&system) => Err((Doubt::AmbiguousLink, system)),
+                personal => personal.map_err(|doubt| (doubt, system)),
+            }
+        };
+        if !matches!(
+            link.kind.as_deref(),
+            Some("replaced-by" | "replaces" | "refer")
+        ) {
+            return Err(unread());
+        }
+        match link.other.target().ok_or_else(unread)? {
+            Target::Resource { id, .. } if is_placeholder(id) => {
+                Err((Doubt::Placeholder, String::new()))
+            }
+            Target::Resource { server: None, id } => Ok(self.naming.resource(id)),
+            Target::Resource {
+                server: Some(server),
+                id,
+            } => match self.naming.server(server) {
+                Some(system) => Ok(Identifier {
+                    system: system.into(),
+                    value: id.into(),
+                }),
+                None => Err((Doubt::OtherServer, server.into())),
+            },
+            Target::Uuid(id) if self.patients.contains_key(id) => Ok(self.naming.resource(id)),
+            Target::Uuid(_) => by_identifier(link.other.identifier.as_deref().ok_or_else(unread)?),
+            Target::Identified(given) => by_identifier(&given),
         }
     }
-    for identifier in given {
-        match personal(identifier) {
-            Ok(personal) if identity.identifiers.contains(&personal) => {}
-            Ok(personal) => identity.identifiers.push(personal),
-            Err(doubt) => count(doubts, doubt, identifier.system.as_deref().unwrap_or("")),
+
+    fn personal(&self, given: &resources::Identifier) -> Result<Identifier, Doubt> {
+        let name = given.system.as_deref().filter(|name| !name.is_empty());
+        let name = name.ok_or(Doubt::NoSystem)?;
+        let value = given.value.clone().unwrap_or_default();
+        if given.types().any(|code| IMPERSONAL_TYPES.contains(&code)) {
+            Err(Doubt::Impersonal)
+        } else if given.purpose.as_deref() == Some("temp") {
+            Err(Doubt::Temporary)
+        } else if is_placeholder(&value) {
+            Err(Doubt::Placeholder)
+        } else if is_padded(&format!("|{value}")) {
+            Err(Doubt::Padded)
+        } else {
+            let system = self.naming.system(name).ok_or(Doubt::LocalSystem)?.into();
+            Ok(Identifier { system, value })
         }
     }
-    for former in &located.former {
-        let mut former = self::identity(id, former, &mut Doubts::new());
-        for later in identity.dropped.iter().chain([&identity]) {
-            former.same_as.retain(|id| !later.same_as.contains(id));
-            former
-                .identifiers
-                .retain(|id| !later.identifiers.contains(id));
+
+    /// The Patients who have each id as their own `id`, or as the target of a link.
+    fn owners(&self, identities: &[Identity]) -> Carriers {
+        let mut owners = Carriers::new();
+        for (index, identity) in identities.iter().enumerate() {
+            let own = self.naming.resource(&identity.id);
+            for id in identity.same_as.iter().cloned().chain([own]) {
+                owners.entry(id).or_default().push(index);
+            }
         }
-        if !former.same_as.is_empty() || !former.identifiers.is_empty() {
-            identity.dropped.push(former);
-        }
+        owners
     }
-    identity
+
+    /// Joins the `charts` that links say are one person's. Returns the identifiers by which links
+    /// name a chart in vain, since the Patients who carry them may be different people.
+    fn merge(&self, identities: &[Identity], charts: &mut Charts) -> HashSet<Identifier> {
+        let (by_id, by_identifier): (Vec<_>, Vec<_>) = self
+            .owners(identities)
+            .into_iter()
+            .partition(|(id, _)| id.system == self.naming.id_system());
+        for (_, owners) in by_id {
+            charts.join(&owners);
+        }
+        // A number that a chart carries as temporary is not linked to it, and may be given out again.
+        let mut unlinked = HashSet::new();
+        for located in self.patients.values() {
+            let given = located.patient.identifier.iter();
+            unlinked.extend(
+                given
+                    .filter(|given| self.personal(given).is_err())
+                    .filter_map(|given| {
+                        let system = self.naming.system(given.system.as_deref()?)?.into();
+                        Some(Identifier {
+                            system,
+                            value: given.value.clone()?,
+                        })
+                    }),
+            );
+        }
+        let carriers = carriers(identities);
+        let carriers_of = |id: &Identifier| carriers.get(id).map_or(&[][..], Vec::as_slice);
+        let (clear, ambiguous): (Vec<_>, Vec<_>) = by_identifier
+            .into_iter()
+            .partition(|(id, _)| !unlinked.contains(id) && charts.are_one_person(carriers_of(id)));
+        for (id, owners) in clear {
+            charts.join(&[&owners, carriers_of(&id)].concat());
+        }
+        ambiguous.into_iter().map(|(id, _)| id).collect()
+    }
+
+    /// The identifiers that would join Patients who may be different people.
+    fn shared(&self, identities: &[Identity], charts: &Charts) -> HashMap<Identifier, Doubt> {
+        let owners = self.owners(identities);
+        let judge = |(id, mut carriers): (Identifier, Vec<usize>)| {
+            let owners = owners
+                .get(&id)
+                .filter(|_| id.system == self.naming.id_system());
+            carriers.extend(owners.and_then(|owners| owners.first()));
+            let doubt = owners.map_or(Doubt::Shared, |_| Doubt::AnothersId);
+            (!charts.are_one_person(&carriers)).then_some((id, doubt))
+        };
+        carriers(identities).into_iter().filter_map(judge).collect()
+    }
 }
 
-fn personal(given: &resources::Identifier) -> Result<Identifier, Doubt> {
-    let system = given.system.clone().filter(|system| !system.is_empty());
-    let system = system.ok_or(Doubt::NoSystem)?;
-    let value = given.value.clone().unwrap_or_default();
-    if given.types().any(|code| IMPERSONAL_TYPES.contains(&code)) {
-        Err(Doubt::Impersonal)
-    } else if given.purpose.as_deref() == Some("temp") {
-        Err(Doubt::Temporary)
-    } else if is_placeholder(&value) {
-        Err(Doubt::Placeholder)
-    } else {
-        Ok(Identifier { system, value })
+/// The Patients who have each id, by their places in the order of their own ids.
+type Carriers = HashMap<Identifier, Vec<usize>>;
+
+fn carriers(identities: &[Identity]) -> Carriers {
+    let mut carriers = Carriers::new();
+    for (index, identity) in identities.iter().enumerate() {
+        for identifier in &identity.identifiers {
+            carriers.entry(identifier.clone()).or_default().push(index);
+        }
     }
+    carriers
 }
 
 /// Whether `value` is what is written for want of a number, such as `UNKNOWN` or `999-99-9999`.
@@ -201,25 +398,49 @@ pub fn is_placeholder(value: &str) -> bool {
         || (only('9') && plain.len() >= 8)
 }
 
-/// Whether Patients who carry one identifier are merged charts, or plainly duplicates.
-fn are_one_person(carriers: &[&Identity], patients: &BTreeMap<String, Located>) -> bool {
-    let patient = |identity: &Identity| &patients[&identity.id].patient;
-    let are_merged = |a: &Identity, b: &Identity| {
-        let mut known_as = a.same_as.iter().chain([&a.id]);
-        known_as.any(|id| *id == b.id || b.same_as.contains(id))
-    };
-    let are_same = |a: &Identity, b: &Identity| {
-        are_merged(a, b) || (carriers.len() <= DUPLICATES_MAX && patient(a).resembles(patient(b)))
-    };
-    let (mut reached, mut rest) = (carriers[..1].to_vec(), carriers[1..].to_vec());
-    while let Some(one) = reached.pop() {
-        reached.extend(rest.extract_if(.., |other| are_same(one, other)));
-    }
-    rest.is_empty()
+/// Which Patients are merged, directly or through others.
+struct Charts<'a> {
+    patients: Vec<&'a Patient>,
+    /// For each Patient, an earlier one of the same person, or else itself.
+    earlier: Vec<usize>,
 }
 
-fn count(doubts: &mut Doubts, doubt: Doubt, system: &str) {
-    *doubts
-        .entry((doubt, resources::printable(system)))
-        .or_default() += 1;
+impl<'a> Charts<'a> {
+    fn new(patients: &'a BTreeMap<String, Located>) -> Self {
+        Self {
+            patients: patients.values().map(|located| &located.patient).collect(),
+            earlier: (0..patients.len()).collect(),
+        }
+    }
+
+    fn first(&self, mut index: usize) -> usize {
+        while self.earlier[index] != index {
+            index = self.earlier[index];
+        }
+        index
+    }
+
+    fn join(&mut self, indexes: &[usize]) {
+        let firsts = Vec::from_iter(indexes.iter().map(|&index| self.first(index)));
+        if let Some(&first) = firsts.iter().min() {
+            for &index in firsts.iter().chain(indexes) {
+                self.earlier[index] = first;
+            }
+        }
+    }
+
+    /// Whether Patients who carry one identifier are merged charts, or plainly duplicates.
+    fn are_one_person(&self, carriers: &[usize]) -> bool {
+        let are_same = |a: usize, b: usize| {
+            self.first(a) == self.first(b)
+                || (carriers.len() <= DUPLICATES_MAX
+                    && self.patients[a].resembles(self.patients[b]))
+        };
+        let mut rest = carriers.to_vec();
+        let mut reached = Vec::from_iter(rest.pop());
+        while let Some(one) = reached.pop() {
+            reached.extend(rest.extract_if(.., |other| are_same(one, *other)));
+        }
+        rest.is_empty()
+    }
 }

@@ -12,6 +12,7 @@ use crate::chart::Chart;
 use crate::error::ChartError;
 use crate::mapping::{Mapping, column_index};
 use crate::resources::{Bundle, Encounter, LOINC, Observation, Patient, Reference, Resource};
+use crate::version::Age;
 
 /// The search finds the patient's earlier stays too. What precedes admission by less than this may
 /// be of the same illness, as an emergency department's lactate is.
@@ -20,6 +21,8 @@ const LEAD_UP: SignedDuration = SignedDuration::from_hours(24);
 const CLOCK_SKEW: SignedDuration = SignedDuration::from_mins(5);
 const CODES_SHOWN: usize = 10;
 const OTHER_PATIENT: &str = "the EHR sent data of another patient";
+const WITHDRAWN_ENCOUNTER: &str =
+    "the EHR says that this encounter is cancelled or entered in error";
 
 /// The ids in a call's context, and the resources that came with it.
 pub struct Prefetched<'a> {
@@ -139,6 +142,9 @@ impl ChartedStay {
             if is_asked_for == Some(false) {
                 return Err("the EHR sent another encounter than the one that is open".into());
             }
+            if encounter.is_withdrawn() {
+                return Err(WITHDRAWN_ENCOUNTER.into());
+            }
             stay.attribute(names(&encounter.subject, patient_id).or(is_asked_for))?;
             if call.encounter_id.is_some() && sent_id.is_none() {
                 stay.caveats.insert(Caveat::Unattributed);
@@ -224,21 +230,20 @@ impl ChartedStay {
         bundle: Bundle,
     ) -> Result<Chart, String> {
         let (is_partial, total) = (bundle.is_partial(), bundle.total);
-        let (mut chart, mut matches) = (Chart::default(), 0);
+        let (mut observations, mut errors) = (Vec::new(), Vec::new());
         for resource in bundle.into_resources() {
-            let mut errors = Vec::new();
             match resource {
-                Ok(Resource::Observation(observation)) => {
-                    matches += 1;
-                    if self.admits(mapping, bounds, &observation)? {
-                        errors = chart.add(mapping, &observation);
-                    }
-                }
+                Ok(Resource::Observation(observation)) => observations.push(*observation),
                 Ok(Resource::Patient(included)) => {
                     self.attribute(included.id.map(|id| id == bounds.patient_id))?;
                 }
                 Ok(Resource::Encounter(included)) => {
                     self.attribute(names(&included.subject, bounds.patient_id))?;
+                    let is_own =
+                        included.id.is_some() && included.id.as_deref() == bounds.encounter_id;
+                    if is_own && included.is_withdrawn() {
+                        return Err(WITHDRAWN_ENCOUNTER.into());
+                    }
                 }
                 Ok(Resource::OperationOutcome) => _ = self.caveats.insert(Caveat::Incomplete),
                 Ok(Resource::Bundle(_) | Resource::Other) => {
@@ -246,13 +251,19 @@ impl ChartedStay {
                 }
                 Err(error) => errors.push(error),
             }
-            for error in errors {
-                let column = error.column().map(|column| column.to_string());
-                self.unreadable.entry(column).or_insert(error);
+        }
+        if is_partial || total.is_some_and(|total| total > observations.len() as u64) {
+            self.caveats.insert(Caveat::Incomplete);
+        }
+        let mut chart = Chart::default();
+        for observation in newest_versions(observations)? {
+            if self.admits(mapping, bounds, &observation)? {
+                errors.extend(chart.add(mapping, &observation));
             }
         }
-        if is_partial || total.is_some_and(|total| total > matches) {
-            self.caveats.insert(Caveat::Incomplete);
+        for error in errors {
+            let column = error.column().map(|column| column.to_string());
+            self.unreadable.entry(column).or_insert(error);
         }
         Ok(chart)
     }
@@ -297,6 +308,36 @@ impl ChartedStay {
         }
         Ok(caveat.is_none())
     }
+}
+
+/// Only the newest version of each Observation counts, as in an export.
+fn newest_versions(observations: Vec<Observation>) -> Result<Vec<Observation>, &'static str> {
+    let age = |observation: &Observation| Age {
+        updated: observation.updated(),
+        export: 0,
+        is_withdrawn: observation.is_withdrawn(),
+    };
+    let (mut newest, mut places) = (Vec::new(), BTreeMap::new());
+    for observation in observations {
+        let place = match observation.id.clone() {
+            Some(id) => *places.entry(id).or_insert(newest.len()),
+            None => newest.len(),
+        };
+        let Some(earlier) = newest.get_mut(place) else {
+            newest.push(observation);
+            continue;
+        };
+        match age(&observation).supersedes(age(earlier)) {
+            Some(true) => *earlier = observation,
+            None if *earlier != observation => {
+                return Err(
+                    "the EHR sent two versions of an observation, and does not say which is newer",
+                );
+            }
+            _ => {}
+        }
+    }
+    Ok(newest)
 }
 
 /// What marks an observation as this stay's.

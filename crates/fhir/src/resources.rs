@@ -4,6 +4,7 @@ use jiff::Timestamp;
 use jiff::civil::Date;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
+use tamsin_records::is_padded;
 
 use crate::error::ChartError;
 
@@ -59,7 +60,7 @@ struct BundleLink {
 }
 
 /// Lets one malformed part be left out without losing all that surrounds it.
-#[derive(Deserialize)]
+#[derive(PartialEq, Deserialize)]
 #[serde(untagged)]
 pub(crate) enum Lenient<T> {
     Read(T),
@@ -120,7 +121,7 @@ impl Patient {
     }
 }
 
-#[derive(Clone, Deserialize)]
+#[derive(Clone, Default, PartialEq, Deserialize)]
 pub(crate) struct Identifier {
     #[serde(rename = "use")]
     pub(crate) purpose: Option<String>,
@@ -155,12 +156,22 @@ pub(crate) struct PatientLink {
 pub struct Encounter {
     /// The server's id for the encounter.
     pub id: Option<String>,
+    status: Option<String>,
     #[serde(default)]
     pub(crate) subject: Reference,
     period: Option<Period>,
 }
 
+/// Whether a resource's `status` takes it back.
+pub(crate) fn is_withdrawn(status: Option<&str>) -> bool {
+    matches!(status, Some("entered-in-error" | "cancelled"))
+}
+
 impl Encounter {
+    pub(crate) fn is_withdrawn(&self) -> bool {
+        is_withdrawn(self.status.as_deref())
+    }
+
     /// When it began, if that is known to the second.
     pub fn start(&self) -> Option<Timestamp> {
         self.period.as_ref()?.start.as_ref()?.parse().ok()
@@ -173,7 +184,7 @@ impl Encounter {
 }
 
 /// A FHIR Observation.
-#[derive(Deserialize)]
+#[derive(PartialEq, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct Observation {
     pub(crate) id: Option<String>,
@@ -195,7 +206,7 @@ pub struct Observation {
     component: Vec<Component>,
 }
 
-#[derive(Deserialize)]
+#[derive(PartialEq, Deserialize)]
 #[serde(rename_all = "camelCase")]
 struct Meta {
     last_updated: Option<String>,
@@ -226,10 +237,7 @@ impl Observation {
     }
 
     pub(crate) fn is_withdrawn(&self) -> bool {
-        matches!(
-            self.status.as_deref(),
-            Some("entered-in-error" | "cancelled")
-        )
+        is_withdrawn(self.status.as_deref())
     }
 
     /// Whatever the system: the standard one has had two addresses, and some servers give none.
@@ -254,26 +262,33 @@ impl Observation {
 
     /// The value that goes with its own code, which a panel lacks.
     pub(crate) fn own_value(&self) -> Value<'_> {
+        let is_absent = self.is_pending() || self.data_absent_reason.is_some();
         Value {
             code: &self.code,
-            quantity: self.value_quantity.as_ref(),
-            is_absent: self.data_absent_reason.is_some()
-                || self.status.as_deref() == Some("registered"),
+            quantity: self.value_quantity.as_ref().filter(|_| !is_absent),
+            is_absent,
         }
     }
 
-    /// The values of its components, as blood pressure has them.
+    /// The values of its components, as blood pressure has them. That a panel has no value of its
+    /// own does not take theirs back.
     pub(crate) fn components(&self) -> impl Iterator<Item = Value<'_>> {
-        let is_absent = self.own_value().is_absent;
-        self.component.iter().map(move |component| Value {
-            code: &component.code,
-            quantity: component.value_quantity.as_ref(),
-            is_absent: is_absent || component.data_absent_reason.is_some(),
+        self.component.iter().map(|component| {
+            let is_absent = self.is_pending() || component.data_absent_reason.is_some();
+            Value {
+                code: &component.code,
+                quantity: component.value_quantity.as_ref().filter(|_| !is_absent),
+                is_absent: is_absent || self.data_absent_reason.is_some(),
+            }
         })
+    }
+
+    fn is_pending(&self) -> bool {
+        self.status.as_deref() == Some("registered")
     }
 }
 
-#[derive(Deserialize)]
+#[derive(PartialEq, Deserialize)]
 #[serde(rename_all = "camelCase")]
 struct Component {
     code: Concept,
@@ -281,23 +296,69 @@ struct Component {
     data_absent_reason: Option<IgnoredAny>,
 }
 
-#[derive(Deserialize)]
+#[derive(PartialEq, Deserialize)]
 struct Period {
     start: Option<String>,
     end: Option<String>,
 }
 
-#[derive(Clone, Default, Deserialize)]
+#[derive(Clone, Default, PartialEq, Deserialize)]
 pub(crate) struct Reference {
     reference: Option<String>,
+    #[serde(rename = "type")]
+    kind: Option<String>,
     pub(crate) identifier: Option<Box<Identifier>>,
 }
 
+/// How a reference names a Patient.
+pub(crate) enum Target<'a> {
+    /// `Patient/7`, perhaps after a server's address.
+    Resource {
+        server: Option<&'a str>,
+        id: &'a str,
+    },
+    /// `urn:uuid:ID`.
+    Uuid(&'a str),
+    /// By `identifier`, or as `Patient?identifier=SYSTEM|VALUE`.
+    Identified(Identifier),
+}
+
+/// Whether `id` can stand for a patient. As a bare id, one with a `|` would name another system.
+pub(crate) fn is_resource_id(id: &str) -> bool {
+    !id.is_empty() && !id.contains('|') && !is_padded(id)
+}
+
 impl Reference {
-    pub(crate) fn is_absolute(&self) -> bool {
-        self.reference
-            .as_ref()
-            .is_some_and(|url| url.contains("://"))
+    /// The Patient that it names, unless it names something else or is of a form that is not read.
+    pub(crate) fn target(&self) -> Option<Target<'_>> {
+        let kind = self.kind.as_deref().unwrap_or("Patient");
+        if kind.rsplit('/').next() != Some("Patient") {
+            return None;
+        }
+        let Some(url) = self.reference.as_deref() else {
+            return Some(Target::Identified(*self.identifier.clone()?));
+        };
+        if let Some(id) = url.strip_prefix("urn:uuid:") {
+            return Some(Target::Uuid(id));
+        }
+        if let Some(search) = url.strip_prefix("Patient?identifier=") {
+            let search = search.replace("%7C", "|").replace("%7c", "|");
+            let (system, value) = search.split_once('|')?;
+            let identifier = Identifier {
+                system: Some(system.into()),
+                value: Some(value.into()),
+                ..Identifier::default()
+            };
+            let is_plain = !search.contains(['&', ',', '%', '+', '\\']);
+            return is_plain.then_some(Target::Identified(identifier));
+        }
+        let (before, id) = url.split("/_history/").next()?.rsplit_once('/')?;
+        let server = match before {
+            "Patient" | "/Patient" => None,
+            _ => Some(before.strip_suffix("/Patient")?),
+        };
+        let is_plain = is_resource_id(id) && !url.contains(['?', '#']);
+        is_plain.then_some(Target::Resource { server, id })
     }
 
     /// The id in `Patient/7`, `https://ehr.example/Patient/7` or `Patient/7/_history/2`.
@@ -310,7 +371,7 @@ impl Reference {
     }
 }
 
-#[derive(Clone, Deserialize)]
+#[derive(Clone, PartialEq, Deserialize)]
 pub(crate) struct Concept {
     #[serde(default)]
     coding: Vec<Coding>,
@@ -353,13 +414,13 @@ pub(crate) fn printable(name: &str) -> String {
         .collect()
 }
 
-#[derive(Clone, Deserialize)]
+#[derive(Clone, PartialEq, Deserialize)]
 struct Coding {
     system: Option<String>,
     code: Option<String>,
 }
 
-#[derive(Deserialize)]
+#[derive(PartialEq, Deserialize)]
 pub(crate) struct Quantity {
     /// With a `comparator`, as in "<0.01", this is the assay's limit, which is the best value that
     /// there is.

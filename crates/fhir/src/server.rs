@@ -10,7 +10,7 @@ use crate::bulk::{Labels, MISFILED, Skip, Skipped};
 use crate::chart::Readings;
 use crate::identity::Located;
 use crate::mapping::Mapping;
-use crate::resources::{Observation, Patient, Resource, printable};
+use crate::resources::{Observation, Patient, Resource, is_resource_id, printable};
 use crate::version::{Deletions, Envelope, Version};
 
 /// The newest version of a labelled Encounter.
@@ -66,6 +66,9 @@ impl<'a> Server<'a> {
         match resource {
             Resource::Patient(patient) => {
                 let id = patient.id.clone().ok_or("this Patient has no id")?;
+                if !is_resource_id(&id) {
+                    return Err("a Patient's id may have no `|` and no outer spaces".into());
+                }
                 self.register(id, patient, version)?;
             }
             Resource::Encounter(encounter) => {

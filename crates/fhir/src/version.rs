@@ -7,6 +7,8 @@ use std::sync::Arc;
 use jiff::Timestamp;
 use serde::Deserialize;
 
+use crate::resources::is_withdrawn;
+
 /// Where one version of a resource was read, and what is known of its age.
 #[derive(Clone)]
 pub(crate) struct Version {
@@ -36,20 +38,42 @@ impl Version {
         }
     }
 
-    /// Whether this takes the place of a version that was read before it. The server's times decide
-    /// if both have one, and otherwise the order of the exports.
+    /// Whether this takes the place of a version that was read before it.
     pub fn supersedes(&self, earlier: &Self) -> Result<bool, String> {
-        match self.updated.zip(earlier.updated) {
-            Some((this, that)) if this != that => Ok(this > that),
-            _ if self.export != earlier.export => Ok(true),
-            _ if self.is_withdrawn || earlier.is_withdrawn => Ok(self.is_withdrawn),
-            _ if self.text == earlier.text => Ok(false),
-            _ => Err(format!(
+        let age = |version: &Self| Age {
+            updated: version.updated,
+            export: version.export,
+            is_withdrawn: version.is_withdrawn,
+        };
+        let is_repeat = (self.text == earlier.text).then_some(false);
+        age(self).supersedes(age(earlier)).or(is_repeat).ok_or_else(|| {
+            format!(
                 "{}, line {} has another version of this resource, and meta.lastUpdated does not \
                  say which is newer; name each export by itself, oldest first",
                 earlier.path.display(),
                 earlier.line
-            )),
+            )
+        })
+    }
+}
+
+/// What orders the versions of a resource, in exports and in a CDS Hooks call alike.
+#[derive(Clone, Copy)]
+pub(crate) struct Age {
+    pub updated: Option<Timestamp>,
+    pub export: usize,
+    pub is_withdrawn: bool,
+}
+
+impl Age {
+    /// Whether this takes the place of a version that was read before it, if that can be told. The
+    /// server's times decide if both have one, and otherwise the order of the exports.
+    pub fn supersedes(self, earlier: Self) -> Option<bool> {
+        match self.updated.zip(earlier.updated) {
+            Some((this, that)) if this != that => Some(this > that),
+            _ if self.export != earlier.export => Some(true),
+            _ if self.is_withdrawn || earlier.is_withdrawn => Some(self.is_withdrawn),
+            _ => None,
         }
     }
 }
@@ -75,8 +99,7 @@ impl Envelope {
     }
 
     pub fn is_withdrawn(&self) -> bool {
-        let status = self.status.as_ref().and_then(|status| status.as_str());
-        matches!(status, Some("entered-in-error" | "cancelled"))
+        is_withdrawn(self.status.as_ref().and_then(|status| status.as_str()))
     }
 }
 

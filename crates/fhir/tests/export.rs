@@ -3,7 +3,7 @@
 use std::fs;
 
 use serde_json::{Value, json};
-use tamsin_fhir::{DEFAULT_MAPPING, Mapping, read_export};
+use tamsin_fhir::{DEFAULT_MAPPING, Mapping, Naming, read_export};
 use tamsin_records::{Columns, MEASUREMENTS};
 
 const HEALTHY: &str = "patient_id,encounter_id,sepsis_onset\np1,e1,\n";
@@ -50,7 +50,7 @@ fn read(mapping: &Mapping, labels: &str, observations: &[Value]) -> Result<Vec<S
         .and_then(|()| fs::write(&labels_file, labels))
         .expect("the folder is writable");
     let shorten = |error: String| error.replace(&format!("{}/", dir.path().display()), "");
-    let export = read_export(&[vec![export]], &labels_file, mapping)
+    let export = read_export(&[vec![export]], &labels_file, mapping, &Naming::default())
         .map_err(|error| shorten(error.to_string()))?;
     let rows = export.stays.iter().flat_map(|stay| &stay.rows);
     let rows = rows.filter(|row| row.has_values()).map(|row| {

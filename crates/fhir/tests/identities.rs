@@ -3,7 +3,7 @@
 use std::fs;
 
 use serde_json::{Value, json};
-use tamsin_fhir::{Mapping, read_export};
+use tamsin_fhir::{Mapping, Naming, read_export};
 
 /// Each Patient's ids and identifiers, and then what was left out.
 #[track_caller]
@@ -18,14 +18,21 @@ fn check(patients: Value, expected: &[&str]) {
     fs::write(&export, lines)
         .and_then(|()| fs::write(&labels, "patient_id,encounter_id,sepsis_onset\n"))
         .expect("the folder is writable");
-    let export =
-        read_export(&[vec![export]], &labels, &Mapping::default()).expect("the export is valid");
+    let naming = Naming {
+        given_id_system: Some("https://ehr.example".into()),
+        renamed: [("mrn".into(), "mrn".into())].into(),
+        ..Naming::default()
+    };
+    let export = read_export(&[vec![export]], &labels, &Mapping::default(), &naming)
+        .expect("the export is valid");
 
     let identities = export.identities.into_iter().map(|identity| {
-        let identifiers = identity.identifiers.iter();
-        let identifiers = identifiers.map(|id| format!("{}|{}", id.system, id.value));
-        let all = [identity.id].into_iter().chain(identity.same_as);
-        Vec::from_iter(all.chain(identifiers)).join(" ")
+        let others = identity.same_as.iter().chain(&identity.identifiers);
+        let others = others.map(|id| match id.system == naming.id_system() {
+            true => id.value.clone(),
+            false => format!("{}|{}", id.system, id.value),
+        });
+        Vec::from_iter([identity.id.clone()].into_iter().chain(others)).join(" ")
     });
     let doubts = export.doubts.iter();
     let doubts = doubts.map(|((doubt, system), count)| format!("{count} {doubt:?} {system}"));
@@ -84,7 +91,7 @@ fn merges_and_referrals_link_and_see_also_does_not() {
             {"type": "replaces", "other": {"identifier": mrn("1")}},
             {"type": "seealso", "other": {"identifier": mrn("2")}},
         ]}]),
-        &["a b c d mrn|1", "1 OtherServer "],
+        &["a b c d mrn|1", "1 OtherServer https://elsewhere.example"],
     );
 }
 
@@ -124,5 +131,41 @@ fn one_identifier_joins_only_patients_who_are_plainly_one_person() {
             "h",
             "4 Shared mrn",
         ],
+    );
+}
+
+#[test]
+fn a_link_to_a_placeholder_or_a_relative_joins_nobody() {
+    let relative = json!({"type": "RelatedPerson", "identifier": mrn("1")});
+    check(
+        json!([
+            {"id": "a", "link": [link("refer", "Patient/null")]},
+            {"id": "b", "link": [link("refer", "Patient/null"), {"type": "refer", "other": relative}]},
+        ]),
+        &["a", "b", "2 Placeholder ", "1 UnreadLink "],
+    );
+}
+
+#[test]
+fn charts_that_are_merged_through_others_may_share_a_number() {
+    let by_number = json!({"type": "replaced-by", "other": {"identifier": mrn("3")}});
+    check(
+        json!([
+            {"id": "a", "identifier": [mrn("1")], "link": [link("replaced-by", "Patient/b")]},
+            {"id": "b", "link": [by_number]},
+            {"id": "c", "identifier": [mrn("1"), mrn("3")]},
+        ]),
+        &["a b mrn|1", "b mrn|3", "c mrn|1 mrn|3"],
+    );
+}
+
+#[test]
+fn a_merge_by_a_temporary_number_is_in_doubt() {
+    check(
+        json!([
+            {"id": "a", "identifier": [{"system": "mrn", "value": "1", "use": "temp"}]},
+            {"id": "b", "link": [{"type": "replaces", "other": {"identifier": mrn("1")}}]},
+        ]),
+        &["a", "b", "1 Temporary mrn", "1 AmbiguousLink mrn"],
     );
 }

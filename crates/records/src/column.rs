@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use crate::{MEASUREMENTS, PatientId, Row};
+use crate::{MEASUREMENTS, PatientId, Row, is_padded};
 
 pub(crate) const NAME_BYTES_MAX: usize = 24;
 pub(crate) type Name = arrayvec::ArrayString<NAME_BYTES_MAX>;
@@ -44,6 +44,8 @@ pub enum Fault {
     NotText,
     #[error("must be at most {} bytes", crate::PatientId::BYTES_MAX)]
     TooLong,
+    #[error("must not begin or end with a space or an invisible character")]
+    Padded,
     #[error("must be a number")]
     NotNumber,
     #[error("must be finite")]
@@ -95,12 +97,17 @@ impl Column {
         }
     }
 
-    /// Checks an id in this column.
-    pub(crate) fn id(self, cell: &[u8]) -> Result<&str, Fault> {
-        match cell {
-            [] => Err(Fault::Empty),
-            _ if self == Self::Patient && PatientId::is_too_long(cell) => Err(Fault::TooLong),
-            _ => str::from_utf8(cell).map_err(|_| Fault::NotText),
+    /// Checks an id in this column. In a prediction it names nobody, so it may be padded.
+    pub(crate) fn id(self, cell: &[u8], labels: Labels) -> Result<&str, Fault> {
+        let is_patient = self == Self::Patient;
+        match str::from_utf8(cell) {
+            Ok("") => Err(Fault::Empty),
+            _ if is_patient && PatientId::is_too_long(cell) => Err(Fault::TooLong),
+            Ok(id) if is_patient && labels == Labels::Required && is_padded(id) => {
+                Err(Fault::Padded)
+            }
+            Ok(id) => Ok(id),
+            Err(_) => Err(Fault::NotText),
         }
     }
 

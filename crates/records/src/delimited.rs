@@ -79,8 +79,8 @@ fn scan<E: From<Error>>(
         let (mut patient, mut encounter) = (psv_patient.unwrap_or_default(), PSV_ENCOUNTER);
         for (&column, cell) in columns.iter().zip(&cells) {
             match column {
-                Column::Patient => column.id(cell).map(|id| patient = id),
-                Column::Encounter => column.id(cell).map(|id| encounter = id),
+                Column::Patient => column.id(cell, schema.labels).map(|id| patient = id),
+                Column::Encounter => column.id(cell, schema.labels).map(|id| encounter = id),
                 Column::Measurement(index) | Column::Further(index, _)
                     if schema.whole_stays && cell == WITHDRAWN =>
                 {

@@ -49,6 +49,8 @@ pub enum Error {
     NoHours,
     #[error("expected a file named *.csv, *.parquet or *.psv")]
     UnknownFormat,
+    #[error("{0} is no .csv, .parquet or .psv file; unpack or convert it, or else move it away")]
+    Unread(std::path::PathBuf),
     #[error(transparent)]
     Io(#[from] std::io::Error),
 }

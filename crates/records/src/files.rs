@@ -1,6 +1,7 @@
 //! Records in files and folders.
 
 use std::collections::{HashMap, HashSet};
+use std::ffi::OsStr;
 use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
 use std::path::{Path, PathBuf};
@@ -26,19 +27,31 @@ fn kind(path: &Path) -> Option<Kind> {
     }
 }
 
+/// Whether `path` looks like records in a form that is not read, such as `icu.csv.gz` or `icu.zip`.
+fn is_unread_table(path: &Path) -> bool {
+    const UNREAD: [&str; 12] = [
+        "7z", "bz2", "gz", "lz4", "ndjson", "tar", "tgz", "tsv", "xlsx", "xz", "zip", "zst",
+    ];
+    let is_unread = |found: &OsStr| UNREAD.iter().any(|name| found.eq_ignore_ascii_case(name));
+    path.extension().is_some_and(is_unread)
+}
+
 /// `path` itself if it is a file; otherwise the files of records anywhere below it, in order of
-/// name.
+/// name. Links are followed, and an archive or a table of another format refuses the folder.
 pub fn list_files(path: &Path) -> Result<Vec<PathBuf>, Error> {
     if !path.metadata()?.is_dir() {
         return Ok(vec![path.to_owned()]);
     }
     let mut files = Vec::new();
     for entry in path.read_dir()? {
-        let entry = entry?;
-        if entry.file_type()?.is_dir() {
-            files.extend(list_files(&entry.path())?);
-        } else if kind(&entry.path()).is_some() {
-            files.push(entry.path());
+        let path = entry?.path();
+        // A link that leads nowhere is an error, since it may be to a disk that is not mounted.
+        if path.metadata()?.is_dir() {
+            files.extend(list_files(&path)?);
+        } else if kind(&path).is_some() {
+            files.push(path);
+        } else if is_unread_table(&path) {
+            return Err(Error::Unread(path));
         }
     }
     files.sort();
@@ -59,7 +72,7 @@ pub fn scan<E: From<Error>>(
         Kind::Psv => {
             let name = path.file_stem().unwrap_or_default().as_encoded_bytes();
             let patient = Column::Patient
-                .id(name)
+                .id(name, schema.labels)
                 .map_err(|fault| fault.at(1, Column::Patient))?;
             delimited::scan_psv(file, patient, schema, &mut sink)
         }

@@ -28,7 +28,9 @@ pub use self::files::{check_files, list_files, read_file, scan};
 pub use self::panics::{contain_panic, contain_panics_of_this_thread, panic_is_contained};
 pub use self::parquet::{ParquetWriter, rehearse_parquet};
 pub use self::question::{Question, parse_question, to_question};
-pub use self::record::{MEASUREMENT_COUNT, MEASUREMENTS, PatientId, Record, Row, Stay};
+pub use self::record::{
+    MEASUREMENT_COUNT, MEASUREMENTS, PatientId, Record, Row, Stay, is_invisible, is_padded,
+};
 pub use self::schema::{Columns, DeclarationError, FURTHER_MAX, Schema};
 pub use self::screening::{Doubt, Doubts, GAP_HOURS, screen};
 

@@ -142,6 +142,11 @@ impl PatientId {
         }
     }
 
+    /// Whether its value has outer spaces; see [`is_padded`].
+    pub fn is_padded(&self) -> bool {
+        is_padded(&self.0)
+    }
+
     /// The id itself, for hashing it or for sending it to the hospital's own site.
     pub fn expose(&self) -> &str {
         &self.0
@@ -152,4 +157,20 @@ impl fmt::Debug for PatientId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("PatientId(..)")
     }
+}
+
+/// Whether the value of `id` begins or ends with a space or an invisible character. People and
+/// spreadsheets drop those, so the id would name another patient than it appears to.
+#[inline]
+pub fn is_padded(id: &str) -> bool {
+    let is_padding = |c: char| !c.is_ascii_graphic() && (c.is_whitespace() || is_invisible(c));
+    let value = id.split_once('|').map_or(id, |(_, value)| value);
+    value.starts_with(is_padding) || value.ends_with(is_padding)
+}
+
+/// Control characters, and those that hide or reorder the text around them.
+pub fn is_invisible(c: char) -> bool {
+    c.is_control()
+        || matches!(c, '\u{200b}' | '\u{200e}' | '\u{200f}' | '\u{feff}')
+        || matches!(c, '\u{2028}'..='\u{202e}' | '\u{2060}'..='\u{206f}')
 }

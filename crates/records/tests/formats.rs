@@ -186,7 +186,7 @@ fn stays() -> impl Strategy<Value = Vec<Stay>> {
             label: Some(label),
         };
         let stay = |(id, rows): (String, Vec<_>)| Stay {
-            patient: PatientId::new(&id).unwrap(),
+            patient: PatientId::new(format!("<{id}>")).unwrap(),
             encounter: id,
             rows: (0..).zip(rows).map(row).collect(),
         };

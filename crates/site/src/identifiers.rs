@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use tamsin_protocol::systems::{Declaration, Meaning};
-use tamsin_protocol::{ConfigChange, Identifier, Pseudonym, Tag};
+use tamsin_protocol::{ConfigChange, Identifier, Preview, Pseudonym, Tag};
 use tamsin_records::PatientId;
 use tokio::task::coop::consume_budget;
 
@@ -30,6 +30,7 @@ impl Site {
     /// or a link. A system that it is the first to use can have no form declared afterwards.
     pub async fn identify(&self, ids: &[PatientId]) -> Result<Vec<Pseudonym>, Error> {
         let identified = self.check_or_catch_up(ids).await?;
+        self.refuse_new_padding(ids, &identified.pseudonyms).await?;
         if identified.undeclared.is_empty() {
             return Ok(identified.pseudonyms);
         }
@@ -50,7 +51,35 @@ impl Site {
         }
     }
 
-    /// The same for a question, which leaves nothing in the ledger.
+    /// Earlier releases stored ids with outer spaces, and those must stay erasable. Any other
+    /// padded id is a slip, whose erasure would find nobody while its patient is held.
+    async fn refuse_new_padding(
+        &self,
+        ids: &[PatientId],
+        pseudonyms: &[Pseudonym],
+    ) -> Result<(), Error> {
+        let rows = Vec::from_iter((0..ids.len()).filter(|&row| ids[row].is_padded()));
+        let padded = Vec::from_iter(rows.iter().map(|&row| pseudonyms[row]));
+        let are_known = self.are_known(&padded).await?;
+        match rows
+            .into_iter()
+            .zip(are_known)
+            .find(|(_, is_known)| !is_known)
+        {
+            None => Ok(()),
+            Some((row, _)) => Err(Refused(row, Refusal::Padded).into()),
+        }
+    }
+
+    /// Whether the ledger has each of these as held, linked or erased.
+    pub async fn are_known(&self, pseudonyms: &[Pseudonym]) -> Result<Vec<bool>, Error> {
+        let (persons, _) = self.preview(pseudonyms).await?;
+        let is_known =
+            |person: &Preview| person.holders > 0 || person.identifiers > 1 || person.erased;
+        Ok(persons.iter().map(is_known).collect())
+    }
+
+    /// The pseudonyms of `ids` for a question, which leaves nothing in the ledger.
     pub async fn identify_for_lookup(&self, ids: &[PatientId]) -> Result<Vec<Pseudonym>, Error> {
         Ok(self.check_or_catch_up(ids).await?.pseudonyms)
     }

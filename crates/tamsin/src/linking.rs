@@ -7,11 +7,14 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use tamsin_client::shapes::{IDS_MAX, LinkReply};
+use tamsin_client::shapes::{IDS_MAX, LinkReply, Systems as KnownSystems};
 use tamsin_client::{Client, Error, retry};
 use tamsin_protocol::PERSON_IDENTIFIERS_MAX;
+use tamsin_protocol::systems::Meaning;
 use tamsin_records::PatientId;
+use tamsin_site::Checker;
 
+use crate::exit::Exit;
 use crate::target::PATIENCE;
 
 /// However many ids each has, this many people fit in one request.
@@ -70,20 +73,34 @@ impl Systems {
     pub fn is_empty(&self) -> bool {
         self.renamed.is_empty() && self.ignored.is_empty()
     }
+}
 
-    /// Drops the ids of ignored systems, and renames the systems of the others.
-    pub fn apply(&self, persons: &mut [Person]) {
-        let renamed: BTreeMap<_, _> = self.renamed.iter().cloned().collect();
-        let is_ignored = |id: &Id| (id.system.iter()).any(|system| self.ignored.contains(system));
-        for Person { ids, .. } in persons {
-            ids.retain(|id| !is_ignored(id));
-            for system in ids.iter_mut().flat_map(|id| &mut id.system) {
-                if let Some(ours) = renamed.get(system) {
-                    system.clone_from(ours);
-                }
-            }
+/// The forms of each declared system.
+pub fn forms(known: &KnownSystems) -> BTreeMap<&str, Vec<Checker>> {
+    let mut forms: BTreeMap<&str, Vec<Checker>> = BTreeMap::new();
+    for declared in &known.declared {
+        let meaning = declared.clone().to_ledger().map(|entry| entry.meaning);
+        if let Some(Meaning::System(form)) = meaning {
+            forms
+                .entry(&declared.name)
+                .or_default()
+                .push(Checker::new(form));
         }
     }
+    forms
+}
+
+/// Fails with code 4 unless all the links that `reply` answers are in force.
+pub fn require_in_force(reply: &LinkReply) -> Result<()> {
+    let (drafts, withdrawn) = (reply.drafts.len(), reply.withdrawn.len());
+    ensure!(
+        drafts + withdrawn == 0,
+        Exit::NeedsAttention(format!(
+            "not all links are in force: {drafts} wait as drafts for the privacy office, and \
+             {withdrawn} people were NOT linked, because a link of theirs was withdrawn"
+        ))
+    );
+    Ok(())
 }
 
 /// The people who have more than one id, ready to send.

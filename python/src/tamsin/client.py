@@ -40,11 +40,17 @@ class Unavailable(TamsinError):
 
 
 class ApprovalRequired(TamsinError):
-    """Not requested: the list waits as `draft` until another person approves it."""
+    """Not requested: the list waits in `drafts` until another person approves each of them.
 
-    def __init__(self, reason: str, draft: str) -> None:
+    A list of over 50,000 goes in parts, each with a draft of its own, and `draft` is the first.
+    `erasures` has the ids of those that needed no approval, and so were requested.
+    """
+
+    def __init__(self, reason: str, drafts: Sequence[str], erasures: Sequence[str] = ()) -> None:
         super().__init__(reason)
-        self.draft = draft
+        self.draft = drafts[0]
+        self.drafts = list(drafts)
+        self.erasures = list(erasures)
 
 
 @dataclass(frozen=True)
@@ -192,8 +198,24 @@ class Client:
         """Asks for patients to be erased, and waits. After a `TimeoutError` the requests still stand."""
         if isinstance(patient_ids, str):
             raise TypeError("patient_ids must be a list of ids, not one id")
-        receipts = self._in_batches("/v1/erasures", "patient_ids", patient_ids, reference=reference)
-        return self.wait([receipt["id"] for receipt in receipts], state=wait, timeout=timeout)
+        patients = list(patient_ids)
+        ids: list[str] = []
+        drafts: list[str] = []
+        for start in range(0, len(patients), _MAX_IDS):
+            request = {"patient_ids": patients[start : start + _MAX_IDS], "reference": reference}
+            try:
+                reply = self._call("POST", "/v1/erasures", json=request).json()
+                ids += [receipt["id"] for receipt in reply["erasures"]]
+            except ApprovalRequired as waiting:
+                drafts += waiting.drafts
+            except (TamsinError, requests.RequestException) as error:
+                error.add_note(f"Row 1 of that request was patient_ids[{start}]. No later request was sent.")
+                raise
+        if drafts:
+            waiting_as = " and draft ".join(drafts)
+            reason = f"{len(patients) - len(ids)} need a second person, and wait as draft {waiting_as}"
+            raise ApprovalRequired(reason, drafts, ids)
+        return self.wait(ids, state=wait, timeout=timeout)
 
     def preview(self, patient_ids: Sequence[str]) -> list[Forecast]:
         """What erasing each would find. It requests nothing, and goes in the site's audit trail."""
@@ -258,12 +280,12 @@ class Client:
         ]
 
     def wait(self, ids: Sequence[str], *, state: State = "complete", timeout: float = 600) -> list[Erasure]:
-        """Returns once every erasure has reached `state`."""
+        """Returns once every erasure has reached `state`. For "complete", so have those in its `unfinished`."""
         for _ in _polls(timeout):
             erasures = [erasure for erasure in self.erasures(ids) if erasure]
             if len(erasures) < len(ids):
                 raise TamsinError("there is no such erasure")
-            behind = [erasure for erasure in erasures if _STATES.index(erasure.state) < _STATES.index(state)]
+            behind = [erasure for erasure in erasures if not _has_reached(erasure, state)]
             if not behind:
                 return erasures
         sites = sorted({site for erasure in behind for site in erasure.waiting_for})
@@ -297,15 +319,11 @@ class Client:
                 return
         raise TimeoutError(f"{status['site']} has not settled: {status['trouble'] or 'it is still training'}")
 
-    def _in_batches(
-        self, route: str, key: str, ids: Sequence[str], reply: str = "erasures", **fields: Any
-    ) -> list[Any]:
+    def _in_batches(self, route: str, key: str, ids: Sequence[str], reply: str = "erasures") -> list[Any]:
         ids = list(ids)
         batches = (ids[start : start + _MAX_IDS] for start in range(0, len(ids), _MAX_IDS))
         return [
-            item
-            for batch in batches
-            for item in self._call("POST", route, json={key: batch, **fields}).json()[reply]
+            item for batch in batches for item in self._call("POST", route, json={key: batch}).json()[reply]
         ]
 
     def _send_links(self, route: str, persons: Iterable[Sequence[str]]) -> Iterator[tuple[int, Any]]:
@@ -346,7 +364,7 @@ class Client:
             is_problem = reply.headers.get("Content-Type") == "application/problem+json"
             reason = reply.json()["detail"] if is_problem else f"HTTP {reply.status_code}"
             if is_problem and "draft" in reply.json():
-                raise ApprovalRequired(reason, reply.json()["draft"])
+                raise ApprovalRequired(reason, [reply.json()["draft"]])
             if reply.status_code != 503:
                 raise TamsinError(reason)
             time.sleep(float(reply.headers.get("Retry-After", 0)))
@@ -364,6 +382,12 @@ def verify(certificate: bytes, trust: str | Path, *, program: str | Path = "tams
     if done.returncode != 0:
         raise TamsinError(done.stderr.decode().strip())
     return done.stdout.decode()
+
+
+def _has_reached(erasure: Erasure, state: State) -> bool:
+    if state == "complete" and erasure.unfinished:
+        return False
+    return _STATES.index(erasure.state) >= _STATES.index(state)
 
 
 def _warnings(reply: Any) -> list[RiskWarning]:

@@ -56,3 +56,13 @@ pub fn read(
     let spelt = system.map_or_else(|| value.into(), |system| format!("{system}|{value}"));
     PatientId::new(spelt).ok_or("the id must have 1 to 128 bytes")
 }
+
+/// `id` with the spaces that its `cell` has around its value, if there are any.
+pub fn padded(id: &PatientId, cell: &str) -> Option<PatientId> {
+    let ((system, trimmed), (_, value)) = (id.split(), split(cell));
+    match system {
+        _ if value == trimmed => None,
+        Some(system) => PatientId::new(format!("{system}|{value}")),
+        None => PatientId::new(value),
+    }
+}

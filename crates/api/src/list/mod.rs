@@ -30,6 +30,8 @@ const LINE_BYTES_MAX: usize = 64 << 10;
 pub(crate) struct Reading {
     /// Each with its line.
     pub ids: Vec<(u64, PatientId)>,
+    /// Those of `ids` that had spaces around them, with the spaces. Earlier releases stored ids so.
+    pub padded: Vec<(u64, PatientId)>,
     pub unused_columns: Vec<String>,
     pub faults: Vec<ListFault>,
 }
@@ -75,8 +77,9 @@ impl Reading {
             }
         }
         let mut titles = value::Titles::default();
+        let column = layout.as_ref().map_or(0, |(_, id, _)| *id);
+        let mut untrimmed = text::untrimmed_rows(text);
         while let Some((line, cells)) = rows.next() {
-            let column = layout.as_ref().map_or(0, |(_, id, _)| *id);
             let below = rows
                 .peek()
                 .and_then(|(_, row)| row.as_ref().ok()?.get(column));
@@ -98,6 +101,9 @@ impl Reading {
             match cells.map_err(fault).and_then(read) {
                 Ok((id, is_words)) => {
                     titles.see(line, is_words, &mut self.faults);
+                    let row = untrimmed.find(|(number, _)| *number == line);
+                    let padded = row.and_then(|(_, row)| id::padded(&id, row.ok()?.get(column)?));
+                    self.padded.extend(padded.map(|padded| (line, padded)));
                     self.ids.push((line, id));
                 }
                 Err(fault) => self.faults.push(fault),

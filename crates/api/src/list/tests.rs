@@ -303,3 +303,19 @@ fn a_common_heading_that_is_also_a_systems_name_is_refused() {
         check_with(&names, &[], file.as_bytes(), &[expected]);
     }
 }
+
+#[test]
+fn an_id_with_outer_spaces_is_also_read_as_a_load_once_stored_it() {
+    let file = b"hospital,patient_id\nsite-2,101200  \n  ,\nsite-2,101201\nsite-1, 101202\n,site-3|101203 \n";
+    let Reading { ids, padded, .. } = read(file, &local(), &[]);
+    assert_eq!(ids.len(), 4);
+    let padded = Vec::from_iter(padded.iter().map(|(line, id)| (*line, id.expose())));
+    assert_eq!(
+        padded,
+        [
+            (2, "site-2|101200  "),
+            (5, "site-1| 101202"),
+            (6, "site-3|101203 ")
+        ]
+    );
+}

@@ -29,13 +29,22 @@ pub type Cells<'a> = Result<Vec<Cow<'a, str>>, &'static str>;
 
 /// The rows that are not empty, each with the number of its line.
 pub fn rows(text: &str) -> impl Iterator<Item = (u64, Cells<'_>)> {
+    rows_with(text, str::trim)
+}
+
+/// The same rows, with the spaces that are around each cell without quotation marks.
+pub fn untrimmed_rows(text: &str) -> impl Iterator<Item = (u64, Cells<'_>)> {
+    rows_with(text, |cell| cell)
+}
+
+fn rows_with(text: &str, trim: fn(&str) -> &str) -> impl Iterator<Item = (u64, Cells<'_>)> {
     let mut lines = lines(text).peekable();
     let delimiter = delimiter(lines.peek().map_or("", |&(_, line)| line));
     // Excel reads, and some programs write, a first line such as `sep=;`.
     lines.next_if(|(_, line)| line.trim_end_matches(' ').strip_suffix(delimiter) == Some("sep="));
     let is_empty = |cells: &Vec<Cow<str>>| cells.iter().all(|cell| cell.is_empty());
     lines
-        .map(move |(number, line)| (number, cells(line, delimiter)))
+        .map(move |(number, line)| (number, cells(line, delimiter, trim)))
         .filter(move |(_, cells)| !cells.as_ref().is_ok_and(is_empty))
 }
 
@@ -58,8 +67,9 @@ pub fn lines(text: &str) -> impl Iterator<Item = (u64, &str)> {
         .filter(move |(_, line)| !line.chars().all(is_filling))
 }
 
-/// The cells of a line, without their quotation marks and the spaces outside those.
-fn cells(line: &str, delimiter: char) -> Cells<'_> {
+/// The cells of a line, without their quotation marks and the spaces outside those. A cell that
+/// has none goes through `trim`.
+fn cells(line: &str, delimiter: char, trim: fn(&str) -> &str) -> Cells<'_> {
     let is_padding = |c: char| c.is_whitespace() && c != delimiter;
     let (mut cells, mut rest) = (Vec::new(), line);
     loop {
@@ -67,7 +77,7 @@ fn cells(line: &str, delimiter: char) -> Cells<'_> {
             Some(quoted) => unquote(quoted)?,
             None => {
                 let (bare, after) = rest.split_at(rest.find(delimiter).unwrap_or(rest.len()));
-                (bare.trim().into(), after)
+                (trim(bare).into(), after)
             }
         };
         cells.push(cell);

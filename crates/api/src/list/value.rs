@@ -2,8 +2,7 @@
 
 use tamsin_client::shapes::ListFault;
 use tamsin_fhir::is_placeholder;
-
-use crate::reference::is_invisible;
+use tamsin_records::{is_invisible, is_padded};
 
 /// Why `value`, which is an id without its system, cannot be trusted to be one.
 pub fn objection(value: &str) -> Option<&'static str> {
@@ -13,7 +12,7 @@ pub fn objection(value: &str) -> Option<&'static str> {
         "the id has a separator or a quotation mark in it, so it may be several cells"
     } else if value.contains(|c| is_invisible(c) || c == char::REPLACEMENT_CHARACTER) {
         "the id has a character that is invisible, or is not UTF-8"
-    } else if value.trim() != value {
+    } else if is_padded(value) {
         "the id begins or ends with a space"
     } else if is_reformatted_number(value) {
         "a spreadsheet has rewritten the id as a number; export the column as text"

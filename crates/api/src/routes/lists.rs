@@ -15,10 +15,14 @@ use utoipa::IntoParams;
 use crate::app::App;
 use crate::extract::{Params, Upload};
 use crate::list::{self, Names, Reading};
+use crate::pools;
 use crate::problem::{Refusal, Result};
 
 /// About how much more memory a list takes once it is read.
 const WEIGHT: usize = 6;
+
+/// This many are checked at a time, on the threads that serve predictions.
+const PADDED_AT_ONCE: usize = 2_000;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -52,10 +56,33 @@ pub async fn read(
         if bytes.is_empty() {
             return Err(Refusal::Malformed("the list is empty".into()));
         }
-        let reading = list::read(bytes, &names, &Vec::from_iter(ignore.split(',')));
-        Ok(Json(checked(reading, &systems)).into_response())
+        Ok(list::read(
+            bytes,
+            &names,
+            &Vec::from_iter(ignore.split(',')),
+        ))
     });
-    Ok(reading.await?.0)
+    let (mut reading, _room) = reading.await?;
+    add_padded(&app, &mut reading, &systems).await?;
+    Ok(pools::urgent(move || Json(checked(reading, &systems)).into_response()).await)
+}
+
+/// A line also names the patient who is stored under its very bytes, outer spaces included.
+async fn add_padded(app: &App, reading: &mut Reading, systems: &Systems) -> Result<()> {
+    let padded = std::mem::take(&mut reading.padded);
+    for some in padded.chunks(PADDED_AT_ONCE) {
+        let possible = some
+            .iter()
+            .filter(|(_, id)| systems.objection(id).is_none());
+        let (lines, ids): (Vec<u64>, Vec<PatientId>) = possible.cloned().unzip();
+        let pseudonyms = app.site.identify_for_lookup(&ids).await?;
+        let are_known = app.site.are_known(&pseudonyms).await?;
+        let found = lines.into_iter().zip(ids).zip(are_known);
+        reading
+            .ids
+            .extend(found.filter_map(|(id, is_known)| is_known.then_some(id)));
+    }
+    Ok(())
 }
 
 /// Checks each id against its system's form, and leaves out repeats.
@@ -72,6 +99,7 @@ fn checked(reading: Reading, systems: &Systems) -> PatientList {
             None => {}
         }
     }
+    patients.sort_by_key(|patient| patient.line);
     if !faults.is_empty() {
         faults.sort_by_key(|fault| fault.line);
         patients.clear();

@@ -63,7 +63,7 @@ pub struct StaysOptions {
 /// Each stay takes the place of the stored one. Several rows of one hour are its versions, oldest
 /// first, and the last counts unless it has no value. A stored value is changed or removed only if
 /// the stay has all its versions since the first, or in CSV the word `withdrawn` in that cell. Any
-/// other stay is left as it was and listed in `refused`, as is one whose encounter is or was stored
+/// other stay is left as it was and listed in `refused`, as is one whose encounter this route has stored
 /// under another patient. The other stays are loaded. A load that can remove values is in the audit
 /// trail before it acts.
 #[utoipa::path(

@@ -91,7 +91,7 @@ fn scan<E: From<Error>>(
                     schema.labels,
                 )?;
             }
-            run.drain(sink)?;
+            run.drain(schema.labels, sink)?;
             left -= count;
         }
     }
@@ -153,13 +153,14 @@ impl Run {
 
     fn drain<E: From<Error>>(
         &mut self,
+        labels: Labels,
         sink: &mut impl FnMut(Record) -> Result<(), E>,
     ) -> Result<(), E> {
         for ((patient, encounter), row) in
             self.patients.iter().zip(&self.encounters).zip(&self.rows)
         {
-            let patient = id(patient, Column::Patient, self.first)?;
-            let encounter = id(encounter, Column::Encounter, self.first)?;
+            let patient = id(patient, Column::Patient, labels, self.first)?;
+            let encounter = id(encounter, Column::Encounter, labels, self.first)?;
             sink(Record {
                 patient,
                 encounter,
@@ -171,9 +172,9 @@ impl Run {
     }
 }
 
-fn id(cell: &Cell, column: Column, row: u64) -> Result<&str, Error> {
+fn id(cell: &Cell, column: Column, labels: Labels, row: u64) -> Result<&str, Error> {
     match cell {
-        Cell::Text(bytes) => column.id(bytes.data()),
+        Cell::Text(bytes) => column.id(bytes.data(), labels),
         Cell::Null => Err(Fault::Empty),
         Cell::Number(_) | Cell::Other => Err(Fault::NotText),
     }

@@ -22,6 +22,11 @@ pub(crate) enum Refusal {
     UnknownSystem,
     #[error("the id has no value after its `|`")]
     NoValue,
+    #[error(
+        "the id begins or ends with a space or an invisible character, and no hospital is known to \
+         hold it so"
+    )]
+    Padded,
     #[error("an id of the system {system} must {rule}")]
     Form { system: String, rule: String },
     #[error(

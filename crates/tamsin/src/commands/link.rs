@@ -1,6 +1,5 @@
 //! `tamsin link`.
 
-use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -9,11 +8,11 @@ use anyhow::{Context, Result, anyhow, ensure};
 use serde_json::json;
 use tamsin_api::list::{Names, index};
 use tamsin_client::{Client, retry};
-use tamsin_protocol::systems::Meaning;
 use tamsin_site::Checker;
 
+use crate::exit::Exit;
 use crate::ids::account;
-use crate::linking::{Id, Links, Person, Systems};
+use crate::linking::{Id, Links, Person, Systems, forms, require_in_force};
 use crate::target::{PATIENCE, Target};
 
 /// Say which identifiers are one person, from the CSV export of a master patient index
@@ -24,6 +23,8 @@ use crate::target::{PATIENCE, Target};
 /// Nothing is sent if any column or row is in doubt.
 /// A link that was withdrawn stays withdrawn if it is sent again. A link to a person who is erased erases the other identifiers too,
 /// if your token may erase; otherwise it is a draft for the privacy office.
+/// Exits with 4 if a link is a draft or stays withdrawn, or if other links still join ids after a
+/// withdrawal.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   tamsin link net/site-1 mpi.csv --system STMARY=site-2 --ignore-system INSURER
@@ -73,15 +74,24 @@ pub async fn run(args: Args) -> Result<()> {
             );
         } else {
             println!("Withdrew the links of {persons} people.");
-            for line in still_linked {
+            for line in &still_linked {
                 println!("The ids of line {line} are still one person, through other links.");
             }
         }
+        ensure!(
+            still_linked.is_empty(),
+            Exit::NeedsAttention(format!(
+                "the ids of {} lines are still one person, and erasing one would erase the other; \
+                 withdraw their other links too",
+                still_linked.len()
+            ))
+        );
+        Ok(())
     } else {
         let reply = links.send(&site, args.restore).await?;
         if args.json {
             let withdrawn: Vec<usize> = links.withdrawn(&reply).map(|person| person.line).collect();
-            let (erasures, drafts) = (reply.erasures, reply.drafts);
+            let (erasures, drafts) = (&reply.erasures, &reply.drafts);
             println!(
                 "{}",
                 json!({"persons": persons, "erasures": erasures, "drafts": drafts, "withdrawn": withdrawn})
@@ -89,8 +99,8 @@ pub async fn run(args: Args) -> Result<()> {
         } else {
             println!("{}", links.account(&reply));
         }
+        require_in_force(&reply)
     }
-    Ok(())
 }
 
 /// The people in the file. The command reads it, since an index may be far larger than a request.
@@ -100,17 +110,13 @@ async fn read(args: &Args, site: &Client) -> Result<Vec<Person>> {
     let known = retry(PATIENCE, || site.systems()).await?;
     let hospitals = retry(PATIENCE, || site.status()).await?.names;
     let mut meanings: Vec<(&str, &str)> = Vec::new();
-    let mut forms: BTreeMap<&str, Vec<Checker>> = BTreeMap::new();
+    let forms = forms(&known);
     for name in &known.undeclared {
         meanings.push((name, name));
     }
     for declared in &known.declared {
         let system = declared.same_as.as_ref().unwrap_or(&declared.name);
         meanings.push((&declared.name, system));
-        let meaning = declared.clone().to_ledger().map(|entry| entry.meaning);
-        if let Some(Meaning::System(form)) = meaning {
-            forms.entry(system).or_default().push(Checker::new(form));
-        }
     }
     let mut names = Names::new(meanings, known.undeclared.clone(), hospitals);
     for (theirs, ours) in &args.systems.renamed {

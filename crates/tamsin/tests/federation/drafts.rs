@@ -362,15 +362,8 @@ async fn a_withdrawn_or_cancelled_link_stays_so_until_it_is_restored() -> Result
     site.cancel_draft(&link(&feed, &["site-1|B", "B"]).await?.drafts[0])
         .await?;
 
-    assert_eq!(
-        send("--json").json()["withdrawn"],
-        serde_json::json!([1, 2])
-    );
-    assert!(
-        send("--system X=site-1")
-            .succeeds()
-            .contains("line 2: NOT linked")
-    );
+    send("--json").fails(4, r#""withdrawn":[1,2]"#);
+    send("--system X=site-1").fails(4, "line 2: NOT linked");
     assert_eq!(
         site.find(&ids(&["site-2|A", "site-2|B"])).await?,
         [None, None]

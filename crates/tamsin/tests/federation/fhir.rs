@@ -140,3 +140,205 @@ async fn nor_for_a_number_of_the_same_hospital() -> Result<()> {
     assert_eq!(holds(cluster.site(1), &["7"]).await?, [true]);
     Ok(())
 }
+
+const SERVER: &str = "https://one.example/fhir";
+const OF_SERVER: &str = "site-1 --fhir-id-system https://one.example/fhir";
+
+fn linking(mut patient: Value, kind: &str, other: Value) -> Value {
+    patient["link"] = json!([{"type": kind, "other": other}]);
+    patient
+}
+
+/// Whether site 1 holds each of these Patients of [`SERVER`].
+async fn holds_patients<const N: usize>(cluster: &Cluster, ids: [&str; N]) -> Result<Vec<bool>> {
+    let ids = ids.map(|id| format!("{SERVER}|{id}"));
+    holds(cluster.site(1), &ids.each_ref().map(String::as_str)).await
+}
+
+#[tokio::test]
+async fn a_merge_from_another_server_joins_nobody_here() -> Result<()> {
+    let cluster = hospitals("local").await?;
+    let former = "https://former.example/fhir";
+    import(
+        &cluster,
+        &format!("site-1 --fhir-id-system {former}"),
+        &[patient("7", &[])],
+    )
+    .succeeds();
+    let replaces = |id, server| {
+        let other = json!({"reference": format!("{server}/Patient/7")});
+        linking(patient(id, &[]), "replaces", other)
+    };
+    let export = [
+        patient("7", &[]),
+        replaces("moved", former),
+        replaces("merged", SERVER),
+    ];
+    import(&cluster, OF_SERVER, &export).fails(1, "line 2: a link that may lead to another server");
+    assert_eq!(cluster.site(1).status().await?.patients, 1);
+
+    import(
+        &cluster,
+        &format!("{OF_SERVER} --system {former}={former}"),
+        &export,
+    )
+    .succeeds();
+    forget(&cluster, &format!("{SERVER}|moved")).await?;
+    assert_eq!(
+        holds(cluster.site(1), &[&format!("{former}|7")]).await?,
+        [false]
+    );
+    assert_eq!(
+        holds_patients(&cluster, ["7", "merged"]).await?,
+        [true, true]
+    );
+    forget(&cluster, &format!("{SERVER}|merged")).await?;
+    assert_eq!(holds_patients(&cluster, ["7"]).await?, [false]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_number_is_shared_under_whichever_name_of_its_system() -> Result<()> {
+    let cluster = hospitals("local").await?;
+    tamsin(cluster.dir(), &format!("systems declare site-1 {NATIONAL}")).succeeds();
+    tamsin(
+        cluster.dir(),
+        &format!("systems declare site-1 urn:alias --same-as {NATIONAL}"),
+    )
+    .succeeds();
+    let family = [
+        patient("mother", &[(NATIONAL, "943"), (MRN, "100")]),
+        patient("child", &[("urn:alias", "943")]),
+        patient("twin", &[("urn:renamed", "100")]),
+    ];
+    import(
+        &cluster,
+        &format!("{OF_SERVER} --system urn:renamed={MRN}"),
+        &family,
+    )
+    .succeeds();
+    forget(&cluster, &format!("{SERVER}|mother")).await?;
+    assert_eq!(
+        holds_patients(&cluster, ["child", "twin"]).await?,
+        [true, true]
+    );
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_number_that_is_anothers_id_joins_nobody_whatever_the_flags() -> Result<()> {
+    let cluster = hospitals("local").await?;
+    let family = [
+        patient("B-1", &[(MRN, "B-1")]),
+        patient("B-2", &[(MRN, "B-1")]),
+        patient("B-3", &[(MRN, "B-4")]),
+        patient("B-4", &[]),
+    ];
+    let flags = format!("site-1 --fhir-id-system site-1 --system {MRN}=site-1");
+    import(&cluster, &flags, &family).fails(1, "line 3: this Patient's number is another's");
+    import(&cluster, &format!("{flags} --fhir-leave-unlinked"), &family).fails(0, "line 2: ");
+    forget(&cluster, "B-1").await?;
+    forget(&cluster, "B-4").await?;
+    assert_eq!(holds(cluster.site(1), &["B-2", "B-3"]).await?, [true, true]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_system_that_is_no_uri_must_be_mapped_even_if_it_is_declared() -> Result<()> {
+    let cluster = hospitals("local").await?;
+    tamsin(cluster.dir(), "systems declare site-1 MRN").succeeds();
+    let export = [patient("p", &[("MRN", "100234")])];
+    for site in ["site-1", "site-2"] {
+        import(&cluster, site, &export).fails(1, "--system NAME=site-1");
+        import(&cluster, &format!("{site} --system MRN={site}"), &export).succeeds();
+    }
+    forget(&cluster, "100234").await?;
+    assert_eq!(holds(cluster.site(1), &["p"]).await?, [false]);
+    assert_eq!(holds(cluster.site(2), &["p"]).await?, [true]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn no_flag_parts_a_patients_records_from_her_links() -> Result<()> {
+    let cluster = hospitals("local").await?;
+    let export = [patient("B-1", &[(MRN, "B-1"), (NATIONAL, "943")])];
+    let renamed = format!("site-1 --fhir-id-system {MRN} --system {MRN}=site-1");
+    import(&cluster, &renamed, &export).fails(1, "pass `--fhir-id-system site-1`");
+    let ignored = format!("site-1 --fhir-id-system {MRN} --ignore-system {MRN}");
+    import(&cluster, &ignored, &export).succeeds();
+    forget(&cluster, &format!("{NATIONAL}|943")).await?;
+    assert_eq!(cluster.site(1).status().await?.patients, 0);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_merge_is_followed_in_any_form_that_is_read_and_otherwise_refused() -> Result<()> {
+    let cluster = hospitals("local").await?;
+    let uuid = "5f1c9a0e-7d42-4b6e-9c11-0a3e8d2b7f64";
+    let retired = |id, reference: &str| {
+        linking(
+            patient(id, &[]),
+            "replaced-by",
+            json!({"reference": reference}),
+        )
+    };
+    for unread in [
+        "urn:uuid:0",
+        "#contained",
+        "Patient?name=Smith",
+        "Patient/null",
+    ] {
+        import(&cluster, OF_SERVER, &[retired("a", unread)]).fails(1, "export.ndjson, line 1: ");
+    }
+    let export = [
+        patient(uuid, &[(MRN, "2")]),
+        retired("a", &format!("urn:uuid:{uuid}")),
+        retired("b", &format!("Patient?identifier={MRN}|2")),
+    ];
+    import(&cluster, OF_SERVER, &export).succeeds();
+    forget(&cluster, &format!("{MRN}|2")).await?;
+    assert_eq!(cluster.site(1).status().await?.patients, 0);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_merge_by_identifier_is_linked_unless_strangers_carry_it() -> Result<()> {
+    let cluster = hospitals("local").await?;
+    let other = json!({"identifier": {"system": MRN, "value": "2"}});
+    let export = [
+        linking(patient("old", &[(MRN, "1")]), "replaced-by", other),
+        patient("new", &[(MRN, "2")]),
+        patient("stranger", &[(MRN, "2")]),
+    ];
+    import(&cluster, OF_SERVER, &export).fails(1, "line 1: a link by an identifier");
+    import(&cluster, OF_SERVER, &export[..2]).succeeds();
+    forget(&cluster, &format!("{MRN}|2")).await?;
+    assert_eq!(cluster.site(1).status().await?.patients, 0);
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_export_with_an_id_that_a_site_would_refuse_or_misread_leaves_nothing() -> Result<()> {
+    let cluster = hospitals("local").await?;
+    tamsin(
+        cluster.dir(),
+        &format!("systems declare site-1 {NATIONAL} --pad-to 4"),
+    )
+    .succeeds();
+    let systems = cluster.site(1).systems().await?;
+    for (wrong, fault) in [
+        (
+            patient("b", &[(MRN, "2 ")]),
+            "line 2: a value that begins or ends with a space",
+        ),
+        (
+            patient("b", &[(NATIONAL, "2")]),
+            "line 2: an id of the system",
+        ),
+        (patient("site-2|b", &[]), "without `|`"),
+    ] {
+        import(&cluster, "site-1", &[patient("a", &[(MRN, "1")]), wrong]).fails(1, fault);
+    }
+    assert_eq!(cluster.site(1).systems().await?, systems);
+    Ok(())
+}

@@ -305,3 +305,47 @@ async fn an_index_cannot_join_two_people_through_another_name_for_a_system() -> 
     run("link site-1 ../index.csv").succeeds();
     Ok(())
 }
+
+#[tokio::test]
+async fn an_id_with_outer_spaces_enters_nowhere() -> Result<()> {
+    let cluster = launch(1, "local").await?;
+    let site = cluster.site(1);
+    load(site, &["100234,1,80"]).await?;
+    for padded in [
+        "100234  ",
+        "site-1| 100234",
+        "\u{feff}100234",
+        "100234\u{a0}",
+    ] {
+        refused(
+            load(site, &["7,1,80", &format!("{padded},1,80")]).await,
+            2,
+            "a space",
+        );
+        refused(try_to_erase(site, &["7", padded]).await, 2, "a space");
+        refused(site.link(&[ids(&["7", padded])]).await, 1, "a space");
+    }
+    std::fs::write(cluster.scratch().join("list.csv"), "patient_id\n100234  \n")?;
+    tamsin(cluster.dir(), "erase site-1 --file ../list.csv").succeeds();
+    assert_eq!(site.status().await?.patients, 0);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_load_passes_over_no_file_of_records_in_silence() -> Result<()> {
+    let cluster = launch(2, "local").await?;
+    let [records, elsewhere] = ["records", "elsewhere"].map(|name| cluster.scratch().join(name));
+    std::fs::create_dir(&records)?;
+    std::fs::create_dir(&elsewhere)?;
+    std::fs::write(records.join("site-1.csv"), table(&["a,1,80"]))?;
+    std::fs::write(elsewhere.join("icu.csv"), table(&["b,1,80"]))?;
+    std::os::unix::fs::symlink(&elsewhere, records.join("site-2"))?;
+    let run = || tamsin(cluster.dir(), "load . ../records --json");
+    assert_eq!(run().json()["stored"], 2);
+
+    std::fs::write(records.join("site_2.csv"), table(&["c,1,80"]))?;
+    run().fails(4, "site_2.csv");
+    std::fs::write(elsewhere.join("ward.csv.gz"), "")?;
+    run().fails(1, "ward.csv.gz");
+    Ok(())
+}

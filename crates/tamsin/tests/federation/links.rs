@@ -316,3 +316,21 @@ async fn a_master_patient_index_is_read_from_its_export() -> Result<()> {
     run("1,site-2|2\n100234,site-2|B-77120\n", " --withdraw").fails(1, "line 2: one of these");
     Ok(())
 }
+
+#[tokio::test]
+async fn the_link_command_exits_with_4_unless_it_has_done_all() -> Result<()> {
+    let cluster = Cluster::launch(crate::TAMSIN, Spec::new(1).with(["--ids=local"])).await?;
+    let run = |text: &str, flags: &str| {
+        fs::write(cluster.scratch().join("mpi.csv"), text).unwrap();
+        tamsin(cluster.dir(), &format!("link site-1 ../mpi.csv{flags}"))
+    };
+    run("site-1|A1,B1,C1\n", "").succeeds();
+    run("site-1|A1,B1\n", " --withdraw").fails(4, "still one person");
+    run("site-1|A1,B1,D1\n", "").fails(4, "NOT linked");
+
+    forget(&cluster, "E1").await?;
+    let token = access::create(&cluster.dir().join("site-1"), "feed", &[Role::Load], None)?;
+    fs::write(cluster.scratch().join("feed.token"), token)?;
+    run("site-1|E1,F1\n", " --token-file ../feed.token").fails(4, "1 wait as drafts");
+    Ok(())
+}

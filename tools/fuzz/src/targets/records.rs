@@ -3,7 +3,7 @@
 use std::fs;
 
 use bytes::Bytes;
-use tamsin_fhir::{DEFAULT_MAPPING, Mapping};
+use tamsin_fhir::{DEFAULT_MAPPING, Mapping, Naming};
 use tamsin_records::{
     Batch, Columns, Format, Labels, Row, parse, parse_question, read_file, screen, to_csv,
     to_question,
@@ -92,7 +92,12 @@ fn fhir_reader() -> impl Fn(&[u8], &[u8], &Mapping) -> bool {
         fs::write(&resources_file, resources)
             .and_then(|()| fs::write(&labels_file, labels))
             .unwrap();
-        let export = tamsin_fhir::read_export(&[vec![resources_file]], &labels_file, mapping);
+        let export = tamsin_fhir::read_export(
+            &[vec![resources_file]],
+            &labels_file,
+            mapping,
+            &Naming::default(),
+        );
         export
             .map(|export| export.stays.iter().for_each(|stay| check_rows(&stay.rows)))
             .is_ok()

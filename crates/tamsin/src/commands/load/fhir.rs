@@ -1,20 +1,23 @@
 //! What a FHIR bulk export gives a site: stays, and links between each Patient's identifiers.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeSet, HashSet};
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use tamsin_client::shapes::{SystemDeclaration, Systems as KnownSystems};
+use tamsin_client::shapes::{LinkReply, SystemDeclaration, Systems as KnownSystems};
 use tamsin_client::{Client, retry};
-use tamsin_fhir::{Export, Identity, Mapping, Skip, read_export};
+use tamsin_fhir::{Doubt, Export, Fault, Identity, Mapping, Naming, Skip, read_export};
 use tamsin_protocol::systems::{NAMES_A_SITE_MAX, SHARED};
 use tamsin_records::{PatientId, Row, Stay};
+use tamsin_site::Checker;
 
 use super::dropped_ids::{DroppedIds, dropped_links, links_to_withdraw, withdraw};
 use super::exports::list_exports;
-use crate::linking::{Id, Links, Person, Systems};
+use crate::linking::{Id, Links, Person, Systems, forms};
 use crate::target::PATIENCE;
+
+const FAULTS_SHOWN: usize = 20;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "FHIR")]
@@ -40,6 +43,10 @@ pub struct Args {
     /// or had until it was deleted [default: refuse to load]
     #[arg(long, value_name = "CHOICE", requires = "fhir_labels")]
     fhir_dropped_ids: Option<DroppedIds>,
+    /// Load although merges or identifiers are in doubt. They are listed and not linked, so send the
+    /// right links with `tamsin link` [default: refuse to load]
+    #[arg(long, requires = "fhir_labels")]
+    fhir_leave_unlinked: bool,
     #[command(flatten)]
     systems: Systems,
 }
@@ -63,12 +70,14 @@ impl Args {
         folder: &Path,
         paths: &[PathBuf],
         labels: &Path,
-    ) -> Result<Export> {
+    ) -> Result<(Export, LinkReply)> {
         let mapping = match &self.fhir_mapping {
             Some(file) => Mapping::read(file, site.columns())?,
             None => Mapping::of_site(folder, site.columns())?,
         };
-        let mut export = read_export(&list_exports(paths, labels)?, labels, &mapping)?;
+        let known = retry(PATIENCE, || site.systems()).await?;
+        let naming = self.naming(&known)?;
+        let mut export = read_export(&list_exports(paths, labels)?, labels, &mapping, &naming)?;
         report_what_is_skipped(&export);
         ensure_usable(&export)?;
         if let (true, Some(line)) = (self.fhir_replace, export.unobserved_lines.first()) {
@@ -81,16 +90,6 @@ impl Args {
             );
         }
 
-        let known = retry(PATIENCE, || site.systems()).await?;
-        let mut persons: Vec<Person> = export.identities.iter().map(|it| self.person(it)).collect();
-        self.systems.apply(&mut persons);
-        let mut dropped = Vec::new();
-        for (identity, person) in export.identities.iter().zip(&persons) {
-            let mut formers = Vec::from_iter(identity.dropped.iter().map(|old| self.person(old)));
-            self.systems.apply(&mut formers);
-            dropped.extend(dropped_links(person, &formers));
-        }
-        let dropped = links_to_withdraw(dropped, self.fhir_dropped_ids)?;
         let mut systems = BTreeSet::new();
         if let Some(system) = &self.fhir_id_system {
             for Stay { patient, .. } in &mut export.stays {
@@ -99,8 +98,18 @@ impl Args {
             }
             systems.insert(system.clone());
         } else {
-            check_bare_ids(&export, &persons, &known)?;
+            check_bare_ids(&export, &naming)?;
         }
+        self.settle(&export.faults)?;
+        let person = |identity| person(identity, &naming);
+        let persons = Vec::from_iter(export.identities.iter().map(person));
+        let mut dropped = Vec::new();
+        for (identity, present) in export.identities.iter().zip(&persons) {
+            let formers = Vec::from_iter(identity.dropped.iter().map(person));
+            dropped.extend(dropped_links(present, &formers));
+        }
+        let dropped = links_to_withdraw(dropped, self.fhir_dropped_ids)?;
+        check_forms(persons.iter().chain(&dropped), &known, &naming)?;
         let ids = persons
             .iter()
             .chain(&dropped)
@@ -111,35 +120,151 @@ impl Args {
         let links = Links::new(persons)?;
         declare(site, &systems).await?;
         withdraw(site, dropped).await?;
+        let reply = links.send(site, false).await?;
         if links.len() > 0 {
-            eprintln!("{}", links.account(&links.send(site, false).await?));
+            eprintln!("{}", links.account(&reply));
         }
-        Ok(export)
+        Ok((export, reply))
     }
 
-    fn person(&self, identity: &Identity) -> Person {
-        let resources = [&identity.id].into_iter().chain(&identity.same_as);
-        let resources = resources.map(|id| Id {
-            system: self.fhir_id_system.clone(),
-            value: id.clone(),
-        });
-        let identifiers = identity.identifiers.iter().map(|identifier| Id {
-            system: Some(identifier.system.clone()),
-            value: identifier.value.clone(),
-        });
-        Person {
-            path: identity.path.clone(),
-            line: identity.line,
-            ids: resources.chain(identifiers).collect(),
+    fn naming(&self, known: &KnownSystems) -> Result<Naming> {
+        // A name that two histories gave two meanings stays as it is, and `check_forms` refuses it.
+        let aliases = known
+            .declared
+            .iter()
+            .filter(|declared| !is_ambiguous(&declared.name, known));
+        let aliases =
+            aliases.filter_map(|alias| Some((alias.name.clone(), alias.same_as.clone()?)));
+        let naming = Naming {
+            bare: known.bare.clone(),
+            given_id_system: self.fhir_id_system.clone(),
+            aliases: aliases.collect(),
+            renamed: self.systems.renamed.iter().cloned().collect(),
+            ignored: self.systems.ignored.iter().cloned().collect(),
+        };
+        if let Some(system) = &self.fhir_id_system
+            && let Some(ours) = naming.renamed.get(system)
+        {
+            ensure!(
+                naming.meaning(ours) == naming.id_system(),
+                "--fhir-id-system would store the records in {system}, which --system says is \
+                 {ours}; pass `--fhir-id-system {ours}`"
+            );
+        }
+        Ok(naming)
+    }
+
+    /// Refuses an export with `faults`, unless the operator has taken them on.
+    fn settle(&self, faults: &[Fault]) -> Result<()> {
+        let describe = |fault: &Fault| {
+            let (path, line) = (fault.path.display(), fault.line);
+            let text = format!("\n  {path}, line {line}: {}", fault.doubt);
+            match fault.system.as_str() {
+                "" => text,
+                system => format!("{text} ({system})"),
+            }
+        };
+        if faults.is_empty() {
+            return Ok(());
+        } else if self.fhir_leave_unlinked {
+            let all = String::from_iter(faults.iter().map(describe));
+            eprintln!("NOT linking these, so send the right links with `tamsin link`:{all}");
+            return Ok(());
+        }
+        let advice = BTreeSet::from_iter(faults.iter().filter_map(|fault| advice(fault.doubt)));
+        bail!(
+            "{} merges or identifiers are in doubt:{}\n{}Mend the export, or pass \
+             --fhir-leave-unlinked and send the right links with `tamsin link`",
+            faults.len(),
+            String::from_iter(faults.iter().take(FAULTS_SHOWN).map(describe)),
+            String::from_iter(advice)
+        )
+    }
+}
+
+fn advice(doubt: Doubt) -> Option<&'static str> {
+    Some(match doubt {
+        Doubt::OtherServer => {
+            "Pass `--system ADDRESS=SYSTEM` with the --fhir-id-system under which the Patients of \
+             that address are loaded. For another server that is not this export's, since the same \
+             id there is a stranger's.\n"
+        }
+        Doubt::LocalSystem => {
+            "Say whose numbers they are, as with `--system NAME=site-1`, or leave them out with \
+             `--ignore-system NAME`.\n"
+        }
+        Doubt::AnothersId => {
+            "Unless each Patient.id is that patient's record number, give it a system of its own \
+             with `--fhir-id-system URL`.\n"
+        }
+        _ => return None,
+    })
+}
+
+/// A Patient's ids, with those in the system of `Patient.id` spelt as its records are.
+fn person(identity: &Identity, naming: &Naming) -> Person {
+    let id = |system: &str, value: &String| Id {
+        system: match system == naming.id_system() {
+            true => naming.given_id_system.clone(),
+            false => Some(system.into()),
+        },
+        value: value.clone(),
+    };
+    let others = identity.same_as.iter().chain(&identity.identifiers);
+    let others = others.map(|other| id(&other.system, &other.value));
+    Person {
+        path: identity.path.clone(),
+        line: identity.line,
+        ids: [id(naming.id_system(), &identity.id)]
+            .into_iter()
+            .chain(others)
+            .collect(),
+    }
+}
+
+fn is_ambiguous(name: &str, known: &KnownSystems) -> bool {
+    let declarations = known
+        .declared
+        .iter()
+        .filter(|declared| declared.name == name);
+    BTreeSet::from_iter(declarations.map(|declared| &declared.same_as)).len() > 1
+}
+
+/// Finds what the site would refuse only after it had taken the links before it.
+fn check_forms<'a>(
+    persons: impl Iterator<Item = &'a Person>,
+    known: &KnownSystems,
+    naming: &Naming,
+) -> Result<()> {
+    let forms = forms(known);
+    let names = known.declared.iter().map(|declared| declared.name.as_str());
+    let ambiguous = Vec::from_iter(names.filter(|name| is_ambiguous(name, known)));
+    for person in persons {
+        for id in &person.ids {
+            let system = naming.meaning(id.system.as_ref().unwrap_or(&known.bare));
+            ensure!(
+                !ambiguous.contains(&system),
+                "{}: the name {system} was given two meanings while the ledger was lost; say which \
+                 with `--system {system}=OURS`",
+                person.place()
+            );
+            let forms = forms.get(system).map_or(&[][..], Vec::as_slice);
+            if let Some(rule) = Checker::broken_rules(forms, &id.value) {
+                bail!(
+                    "{}: an id of the system {system} must {rule}",
+                    person.place()
+                );
+            }
         }
     }
+    Ok(())
 }
 
 /// A Patient.id is only the server's name for a resource. Taken as a bare id, it could be a
 /// stranger's number, and the two would be erased as one. So it never becomes a shared id unless
 /// the operator says so, nor one of this hospital's numbers if a counter could have made it.
-fn check_bare_ids(export: &Export, persons: &[Person], known: &KnownSystems) -> Result<()> {
-    let (bare, identities) = (&known.bare, &export.identities);
+fn check_bare_ids(export: &Export, naming: &Naming) -> Result<()> {
+    let bare = &naming.bare;
     let advice = format!(
         "give Patient.id a system of its own with `--fhir-id-system URL`, such as the server's \
          address, or pass `--fhir-id-system {bare}` if it is the patient's number in that system"
@@ -150,40 +275,23 @@ fn check_bare_ids(export: &Export, persons: &[Person], known: &KnownSystems) -> 
          the same Patient.id for somebody else; {advice}"
     );
     let labelled = export.stays.iter().map(|stay| stay.patient.expose());
-    let linked = identities
+    let own = export
+        .identities
         .iter()
-        .flat_map(|identity| identity.same_as.iter().chain([&identity.id]));
-    let resource_ids: HashSet<&str> = labelled.chain(linked.map(String::as_str)).collect();
+        .map(|identity| identity.id.as_str());
+    let linked = export
+        .identities
+        .iter()
+        .flat_map(|identity| &identity.same_as);
+    let linked = linked.filter(|id| id.system == naming.id_system());
+    let mut resource_ids = labelled
+        .chain(own)
+        .chain(linked.map(|id| id.value.as_str()));
     ensure!(
-        !resource_ids
-            .iter()
-            .any(|id| id.bytes().all(|byte| byte.is_ascii_digit())),
+        !resource_ids.any(|id| id.bytes().all(|byte| byte.is_ascii_digit())),
         "a Patient.id is all digits, so it may be the server's own counter and a stranger's record \
          number; {advice}"
     );
-
-    let mut aliases = HashSet::from([bare]);
-    let declared = known.declared.iter();
-    aliases.extend(
-        declared
-            .filter(|it| it.same_as.as_ref() == Some(bare))
-            .map(|it| &it.name),
-    );
-    let is_bare = |id: &&Id| {
-        id.system
-            .as_ref()
-            .is_some_and(|system| aliases.contains(system))
-    };
-    for (identity, person) in identities.iter().zip(persons) {
-        let numbers: Vec<&Id> = person.ids.iter().filter(is_bare).collect();
-        let is_own = |value: &String| *value == identity.id || identity.same_as.contains(value);
-        let is_anothers = |id: &&Id| !is_own(&id.value) && resource_ids.contains(id.value.as_str());
-        ensure!(
-            !numbers.iter().any(is_anothers),
-            "{}: this Patient's number is another's Patient.id; {advice}",
-            person.place()
-        );
-    }
     Ok(())
 }
 

@@ -17,19 +17,24 @@ use tamsin_protocol::SiteId;
 use tamsin_records::{Columns, CsvWriter, Format, Labels, Record, check_files, list_files, scan};
 use tokio::runtime::Runtime;
 
+use crate::exit::Exit;
+use crate::linking::require_in_force;
 use crate::progress;
 use crate::target::{PATIENCE, Target};
 
 /// A request ends with the first patient who takes it past this size.
 const REQUEST_BYTES: usize = 8 << 20;
+/// What `tamsin synth` writes beside the hospitals' files.
+const NOBODYS_RECORDS: [&str; 3] = ["held-out.csv", "held-out.parquet", "links.csv"];
 const UNFINISHED: &str = "the load is unfinished; it is safe to run again";
 
 /// Send records to a hospital's site: CSV, Parquet, PhysioNet .psv or a FHIR bulk export
 ///
 /// Everything is checked before anything is sent, so bad input changes nothing. Loading again is
 /// harmless. Given a whole federation, each file or folder named site-1, site-2, ... goes to the
-/// site of that name. A FHIR Patient's identifiers are linked first, so that erasing any of them
-/// erases the patient; with an admin's token, their systems are declared if they are new.
+/// site of that name, and the command exits with 4 if a file is left over. A FHIR Patient's identifiers are linked first, so that erasing any of them
+/// erases the patient; with an admin's token, their systems are declared if they are new. The
+/// command exits with 4 if one of those links is a draft or stays withdrawn.
 ///
 /// FHIR exports must add up to whole stays, so name the full export and then every increment since,
 /// oldest first. A stay that would change a stored value without the exports that gave that value
@@ -66,15 +71,16 @@ pub fn run(args: Args) -> Result<()> {
         let import = args
             .fhir
             .import(&site, args.target.folder(), &args.paths, labels);
-        let export = runtime.block_on(import).context("no record was loaded")?;
+        let (export, linked) = runtime.block_on(import).context("no record was loaded")?;
         let upload = stays::upload(&site, export, args.fhir.fhir_replace);
         let (total, refused) = runtime.block_on(upload).context(UNFINISHED)?;
         report(total, args.json)?;
-        return refused.ensure_none(labels);
+        refused.ensure_none(labels)?;
+        return require_in_force(&linked).context("the records were loaded");
     }
 
     let names = Vec::from_iter(sites.iter().map(Client::name));
-    let shares = share_out(&args.paths, &names, args.target.is_federation())?;
+    let (shares, unowned) = share_out(&args.paths, &names, args.target.is_federation())?;
     // Every site has the same columns, and this one has to be up anyway.
     let first = shares.iter().take_while(|files| files.is_empty()).count();
     let site = informed(&sites[first])?;
@@ -106,7 +112,15 @@ pub fn run(args: Args) -> Result<()> {
     bar.finish_and_clear();
 
     let loads = loads.context(UNFINISHED)?;
-    report(loads.into_iter().fold(LoadReply::default(), add), args.json)
+    report(loads.into_iter().fold(LoadReply::default(), add), args.json)?;
+    ensure!(
+        unowned == 0,
+        Exit::NeedsAttention(format!(
+            "{unowned} files were NOT loaded, since they are not named after a site in this folder; \
+             load each into its site, as with `tamsin load DIR/site-1 FILE`"
+        ))
+    );
+    Ok(())
 }
 
 fn report(total: LoadReply, json: bool) -> Result<()> {
@@ -133,9 +147,14 @@ fn add(a: LoadReply, b: LoadReply) -> LoadReply {
     }
 }
 
-/// The files for each of the `sites`, which are a whole federation's or the one that was named.
-fn share_out(paths: &[PathBuf], sites: &[&str], is_federation: bool) -> Result<Vec<Vec<PathBuf>>> {
-    let mut shares = vec![Vec::new(); sites.len()];
+/// The files for each of the `sites`, which are a whole federation's or the one that was named, and
+/// how many files are left over.
+fn share_out(
+    paths: &[PathBuf],
+    sites: &[&str],
+    is_federation: bool,
+) -> Result<(Vec<Vec<PathBuf>>, usize)> {
+    let (mut shares, mut unowned) = (vec![Vec::new(); sites.len()], 0);
     for path in paths {
         let files = list_files(path).with_context(|| format!("cannot read {}", path.display()))?;
         ensure!(
@@ -152,10 +171,12 @@ fn share_out(paths: &[PathBuf], sites: &[&str], is_federation: bool) -> Result<V
             };
             match owner {
                 Some(site) => shares[site].push(file),
-                None => eprintln!(
-                    "Skipping {}, which is not named after a site in this folder.",
-                    file.display()
-                ),
+                None => {
+                    unowned +=
+                        usize::from(!NOBODYS_RECORDS.iter().any(|name| file.ends_with(name)));
+                    let file = file.display();
+                    eprintln!("Skipping {file}, which is not named after a site in this folder.");
+                }
             }
         }
     }
@@ -163,7 +184,7 @@ fn share_out(paths: &[PathBuf], sites: &[&str], is_federation: bool) -> Result<V
         shares.iter().any(|files| !files.is_empty()),
         "say whose records these are: name a site, such as DIR/site-1"
     );
-    Ok(shares)
+    Ok((shares, unowned))
 }
 
 /// Cuts a stream of records into requests to one site.
@@ -258,8 +279,14 @@ mod tests {
         for file in &files {
             std::fs::write(file, "")?;
         }
-        assert_eq!(share_out(&files, &["site-1"], true)?, [&files[..2]]);
-        assert_eq!(share_out(&files, &["site-1"], false)?, [&files]);
+        assert_eq!(
+            share_out(&files, &["site-1"], true)?,
+            (vec![files[..2].to_vec()], 1)
+        );
+        assert_eq!(
+            share_out(&files, &["site-1"], false)?,
+            (vec![files.to_vec()], 0)
+        );
         Ok(())
     }
 }

@@ -1,0 +1,79 @@
+//! What an export's names for systems and servers are to the federation.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Parts of URIs that many hospitals use, each for numbers of its own: the machine itself, and
+/// HL7's table of types, which is often given as a system by mistake.
+const COMMON_URIS: [&str; 4] = ["://localhost", "://127.0.0.1", "/v2-0203", "/v2/0203"];
+
+/// A number that some system gave to a person.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct Identifier {
+    /// The federation's name for the system.
+    pub system: String,
+    /// The number.
+    pub value: String,
+}
+
+/// The federation's declarations, and what the operator has said of one export.
+#[derive(Default)]
+pub struct Naming {
+    /// The system that a bare id is in at this hospital.
+    pub bare: String,
+    /// The system that each `Patient.id` is in, unless that is `bare`.
+    pub given_id_system: Option<String>,
+    /// The system for which each of these is only another name.
+    pub aliases: BTreeMap<String, String>,
+    /// The federation's name for each of the export's own names.
+    pub renamed: BTreeMap<String, String>,
+    /// The export's names for the systems whose identifiers are left out.
+    pub ignored: BTreeSet<String>,
+}
+
+impl Naming {
+    /// The system that each `Patient.id` is in.
+    pub fn id_system(&self) -> &str {
+        self.meaning(self.given_id_system.as_ref().unwrap_or(&self.bare))
+    }
+
+    /// The system that one of the federation's names stands for.
+    pub fn meaning<'a>(&'a self, name: &'a str) -> &'a str {
+        self.aliases.get(name).map_or(name, String::as_str)
+    }
+
+    /// A `Patient.id` as an identifier.
+    pub(crate) fn resource(&self, id: &str) -> Identifier {
+        Identifier {
+            system: self.id_system().into(),
+            value: id.into(),
+        }
+    }
+
+    pub(crate) fn ignores(&self, name: &str) -> bool {
+        self.ignored.contains(name)
+    }
+
+    /// The system of an export's identifier. A name such as `MRN` has none, even if it is declared,
+    /// since each hospital means its own numbers by it.
+    pub(crate) fn system<'a>(&'a self, name: &'a str) -> Option<&'a str> {
+        let is_uri = name.starts_with("urn:") || name.contains("://");
+        let is_unique = is_uri && !COMMON_URIS.iter().any(|part| name.contains(part));
+        let is_own = name == self.bare || self.given_id_system.as_deref() == Some(name);
+        let ours = self.renamed.get(name).map(String::as_str);
+        let ours = ours.or((is_unique || is_own).then_some(name))?;
+        Some(self.meaning(ours))
+    }
+
+    /// The system of the `Patient.id`s at a server's `address`, if that is this server or the
+    /// operator has said. Another server's Patient/7 is not this one's.
+    pub(crate) fn server(&self, address: &str) -> Option<&str> {
+        let spellings = [address.to_owned(), format!("{address}/")];
+        let renamed = spellings.iter().find_map(|name| self.renamed.get(name));
+        let is_own = spellings
+            .iter()
+            .any(|name| self.meaning(name) == self.id_system());
+        renamed
+            .map(|ours| self.meaning(ours))
+            .or(is_own.then(|| self.id_system()))
+    }
+}
