@@ -126,3 +126,13 @@ One page for each: how it showed, its cause, the fix and its test, and what the 
 - [`tamsin link` exited with 0 when half done](link_exits_0_half_done.md): a script went on to erase a stranger.
 - [A card used values that its call took back](cds_uses_retracted_value.md): a prefetch was not read as an export is.
 - [Suspected bugs in identifiers and loads](suspects-identifiers.md): three were real.
+- [A token that was revoked still erased a patient](revoked_token_still_erases.md)
+- [One hospital's member of 700 kB stopped another's predictions](small_member_stalls_every_site.md)
+- [A prediction of 20 kB killed a site](one_long_stay_kills_site.md)
+- [A batch whose caller had gone held up certificates](abandoned_batch_blocks_certificates.md)
+- [Loads whose senders had hung up blocked erasures](hung_up_loads_block_erasures.md)
+- [Loading the earlier hours of a long stay stopped every load](backfill_stops_all_loads.md)
+- [A list of 560 kB killed a site](list_faults_exhaust_site.md)
+- [Four previews of 300 kB killed a site](previews_exhaust_site.md)
+- [The console's own CSV files kept formulas](console_csv_keeps_formulas.md)
+- [What bounds the memory and time of a request?](what-bounds-a-request.md)

@@ -198,6 +198,16 @@ def test_the_review_names_what_is_refused_unknown_linked_or_already_erased(page,
     assert local.persist("site-1", "/v1/erasures")["total"] == 1
 
 
+def test_no_cell_of_the_consoles_own_files_is_a_formula(page, net):
+    sign_in(page, net, net.token("site-1"))
+    review(page, ["MRN-2-7", "+SUM(A2:B9)"], "=1+1;@A1")
+    assert [row["patient_id"] for row in rows_of(downloaded(page, "Download these"))] == ["'+SUM(A2:B9)"]
+    press(page, "button", "Erase 2 patients")
+    receipts = rows_of(downloaded(page, "Download receipts"))
+    assert [row["patient_id"] for row in receipts] == ["MRN-2-7", "'+SUM(A2:B9)"]
+    assert {row["reference"] for row in receipts} == {"'=1+1;'@A1"}
+
+
 def test_the_review_names_a_hospital_whose_holdings_are_unknown(page, federation):
     net = federation(2, "--lease", "1s", *NAME_FLAGS[:2]).start("hub-1", "site-1")
     sign_in(page, net, net.token("site-1"))

@@ -108,8 +108,11 @@ export function download(name, blob) {
   setTimeout(() => URL.revokeObjectURL(href), 60_000);
 }
 
+/** No spreadsheet runs this as a formula, even one that starts a cell after each semicolon. */
+const defused = (text) => text.replace(/(^|;)(?=[\s"]*[=+\-@])/g, "$1'");
+
 export function downloadCsv(name, rows) {
-  const quote = (cell) => `"${String(cell).replaceAll('"', '""')}"`;
+  const quote = (cell) => `"${defused(String(cell)).replaceAll('"', '""')}"`;
   download(name, new Blob(rows.map((cells) => `${cells.map(quote).join(",")}\n`)));
 }
 

@@ -4,8 +4,8 @@
 use std::sync::Arc;
 
 use axum::extract::{MatchedPath, Request, State};
-use axum::http::StatusCode;
 use axum::http::header::AUTHORIZATION;
+use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Router};
@@ -14,15 +14,37 @@ use tamsin_node::crowd::Standing;
 use tamsin_office::Office;
 
 use crate::app::App;
-use crate::lane::Lane;
-use crate::pace;
+use crate::lane::{Lane, Room};
 use crate::problem::{Refusal, Result};
+use crate::{pace, pools};
 
 /// What a handler knows of a request that its lane admitted.
 #[derive(Clone)]
 pub struct Pass {
     pub caller: Arc<Caller>,
     pub lane: Arc<Lane>,
+    pub room: Room,
+    app: App,
+}
+
+impl Pass {
+    /// Checks the caller again. A body may arrive any time after its head, so the right that counts
+    /// is the one that its sender has when it is whole.
+    pub fn confirm(&self, headers: &HeaderMap) -> Result<()> {
+        match self.lane.is_open_to(&*identify(&self.app, headers)?) {
+            true => Ok(()),
+            false => Err(Refusal::Forbidden(self.lane.role_names())),
+        }
+    }
+}
+
+/// Tells a request's work when its handler has ended, or was dropped because the caller hung up.
+struct Attendance(Room);
+
+impl Drop for Attendance {
+    fn drop(&mut self) {
+        self.0.abandon();
+    }
 }
 
 /// Lets requests reach `routes` only through `lane`.
@@ -39,7 +61,7 @@ async fn admit(
     mut request: Request,
     next: Next,
 ) -> Result<Response> {
-    let caller = identify(&app, &request)?;
+    let caller = identify(&app, request.headers())?;
     let name = Extension(caller.clone());
     if !lane.is_open_to(&caller) {
         return Ok((name, Refusal::Forbidden(lane.role_names())).into_response());
@@ -48,13 +70,16 @@ async fn admit(
     if let Some(connection) = request.extensions().get::<Arc<Standing>>() {
         connection.vouch();
     }
-    let place = lane.enter().await?;
+    let room = lane.enter().await?;
     request.extensions_mut().insert(Pass {
         caller,
         lane: lane.clone(),
+        room: room.clone(),
+        app,
     });
-    let response = (name, next.run(request).await).into_response();
-    Ok(pace::deliver(response, lane, place))
+    let _attendance = Attendance(room.clone());
+    let response = pools::holding(room.clone(), next.run(request)).await;
+    Ok(pace::deliver((name, response).into_response(), lane, room))
 }
 
 /// Puts every 401 and 403 in the audit trail. It names the route as written in the code, so nothing
@@ -74,21 +99,16 @@ pub async fn note_refusal(
     response
 }
 
-fn identify(app: &App, request: &Request) -> Result<Arc<Caller>> {
-    match (bearer(request), &app.sign_in) {
+fn identify(app: &App, headers: &HeaderMap) -> Result<Arc<Caller>> {
+    match (bearer(headers), &app.sign_in) {
         (Some(token), _) => Ok(app.site.config().access.check(token)?),
-        (None, Some(sign_in)) => sign_in.check(request.headers()),
+        (None, Some(sign_in)) => sign_in.check(headers),
         (None, None) => Err(Refusal::Unauthenticated),
     }
 }
 
-fn bearer(request: &Request) -> Option<&str> {
-    let (scheme, token) = request
-        .headers()
-        .get(AUTHORIZATION)?
-        .to_str()
-        .ok()?
-        .split_once(' ')?;
+fn bearer(headers: &HeaderMap) -> Option<&str> {
+    let (scheme, token) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
     scheme
         .eq_ignore_ascii_case("bearer")
         .then_some(token.trim())

@@ -17,7 +17,7 @@ use tamsin_node::access::Caller;
 use tamsin_records::{Batch, Format, PatientId, ROWS_MAX, Schema, parse_within};
 
 use crate::admission::Pass;
-use crate::lane::{Room, SMALL_BODY_BYTES};
+use crate::lane::{ITEM_BYTES, Room, SMALL_BODY_BYTES};
 use crate::pace::Pace;
 use crate::problem::{Refusal, Result};
 use crate::{parquet_sandbox, pools};
@@ -27,6 +27,11 @@ const PARQUET_WEIGHT: usize = 6;
 
 /// No row of CSV is shorter, so a table's rows are bounded by its room whatever its format.
 const ROW_BYTES_MIN: usize = 6;
+
+/// Bounds on a JSON object, which are checked before anything is built of it. A chart of a year in
+/// intensive care is within them.
+const VALUES_MAX: usize = 3_000_000;
+const DEPTH_MAX: usize = 32;
 
 fn pass(extensions: &Extensions) -> Result<&Pass> {
     extensions.get().ok_or(Refusal::Unauthenticated)
@@ -40,6 +45,14 @@ impl<S: Sync> FromRequestParts<S> for Who {
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
         Ok(Self(pass(&parts.extensions)?.caller.clone()))
+    }
+}
+
+impl<S: Sync> FromRequestParts<S> for Pass {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
+        pass(&parts.extensions).cloned()
     }
 }
 
@@ -74,6 +87,7 @@ impl<S: Send + Sync, T: FromStr> FromRequestParts<S> for Named<T> {
 }
 
 /// A whole body, and the memory set aside for it.
+#[derive(Clone)]
 pub struct Upload {
     bytes: Bytes,
     room: Room,
@@ -83,11 +97,11 @@ impl Upload {
     /// Takes a body of any type, that needs `weight` times its size in memory.
     pub async fn read(request: Request, weight: usize) -> Result<Self> {
         let (parts, mut body) = request.into_parts();
-        let lane = &pass(&parts.extensions)?.lane;
+        let pass @ Pass { lane, room, .. } = pass(&parts.extensions)?;
         if body.size_hint().lower() > BODY_BYTES_MAX as u64 {
             return Err(Refusal::TooLarge);
         }
-        let (mut bytes, mut room, mut pace) = (Vec::new(), Room::default(), Pace::new(lane));
+        let (mut bytes, mut pace) = (Vec::new(), Pace::new(lane));
         while let Some(frame) = pace.wait(body.frame()).await? {
             let frame = frame.map_err(|_| Refusal::Malformed("the body was cut short".into()))?;
             let chunk = frame.into_data().unwrap_or_default();
@@ -95,13 +109,14 @@ impl Upload {
             if bytes.len() + chunk.len() > BODY_BYTES_MAX {
                 return Err(Refusal::TooLarge);
             }
-            lane.widen(&mut room, bytes.len() + chunk.len()).await?;
+            lane.widen(room, bytes.len() + chunk.len()).await?;
             bytes.extend_from_slice(&chunk);
         }
-        lane.widen(&mut room, bytes.len() * weight).await?;
+        lane.widen(room, bytes.len() * weight).await?;
+        pass.confirm(&parts.headers)?;
         Ok(Self {
             bytes: bytes.into(),
-            room,
+            room: room.clone(),
         })
     }
 
@@ -160,12 +175,36 @@ impl<S: Sync, T: DeserializeOwned + Send + 'static> FromRequest<S> for Object<T>
     type Rejection = Refusal;
 
     async fn from_request(request: Request, state: &S) -> Result<Self> {
-        let (value, room) = Upload::from_request(request, state)
-            .await?
-            .parse(parse_object)
-            .await?;
+        let lane = pass(request.extensions())?.lane.clone();
+        let upload = Upload::from_request(request, state).await?;
+        let (values, room) = upload.clone().parse(count_values).await?;
+        lane.widen(&room, values * ITEM_BYTES).await?;
+        let (value, room) = upload.parse(parse_object).await?;
         Ok(Self(value, room))
     }
+}
+
+/// About how many values a JSON text has, and never fewer.
+fn count_values(json: &[u8]) -> Result<usize> {
+    let (mut values, mut depth, mut in_string) = (1, 0_usize, false);
+    let mut bytes = json.iter();
+    while let Some(byte) = bytes.next() {
+        match byte {
+            b'"' => in_string = !in_string,
+            b'\\' => _ = bytes.next(),
+            _ if in_string => {}
+            b',' => values += 1,
+            b'[' | b'{' => (values, depth) = (values + 1, depth + 1),
+            b']' | b'}' => depth = depth.saturating_sub(1),
+            _ => {}
+        }
+        if values > VALUES_MAX || depth > DEPTH_MAX {
+            return Err(Refusal::TooMuch(format!(
+                "a JSON body may have at most {VALUES_MAX} values, in {DEPTH_MAX} levels"
+            )));
+        }
+    }
+    Ok(values)
 }
 
 fn parse_object<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
@@ -228,7 +267,7 @@ pub async fn table(request: Request, schema: Schema) -> Result<(Batch, Room)> {
         1
     };
     let lane = pass(request.extensions())?.lane.clone();
-    let Upload { bytes, mut room } = Upload::read(request, weight).await?;
+    let Upload { bytes, room } = Upload::read(request, weight).await?;
     if format == Format::Parquet {
         let (bytes, columns) = (bytes.clone(), schema.columns.clone());
         pools::bulk(move || parquet_sandbox::check(&bytes, &columns)).await?;
@@ -237,12 +276,9 @@ pub async fn table(request: Request, schema: Schema) -> Result<(Batch, Room)> {
         // A few bytes of Parquet can hold millions of rows, so reading stops where the room ends.
         let (bytes, max_rows) = (bytes.clone(), room.bytes() / ROW_BYTES_MIN);
         let schema = schema.clone();
-        let parsed;
-        (parsed, room) =
-            pools::bulk(move || (parse_within(max_rows, format, bytes, &schema), room)).await;
-        match parsed {
+        match pools::bulk(move || parse_within(max_rows, format, bytes, &schema)).await {
             Err(tamsin_records::Error::TooLarge) if max_rows < ROWS_MAX => {
-                lane.widen(&mut room, BODY_BYTES_MAX).await?
+                lane.widen(&room, BODY_BYTES_MAX).await?
             }
             parsed => return Ok((parsed?, room)),
         }

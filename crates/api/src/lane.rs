@@ -5,7 +5,8 @@
 //! one that comes slowly keeps its place only until somebody else wants it.
 
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -21,6 +22,10 @@ use crate::problem::{Refusal, Result};
 
 /// Bodies up to this size are bounded by their number alone.
 pub const SMALL_BODY_BYTES: usize = 64 << 10;
+
+/// The room that a request takes for each JSON value that it sends, and for each identifier that
+/// links add to it. Each takes far more memory than text, on the way and in the reply.
+pub const ITEM_BYTES: usize = 128;
 
 /// The room that a lane's bodies share as they arrive, and the most of it that one may take.
 const SHARED_BYTES: usize = 32 << 20;
@@ -46,21 +51,42 @@ pub struct Lane {
     waiting: watch::Sender<usize>,
 }
 
-/// A share of a lane's memory, given back on drop. Every request starts with enough for a small
-/// body.
-#[derive(Default)]
-pub struct Room(Option<OwnedSemaphorePermit>);
+/// A request's place in its lane, and its share of the lane's memory. Both are given back when the
+/// last clone is dropped, which is once the request's work has ended and its reply has been read.
+#[derive(Clone)]
+pub struct Room(Arc<Occupied>);
+
+struct Occupied {
+    _place: OwnedSemaphorePermit,
+    /// Every request starts with enough for a small body, and no share.
+    share: Mutex<Option<OwnedSemaphorePermit>>,
+    is_abandoned: AtomicBool,
+}
 
 impl Room {
     pub fn bytes(&self) -> usize {
-        SMALL_BODY_BYTES + self.0.as_ref().map_or(0, OwnedSemaphorePermit::num_permits)
+        let share = self.share();
+        SMALL_BODY_BYTES + share.as_ref().map_or(0, OwnedSemaphorePermit::num_permits)
+    }
+
+    /// Notes that nobody waits for the request's work any more.
+    pub fn abandon(&self) {
+        self.0.is_abandoned.store(true, Ordering::Relaxed);
+    }
+
+    pub fn is_abandoned(&self) -> bool {
+        self.0.is_abandoned.load(Ordering::Relaxed)
+    }
+
+    fn share(&self) -> MutexGuard<'_, Option<OwnedSemaphorePermit>> {
+        self.0.share.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
-impl Drop for Room {
+impl Drop for Occupied {
     fn drop(&mut self) {
-        if self.bytes() >= TRIMMED_BYTES {
-            let share = self.0.take();
+        let share = self.share.get_mut().ok().and_then(Option::take);
+        if let Some(share) = share.filter(|share| share.num_permits() >= TRIMMED_BYTES) {
             pools::detached(move || {
                 return_freed_memory();
                 drop(share);
@@ -97,14 +123,18 @@ impl Lane {
         self.roles.iter().any(|role| caller.may(*role))
     }
 
-    /// Takes one of the lane's places, until the permit is dropped.
-    pub async fn enter(&self) -> Result<OwnedSemaphorePermit> {
+    /// Takes one of the lane's places.
+    pub async fn enter(&self) -> Result<Room> {
         let place = self.requests.clone().acquire_owned();
-        self.wait(PLACE_PATIENCE, place).await
+        Ok(Room(Arc::new(Occupied {
+            _place: self.wait(PLACE_PATIENCE, place).await?,
+            share: Mutex::default(),
+            is_abandoned: AtomicBool::new(false),
+        })))
     }
 
     /// Waits its turn for `room` to grow to `bytes`, or to the size of the largest body.
-    pub async fn widen(&self, room: &mut Room, bytes: usize) -> Result<()> {
+    pub async fn widen(&self, room: &Room, bytes: usize) -> Result<()> {
         let lacking = bytes.min(BODY_BYTES_MAX).saturating_sub(room.bytes());
         if lacking == 0 {
             return Ok(());
@@ -115,13 +145,14 @@ impl Lane {
             tokio::select! {
                 biased;
                 more = shared, if bytes <= SHARE_BYTES_MAX => more.map(|mut share| {
-                    room.0.take().into_iter().for_each(|earlier| share.merge(earlier));
+                    room.share().take().into_iter().for_each(|earlier| share.merge(earlier));
                     share
                 }),
                 all = reserve => all,
             }
         };
-        room.0 = Some(self.wait(ROOM_PATIENCE, grow).await?);
+        let share = self.wait(ROOM_PATIENCE, grow).await?;
+        *room.share() = Some(share);
         Ok(())
     }
 

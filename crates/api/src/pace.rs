@@ -11,10 +11,10 @@ use bytes::Bytes;
 use futures_util::stream;
 use http_body_util::BodyExt;
 use hyper::body::Body as _;
-use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
-use crate::lane::{Lane, SMALL_BODY_BYTES};
+use crate::lane::{Lane, Room, SMALL_BODY_BYTES};
 use crate::problem::{Refusal, Result};
 
 /// A client that does nothing for this long is gone.
@@ -58,9 +58,9 @@ impl<'a> Pace<'a> {
     }
 }
 
-/// Makes a large reply keep its `place` until it has been read, so that unread ones cannot pile up
+/// Makes a large reply keep its `room` until it has been read, so that unread ones cannot pile up
 /// in memory. If the reader is in the way, the reply is cut short of its declared length.
-pub fn deliver(response: Response, lane: Arc<Lane>, place: OwnedSemaphorePermit) -> Response {
+pub fn deliver(response: Response, lane: Arc<Lane>, room: Room) -> Response {
     let Some(length) = response
         .body()
         .size_hint()
@@ -74,7 +74,7 @@ pub fn deliver(response: Response, lane: Arc<Lane>, place: OwnedSemaphorePermit)
     let (sender, mut receiver) = mpsc::channel(1);
     // A stalled connection does not poll its body, so only a task of its own can give up on it.
     tokio::spawn(async move {
-        let (_place, mut pace) = (place, Pace::new(&lane));
+        let (_room, mut pace) = (room, Pace::new(&lane));
         for chunk in body
             .collect()
             .await

@@ -1,9 +1,9 @@
 //! Threads for work that would hold up predictions if it ran on the threads that serve them.
 //!
-//! The lanes bound what can wait here.
+//! The lanes bound what can wait here, since work keeps its request's place until it ends.
 
-use std::sync::LazyLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, LazyLock};
 use std::thread;
 
 use rayon::{ThreadPool, ThreadPoolBuilder};
@@ -32,10 +32,33 @@ static HELPERS: LazyLock<Semaphore> =
 /// Fewer items than this are not worth a thread.
 const ITEMS_A_THREAD: usize = 16;
 
+tokio::task_local! {
+    static HELD: Arc<dyn Send + Sync>;
+}
+
+/// Runs a `handler`. Any work that it starts here keeps `held` alive, even if the handler is dropped.
+pub fn holding<F: Future>(
+    held: impl Send + Sync + 'static,
+    handler: F,
+) -> impl Future<Output = F::Output> {
+    HELD.scope(Arc::new(held), handler)
+}
+
+fn held() -> Option<Arc<dyn Send + Sync>> {
+    HELD.try_with(Arc::clone).ok()
+}
+
+/// Runs a write to its end, whether or not its caller still waits for it.
+pub async fn finish<T: Send + 'static>(writing: impl Future<Output = T> + Send + 'static) -> T {
+    let written = tokio::spawn(holding(held(), writing)).await;
+    written.expect("the write neither panics nor is cancelled")
+}
+
 /// Runs work on tables.
 pub async fn bulk<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     let (done, result) = oneshot::channel();
-    POOL.spawn(move || _ = done.send(work()));
+    let held = held();
+    POOL.spawn(move || _ = done.send((work(), held).0));
     result.await.expect("a panic in the pool ends the process")
 }
 
@@ -76,7 +99,8 @@ pub fn map<I: Sync, T: Send>(items: &[I], work: impl Fn(&I) -> Option<T> + Sync)
 
 /// Runs work that must not queue behind tables, such as reading a storm's ids.
 pub async fn urgent<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    tokio::task::spawn_blocking(work)
+    let held = held();
+    tokio::task::spawn_blocking(move || (work(), held).0)
         .await
         .expect("the work neither panics nor is cancelled")
 }

@@ -41,6 +41,8 @@ pub enum Refusal {
     NotPrefetched(&'static str),
     #[error("the body may have at most {} MiB; send it in parts", BODY_BYTES_MAX >> 20)]
     TooLarge,
+    #[error("{0}")]
+    TooMuch(String),
     #[error("the body must be {0}, and not compressed")]
     WrongMediaType(&'static str),
     #[error("{0}")]
@@ -120,7 +122,10 @@ impl Refusal {
                 LinkRefusal::TooMany => (StatusCode::UNPROCESSABLE_ENTITY, "too-many-identifiers"),
             },
             Self::NotPrefetched(_) => (StatusCode::PRECONDITION_FAILED, "not-prefetched"),
-            Self::TooLarge | Self::Records(Records::TooLarge) => {
+            Self::TooLarge
+            | Self::TooMuch(_)
+            | Self::Site(Site::TooMuch(_))
+            | Self::Records(Records::TooLarge | Records::StayTooLong) => {
                 (StatusCode::PAYLOAD_TOO_LARGE, "too-large")
             }
             Self::WrongMediaType(_) => (StatusCode::UNSUPPORTED_MEDIA_TYPE, "wrong-media-type"),

@@ -10,6 +10,9 @@ use tamsin_protocol::{Author, Digest, ErasureOrder, Identifier, Position, Previe
 use crate::app::App;
 use crate::problem::Result;
 
+/// The most identifiers that links may add to one request, counted for each id that it names.
+pub const LINKED_MAX: usize = 500_000;
+
 /// The id of a link's draft is this, and then the link's position.
 const LINK_PREFIX: &str = "link-";
 
@@ -53,7 +56,8 @@ impl Review {
             let linked = None;
             return Ok(Self { asked, linked });
         }
-        let mut review = Self::of(app, asked).await?;
+        let (previews, _) = app.site.preview_within(LINKED_MAX, &asked).await?;
+        let mut review = Self::from_previews(asked, &previews);
         if let Some(shown) = shown {
             review.confine_to(shown);
         }

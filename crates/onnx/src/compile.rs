@@ -16,6 +16,12 @@ const NUMBERS_MAX: usize = 2 * BYTES_MAX / size_of::<f32>();
 /// Bounds the nodes, with their operands and attributes, and so the memory that decoding takes.
 const FIELDS_MAX: usize = 100_000;
 
+/// Reading may handle this many numbers for each byte of the file and each number that the network
+/// keeps. A budget counts both, and so bounds the time that others take to read a hospital's members.
+const EFFORT_MAX: usize = 32;
+/// Each use of a constant walks its dimensions.
+const RANK_MAX: usize = 8;
+
 /// No trained weight or constant is as large as this.
 const WEIGHT_MAX: f32 = 1e9;
 
@@ -40,6 +46,9 @@ struct Constant {
 
 impl Constant {
     fn read(tensor: &Tensor) -> Outcome<Value> {
+        if tensor.dims.len() > RANK_MAX {
+            return refuse(format!("a tensor may have {RANK_MAX} dimensions at most"));
+        }
         let values: Vec<f32> = match tensor.data_type {
             proto::FLOAT => {
                 let raw = tensor
@@ -130,6 +139,7 @@ pub fn compile(bytes: &[u8], inputs: usize) -> Outcome<Network> {
         values,
         network,
         numbers: 0,
+        file_bytes: bytes.len(),
     };
     compiler
         .values
@@ -156,6 +166,7 @@ struct Compiler<'a> {
     values: HashMap<&'a str, Outcome<Value>>,
     network: Network,
     numbers: usize,
+    file_bytes: usize,
 }
 
 impl Compiler<'_> {
@@ -349,7 +360,8 @@ impl Compiler<'_> {
 
     fn spend(&mut self, numbers: usize) -> Outcome<()> {
         self.numbers = self.numbers.saturating_add(numbers);
-        if self.numbers > NUMBERS_MAX {
+        let charged = self.file_bytes + self.network.memory.len();
+        if self.numbers > NUMBERS_MAX.min(EFFORT_MAX * charged) {
             refuse("the model is too large to serve")
         } else {
             Ok(())

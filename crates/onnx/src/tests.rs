@@ -143,3 +143,38 @@ proptest! {
         }
     }
 }
+
+/// [`LAYERS`], with a constant `k` and nodes that the output does not need.
+fn with_idle_work(constant: Tensor, idle_nodes: &[&str]) -> Vec<u8> {
+    let bytes = model(&[idle_nodes, &LAYERS].concat(), 1.0);
+    let mut graph = Model::decode(&bytes[..]).unwrap().graph.unwrap();
+    graph.initializers.push(Tensor {
+        name: "k".into(),
+        data_type: FLOAT,
+        ..constant
+    });
+    Model { graph: Some(graph) }.encode_to_vec()
+}
+
+#[test]
+fn reading_takes_time_in_proportion_to_the_file() {
+    let refusal = |bytes: Vec<u8>| Network::read(&bytes, 2).err().map(|why| why.to_string());
+    let tensor = |dims: Vec<i64>, count| Tensor {
+        dims,
+        floats: vec![1.0; count],
+        ..Tensor::default()
+    };
+    // Each use of a constant walks its dimensions.
+    let mut of_high_rank = Model::decode(&with_idle_work(tensor(vec![1; 9], 1), &[])[..]).unwrap();
+    of_high_rank.graph.as_mut().unwrap().nodes[0].inputs[2] = "k".into();
+    let why = refusal(of_high_rank.encode_to_vec());
+    assert_eq!(why.unwrap(), "a tensor may have 8 dimensions at most");
+
+    let matrix = || tensor(vec![100, 100], 10_000);
+    assert_eq!(
+        refusal(with_idle_work(matrix(), &["t Transpose k"; 9])),
+        None
+    );
+    let why = refusal(with_idle_work(matrix(), &["t Transpose k"; 700]));
+    assert_eq!(why.unwrap(), "the model is too large to serve");
+}

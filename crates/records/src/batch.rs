@@ -8,7 +8,14 @@ use crate::{Column, Columns, Error, Fault, PatientId, Record, Row, Schema, Stay}
 
 /// The most rows in one request. 64 MiB of real records hold fewer; a file built to inflate holds
 /// any number.
-pub const ROWS_MAX: usize = 8_000_000;
+pub const ROWS_MAX: usize = 4_000_000;
+
+/// The most hours that one stay of a request may have rows for: over two years. A model works on a
+/// whole stay at once, and cannot be stopped meanwhile.
+pub const STAY_HOURS_MAX: usize = 20_000;
+
+/// The most rows of one stay in a request, counting repeats and versions of an hour.
+pub(crate) const STAY_ROWS_MAX: usize = 2_000_000;
 
 /// The most memory that one request's stays may take besides their rows.
 const KEY_BYTES_MAX: usize = 512 << 20;
@@ -83,7 +90,17 @@ impl Batch {
             (place.stay, place.row) = (stay as u32, place.row + offset as u32);
         }
         self.order_stays()?;
+        self.limit_stays()?;
         Ok(kept)
+    }
+
+    /// Refuses a stay that is longer than a request's may be. The stays must be in order.
+    pub(crate) fn limit_stays(&self) -> Result<(), Error> {
+        let hours = |stay: &Stay| stay.rows.chunk_by(|a, b| a.hour == b.hour).count();
+        match self.stays.iter().any(|stay| hours(stay) > STAY_HOURS_MAX) {
+            true => Err(Error::StayTooLong),
+            false => Ok(()),
+        }
     }
 
     /// Orders each stay by hour, and refuses two different rows under one key.
@@ -151,6 +168,9 @@ impl BatchBuilder {
         }
         let stay = self.stay_of(record)?;
         let rows = &mut self.batch.stays[stay as usize].rows;
+        if self.max_rows.is_some() && rows.len() == STAY_ROWS_MAX {
+            return Err(Error::StayTooLong);
+        }
         self.batch.places.push(Place {
             stay,
             row: rows.len() as u32,
@@ -206,7 +226,7 @@ fn put_in_order(
     has_versions: bool,
 ) -> Result<Vec<Row>, Error> {
     indices.sort_by_key(|&index| rows[places[index].row as usize].hour);
-    let mut ordered: Vec<Row> = Vec::with_capacity(rows.len());
+    let mut ordered: Vec<Row> = Vec::with_capacity(rows.len().min(STAY_HOURS_MAX));
     let mut earlier = 0;
     for index in indices {
         let row = &rows[places[index].row as usize];

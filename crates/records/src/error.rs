@@ -41,6 +41,12 @@ pub enum Error {
         crate::ROWS_MAX
     )]
     TooLarge,
+    #[error(
+        "one stay may have at most {} hours, in {} rows",
+        crate::STAY_HOURS_MAX,
+        crate::batch::STAY_ROWS_MAX
+    )]
+    StayTooLong,
     #[error("not a readable Parquet file")]
     Parquet,
     #[error(r#"expected JSON like {{"hours": [{{"hour": 1, "HR": 92.0}}]}}; see line {line}, character {character}"#)]

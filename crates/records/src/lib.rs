@@ -20,7 +20,7 @@ mod screening;
 
 use bytes::Bytes;
 
-pub use self::batch::{Batch, BatchBuilder, Place, ROWS_MAX};
+pub use self::batch::{Batch, BatchBuilder, Place, ROWS_MAX, STAY_HOURS_MAX};
 pub use self::column::{Column, Fault, Labels};
 pub use self::delimited::{CsvWriter, to_csv};
 pub use self::error::Error;
@@ -79,5 +79,7 @@ pub fn parse_within(
         Format::Csv => delimited::scan_csv(&body[..], schema, sink)?,
         Format::Parquet => parquet::scan_request(body, schema, sink)?,
     }
-    batch.finish()
+    let batch = batch.finish()?;
+    batch.limit_stays()?;
+    Ok(batch)
 }

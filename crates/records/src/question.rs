@@ -10,7 +10,7 @@ use serde::de::{self, DeserializeSeed, Deserializer, IgnoredAny, MapAccess, SeqA
 use serde_json::value::RawValue;
 
 use crate::delimited::write_number;
-use crate::{Column, Columns, Error, Fault, Labels, MEASUREMENT_COUNT, Row};
+use crate::{Column, Columns, Error, Fault, Labels, MEASUREMENT_COUNT, Row, STAY_HOURS_MAX};
 
 /// A request for one stay's risk at its last hour.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -155,6 +155,9 @@ impl<'de> Visitor<'de> for Hours<'_> {
                 return Err(self
                     .0
                     .on(Fault::OutOfOrder.at(rows.len() as u64 + 1, Column::Hour)));
+            }
+            if rows.len() == STAY_HOURS_MAX {
+                return Err(self.0.on(Error::StayTooLong));
             }
             rows.push(row);
         }

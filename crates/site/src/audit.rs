@@ -41,8 +41,12 @@ impl Site {
     ) -> Result<Statement, Error> {
         let mut pause = self.loads.pause.lock().await;
         let closed = match pause.take() {
-            Some((_, closed)) => closed,
-            None => Arc::clone(&self.loads.lock).write_owned().await,
+            Some((_, closed)) if !pause_loads => closed,
+            earlier => {
+                // The lock is fair, so the loads that have waited come before the next pause.
+                drop(earlier);
+                Arc::clone(&self.loads.lock).write_owned().await
+            }
         };
         let engine = Arc::clone(&self.engine);
         spawn_blocking(move || engine.wipe_superseded())

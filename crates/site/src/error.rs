@@ -39,6 +39,9 @@ pub enum Error {
         /// Why not.
         refusal: LinkRefusal,
     },
+    /// It passes a limit, which the text names.
+    #[error("{0}")]
+    TooMuch(String),
     /// It is against the rules.
     #[error("{0}")]
     Invalid(String),

@@ -90,12 +90,28 @@ impl Site {
         &self,
         pseudonyms: &[Pseudonym],
     ) -> Result<(Vec<Preview>, Vec<SiteId>), Error> {
-        let (mut all, mut unknown) = (Vec::new(), Vec::new());
+        self.preview_within(usize::MAX, pseudonyms).await
+    }
+
+    /// The same, but refused once links add more than `linked_max` identifiers in all.
+    pub async fn preview_within(
+        &self,
+        linked_max: usize,
+        pseudonyms: &[Pseudonym],
+    ) -> Result<(Vec<Preview>, Vec<SiteId>), Error> {
+        let (mut all, mut unknown, mut linked) = (Vec::new(), Vec::new(), 0);
         while all.len() < pseudonyms.len() {
             let rest = &pseudonyms[all.len()..];
             let some = &rest[..rest.len().min(CALL_PATIENTS_MAX)];
             match self.ask(Query::Preview(some.to_vec())).await? {
                 Answer::Preview(previews, sites) if (1..=some.len()).contains(&previews.len()) => {
+                    linked += previews.iter().map(|one| one.linked.len()).sum::<usize>();
+                    if linked > linked_max {
+                        return Err(Error::TooMuch(format!(
+                            "the ids of one request may have at most {linked_max} linked \
+                             identifiers in all; send them in parts"
+                        )));
+                    }
                     all.extend(previews);
                     unknown = sites;
                 }

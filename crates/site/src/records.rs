@@ -17,6 +17,10 @@ use crate::{Error, Site};
 const SCRUB_BYTES_PER_SECOND: u64 = 256 << 10;
 const SCRUB_PAUSE_MIN: Duration = Duration::from_secs(2);
 
+/// The most records that one patient may come to have at a site: 28 years of hours. Each load of a
+/// patient rewrites them all, while other loads wait.
+const PATIENT_RECORDS_MAX: usize = 250_000;
+
 /// What became of the rows of a load.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct LoadCounts {
@@ -148,6 +152,35 @@ impl Site {
             .len())
     }
 
+    /// Refuses a load that would take a patient past the limit. One who is past it already can
+    /// still be corrected.
+    async fn limit_patients(&self, patients: &BTreeMap<Pseudonym, Vec<Stay>>) -> Result<(), Error> {
+        for (&pseudonym, stays) in patients {
+            let held = self.engine.records(pseudonym) as usize;
+            let sent: usize = stays.iter().map(|stay| stay.rows.len()).sum();
+            if held + sent <= PATIENT_RECORDS_MAX {
+                continue;
+            }
+            let hours = |stay: &Stay| {
+                let hours = stay.rows.iter().map(|row| row.hour);
+                (stay.encounter.clone(), hours.collect())
+            };
+            let (engine, hours) = (
+                Arc::clone(&self.engine),
+                Vec::from_iter(stays.iter().map(hours)),
+            );
+            let added = spawn_blocking(move || engine.count_new_hours(pseudonym, hours)).await;
+            let added = added.map_err(|_| Error::stopping())??;
+            if added > 0 && held + added > PATIENT_RECORDS_MAX {
+                return Err(Error::TooMuch(format!(
+                    "one patient may have at most {PATIENT_RECORDS_MAX} records at a hospital, so \
+                     nothing was stored; check that the patient's id is no placeholder"
+                )));
+            }
+        }
+        Ok(())
+    }
+
     /// Enrols, writes and confirms. The result has a holding for each patient who is not erased,
     /// and counts neither unchanged nor suppressed rows.
     async fn store(
@@ -155,6 +188,7 @@ impl Site {
         mut patients: BTreeMap<Pseudonym, Vec<Stay>>,
         mode: LoadMode,
     ) -> Result<StoredLoad, Error> {
+        self.limit_patients(&patients).await?;
         let mut total = StoredLoad::default();
         while !patients.is_empty() {
             let pseudonyms: Vec<Pseudonym> =

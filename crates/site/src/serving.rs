@@ -23,11 +23,11 @@ use crate::input::Input;
 
 /// A batch may hold up a fence until it has run for this long.
 const BRIEF_MS: Millis = 200;
-/// After giving way for this long a batch runs to its end, so that a stream of erasures cannot
-/// starve it.
+/// After giving way for this long a batch runs for as long as its lease lasts, so that a stream of
+/// erasures cannot starve it.
 const PATIENCE_MS: Millis = 10_000;
 
-/// Tells a batch whether an erasure is waiting for it to give up.
+/// Tells a batch whether an erasure is waiting for it to give up, or its lease has ended.
 pub type MustGiveWay<'a> = &'a (dyn Fn() -> bool + Sync);
 
 /// A prediction, with the version that made it.
@@ -108,11 +108,13 @@ impl Serving {
     ) -> Result<Served<T>, Error> {
         let began = clock::now();
         loop {
-            let served = self.answer(|model, log_index| {
-                let is_waited_for = || log_index < self.watermark.load(Ordering::SeqCst);
+            let served = self.answer(|model, lease| {
+                let is_waited_for = || lease.log_index < self.watermark.load(Ordering::SeqCst);
                 let (since, may_give_way) = (clock::now(), clock::now() < began + PATIENCE_MS);
                 ask(model, &|| {
-                    may_give_way && is_waited_for() && clock::now() >= since + BRIEF_MS
+                    let gives_way =
+                        may_give_way && is_waited_for() && clock::now() >= since + BRIEF_MS;
+                    gives_way || !lease.is_live()
                 })
             })?;
             if let Some(value) = served.value {
@@ -125,7 +127,7 @@ impl Serving {
         }
     }
 
-    fn answer<T>(&self, ask: impl Fn(&dyn Model, LogIndex) -> T) -> Result<Served<T>, Error> {
+    fn answer<T>(&self, ask: impl Fn(&dyn Model, &Lease) -> T) -> Result<Served<T>, Error> {
         // A long batch can outlast the lease of a version that was fenced meanwhile, so it gets a
         // second go.
         for _ in 0..2 {
@@ -137,7 +139,7 @@ impl Serving {
                 break;
             };
             let (model, extent) = current.model.as_ref().map_err(Error::clone)?;
-            let value = ask(&**model, current.version.log_index);
+            let value = ask(&**model, &current.lease);
             // Checked again, because the process may have been paused past a fence meanwhile.
             if current.lease.is_live() {
                 return Ok(Served {
@@ -330,5 +332,22 @@ mod tests {
             });
             assert_eq!(served.unwrap().version, Digest([answered_by; 32]));
         }
+    }
+
+    #[test]
+    fn a_batch_stops_once_its_lease_has_ended() {
+        let (serving, (inputs, _inbox)) = (Serving::new(), tokio::sync::mpsc::unbounded_channel());
+        serve(&serving, &inputs, 1, 1);
+        let served = serving.predict_batch(|_, must_give_way| {
+            assert!(!must_give_way());
+            let current = serving.current.load_full().unwrap();
+            current.lease.until.store(0, Ordering::SeqCst);
+            assert!(
+                must_give_way(),
+                "it goes on, although nobody may hear its answer"
+            );
+            None::<()>
+        });
+        assert!(served.is_err());
     }
 }

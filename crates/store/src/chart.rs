@@ -29,17 +29,21 @@ impl Chart {
 
     /// Adds or corrects rows of one stay, and says how many were not there already.
     pub fn merge(&mut self, encounter: u128, rows: &[Row]) -> u64 {
-        let mut changed = 0;
-        for row in rows {
-            let stay = self.stays.entry(encounter).or_default();
-            let row = canonical(row);
-            match stay.binary_search_by_key(&row.hour, |held| held.hour) {
-                Ok(index) if stay[index] == row => continue,
-                Ok(index) => stay[index] = row,
-                Err(index) => stay.insert(index, row),
-            }
-            changed += 1;
+        if rows.is_empty() {
+            return 0;
         }
+        let stay = self.stays.entry(encounter).or_default();
+        let (mut changed, mut added) = (0, BTreeMap::new());
+        for row in rows.iter().map(canonical) {
+            let before = match stay.binary_search_by_key(&row.hour, |held| held.hour) {
+                Ok(index) => Some(std::mem::replace(&mut stay[index], row)),
+                Err(_) => added.insert(row.hour, row),
+            };
+            changed += u64::from(before != Some(row));
+        }
+        // The sort merges two ordered runs in one pass. Inserting each row would move all the later ones.
+        stay.extend(added.into_values());
+        stay.sort_by_key(|row| row.hour);
         changed
     }
 

@@ -24,6 +24,9 @@ const HARMLESS: &str = "name surname lastname familyname forename firstname give
     patientname dob dateofbirth birthdate age sex gender date requestdate reference row erasureid \
     outcome";
 
+/// A longer heading is neither understood nor quoted, since each row's faults may repeat it.
+const HEADING_BYTES_MAX: usize = 256;
+
 fn is_among(words: &str, heading: &str) -> bool {
     words.split(' ').any(|word| word == heading)
 }
@@ -47,7 +50,9 @@ pub enum Purpose {
 impl Purpose {
     fn of(cell: &str, names: &Names) -> Self {
         let heading = plain(cell);
-        if is_among(VALUES, &heading) {
+        if cell.len() > HEADING_BYTES_MAX {
+            Self::Unknown
+        } else if is_among(VALUES, &heading) {
             Self::Id
         } else if is_among(ISSUERS, &heading) {
             Self::Issuer
@@ -122,7 +127,7 @@ impl Columns {
         let column = |(number, cell): (usize, &Cow<str>)| {
             // A first line may be a patient's row, and so may have an id that must not be quoted.
             let may_be_id = cell.matches(char::is_numeric).count() > 2 && !names.knows(cell);
-            let label = if plain(cell).is_empty() || may_be_id {
+            let label = if plain(cell).is_empty() || may_be_id || cell.len() > HEADING_BYTES_MAX {
                 format!("column {number}")
             } else if counts[&plain(cell)] > 1 {
                 format!("{cell} (column {number})")

@@ -2,8 +2,8 @@
 //!
 //! A misread file erases a stranger or leaves a patient in place, so the reader never guesses.
 //! It turns the file's `text` into cells, works out what the `columns` are for, looks up the `names`
-//! of hospitals, and checks the `value` of each `id`. It reports every fault, and no report quotes
-//! an id.
+//! of hospitals, and checks the `value` of each `id`. It reports every fault up to a limit, and no
+//! report quotes an id.
 
 mod columns;
 mod id;
@@ -25,6 +25,9 @@ use tamsin_records::PatientId;
 const LINES_MAX: usize = 1_000_000;
 /// No spreadsheet that people edit is wider, and each cell of a line takes memory.
 const LINE_BYTES_MAX: usize = 64 << 10;
+
+/// Bounds the reply. A list with more faults than this is not mended line by line.
+pub(crate) const FAULTS_MAX: usize = 10_000;
 
 #[derive(Default)]
 pub(crate) struct Reading {
@@ -79,7 +82,9 @@ impl Reading {
         let mut titles = value::Titles::default();
         let column = layout.as_ref().map_or(0, |(_, id, _)| *id);
         let mut untrimmed = text::untrimmed_rows(text);
-        while let Some((line, cells)) = rows.next() {
+        while self.faults.len() <= FAULTS_MAX
+            && let Some((line, cells)) = rows.next()
+        {
             let below = rows
                 .peek()
                 .and_then(|(_, row)| row.as_ref().ok()?.get(column));

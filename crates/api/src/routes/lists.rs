@@ -14,7 +14,7 @@ use utoipa::IntoParams;
 
 use crate::app::App;
 use crate::extract::{Params, Upload};
-use crate::list::{self, Names, Reading};
+use crate::list::{self, FAULTS_MAX, Names, Reading};
 use crate::pools;
 use crate::problem::{Refusal, Result};
 
@@ -36,7 +36,7 @@ pub struct Options {
 ///
 /// The file has one id to a line, or has headings: `patient_id`, and perhaps `hospital`, `facility`
 /// or `system`. It is UTF-8 or UTF-16, and separated by commas, semicolons or tabs. If anything in
-/// it is in doubt, the reply has every fault and no patient.
+/// it is in doubt, the reply has no patient, and every fault up to the first 10,000.
 #[utoipa::path(
     post, path = "/v1/lists/read", tag = "erasures", params(Options),
     request_body(content(("text/csv")), description = "The file's bytes, whatever they are."),
@@ -91,6 +91,7 @@ fn checked(reading: Reading, systems: &Systems) -> PatientList {
     let has_bare_id = reading.ids.iter().any(|(_, id)| id.split().0.is_none());
     for (line, id) in reading.ids {
         match systems.objection(&id) {
+            Some(_) if faults.len() > 2 * FAULTS_MAX => break,
             Some(rule) => faults.push(ListFault::new(line, &rule)),
             None if seen.insert(systems.key(&id)) => patients.push(ListedPatient {
                 line,
@@ -102,6 +103,11 @@ fn checked(reading: Reading, systems: &Systems) -> PatientList {
     patients.sort_by_key(|patient| patient.line);
     if !faults.is_empty() {
         faults.sort_by_key(|fault| fault.line);
+        if let Some(line) = faults.get(FAULTS_MAX).map(|next| next.line) {
+            faults.truncate(FAULTS_MAX);
+            let problem = format!("only the first {FAULTS_MAX} faults are listed");
+            faults.push(ListFault::new(line, &problem));
+        }
         patients.clear();
     }
     PatientList {

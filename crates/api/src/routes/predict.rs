@@ -6,12 +6,12 @@ use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use tamsin_client::shapes::{BatchPrediction, CandidatePrediction, Driver, Prediction, Warning};
 use tamsin_learn::Vote;
-use tamsin_records::{Batch, Doubts, Labels, Row, parse_question, screen};
+use tamsin_records::{Batch, Doubts, Labels, Row, STAY_HOURS_MAX, parse_question, screen};
 use utoipa::IntoParams;
 
 use crate::app::App;
 use crate::extract::{Params, Upload, table};
-use crate::problem::Result;
+use crate::problem::{Refusal, Result};
 use crate::schemas::{Question, Table};
 use crate::{pools, warnings};
 
@@ -47,6 +47,9 @@ pub async fn predict(
 
 /// `stay` has at least one row.
 pub async fn assess(app: App, mut stay: Vec<Row>, explain: bool) -> Result<Prediction> {
+    if stay.len() > STAY_HOURS_MAX {
+        return Err(tamsin_records::Error::StayTooLong.into());
+    }
     let long = stay.len() > LONG_STAY_HOURS;
     let mut work = move || {
         let doubts = screen(&mut stay);
@@ -103,18 +106,21 @@ fn screen_table(batch: &mut Batch) -> Vec<Warning> {
 pub async fn predict_batch(State(app): State<App>, request: Request) -> Result<Response> {
     let (mut batch, room) = table(request, app.columns.schema(Labels::Optional)).await?;
     pools::bulk(move || {
-        let _room = room;
         // Here an id only says which rows are one stay, so none is refused.
         let systems = app.site.known_systems();
         let patients = batch.stays.iter().map(|stay| systems.key(&stay.patient));
         batch.unite(patients.collect())?;
         let mut warnings = screen_table(&mut batch);
         let served = app.site.predict_batch(|model, must_give_way| {
-            pools::map(&batch.stays, |stay| {
-                (!must_give_way()).then(|| model.votes(&stay.rows))
-            })
+            if room.is_abandoned() {
+                return Some(Err(hung_up()));
+            }
+            let by_stay = pools::map(&batch.stays, |stay| {
+                (!must_give_way() && !room.is_abandoned()).then(|| model.votes(&stay.rows))
+            });
+            by_stay.map(Ok)
         })?;
-        let by_stay: Vec<Vec<Vote>> = served.value;
+        let by_stay: Vec<Vec<Vote>> = served.value?;
         let votes = batch.in_row_order(by_stay);
         let risks = Vec::from_iter(votes.iter().map(|vote| vote.risk));
         require_known(&risks)?;
@@ -149,13 +155,13 @@ pub async fn try_candidate(
     let (mut batch, room) = table(request, app.columns.schema(Labels::Optional)).await?;
     let systems = app.site.known_systems();
     let trial = app.site.try_candidate(move |model| {
-        let _room = room;
         let patients = batch.stays.iter().map(|stay| systems.key(&stay.patient));
         batch.unite(patients.collect())?;
         // The candidate is judged on the inputs that it would be served.
         screen_table(&mut batch);
-        let by_stay = batch.stays.iter().map(|stay| model.risks(&stay.rows));
-        let risks = batch.in_row_order(by_stay.collect::<Vec<_>>());
+        let stays = batch.stays.iter();
+        let by_stay = stays.map(|stay| (!room.is_abandoned()).then(|| model.risks(&stay.rows)));
+        let risks = batch.in_row_order(by_stay.collect::<Option<Vec<_>>>().ok_or_else(hung_up)?);
         require_known(&risks).map(|()| risks)
     });
     let trial = trial.await?;
@@ -164,6 +170,11 @@ pub async fn try_candidate(
         without: trial.without.iter().map(ToString::to_string).collect(),
         risks: trial.value?,
     }))
+}
+
+/// Ends work whose reply nobody would read.
+fn hung_up() -> Refusal {
+    Refusal::Malformed("the caller has hung up".into())
 }
 
 /// Refuses a prediction on which every member has failed, in a model without a base.

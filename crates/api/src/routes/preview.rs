@@ -9,11 +9,13 @@ use tamsin_office::{Action, Event};
 
 use super::erasures::shown;
 use super::{lists, records};
+use crate::admission::Pass;
 use crate::app::App;
 use crate::extract::{Patients, Who};
+use crate::lane::ITEM_BYTES;
 use crate::pools;
 use crate::problem::Result;
-use crate::review::{Names, Review, link_draft_id};
+use crate::review::{LINKED_MAX, Names, Review, link_draft_id};
 
 /// See who would be found, without requesting anything
 ///
@@ -24,13 +26,15 @@ use crate::review::{Names, Review, link_draft_id};
 )]
 pub async fn preview(
     State(app): State<App>,
-    Who(caller): Who,
-    Patients(ids, _room): Patients,
+    Pass { caller, lane, .. }: Pass,
+    Patients(ids, room): Patients,
 ) -> Result<Response> {
     let pseudonyms = app.site.identify_for_lookup(&ids).await?;
     let event = Event::new(Action::Previewed, &caller.name).about(pseudonyms.clone());
     app.office.record(event).await?;
-    let (persons, unknown_sites) = app.site.preview(&pseudonyms).await?;
+    let (persons, unknown_sites) = app.site.preview_within(LINKED_MAX, &pseudonyms).await?;
+    let shown_ids: usize = persons.iter().map(|person| 1 + person.linked.len()).sum();
+    lane.widen(&room, shown_ids * ITEM_BYTES).await?;
     let erasures = app.site.lookup(pseudonyms.clone()).await?;
     let (systems, hospitals) = (app.site.known_systems(), app.site.names().await?);
     let gather = move || {

@@ -44,8 +44,8 @@ pub async fn columns(State(app): State<App>) -> Json<FurtherColumns> {
 )]
 pub async fn load(State(app): State<App>, request: Request) -> Result<Json<LoadReply>> {
     let schema = app.columns.schema(Labels::Required);
-    let (batch, pseudonyms, room) = read(&app, request, schema).await?;
-    let loaded = finish(async move { (app.site.load(batch, pseudonyms).await, room).0 }).await?;
+    let (batch, pseudonyms) = read(&app, request, schema).await?;
+    let loaded = pools::finish(async move { app.site.load(batch, pseudonyms).await }).await?;
     Ok(Json(counted(&loaded)))
 }
 
@@ -81,7 +81,7 @@ pub async fn load_stays(
         whole_stays: true,
         ..app.columns.schema(Labels::Required)
     };
-    let (batch, pseudonyms, room) = read(&app, request, schema).await?;
+    let (batch, pseudonyms) = read(&app, request, schema).await?;
     let mode = match options.replace {
         true => LoadMode::ReplaceStays,
         false => LoadMode::WholeStays,
@@ -91,7 +91,7 @@ pub async fn load_stays(
         .filter(|(stay, _)| options.replace || stay.takes_values_back());
     let removing = BTreeSet::from_iter(removing.map(|(_, &pseudonym)| pseudonym));
     let site = app.site.clone();
-    let write = || finish(async move { (site.load_whole(batch, pseudonyms, mode).await, room).0 });
+    let write = || pools::finish(async move { site.load_whole(batch, pseudonyms, mode).await });
     let loaded = if removing.is_empty() {
         write().await?
     } else {
@@ -106,22 +106,12 @@ pub async fn load_stays(
     }))
 }
 
-/// The body's stays, each one's patient, and the room that the body takes.
-async fn read(
-    app: &App,
-    request: Request,
-    schema: Schema,
-) -> Result<(Batch, Vec<Pseudonym>, impl Send + use<>)> {
-    let (mut batch, room) = table(request, schema).await?;
+/// The body's stays, and each one's patient.
+async fn read(app: &App, request: Request, schema: Schema) -> Result<(Batch, Vec<Pseudonym>)> {
+    let (mut batch, _) = table(request, schema).await?;
     let pseudonyms = identify_stays(app, &batch).await?;
     let pseudonyms = batch.unite(pseudonyms)?;
-    Ok((batch, pseudonyms, room))
-}
-
-/// A client that hangs up does not stop the writing, so it must not give back the room either.
-async fn finish<T: Send + 'static>(writing: impl Future<Output = T> + Send + 'static) -> T {
-    let written = tokio::spawn(writing).await;
-    written.expect("loading neither panics nor is cancelled")
+    Ok((batch, pseudonyms))
 }
 
 fn counted(loaded: &LoadCounts) -> LoadReply {

@@ -7,6 +7,7 @@ mod approvals;
 mod audits;
 mod authors;
 mod base;
+mod bounds;
 mod certificates;
 mod changeover;
 mod columns;

@@ -3,6 +3,7 @@
 mod inbox;
 mod runner;
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
@@ -165,6 +166,24 @@ impl Engine {
     pub fn records(&self, pseudonym: Pseudonym) -> u32 {
         let entry = self.resources.store.index.read().intact(pseudonym);
         entry.map_or(0, |entry| entry.summary.rows)
+    }
+
+    /// How many of these hours, which are listed by encounter, the patient has no record of.
+    pub fn count_new_hours(
+        &self,
+        pseudonym: Pseudonym,
+        stays: Vec<(String, BTreeSet<u32>)>,
+    ) -> Result<usize, Error> {
+        let frame = self.resources.store.read(pseudonym)?;
+        let chart = frame.map(|frame| frame.chart()).unwrap_or_default();
+        let count_new = |(encounter, mut hours): (String, BTreeSet<u32>)| {
+            let encounter = self.resources.secret.encounter(pseudonym, &encounter);
+            for row in chart.stays.get(&encounter).into_iter().flatten() {
+                hours.remove(&row.hour);
+            }
+            hours.len()
+        };
+        Ok(stays.into_iter().map(count_new).sum())
     }
 
     /// Where the lineages that contribute have each patient; nowhere if they are not held.
