@@ -119,7 +119,9 @@ impl Refusal {
             Self::Site(Site::Link { refusal, .. }) => match refusal {
                 LinkRefusal::Erased => (StatusCode::CONFLICT, "erased"),
                 LinkRefusal::Decided => (StatusCode::CONFLICT, "draft-decided"),
-                LinkRefusal::TooMany => (StatusCode::UNPROCESSABLE_ENTITY, "too-many-identifiers"),
+                LinkRefusal::TooMany | LinkRefusal::TooManyLists => {
+                    (StatusCode::UNPROCESSABLE_ENTITY, "too-many-identifiers")
+                }
             },
             Self::NotPrefetched(_) => (StatusCode::PRECONDITION_FAILED, "not-prefetched"),
             Self::TooLarge
@@ -139,9 +141,9 @@ impl Refusal {
             Self::Office(Office::OwnDraft) => (StatusCode::FORBIDDEN, "own-draft"),
             Self::DraftChanged(_) => (StatusCode::CONFLICT, "draft-changed"),
             Self::DraftDecided
-            | Self::Office(Office::Approved | Office::Cancelled | Office::InDoubt) => {
-                (StatusCode::CONFLICT, "draft-decided")
-            }
+            | Self::Office(
+                Office::Approved | Office::Cancelled | Office::InDoubt | Office::Spent,
+            ) => (StatusCode::CONFLICT, "draft-decided"),
             Self::Overloaded | Self::Office(Office::TooManyDrafts) => {
                 (StatusCode::SERVICE_UNAVAILABLE, "overloaded")
             }

@@ -5,7 +5,9 @@ use std::collections::{BTreeSet, HashSet};
 
 use tamsin_client::shapes::LinkedIdentifier;
 use tamsin_office::Patients;
-use tamsin_protocol::{Author, Digest, ErasureOrder, Identifier, Position, Preview, Pseudonym};
+use tamsin_protocol::{
+    Author, Digest, ErasureOrder, Identifier, Position, Preview, Pseudonym, Tag,
+};
 
 use crate::app::App;
 use crate::problem::Result;
@@ -91,12 +93,13 @@ impl Review {
     }
 
     /// What to send to the ledger.
-    pub fn orders(&self) -> Vec<ErasureOrder> {
+    pub fn orders(&self, requester: Tag) -> Vec<ErasureOrder> {
         let order = |(index, &pseudonym): (usize, &Pseudonym)| {
             let linked = self.linked.as_ref().map(|linked| linked[index].iter());
             let reviewed = linked.map(|linked| linked.map(|(other, _)| other.pseudonym).collect());
             ErasureOrder {
                 reviewed,
+                requester,
                 ..pseudonym.into()
             }
         };
@@ -132,7 +135,7 @@ impl Names {
     /// Nothing for another hospital's people, or if the audit trail has been lost.
     pub fn author(&self, author: Author) -> Option<String> {
         let name = self.senders.get(&author.name);
-        name.filter(|name| self.app.site.is_author(author, name))
+        name.filter(|_| self.app.site.is_this_hospital(author.site))
             .cloned()
     }
 

@@ -20,7 +20,7 @@ use tokio::time::timeout;
 use crate::link::{FrameReader, FrameWriter};
 
 /// The first byte of every envelope.
-const FORMAT: u8 = 4;
+const FORMAT: u8 = 5;
 const FRAME_BYTES: usize = 256 << 10;
 /// The most bytes of one envelope, and of one message's parts.
 pub const BYTES_MAX: usize = 512 << 20;

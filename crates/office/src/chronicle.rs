@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use tamsin_client::shapes::{Action, Event, Timestamp};
 use tamsin_protocol::trail::{TrailItem, TrailMark};
-use tamsin_protocol::{Pseudonym, SiteId};
+use tamsin_protocol::{Pseudonym, SiteId, Tag};
 use tokio::sync::watch;
 
 use crate::replicas::{Urgency, is_original};
@@ -138,10 +138,12 @@ impl Office {
 
     /// Marks a gap if the trail has lost events that the ledger has `witnessed`.
     pub fn check_for_gap(&self, witnessed: TrailMark) {
+        // Held throughout, so that no list is approved between the check and the mark of its gap.
+        let mut register = lock(&self.register);
         let gap = lock(&self.chronicle).find_gap(witnessed);
         if let Some(gap) = gap {
             tracing::error!(finding = gap.detail, "the audit trail may not be whole");
-            self.append(&mut lock(&self.register), gap, Urgency::Awaited);
+            self.append(&mut register, gap, Urgency::Awaited);
         }
     }
 
@@ -179,12 +181,15 @@ impl Office {
         own: SiteId,
         items: &[TrailItem],
         label: impl Fn(SiteId) -> String,
+        tag_of: impl Fn(&str) -> Tag,
     ) {
         let mut lines = BTreeMap::<_, Vec<Pseudonym>>::new();
         for item in items {
             let held = item.is_held && !lock(&self.chronicle).patients.contains(&item.pseudonym);
             let asked_at = item.asked_at;
-            let taken = (asked_at == own).then(|| self.line_of_own(item)).flatten();
+            let taken = (asked_at == own)
+                .then(|| self.line_of_own(item, &tag_of))
+                .flatten();
             for line in [taken, held.then_some(Line::Held { asked_at })]
                 .into_iter()
                 .flatten()
@@ -219,8 +224,15 @@ impl Office {
     }
 
     /// The line that an erasure which this site took still needs, if any.
-    fn line_of_own(&self, item: &TrailItem) -> Option<Line> {
-        let first_request = |pseudonym| self.requests(pseudonym).into_iter().next();
+    fn line_of_own(&self, item: &TrailItem, tag_of: impl Fn(&str) -> Tag) -> Option<Line> {
+        // Anybody else has only asked again, even if the trail has lost the first request.
+        let first_request = |pseudonym| {
+            let mut requests = self.requests(pseudonym).into_iter();
+            requests.find(|each| {
+                item.requester
+                    .is_none_or(|tag| tag == tag_of(&each.requested_by))
+            })
+        };
         let is_noted = lock(&self.chronicle).taken.contains(&item.pseudonym);
         let request = item.erased_with.and_then(first_request);
         let by_name = first_request(item.pseudonym).filter(|_| item.is_asked);

@@ -27,6 +27,12 @@ pub enum Error {
          cancel it, and send the list again if it is still wanted"
     )]
     InDoubt,
+    /// The ledger has erased all whom the draft names.
+    #[error(
+        "every patient of this draft is erased already, by another request or by an approval that \
+         the audit trail has lost; that cannot be undone, and the draft is closed"
+    )]
+    Spent,
     /// There is no room for another draft.
     #[error("too many drafts are waiting; approve or cancel some, and try again")]
     TooManyDrafts,

@@ -259,6 +259,7 @@ impl Office {
         match list.stage {
             ListStage::Cancelled => return Err(Error::Cancelled),
             ListStage::InDoubt => return Err(Error::InDoubt),
+            ListStage::Spent => return Err(Error::Spent),
             ListStage::Waiting if list.request.requested_by == who => return Err(Error::OwnDraft),
             ListStage::Waiting => {
                 let event = patients.in_event(decision(Action::DraftApproved, who, id, list));
@@ -275,6 +276,7 @@ impl Office {
         match list.stage {
             ListStage::Approved | ListStage::Submitted => Ok(list.patients),
             ListStage::InDoubt => Err(Error::InDoubt),
+            ListStage::Spent => Err(Error::Spent),
             ListStage::Waiting | ListStage::Cancelled => Err(Error::Cancelled),
         }
     }
@@ -314,12 +316,19 @@ impl Office {
         }
     }
 
-    /// Cancels a list. Cancelling it again changes nothing.
-    pub fn cancel(&self, id: &str, who: &str) -> Result<(), Error> {
+    /// Cancels a list. Cancelling it again changes nothing. One that `is_spent`, because the ledger has
+    /// erased all its patients, is closed instead.
+    pub fn cancel(&self, id: &str, who: &str, is_spent: bool) -> Result<(), Error> {
         let mut register = lock(&self.register);
         let list = register.lists.get(id).ok_or(Error::UnknownDraft)?;
         match list.stage {
             ListStage::Approved | ListStage::Submitted => return Err(Error::Approved),
+            ListStage::Spent => return Err(Error::Spent),
+            ListStage::Waiting | ListStage::InDoubt if is_spent => {
+                let event = decision(Action::CancellationOvertaken, who, id, list);
+                self.append(&mut register, event, Urgency::Awaited);
+                return Err(Error::Spent);
+            }
             ListStage::Waiting | ListStage::InDoubt => {
                 let event = decision(Action::DraftCancelled, who, id, list);
                 self.append(&mut register, event, Urgency::Awaited);

@@ -28,7 +28,10 @@ pub struct List {
 impl List {
     /// Whether it still needs somebody.
     pub fn is_open(&self) -> bool {
-        !matches!(self.stage, ListStage::Submitted | ListStage::Cancelled)
+        matches!(
+            self.stage,
+            ListStage::Waiting | ListStage::InDoubt | ListStage::Approved
+        )
     }
 }
 
@@ -45,6 +48,8 @@ pub enum ListStage {
     Submitted,
     /// It will not be erased.
     Cancelled,
+    /// Its patients were all found to be erased when somebody came to cancel it.
+    Spent,
 }
 
 #[derive(Default)]
@@ -59,6 +64,8 @@ pub(crate) struct Register {
     /// The ledger may not have erased them, so they still count against limits.
     uncounted: HashSet<Pseudonym>,
     pub lists: BTreeMap<String, List>,
+    /// The ids of the lists that were opened since the site last started.
+    opened_since_start: HashSet<String>,
     /// What each person was called when they last signed in.
     pub people: BTreeMap<String, String>,
     /// Everyone who has sent links. The ledger has only a keyed hash of a link's author.
@@ -76,8 +83,10 @@ impl Register {
     }
 
     pub(crate) fn apply(&mut self, event: &Event) {
-        if matches!(event.action, Action::Gap | Action::Unwitnessed) {
-            self.doubt_lists(event);
+        match event.action {
+            Action::Started => self.opened_since_start.clear(),
+            Action::Gap | Action::Unwitnessed => self.doubt_lists(event.action),
+            _ => {}
         }
         let Some(who) = &event.who else { return };
         if let Some(name) = &event.display_name {
@@ -102,6 +111,7 @@ impl Register {
                     stage: ListStage::Waiting,
                 };
                 self.lists.extend(event.draft.clone().zip(Some(list)));
+                self.opened_since_start.extend(event.draft.clone());
             }
             (Action::DraftApproved, Some(list)) => {
                 (list.stage, list.patients) = (ListStage::Approved, Patients::of(event));
@@ -112,6 +122,9 @@ impl Register {
             (Action::DraftApproved, None) => self.approve_links(event, request()),
             (Action::ApprovalOvertaken, None) => self.retract_approval(event),
             (Action::DraftSubmitted, Some(list)) => list.stage = ListStage::Submitted,
+            (Action::CancellationOvertaken, Some(list)) => {
+                (list.stage, list.patients) = (ListStage::Spent, Patients::default());
+            }
             (Action::DraftCancelled, Some(list)) => {
                 (list.stage, list.patients) = (ListStage::Cancelled, Patients::default());
             }
@@ -133,11 +146,11 @@ impl Register {
         }
     }
 
-    /// The events that are lost may have cancelled any list that was waiting before them.
-    fn doubt_lists(&mut self, loss: &Event) {
-        let before = loss.since.filter(|_| loss.action == Action::Unwitnessed);
-        for list in self.lists.values_mut() {
-            let is_older = list.request.requested_at <= before.unwrap_or(loss.at);
+    /// The events that are lost may have cancelled any list that was waiting before them. That goes
+    /// by the order of the trail, since the clock may have shown anything.
+    fn doubt_lists(&mut self, loss: Action) {
+        for (id, list) in &mut self.lists {
+            let is_older = loss == Action::Gap || !self.opened_since_start.contains(id);
             if list.stage == ListStage::Waiting && is_older {
                 list.stage = ListStage::InDoubt;
             }
@@ -275,6 +288,24 @@ mod tests {
         assert!(!needs("ann", &[3, 4, 5], 1000));
         assert!(!needs("bob", &[3, 4, 5], 0));
         assert!(needs("bob", &[3, 4, 5, 6], 0));
+    }
+
+    #[test]
+    fn a_loss_puts_earlier_lists_in_doubt_whatever_the_clock_showed() {
+        for loss in [Action::Gap, Action::Unwitnessed] {
+            let mut register = Register::default();
+            register.apply(&Event::new(Action::DraftOpened, "ann").of_draft("1"));
+            for action in [Action::Started, loss] {
+                register.apply(&Event {
+                    at: Timestamp(1),
+                    since: Some(Timestamp(0)),
+                    ..Event::anonymous(action)
+                });
+            }
+            register.apply(&Event::new(Action::DraftOpened, "ann").of_draft("2"));
+            let stages = Vec::from_iter(register.lists.values().map(|list| list.stage));
+            assert_eq!(stages, [ListStage::InDoubt, ListStage::Waiting]);
+        }
     }
 
     #[test]

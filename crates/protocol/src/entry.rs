@@ -12,7 +12,7 @@ use crate::systems::Declaration;
 use crate::trail::TrailMark;
 use crate::{
     Admission, Attestation, Commitment, Completion, Configuration, Coverage, Digest, LogIndex,
-    Manifest, Millis, PatientLink, Position, Pseudonym, Seal, SignedHead, SiteId, Slot,
+    Manifest, Millis, Origin, PatientLink, Position, Pseudonym, Seal, SignedHead, SiteId, Slot,
     TrainingPlan,
 };
 
@@ -176,7 +176,7 @@ pub enum Event {
     /// These erased identifiers are one person. Those of their erasures that had no person yet now
     /// wait for all the others.
     Person(Vec<Pseudonym>),
-    /// Links are made or withdrawn.
+    /// Links are made, restored, withdrawn or cancelled.
     Link(Vec<PatientLink>),
     /// `site` has sent links that were waiting in drafts already, so it lists those drafts too.
     ShowDrafts {
@@ -221,6 +221,9 @@ pub enum Event {
     Enact(Box<Ballot>),
     /// How far the audit trail of `site` has come.
     MarkTrail { site: SiteId, mark: TrailMark },
+    /// What caused the erasures that the event before it has opened, in their order. Each count says
+    /// how many in a row have that origin.
+    Attribute(Vec<(usize, Option<Origin>)>),
 }
 
 /// The terms on which a federation starts.

@@ -38,7 +38,8 @@ pub struct Author {
     pub name: Tag,
 }
 
-/// What the ledger says of whether two identifiers are one person.
+/// One word on whether two identifiers are one person. Several lists may name the same two, and the
+/// link holds while the word of any of them stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PatientLink {
     /// The two identifiers, the lesser first.
@@ -49,7 +50,8 @@ pub struct PatientLink {
     pub state: LinkState,
     /// Whether an end was erased already. A recovery can bring the link back without that erasure.
     pub late: bool,
-    /// Whether another list has named the same two, so that cancelling the first list leaves it.
+    /// Of a cancellation: whether another list still joined the two. Releases that kept one word for
+    /// each pair also set it on a link, if some other list had named the pair.
     pub seconded: bool,
     /// The list that put it in this state.
     pub list: ListMark,
@@ -65,7 +67,7 @@ pub struct PatientLink {
 pub struct ListMark {
     /// A short hash of the list's pseudonyms.
     pub hash: [u8; 4],
-    /// Whether the list named an erased identifier. It may then be cancelled, so it seconds no other.
+    /// Whether the list named an erased identifier.
     pub late: bool,
 }
 
@@ -88,56 +90,19 @@ pub enum LinkState {
     Withdrawn,
     /// It holds, and overrules every earlier withdrawal, even one that the ledger has lost.
     Restored,
+    /// Its list was wrong. Other lists that had joined the same two still do.
+    Cancelled,
 }
 
 impl PatientLink {
-    /// Whether the two ends are one person.
+    /// Whether it says that the two ends are one person.
     pub fn holds(&self) -> bool {
-        self.state != LinkState::Withdrawn
+        matches!(self.state, LinkState::Made | LinkState::Restored)
     }
 
     /// Whether an erasure of one end, at `position`, takes the other end with it.
     pub fn is_followed_at(&self, position: Position) -> bool {
         self.holds() && !self.late && self.position.precedes(position)
-    }
-
-    /// This link, taking the place of `other`, which has the same ends.
-    pub(crate) fn replacing(self, other: Self) -> Self {
-        let is_second_list = other.list.hash != self.list.hash && !other.list.late;
-        let both_hold = self.holds() && other.holds();
-        Self {
-            seconded: self.seconded || (both_hold && (other.seconded || is_second_list)),
-            ..self
-        }
-    }
-
-    /// What stands once a site has `shown` its copy of this link to a ledger that may have lost it:
-    /// the latest withdrawal or restoration, or else the first time that the link was made.
-    ///
-    /// If two histories leave it unclear whether a withdrawal was the latest, it stands, and moves
-    /// past the other word. An erasure cannot be undone, while a link can be restored again.
-    pub(crate) fn merge(self, shown: Self) -> Self {
-        use LinkState::{Made, Restored, Withdrawn};
-        let is_before = |one: Self, other: Self| {
-            one.position.precedes(other.position) && one.position != other.position
-        };
-        let position = self.position.join(shown.position);
-        let seconded = self.seconded || shown.seconded;
-        match (self.state, shown.state) {
-            _ if (Self { seconded, ..self }) == (Self { seconded, ..shown }) => {
-                Self { seconded, ..self }
-            }
-            // A link that was made before a restoration may have been withdrawn in between.
-            (_, Made) if self.position < shown.position => self.replacing(shown),
-            (Made, _) if shown.position < self.position => shown.replacing(self),
-            (_, Made) => self,
-            (Made, _) => shown,
-            _ if is_before(self, shown) => shown,
-            _ if is_before(shown, self) => self,
-            (Restored, Restored) => self,
-            (Withdrawn, _) => Self { position, ..self },
-            (Restored, Withdrawn) => Self { position, ..shown },
-        }
     }
 
     /// The end that is not `pseudonym`.
@@ -160,6 +125,8 @@ pub struct WaitingLink {
     pub erased: Pseudonym,
     /// The site that took the request for that end.
     pub asked_at: SiteId,
+    /// The [`Origin::requester`] of that request, if it was recorded.
+    pub requester: Option<Tag>,
 }
 
 impl WaitingLink {
@@ -167,6 +134,16 @@ impl WaitingLink {
     pub fn waiting(&self) -> Identifier {
         self.link.other_end(self.erased)
     }
+}
+
+/// Who and what caused the erasure of an identifier. It is written with the request and kept in its
+/// receipt, and is no part of a certificate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    /// Stands for the name of whoever asked. The name stays at the site that took the request.
+    pub requester: Tag,
+    /// The identifier that was asked for, if that request took this one with it.
+    pub erased_with: Option<Pseudonym>,
 }
 
 /// What a site asks the ledger to erase: one identifier, and the others of its person.
@@ -179,6 +156,8 @@ pub struct ErasureOrder {
     pub reviewed: Option<Vec<Pseudonym>>,
     /// The link whose draft this order approves. The call is refused if that link has changed.
     pub approves: Option<Box<PatientLink>>,
+    /// See [`Origin::requester`].
+    pub requester: Tag,
 }
 
 impl From<Pseudonym> for ErasureOrder {
@@ -187,6 +166,7 @@ impl From<Pseudonym> for ErasureOrder {
             pseudonym,
             reviewed: None,
             approves: None,
+            requester: Tag::default(),
         }
     }
 }
@@ -219,7 +199,7 @@ pub enum LinkAction {
     Restore(Vec<Vec<Identifier>>),
     /// Withdraws the link between every two identifiers of each list.
     Withdraw(Vec<Vec<Identifier>>),
-    /// Cancels a draft by withdrawing its links, unless it was approved first.
+    /// Cancels the list that these links of a draft came from, unless it was approved first.
     Cancel(Vec<PatientLink>),
 }
 
@@ -290,6 +270,12 @@ pub enum LinkRefusal {
     /// Approving and cancelling are each conditional on the draft's links, so only one wins.
     #[error("somebody else has decided this draft meanwhile")]
     Decided,
+    /// The ledger keeps every list that names a pair, and has room for only so many.
+    #[error(
+        "two of these identifiers are in too many different lists already; look for a feed that \
+         keeps changing its row"
+    )]
+    TooManyLists,
 }
 
 /// What the erasure of an identifier leaves of its person, and what other requests have done.

@@ -43,7 +43,7 @@ pub use governance::Admitted;
 pub use holding::{Holding, Seal};
 pub use identity::{
     Author, ErasureOrder, Identifier, LinkAction, LinkChange, LinkRefusal, LinkState, Linked,
-    ListMark, PERSON_IDENTIFIERS_MAX, PatientLink, Preview, Remainder, WaitingLink,
+    ListMark, Origin, PERSON_IDENTIFIERS_MAX, PatientLink, Preview, Remainder, WaitingLink,
 };
 pub use message::{Call, CallId, Hello, Reply, ToHub, ToSite, Welcome};
 pub use model::{

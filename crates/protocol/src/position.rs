@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 
 /// Where a link or a request stands among all others. It is a hybrid logical clock (Kulkarni et al.,
 /// 2014) within the ledger's epoch.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 // Without padding, since hubs keep one for every link and erasure, and queue millions of receipts.
 #[repr(C, packed(4))]
 pub struct Position {

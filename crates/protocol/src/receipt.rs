@@ -13,17 +13,19 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::encode;
 use crate::governance::Membership;
-use crate::{Completion, ErasureRequest, PatientLink, SiteId};
+use crate::{Completion, ErasureRequest, Origin, PatientLink, SiteId};
 
 /// What a receipt is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Subject {
-    /// A request to erase.
+    /// A request to erase, from a release that recorded no [`Origin`].
     Request(ErasureRequest),
     /// A link, or its withdrawal.
     Link(PatientLink),
     /// That an erasure was complete.
     Completion(Completion),
+    /// A request to erase, and what caused it.
+    Attributed(ErasureRequest, Origin),
 }
 
 impl Subject {
@@ -35,7 +37,7 @@ impl Subject {
 
     fn sender_mut(&mut self) -> Option<&mut SiteId> {
         match self {
-            Self::Request(request) => request.asked_at.as_mut(),
+            Self::Request(request) | Self::Attributed(request, _) => request.asked_at.as_mut(),
             Self::Link(link) => Some(&mut link.author.site),
             Self::Completion(completion) => completion.holder.as_mut(),
         }
@@ -62,7 +64,7 @@ impl Receipt {
     /// The request, if it is for one.
     pub fn request(&self) -> Option<ErasureRequest> {
         match self.subject {
-            Subject::Request(request) => Some(request),
+            Subject::Request(request) | Subject::Attributed(request, _) => Some(request),
             Subject::Link(_) | Subject::Completion(_) => None,
         }
     }
@@ -74,7 +76,7 @@ impl Receipt {
 
     fn link(&self) -> Option<PatientLink> {
         match self.subject {
-            Subject::Request(_) | Subject::Completion(_) => None,
+            Subject::Request(_) | Subject::Attributed(..) | Subject::Completion(_) => None,
             Subject::Link(link) => Some(link),
         }
     }

@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Pseudonym, SiteId};
+use crate::{Pseudonym, SiteId, Tag};
 
 /// How far an audit trail has come. A trail with fewer events up to `last_id` has lost some.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +46,8 @@ pub struct TrailItem {
     /// The other identifier of the person whose request erased this one. Only the site that took
     /// the request is told.
     pub erased_with: Option<Pseudonym>,
+    /// Stands for whoever made that request, if it was recorded. Only that site is told.
+    pub requester: Option<Tag>,
 }
 
 /// The next erasures that concern a site.

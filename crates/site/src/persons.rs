@@ -3,8 +3,8 @@
 use tamsin_protocol::hub::CALL_PATIENTS_MAX;
 use tamsin_protocol::site::ClientRequest;
 use tamsin_protocol::{
-    Answer, Author, Identifier, LinkAction, LinkChange, LinkRefusal, Linked,
-    PERSON_IDENTIFIERS_MAX, Position, Preview, Pseudonym, Query, Reply, SiteId, WaitingLink,
+    Answer, Identifier, LinkAction, LinkChange, LinkRefusal, Linked, PERSON_IDENTIFIERS_MAX,
+    Position, Preview, Pseudonym, Query, Reply, SiteId, Tag, WaitingLink,
 };
 
 use crate::{Error, Site};
@@ -60,7 +60,7 @@ impl Site {
         }
     }
 
-    /// Withdraws the list that a draft came from, unless somebody has decided the draft first.
+    /// Cancels the list that a draft came from, unless somebody has decided the draft first.
     pub async fn cancel_draft(&self, who: &str, draft: Position) -> Result<(), Error> {
         let links = match self.ask(Query::LinksOfDraft(draft)).await? {
             Answer::LinksOfDraft(links) => links,
@@ -74,9 +74,9 @@ impl Site {
         Ok(())
     }
 
-    /// Whether `author` is the caller whom this hospital knows as `who`.
-    pub fn is_author(&self, author: Author, who: &str) -> bool {
-        author.name == self.config.pseudonym_key.tag(who) && self.is_this_hospital(author.site)
+    /// What stands in the ledger for the caller named `who`. It is the same at every hospital.
+    pub fn tag_of(&self, who: &str) -> Tag {
+        self.config.pseudonym_key.tag(who)
     }
 
     /// Whether `site` is this one, or one that it has succeeded.
@@ -122,8 +122,7 @@ impl Site {
     }
 
     async fn send_links(&self, who: &str, action: LinkAction) -> Result<Linked, Error> {
-        let author = self.config.pseudonym_key.tag(who);
-        let change = LinkChange::new(author, action);
+        let change = LinkChange::new(self.tag_of(who), action);
         match self.call(ClientRequest::Link(change)).await? {
             Reply::Linked(linked) => Ok(linked),
             other => Err(other.into()),

@@ -1,11 +1,14 @@
 //! The reference model of which links hold.
 //!
-//! A *word* is what one call said of one pair of identifiers. Of the words that a ledger has been
-//! told, the truly latest withdrawal or restoration stands, or else the truly first link.
+//! A *word* is what one call said of one pair of identifiers. A pair holds while the word of any
+//! list *stands*. A withdrawal fells every list, a cancellation fells its own, and only a restoration
+//! that truly came later overrules either.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tamsin_protocol::{Identifier, LinkAction, LinkChange, Linked, PatientLink, Pseudonym, Tag};
+use tamsin_protocol::{
+    Identifier, LinkAction, LinkChange, LinkState, Linked, PatientLink, Position, Pseudonym, Tag,
+};
 
 use crate::Patients;
 use crate::chronology::Moment;
@@ -13,29 +16,51 @@ use crate::persons::{LinkViolation, Verdict, forbid};
 
 pub(crate) type Ends = [Pseudonym; 2];
 
-#[derive(Clone, Copy, PartialEq)]
-enum Kind {
-    Link,
-    Restore,
-    Withdraw,
-    Cancel,
-}
+/// Whether one moment is before another.
+type Order = fn(Moment, Moment) -> bool;
+
+/// The order in which a ledger has to take two moments.
+const WRITTEN: Order =
+    |one, other| one.position.precedes(other.position) && one.position != other.position;
+/// The true order, and also its reverse where nothing shows it.
+const POSSIBLE: Order = |one, other| one.is_before(other) || other.is_inverted_with(one);
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) struct Word {
-    kind: Kind,
+    state: LinkState,
+    /// The list that it makes, restores or cancels.
+    list: Patients,
     pub at: Moment,
     /// Whether an end was erased when it was said.
     pub late: bool,
+    /// Whether it cancelled the pair's last list, after which only a restoration joins the two.
+    closes: bool,
 }
 
 impl Word {
-    pub fn holds(self) -> bool {
-        matches!(self.kind, Kind::Link | Kind::Restore)
+    /// Whether it joins its pair, in spite of the other `words` on that.
+    fn stands(self, words: &[Word], is_before: Order) -> bool {
+        use LinkState::{Cancelled, Made, Restored, Withdrawn};
+        let is_reopened = |closed: Moment| {
+            let restorations = words.iter().filter(|word| word.state == Restored);
+            let mut moments = restorations.map(|word| word.at);
+            moments.any(|at| is_before(closed, at) && is_before(at, self.at))
+        };
+        let is_felled_by = |other: &Word| match (self.state, other.state) {
+            (_, Made | Restored) => false,
+            (Restored, Cancelled) if other.list != self.list => false,
+            (Restored, _) => !is_before(other.at, self.at),
+            (_, Withdrawn) => !is_reopened(other.at),
+            (_, Cancelled) if other.list == self.list => true,
+            (_, Cancelled) => {
+                other.closes && !is_before(self.at, other.at) && !is_reopened(other.at)
+            }
+        };
+        matches!(self.state, Made | Restored) && !words.iter().any(is_felled_by)
     }
 }
 
-/// The word that the ledger has on a pair.
+/// A word that the ledger has on a pair.
 #[derive(Clone, Copy)]
 pub(crate) struct Standing {
     pub link: PatientLink,
@@ -44,15 +69,25 @@ pub(crate) struct Standing {
     pub since: u64,
 }
 
+/// A call that a site has sent.
+struct Sent {
+    state: LinkState,
+    list: Patients,
+    pairs: BTreeSet<Ends>,
+    at: Moment,
+}
+
 #[derive(Default)]
 pub(crate) struct Links {
-    /// Each call that a site has sent, by the tag that it was given, with the time of sending.
-    calls: BTreeMap<Tag, (Kind, BTreeSet<Ends>, Moment)>,
+    /// By the tag that each was given.
+    calls: BTreeMap<Tag, Sent>,
     /// Every word in any history.
     words: BTreeMap<(Ends, Tag), Word>,
     /// The words that this history has been told.
     told: BTreeMap<Ends, BTreeSet<Tag>>,
-    pub standing: BTreeMap<Ends, Standing>,
+    /// Those that it has written, and those of them that stand.
+    written: BTreeMap<Ends, Vec<Standing>>,
+    standing: BTreeMap<Ends, Vec<Standing>>,
     /// Whether a withdrawal has overruled a later restoration, for want of a clear order.
     pub lost_restoration: bool,
     /// Whether a restoration has overruled a later withdrawal, because their order was inverted.
@@ -66,13 +101,28 @@ impl Links {
             .author
             .0
             .copy_from_slice(&now.order.to_be_bytes()[2..]);
-        let (kind, pairs) = match &change.action {
-            LinkAction::Add(lists) => (Kind::Link, pairs(lists)),
-            LinkAction::Restore(lists) => (Kind::Restore, pairs(lists)),
-            LinkAction::Withdraw(lists) => (Kind::Withdraw, pairs(lists)),
-            LinkAction::Cancel(links) => (Kind::Cancel, links.iter().map(|l| l.ends).collect()),
+        let named = |lists: &[Vec<Identifier>]| {
+            assert_eq!(lists.len(), 1, "simulated clients send one list at a time");
+            let pairs = pairs(lists);
+            (ends_of(pairs.iter()), pairs)
         };
-        self.calls.insert(change.author, (kind, pairs, now));
+        let (state, (list, pairs)) = match &change.action {
+            LinkAction::Add(lists) => (LinkState::Made, named(lists)),
+            LinkAction::Restore(lists) => (LinkState::Restored, named(lists)),
+            LinkAction::Withdraw(lists) => (LinkState::Withdrawn, named(lists)),
+            LinkAction::Cancel(links) => {
+                let list = self.calls[&links[0].author.name].list;
+                let pairs = links.iter().map(|link| link.ends).collect();
+                (LinkState::Cancelled, (list, pairs))
+            }
+        };
+        let sent = Sent {
+            state,
+            list,
+            pairs,
+            at: now,
+        };
+        self.calls.insert(change.author, sent);
     }
 
     /// A reply must be true, and what it confirms must be on the site's disk.
@@ -84,17 +134,20 @@ impl Links {
         ever_erased: Patients,
         now: Moment,
     ) -> Verdict {
-        let (kind, pairs, sent) = &self.calls[&call];
-        let standing = || pairs.iter().filter_map(|ends| self.standing.get(ends));
-        let is_settled = sent.history == now.history && standing().all(|s| s.since < sent.order);
-        let is_refused = *kind == Kind::Link && standing().any(|s| !s.word.holds());
+        let sent = &self.calls[&call];
+        let (state, pairs) = (sent.state, &sent.pairs);
+        let written = || pairs.iter().filter_map(|ends| self.written.get(ends));
+        let is_settled = sent.at.history == now.history
+            && written().flatten().all(|each| each.since < sent.at.order);
+        let is_refused = state == LinkState::Made && written().any(|pair| bars(pair, sent));
         if is_settled && is_refused == reply.withdrawn.is_empty() {
             return Err(LinkViolation::WrongReply(ends_of(pairs.iter())));
         }
         // A repeat needs no word of its own if it is a plain link, or has nobody left to erase.
         let is_kept = |ends: Ends| {
-            let is_spent = *kind == Kind::Restore && ends.iter().all(|&end| ever_erased.has(end));
-            (*kind == Kind::Link || is_spent || self.words.contains_key(&(ends, call)))
+            let is_spent =
+                state == LinkState::Restored && ends.iter().all(|&end| ever_erased.has(end));
+            (state == LinkState::Made || is_spent || self.words.contains_key(&(ends, call)))
                 && saved.iter().any(|link| link.ends == ends)
         };
         let confirmed = pairs.iter().filter(|_| reply.withdrawn.is_empty());
@@ -104,6 +157,7 @@ impl Links {
 
     pub fn roll_back(&mut self) {
         self.told.clear();
+        self.written.clear();
         self.standing.clear();
     }
 
@@ -111,70 +165,111 @@ impl Links {
     pub fn write(&mut self, link: PatientLink, erased: Patients, now: Moment) -> Verdict {
         let (both, call) = (Patients::from_iter(link.ends), link.author.name);
         let said = self.calls.get(&call);
-        let said = said.filter(|(_, pairs, _)| pairs.contains(&link.ends));
-        let &(kind, ..) = said.ok_or(LinkViolation::Lost(both))?;
+        let said = said.filter(|sent| sent.pairs.contains(&link.ends) && sent.state == link.state);
+        let &Sent { state, list, .. } = said.ok_or(LinkViolation::Lost(both))?;
         let late = !(both & erased).is_empty();
         let at = Moment {
             position: link.position,
             ..now
         };
-        let word = *self
-            .words
-            .entry((link.ends, call))
-            .or_insert(Word { kind, at, late });
-        let since = now.order;
-        let before = self
-            .standing
-            .insert(link.ends, Standing { link, word, since });
-        self.told.entry(link.ends).or_default().insert(call);
-        let is_too_late = match kind {
-            Kind::Withdraw => late,
-            Kind::Cancel => (both - erased).is_empty() && before.is_some_and(|b| b.word.holds()),
-            Kind::Link | Kind::Restore => false,
+        let standing = self.standing.get(&link.ends).into_iter().flatten();
+        let (own, others): (Vec<&Standing>, Vec<_>) = standing.partition(|it| it.word.list == list);
+        let new = Word {
+            state,
+            list,
+            at,
+            late,
+            closes: others.is_empty(),
         };
-        match () {
-            _ if word.at == at && is_too_late => Err(LinkViolation::UndoesErasure(both)),
-            _ if word.holds() != link.holds() => Err(LinkViolation::Lost(both)),
-            _ => self.check(link.ends),
+        let word = *self.words.entry((link.ends, call)).or_insert(new);
+        let is_too_late = match state {
+            LinkState::Withdrawn => late,
+            LinkState::Cancelled => (both - erased).is_empty() && !own.is_empty(),
+            LinkState::Made | LinkState::Restored => false,
+        };
+        if word.at == at && is_too_late {
+            return Err(LinkViolation::UndoesErasure(both));
         }
+        let (written, since) = (self.written.entry(link.ends).or_default(), now.order);
+        written.push(Standing { link, word, since });
+        let words = Vec::from_iter(written.iter().map(|each| each.word));
+        let mut standing = written.clone();
+        standing.retain(|each| each.word.stands(&words, WRITTEN));
+        self.standing.insert(link.ends, standing);
+        self.told.entry(link.ends).or_default().insert(call);
+        self.check(link.ends)
     }
 
     /// A site has shown the ledger these links, or has had every chance to.
     pub fn show(&mut self, links: &[PatientLink]) -> Verdict {
-        links.iter().try_for_each(|link| {
+        for link in links {
             let told = self.told.entry(link.ends).or_default();
             told.insert(link.author.name);
-            self.check(link.ends)
-        })
+        }
+        links.iter().try_for_each(|link| self.check(link.ends))
     }
 
-    /// The ledger must have the word that stands.
+    /// Of all that the ledger was told, those words must stand that do so in the true order.
     fn check(&mut self, ends: Ends) -> Verdict {
         let lost = LinkViolation::Lost(ends.into_iter().collect());
-        let kept = self.standing.get(&ends).ok_or(lost.clone())?.word;
-        let told = self.told[&ends].iter().map(|&tag| self.words[&(ends, tag)]);
-        let (links, decisions): (Vec<_>, Vec<_>) = told.partition(|word| word.kind == Kind::Link);
-        let Some(last) = decisions.iter().max_by_key(|word| word.at.order) else {
-            let is_first = !links.iter().any(|word| word.at.is_clearly_before(kept.at));
-            return is_first.then_some(()).ok_or(lost);
-        };
-        let is_blurred = |word: &Word| word.at.is_blurred_with(last.at);
-        let is_inverted = |word: &Word| word.holds() && word.at.is_inverted_with(last.at);
-        match (kept.kind, last.holds()) {
-            (Kind::Link, _) => return Err(lost),
-            _ if kept.holds() == last.holds() => {}
-            (_, true) if decisions.iter().any(is_blurred) => self.lost_restoration = true,
-            (_, false) if decisions.iter().any(is_inverted) => self.lost_withdrawal = true,
-            _ => return Err(lost),
+        let standing = self.standing.get(&ends).ok_or(lost.clone())?;
+        let told = Vec::from_iter(self.told[&ends].iter().map(|&tag| self.words[&(ends, tag)]));
+        for word in &told {
+            let is_copy = |each: &Standing| {
+                let name = |word: &Word| (word.state, word.list, word.at.position);
+                name(&each.word) == name(word)
+            };
+            let is_kept = standing.iter().any(is_copy);
+            match is_kept {
+                _ if is_kept == word.stands(&told, Moment::is_before) => {}
+                false if !word.stands(&told, Moment::is_clearly_before) => {
+                    self.lost_restoration = true
+                }
+                true if word.stands(&told, POSSIBLE) => self.lost_withdrawal = true,
+                _ => return Err(lost),
+            }
         }
         Ok(())
     }
 
-    /// Each link that holds, once from each end.
+    /// Each word that stands, once from each end.
     pub fn ways(&self) -> impl Iterator<Item = (Ends, Standing)> {
-        let holding = self.standing.iter().filter(|(_, each)| each.word.holds());
-        holding.flat_map(|(&[one, other], &each)| [([one, other], each), ([other, one], each)])
+        let standing = self.standing.values().flatten();
+        standing.flat_map(|&each| {
+            let [one, other] = each.link.ends;
+            [([one, other], each), ([other, one], each)]
+        })
     }
+
+    /// Whether `link` is the first word that stands for its list, and so the one that a draft shows.
+    pub fn is_first_of_list(&self, link: &PatientLink) -> bool {
+        let list = self.calls[&link.author.name].list;
+        let standing = self.standing.get(&link.ends).into_iter().flatten();
+        let of_list = standing.filter(|each| each.word.list == list);
+        let first = of_list.min_by_key(|each| each.link.position);
+        first.is_some_and(|first| first.link.author == link.author)
+    }
+}
+
+/// Whether the words on a `pair` keep a plain list, `sent` after all of them, from standing.
+fn bars(pair: &[Standing], sent: &Sent) -> bool {
+    let position = Position {
+        epoch: u32::MAX,
+        tick: u64::MAX,
+    };
+    let new = Word {
+        state: LinkState::Made,
+        list: sent.list,
+        at: Moment {
+            position,
+            ..sent.at
+        },
+        late: false,
+        closes: false,
+    };
+    let words = Vec::from_iter(pair.iter().map(|each| each.word).chain([new]));
+    let mut of_list = words.iter().filter(|word| word.list == sent.list);
+    !of_list.any(|word| word.stands(&words, WRITTEN))
 }
 
 fn ends_of<'a>(pairs: impl Iterator<Item = &'a Ends>) -> Patients {

@@ -78,6 +78,7 @@ pub(crate) fn confirm(
             pseudonym,
             reviewed: Some(shown.collect()),
             approves: waiting.map(|waiting| Box::new(waiting.link)),
+            requester: Tag::default(),
         }
     };
     let orders = asked.iter().zip(previews).map(order).collect();

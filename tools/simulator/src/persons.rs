@@ -217,10 +217,7 @@ impl Persons {
         pseudonym: Pseudonym,
         at: Moment,
     ) -> Result<Cause, LinkViolation> {
-        let stands = |approved: &PatientLink| {
-            let standing = self.links.standing.get(&approved.ends);
-            standing.is_some_and(|each| each.link.author == approved.author)
-        };
+        let stands = |approved: &PatientLink| self.links.is_first_of_list(approved);
         let mut open = Vec::from_iter(self.orders.iter().filter(|(from, _)| *from == site));
         open.retain(|(_, order)| {
             order.pseudonym == pseudonym && order.approves.as_deref().is_none_or(stands)
@@ -312,7 +309,7 @@ impl Persons {
         for (way @ [from, to], Standing { link, .. }) in self.links.ways() {
             if erased.has(from) && erased.has(to) {
                 among_erased.push(way);
-            } else if erased.has(from) {
+            } else if erased.has(from) && self.links.is_first_of_list(&link) {
                 let is_listed = match listed.get(&link.author.site) {
                     Some(senders) => senders.contains(&way),
                     None => listed.values().all(|others| others.contains(&way)),

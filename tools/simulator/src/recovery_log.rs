@@ -37,7 +37,7 @@ impl RecoveryLog {
             .iter()
             .filter_map(|receipt| match receipt.subject {
                 Subject::Link(link) => Some(link),
-                Subject::Request(_) | Subject::Completion(_) => None,
+                _ => None,
             });
         links.collect()
     }

@@ -12,7 +12,7 @@ use serde::Deserialize;
 use tamsin_client::shapes::{Draft, DraftKind, Drafts, Receipts, Timestamp};
 use tamsin_office::{Action, Error, Event, List, ListStage, Patients};
 use tamsin_protocol::{
-    Answer, ErasureOrder, LinkRefusal, ListMark, Position, Pseudonym, Query, WaitingLink,
+    Answer, ErasureOrder, LinkRefusal, ListMark, Position, Pseudonym, Query, Tag, WaitingLink,
 };
 use utoipa::IntoParams;
 
@@ -25,6 +25,9 @@ use crate::review::{Names, Review, fingerprint, link_draft_id, link_position};
 
 /// Another hospital can cause a draft here, and the hub does not announce it.
 const REFRESH_EVERY: Duration = Duration::from_secs(10);
+
+/// How long a cancellation waits for the ledger to witness it.
+const WITNESS_PATIENCE: Duration = Duration::from_secs(10);
 
 /// List the drafts that wait for approval here
 #[utoipa::path(
@@ -140,13 +143,17 @@ pub async fn approve(
     // Until the ledger has been asked, a restored trail may show a cancelled list as waiting, or lack
     // the approver's own request.
     if !app.office.is_checked() && follower::catch_up_briefly(&app).await.is_none() {
-        let reason = "this site has yet to compare its audit trail with the ledger";
-        return Err(tamsin_site::Error::unavailable(reason).into());
+        return Err(uncompared());
     }
     match link_position(&id) {
         Some(position) => approve_links(&app, &caller.name, position, shown, options).await,
         None => approve_list(&app, &caller.name, &id, shown, options).await,
     }
+}
+
+fn uncompared() -> Refusal {
+    let reason = "this site has yet to compare its audit trail with the ledger";
+    tamsin_site::Error::unavailable(reason).into()
 }
 
 async fn approve_list(
@@ -176,7 +183,8 @@ async fn approve_list(
     let mut review = current?;
     // If another approval came first, its identifiers stand.
     review.confine_to(app.office.approved_list(id)?.all());
-    let reply = acknowledge(app, review.orders(), options).await?;
+    let requester = app.site.tag_of(&list.request.requested_by);
+    let reply = acknowledge(app, review.orders(requester), options).await?;
     app.office.submitted(id, who);
     Ok(reply)
 }
@@ -211,10 +219,11 @@ async fn approve_links(
         &[]
     };
     shown.confirm(&id, original, &review.patients())?;
+    let requester = app.site.tag_of(second_to.as_deref().unwrap_or(who));
     app.office
         .approve_links(&id, who, second_to, review.patients())?;
     app.office.sync().await?;
-    let reply = acknowledge(app, approving(&review, &links), options).await;
+    let reply = acknowledge(app, approving(&review, &links, requester), options).await;
     let overtaken = Event::new(Action::ApprovalOvertaken, who).of_draft(&id);
     conclude(app, overtaken, reply).await
 }
@@ -232,30 +241,37 @@ fn is_whole_list(links: &[WaitingLink]) -> bool {
 /// Whether a link of `who` brings an identifier into `review`.
 fn has_added_to(app: &App, who: &str, review: &Review) -> bool {
     let mut authors = review.linked().into_iter().map(|(_, author)| author);
-    authors.any(|author| app.site.is_author(author, who))
+    authors.any(|author| author.name == app.site.tag_of(who))
 }
 
 /// Who, other than `who`, has caused a link to wait: its sender if it came late, and otherwise
 /// whoever asked for its erased end, which was `accepted` then. Nothing if `who` has a part in it,
-/// or might have.
+/// or might have. Somebody of the same name at another hospital may be the same person.
 fn first_person(
     app: &App,
     who: &str,
     waiting: &WaitingLink,
     accepted: Timestamp,
 ) -> Option<String> {
-    let author = waiting.link.author;
-    if app.site.is_author(author, who) {
+    let (author, own) = (waiting.link.author, app.site.tag_of(who));
+    if author.name == own {
         None
     } else if waiting.link.late {
         let name = Names::new(app).author(author);
         Some(name.unwrap_or_else(|| author.site.to_string()))
+    } else if waiting.requester == Some(own) {
+        None
     } else if app.site.is_this_hospital(waiting.asked_at) {
         let requests = app.office.requests(waiting.erased).into_iter();
         let names = requests.map(|request| request.requested_by).collect_vec();
         let is_stranger = !names.iter().any(|name| name == who)
             && !app.office.may_lack_request(waiting.erased, accepted);
-        names.into_iter().next().filter(|_| is_stranger)
+        let is_first = |name: &String| {
+            waiting
+                .requester
+                .is_none_or(|it| it == app.site.tag_of(name))
+        };
+        names.into_iter().find(is_first).filter(|_| is_stranger)
     } else {
         Some(waiting.asked_at.to_string())
     }
@@ -278,13 +294,13 @@ async fn repeat_approval(app: &App, id: &str, options: Options) -> Result<Respon
 /// Cancel a draft. Nobody is erased because of it
 ///
 /// Cancelling a link's draft withdraws the list of identifiers that it came from, and no other. That
-/// list stays withdrawn if it is sent again.
+/// list stays withdrawn if it is sent again. Every cancellation needs the ledger.
 #[utoipa::path(
     post, path = "/v1/drafts/{id}/cancel", tag = "drafts", params(("id" = String, Path)),
     responses(
         (status = 200, description = "It is cancelled, durably.", body = Object),
         (status = 404, description = "No such draft is waiting."),
-        (status = 409, description = "The draft was approved already."),
+        (status = 409, description = "The draft was approved already, or all its patients are erased."),
     )
 )]
 pub async fn cancel(
@@ -295,12 +311,25 @@ pub async fn cancel(
     let who = &caller.name;
     match link_position(&id) {
         Some(position) => cancel_links(&app, who, position).await?,
-        None => {
-            app.office.cancel(&id, who)?;
-            app.office.sync().await?;
-        }
+        None => cancel_list(&app, who, &id).await?,
     }
     Ok(Json(serde_json::json!({})))
+}
+
+/// A restored trail can lack an approval, and so the ledger is asked first. It could come to lack
+/// this cancellation too, which is therefore confirmed only once the ledger would show that.
+async fn cancel_list(app: &App, who: &str, id: &str) -> Result<()> {
+    let list = app.office.list(id).ok_or(Error::UnknownDraft)?;
+    let mut is_spent = false;
+    if matches!(list.stage, ListStage::Waiting | ListStage::InDoubt) {
+        let erasures = app.site.lookup(list.patients.asked().to_vec()).await?;
+        is_spent = erasures.iter().all(Option::is_some);
+    }
+    let outcome = app.office.cancel(id, who, is_spent);
+    app.office.sync().await?;
+    outcome?;
+    let witnessed = tokio::time::timeout(WITNESS_PATIENCE, follower::witness(app)).await;
+    witnessed.map_err(|_| uncompared())?
 }
 
 async fn cancel_links(app: &App, who: &str, position: Position) -> Result<()> {
@@ -334,12 +363,12 @@ async fn conclude<T>(app: &App, overtaken: Event, outcome: Result<T>) -> Result<
 }
 
 /// The orders of `review`, each on condition that the link by which its identifier waits still holds.
-pub fn approving(review: &Review, links: &[WaitingLink]) -> Vec<ErasureOrder> {
+pub fn approving(review: &Review, links: &[WaitingLink], requester: Tag) -> Vec<ErasureOrder> {
     let by_end = links
         .iter()
         .map(|each| (each.waiting().pseudonym, each.link));
     let by_end: HashMap<_, _> = by_end.collect();
-    let mut orders = review.orders();
+    let mut orders = review.orders(requester);
     for order in &mut orders {
         order.approves = by_end.get(&order.pseudonym).copied().map(Box::new);
     }

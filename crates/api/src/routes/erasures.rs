@@ -71,12 +71,13 @@ pub async fn erase(
         return Err(Refusal::ApprovalRequired(id));
     }
     log(&caller.name, patients.all()).await;
+    let orders = review.orders(app.site.tag_of(&caller.name));
     if let Err(error) = kept {
         // A broken disk here withholds the acknowledgement, but must keep no patient in the model.
-        app.site.erase(review.orders(), None).await?;
+        app.site.erase(orders, None).await?;
         return Err(error.into());
     }
-    acknowledge(&app, review.orders(), options).await
+    acknowledge(&app, orders, options).await
 }
 
 async fn log(who: &str, pseudonyms: &[Pseudonym]) {

@@ -1,12 +1,12 @@
 //! Keeps the audit trail and the ledger in step. The trail is given the erasures that concern this
 //! hospital, and the ledger is told how long the trail is, so that a later start can see a gap.
 //!
-//! No request waits for any of this. Each start goes through the ledger's erasures from the first,
+//! Only the cancellation of a list waits for any of this. Each start goes through the ledger's erasures from the first,
 //! and the office skips those that the trail has.
 
 use std::time::Duration;
 
-use tamsin_protocol::trail::TrailMark;
+use tamsin_protocol::trail::{TrailMark, TrailPlace};
 use tamsin_protocol::{Answer, Query};
 use tamsin_site::Error;
 use tokio::time::{sleep, timeout};
@@ -28,7 +28,7 @@ pub async fn run(app: App) {
     let mut marks = app.office.marks();
     loop {
         marks.mark_unchanged();
-        match exchange(&app).await {
+        match witness(&app).await {
             // A removed hospital still follows its patients, but may add nothing to the ledger.
             Ok(()) | Err(Refusal::Site(Error::Removed)) => {
                 sleep(MARK_PERIOD).await;
@@ -40,8 +40,11 @@ pub async fn run(app: App) {
     }
 }
 
-async fn exchange(app: &App) -> Result<()> {
-    let witnessed = catch_up(app).await?;
+/// Returns once the ledger knows of all that is durable in the trail, and so would show its loss.
+pub async fn witness(app: &App) -> Result<()> {
+    // Held to the end, so that an older mark never overtakes a newer one.
+    let mut place = app.trail_place.lock().await;
+    let witnessed = catch_up(app, &mut place).await?;
     // A new mark replaces the evidence of a gap. Catching up has made the gap's own line durable.
     let mark = *app.office.marks().borrow();
     if mark != witnessed {
@@ -52,13 +55,13 @@ async fn exchange(app: &App) -> Result<()> {
 
 /// The ledger's mark, if the trail could be brought up to date in the time that a reader will wait.
 pub async fn catch_up_briefly(app: &App) -> Option<TrailMark> {
-    timeout(PATIENCE, catch_up(app)).await.ok()?.ok()
+    let caught_up = async { catch_up(app, &mut *app.trail_place.lock().await).await };
+    timeout(PATIENCE, caught_up).await.ok()?.ok()
 }
 
 /// Gives the trail all that the ledger has for it now, and returns the ledger's mark.
-async fn catch_up(app: &App) -> Result<TrailMark> {
+async fn catch_up(app: &App, place: &mut Option<TrailPlace>) -> Result<TrailMark> {
     let (site, office) = (&app.site, &app.office);
-    let mut place = app.trail_place.lock().await;
     let names = site.names().await?;
     loop {
         let page = match site.ask(Query::Trail(*place)).await? {
@@ -66,7 +69,8 @@ async fn catch_up(app: &App) -> Result<TrailMark> {
             other => return Err(other.into()),
         };
         office.check_for_gap(page.mark);
-        office.note_erasures(site.config().id, &page.items, |site| label(site, &names));
+        let (own, tag_of) = (site.config().id, |who: &str| site.tag_of(who));
+        office.note_erasures(own, &page.items, |site| label(site, &names), tag_of);
         *place = Some(page.reached);
         // Waiting for the disk keeps a long history from piling up in memory.
         office.sync().await?;

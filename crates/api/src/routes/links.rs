@@ -105,7 +105,10 @@ async fn erase_late_ends(
     waiting.retain(|each| !each.link.late);
     match app
         .site
-        .erase(drafts::approving(&review, &late), None)
+        .erase(
+            drafts::approving(&review, &late, app.site.tag_of(who)),
+            None,
+        )
         .await
     {
         Err(Error::Link { .. }) => {

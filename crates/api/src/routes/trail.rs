@@ -28,7 +28,7 @@ pub struct Period {
     /// The first moment, in UTC; by default the beginning.
     #[param(inline, nullable = false)]
     from: Option<Timestamp>,
-    /// The first moment after the period, in UTC; by default now.
+    /// The first moment after the period, in UTC; by default it has no end.
     #[param(inline, nullable = false)]
     to: Option<Timestamp>,
     /// `jsonl` gives a line for each event, and `csv` one for each patient of each event.
@@ -67,8 +67,8 @@ pub async fn export(
         Some(Format::Csv) => ("text/csv", COLUMNS, csv_lines),
         Some(Format::Jsonl) | None => ("application/jsonl", "", json_line),
     };
-    // The second of grace takes in the counts of refusals, which the first page has written.
-    let to_ms = to.map_or(Timestamp::now().0 + 1000, |to| to.0);
+    // Events that were stamped while the clock was ahead are later than now.
+    let to_ms = to.map_or(u64::MAX, |to| to.0);
     let period_ms = from.map_or(0, |from| from.0)..to_ms;
     // A gap is noticed only after it ends, which may be after the period that it spoils.
     let mut gaps = app.office.gaps();

@@ -107,7 +107,10 @@ impl EntryBuilder<'_> {
                 .receipt_key
                 .redeem(receipt, self.state.governance().membership())
             {
-                Some(Subject::Request(request)) => requests.push(request),
+                Some(Subject::Request(request)) => requests.push((request, None)),
+                Some(Subject::Attributed(request, origin)) => {
+                    requests.push((request, Some(origin)))
+                }
                 Some(Subject::Link(link)) => links.push(link),
                 Some(Subject::Completion(completion)) => completions.push(completion),
                 None => {}

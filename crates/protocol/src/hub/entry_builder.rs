@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::quota::{OVERHEAD_BYTES, Priority, Quotas};
 use crate::state::Graph;
 use crate::{
-    Admission, CallId, Denial, ErasureRequest, Event, Hello, Incarnation, Millis, Position,
-    Pseudonym, Query, ReceiptKey, Reply, SiteId, State, encoded_bytes,
+    Admission, CallId, Denial, ErasureRequest, Event, Hello, Incarnation, Millis, Origin,
+    PatientLink, Position, Pseudonym, Query, ReceiptKey, Reply, SiteId, State, encoded_bytes,
 };
 
 /// Manifests, attestations and calls each get about this much of an entry, so that none can crowd
@@ -26,7 +26,7 @@ pub(super) fn over_quota() -> Reply {
 #[derive(Default)]
 pub(super) struct LinkReply {
     /// The links that it named. It keeps their receipts, and those of their erased ends.
-    pub(super) links: Vec<[Pseudonym; 2]>,
+    pub(super) links: Vec<PatientLink>,
     pub(super) withdrawn: Vec<usize>,
     pub(super) still_linked: Vec<usize>,
 }
@@ -55,6 +55,8 @@ pub(super) struct EntryBuilder<'a> {
     pub(super) position: Position,
     /// The identifiers that it erases.
     pub(super) erasing: BTreeMap<Pseudonym, ErasureRequest>,
+    /// What caused those erasures.
+    pub(super) origins: BTreeMap<Pseudonym, Origin>,
     /// How many identifiers its persons list.
     pub(super) listed: usize,
     pub(super) links: Graph<'a>,
@@ -79,6 +81,7 @@ impl<'a> EntryBuilder<'a> {
             events: Vec::new(),
             position: state.last_position(),
             erasing: BTreeMap::new(),
+            origins: BTreeMap::new(),
             listed: 0,
             links: state.links().graph(),
             enrolling: BTreeSet::new(),

@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use itertools::Itertools;
+
 use super::entry_builder::{EntryBuilder, Outcome, over_quota};
 use super::quota::{Priority, Quotas};
-use crate::{ErasureOrder, ErasureRequest, Event, LinkRefusal, Pseudonym, Reply, SiteId};
+use crate::{ErasureOrder, ErasureRequest, Event, LinkRefusal, Origin, Pseudonym, Reply, SiteId};
 
 /// One entry erases about this many identifiers at most, and its persons list about as many, which
 /// keeps it well under its limit in bytes however many of them each request brings along.
@@ -19,6 +21,9 @@ struct Batch {
     requests: Vec<ErasureRequest>,
     /// The last of `requests` for each identifier.
     latest: BTreeMap<Pseudonym, ErasureRequest>,
+    /// The identifiers that are new to the ledger, in order, and what caused their erasures.
+    opened: Vec<Pseudonym>,
+    origins: BTreeMap<Pseudonym, Origin>,
     persons: Vec<Vec<Pseudonym>>,
     /// How many identifiers they list.
     listed: usize,
@@ -28,6 +33,15 @@ impl Batch {
     fn push(&mut self, request: ErasureRequest) {
         self.latest.insert(request.pseudonym, request);
         self.requests.push(request);
+    }
+
+    /// Adds the request for an identifier that is not erased yet.
+    fn open(&mut self, request: ErasureRequest, origin: Option<Origin>) {
+        self.push(request);
+        self.opened.push(request.pseudonym);
+        if let Some(origin) = origin {
+            self.origins.insert(request.pseudonym, origin);
+        }
     }
 
     /// Notes that somebody has asked for an identifier that is erased already, if that is news.
@@ -63,6 +77,15 @@ impl EntryBuilder<'_> {
         unwritten.copied().or_else(written)
     }
 
+    /// The origin of an identifier that the erasure of `erased` takes with it.
+    fn origin_beyond(&self, batch: &Batch, erased: Pseudonym) -> Option<Origin> {
+        let unwritten = batch.origins.get(&erased).or(self.origins.get(&erased));
+        let written = || self.state.erasures().origin(erased);
+        let mut origin = unwritten.copied().or_else(written)?;
+        origin.erased_with.get_or_insert(erased);
+        Some(origin)
+    }
+
     fn is_full(&self, batch: &Batch) -> bool {
         let erased = self.erasing.len() + batch.requests.len();
         erased.max(self.listed + batch.listed) >= IDENTIFIERS_MAX
@@ -77,7 +100,7 @@ impl EntryBuilder<'_> {
     ) -> Outcome {
         let is_overtaken = |order: &ErasureOrder| {
             let approved = order.approves.as_deref();
-            approved.is_some_and(|&link| self.links.get(link.ends) != Some(link))
+            approved.is_some_and(|link| self.links.pair(link.ends).list_of(link) != Some(*link))
         };
         if let Some(row) = orders.iter().position(is_overtaken) {
             return Err(Reply::LinkRefused(row, LinkRefusal::Decided));
@@ -94,11 +117,16 @@ impl EntryBuilder<'_> {
                 }
                 None => {
                     let index = batch.requests.len();
-                    batch.push(ErasureRequest {
+                    let request = ErasureRequest {
                         position,
                         reviewed: order.reviewed.is_some(),
                         ..ErasureRequest::new(order.pseudonym, self.wall_ms)
-                    });
+                    };
+                    let origin = Origin {
+                        requester: order.requester,
+                        erased_with: None,
+                    };
+                    batch.open(request, Some(origin));
                     let reviewed = order.reviewed.as_deref().unwrap_or_default();
                     let person = self.follow_links(&mut batch, order.pseudonym, reviewed);
                     if person.len() > 1 {
@@ -128,26 +156,26 @@ impl EntryBuilder<'_> {
         let mut taken_along = BTreeSet::from([start]);
         self.links.reach(start, |link, to| {
             let from = link.other_end(to).pseudonym;
-            let cause = request_for(batch, from);
+            let (cause, pair) = (request_for(batch, from), self.links.pair(link.ends));
             if let Some(other) = self.request_for(batch, to) {
                 // A recovery must not make a request wait for what was linked or approved after it.
                 let was_known = |request: ErasureRequest| {
-                    link.position.precedes(request.position)
-                        && other.position.precedes(request.position)
+                    pair.holds_since(request.position) && other.position.precedes(request.position)
                 };
-                let was_due = link.is_followed_at(cause.position) && !cause.reviewed;
+                let was_due = pair.is_followed_at(cause.position) && !cause.reviewed;
                 return was_known(first) || was_known(cause) || was_due;
             }
             let was_shown = || taken_along.contains(&from) && reviewed.contains(&to);
-            let follows = link.is_followed_at(cause.position) && (!cause.reviewed || was_shown());
+            let follows = pair.is_followed_at(cause.position) && (!cause.reviewed || was_shown());
             if follows {
                 taken_along.extend(taken_along.contains(&from).then_some(to));
-                batch.push(ErasureRequest {
+                let request = ErasureRequest {
                     pseudonym: to,
                     asked: false,
                     linked: true,
                     ..cause
-                });
+                };
+                batch.open(request, self.origin_beyond(batch, from));
             }
             follows
         })
@@ -159,13 +187,13 @@ impl EntryBuilder<'_> {
         &mut self,
         quotas: &mut Quotas,
         site: SiteId,
-        requests: Vec<ErasureRequest>,
+        requests: Vec<(ErasureRequest, Option<Origin>)>,
     ) -> Outcome {
         let mut batch = Batch::default();
-        for request in requests {
+        for (request, origin) in requests {
             self.position = self.position.join(request.position);
             match self.request_for(&batch, request.pseudonym) {
-                None => batch.push(request),
+                None => batch.open(request, origin),
                 // Somebody asked again while this request was lost. The first deadline stands.
                 Some(again) if request.is_earlier_than(again) => batch.push(ErasureRequest {
                     accepted_ms: request.accepted_ms,
@@ -222,6 +250,12 @@ impl EntryBuilder<'_> {
                 None => self.events.push(event),
             }
         }
+        if !batch.origins.is_empty() {
+            let origins = batch.opened.iter().map(|id| batch.origins.get(id).copied());
+            self.events
+                .push(Event::Attribute(origins.dedup_with_count().collect()));
+        }
+        self.origins.extend(batch.origins);
         self.erasing.extend(batch.latest);
         self.listed += batch.listed;
         self.events

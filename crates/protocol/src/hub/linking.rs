@@ -22,9 +22,16 @@ struct Attempt<'a> {
 }
 
 impl Attempt<'_> {
-    fn set(&mut self, link: PatientLink) {
-        self.graph.set(link);
-        self.changed.push(link);
+    /// Adds a word to its pair. Returns whether that was news.
+    fn say(&mut self, link: PatientLink) -> bool {
+        let before = self.graph.pair(link.ends);
+        let after = before.with(link);
+        let is_news = after != before;
+        if is_news {
+            self.graph.set(after);
+            self.changed.push(link);
+        }
+        is_news
     }
 }
 
@@ -89,39 +96,30 @@ impl<'a> EntryBuilder<'a> {
         let mut repeated_drafts = Vec::new();
         for (row, list) in lists.iter().enumerate() {
             let links = self.links_in(list, author);
-            let mut known = links.iter().filter_map(|link| attempt.graph.get(link.ends));
-            if !restores && known.any(|known| !known.holds()) {
+            let pairs = Vec::from_iter(links.iter().map(|link| attempt.graph.pair(link.ends)));
+            let mut named = std::iter::zip(&links, &pairs);
+            if !restores && named.any(|(link, pair)| pair.bars(*link)) {
                 reply.withdrawn.push(row);
                 continue;
             }
-            let named = list.iter().map(|end| end.pseudonym).collect();
-            let seconded_lists = match links.iter().any(|link| link.list.late) {
-                true => BTreeSet::new(),
-                false => attempt.graph.lists_beyond(&named),
-            };
-            for link in links {
+            for (link, pair) in std::iter::zip(links, pairs) {
                 let is_spent = link.ends.iter().all(|&end| self.is_erased(end));
-                match attempt.graph.get(link.ends) {
-                    Some(known) if known.holds() && is_spent => {}
+                match pair.list_of(&link) {
+                    _ if is_spent && pair.summary().is_some_and(|known| known.holds()) => {}
+                    None if pair.is_full() => return refuse(row, LinkRefusal::TooManyLists),
                     // Written even if the link holds, since the ledger may have lost a withdrawal.
-                    known if restores => {
+                    _ if restores => {
                         let state = LinkState::Restored;
-                        let restored = PatientLink { state, ..link };
-                        attempt.set(known.map_or(restored, |known| restored.replacing(known)));
+                        attempt.say(PatientLink { state, ..link });
                     }
-                    None => attempt.set(link),
-                    Some(known) if self.is_hidden_draft(author.site, known) => {
-                        repeated_drafts.push(known.ends);
-                    }
-                    Some(known) if !known.seconded && seconded_lists.contains(&known.position) => {
-                        attempt.set(PatientLink {
-                            seconded: true,
-                            ..known
-                        });
-                    }
+                    None => _ = attempt.say(link),
                     Some(_) => {}
                 }
-                reply.links.push(link.ends);
+                let known = pair.list_of(&link);
+                if known.is_some_and(|known| self.is_hidden_draft(author.site, known)) {
+                    repeated_drafts.push(link.ends);
+                }
+                reply.links.push(link);
             }
         }
         // Erased identifiers count too, or a placeholder that was once erased would erase all who
@@ -168,7 +166,8 @@ impl<'a> EntryBuilder<'a> {
         {
             return refuse(row, LinkRefusal::Erased);
         }
-        let mut reply = self.withdraw_all(quotas, author, links, Priority::Ordinary)?;
+        let state = LinkState::Withdrawn;
+        let mut reply = self.retract(quotas, author, links, state, Priority::Ordinary)?;
         // Each identifier's person is named by its least identifier, and found only once.
         let mut names = BTreeMap::new();
         for (row, list) in lists.iter().enumerate() {
@@ -195,12 +194,13 @@ impl<'a> EntryBuilder<'a> {
             .links()
             .since(since.saturating_add(1))
             .take(RECENT_LINKS_MAX);
+        let recent = recent.filter_map(|ends| self.state.links().get(ends));
         let withdrawn = recent.filter(|link| !link.holds() && link.author == author);
         let withdrawn: BTreeSet<_> = withdrawn.map(|link| link.ends).collect();
         links.iter().all(|link| withdrawn.contains(&link.ends))
     }
 
-    /// Withdraws the links of a draft, if each still waits as it was `shown`. One that is withdrawn
+    /// Cancels the links of a draft, if each still waits as it was `shown`. One that is taken back
     /// already passes too, because a site repeats its call after a change of leader.
     fn cancel(
         &mut self,
@@ -210,48 +210,52 @@ impl<'a> EntryBuilder<'a> {
     ) -> Result<LinkReply, Reply> {
         let may_cancel = |link: &PatientLink| {
             let is_approved = link.ends.iter().all(|&end| self.is_erased(end));
-            let known = self.links.get(link.ends);
-            known.is_some_and(|known| !known.holds() || (known == *link && !is_approved))
+            let pair = self.links.pair(link.ends);
+            match pair.list_of(link) {
+                Some(known) => known == *link && !is_approved,
+                None => !pair.words().is_empty(),
+            }
         };
         if !shown.iter().all(may_cancel) {
             return refuse(0, LinkRefusal::Decided);
         }
-        self.withdraw_all(quotas, author, shown.to_vec(), Priority::Vital)
+        let state = LinkState::Cancelled;
+        self.retract(quotas, author, shown.to_vec(), state, Priority::Vital)
     }
 
     /// A link that the ledger does not know is withdrawn too, and so is one that was withdrawn before:
     /// the ledger may have lost a word to the contrary, and not know it yet.
-    fn withdraw_all(
+    fn retract(
         &mut self,
         quotas: &mut Quotas,
         author: Author,
         links: Vec<PatientLink>,
+        state: LinkState,
         priority: Priority,
     ) -> Result<LinkReply, Reply> {
         let (mut attempt, mut reply) = (self.attempt(), LinkReply::default());
         let position = self.next_position();
         for link in links {
-            attempt.set(PatientLink {
-                state: LinkState::Withdrawn,
+            let is_cancelled = state == LinkState::Cancelled;
+            attempt.say(PatientLink {
+                state,
+                seconded: is_cancelled && attempt.graph.pair(link.ends).has_other_list(&link),
                 author,
                 position,
                 ..link
             });
-            reply.links.push(link.ends);
+            reply.links.push(link);
         }
         self.commit_links(quotas, author.site, attempt, priority)?;
         Ok(reply)
     }
 
-    /// Puts back those of `links` that [overrule](PatientLink::merge) the ledger's own.
+    /// Puts back those of `links` that the ledger lacks.
     pub(super) fn restore_links(&mut self, links: Vec<PatientLink>) {
         let mut attempt = self.attempt();
         for link in links {
-            let known = attempt.graph.get(link.ends);
-            let merged = known.map_or(link, |known| known.merge(link));
-            if known != Some(merged) {
-                self.position = self.position.join(merged.position);
-                attempt.set(merged);
+            if attempt.say(link) {
+                self.position = self.position.join(link.position);
             }
         }
         if !attempt.changed.is_empty() {

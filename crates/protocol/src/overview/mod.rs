@@ -12,7 +12,9 @@ use std::ops::Range;
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
+use tamsin_transparency::Head;
 
+use crate::state::Age;
 use crate::{Erasure, ErasureStatus, Millis, Pseudonym, SiteId, Slot, State};
 
 /// How long an erasure may take from its acceptance: 72 hours.
@@ -99,17 +101,18 @@ pub struct Network {
 pub enum Feed {
     /// Those complete, in order of completion.
     Complete,
-    /// Those still open after this long, in order of acceptance.
+    /// Those still open after this long, oldest first.
     OpenFor(Millis),
 }
 
 /// The last erasure that a reader took from a [`Feed`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bookmark {
-    index: usize,
-    /// Shows whether the list is still the same one. After a rolled-back ledger is recovered, it
-    /// may not be.
-    pseudonym: Pseudonym,
+    /// The ledger when it was read. In a history without this head, the lists are different ones.
+    head: Head,
+    erasure: Age,
+    /// How many erasures were ahead of it in [`Feed::Complete`].
+    place: usize,
 }
 
 /// A page of the erasures that were accepted in a period.
@@ -168,18 +171,15 @@ impl<'a> Overview<'a> {
         Backlog {
             as_of_ms: self.wall_ms,
             open: erasures.open_indexes().len() as u64,
-            overdue: self.open_for(DEADLINE_MS, 0).count() as u64,
+            overdue: self.open_for(DEADLINE_MS).count() as u64,
             complete: erasures.completed_indexes().len() as u64,
-            oldest_accepted_ms: self
-                .open_for(0, 0)
-                .next()
-                .map(|index| self.at(index).1.accepted_ms),
+            oldest_accepted_ms: self.open_for(0).next().map(|(accepted_ms, _)| accepted_ms),
         }
     }
 
     /// The whole federation.
     pub fn network(&self) -> Network {
-        let blocked = self.blocked(0).count() as u64;
+        let blocked = self.blocked().count() as u64;
         Network {
             backlog: self.backlog(),
             blocked,
@@ -196,23 +196,20 @@ impl<'a> Overview<'a> {
             self.state.erasures().completed_indexes(),
         );
         let offset = usize::try_from(offset).unwrap_or(usize::MAX);
-        let in_time = self
-            .open_for(DEADLINE_MS, 0)
-            .last()
-            .map_or(0, |index| index + 1);
-        let mut blocked = self.blocked(in_time).peekable();
-        let moving = open
-            .range(in_time..)
-            .copied()
-            .filter(|index| blocked.next_if_eq(index).is_none());
-        let pressing = open
-            .range(..in_time)
-            .copied()
-            .chain(self.blocked(in_time))
-            .chain(moving);
-        let pressing = pressing
-            .take(if offset < open.len() { open.len() } else { 0 })
-            .skip(offset);
+        let open_indexes = || {
+            let ages = self.state.erasures().open_by_age().keys();
+            ages.map(|&(_, index)| index)
+        };
+        let pressing = (offset < open.len()).then(|| {
+            let overdue = Vec::from_iter(self.open_for(DEADLINE_MS).map(|(_, index)| index));
+            let is_overdue = BTreeSet::from_iter(overdue.iter().copied());
+            let is_blocked = BTreeSet::from_iter(self.blocked());
+            let in_time = open_indexes().filter(|index| !is_overdue.contains(index));
+            let (blocked, moving): (Vec<_>, Vec<_>) =
+                in_time.partition(|index| is_blocked.contains(index));
+            [overdue, blocked, moving].concat()
+        });
+        let pressing = pressing.into_iter().flatten().skip(offset);
         let finished = (0..completed
             .len()
             .saturating_sub(offset.saturating_sub(open.len())))
@@ -233,38 +230,49 @@ impl<'a> Overview<'a> {
         after: Option<Bookmark>,
         limit: u32,
     ) -> (Vec<ErasureStatus>, Option<Bookmark>) {
-        let erasures = self.state.erasures();
-        let index_at = |place: usize| match feed {
-            Feed::Complete => erasures
-                .completed_indexes()
-                .get(place)
-                .map(|&index| index as usize),
-            Feed::OpenFor(_) => (place < erasures.all().len()).then_some(place),
-        };
-        let bookmark = |place| {
-            Some(Bookmark {
-                index: place,
-                pseudonym: self.at(index_at(place)?).0,
-            })
-        };
-        let start = after
-            .filter(|&after| bookmark(after.index) == Some(after))
-            .map_or(0, |after| after.index + 1);
+        let after = after.filter(|after| self.state.contains(&after.head));
         let limit = limit.min(PAGE_MAX) as usize;
-        let places: Vec<usize> = match feed {
-            Feed::Complete => (start..erasures.completed_indexes().len())
-                .take(limit)
-                .collect(),
-            Feed::OpenFor(age_ms) => self.open_for(age_ms, start).take(limit).collect(),
+        let (start, indexes): (usize, Vec<usize>) = match feed {
+            Feed::Complete => {
+                let completed = self.state.erasures().completed_indexes();
+                let after = after.filter(|after| self.keeps_its_place(after));
+                let start = after.map_or(0, |after| after.place + 1);
+                let places = (start..completed.len()).take(limit);
+                (
+                    start,
+                    places.map(|place| completed[place] as usize).collect(),
+                )
+            }
+            Feed::OpenFor(age_ms) => {
+                // An erasure can be opened behind the bookmark, as when a site gives it back.
+                let opened = self.state.erasures().open_by_age();
+                let was_read = |age: &Age| {
+                    after.is_some_and(|it| *age <= it.erasure && opened[age] <= it.head.size)
+                };
+                let unread = self.open_for(age_ms).skip_while(was_read).take(limit);
+                (0, unread.map(|(_, index)| index).collect())
+            }
         };
-        let statuses = places
-            .iter()
-            .filter_map(|&place| index_at(place))
-            .map(|index| self.status(index));
-        (
-            statuses.collect(),
-            places.last().and_then(|&place| bookmark(place)),
-        )
+        let bookmark = indexes.last().map(|&last| Bookmark {
+            head: self.state.head(),
+            erasure: (self.at(last).1.accepted_ms, last),
+            place: start + indexes.len() - 1,
+        });
+        let statuses = indexes.into_iter().map(|index| self.status(index));
+        (statuses.collect(), bookmark)
+    }
+
+    /// Whether the complete erasures up to `bookmark` are still those that its reader was given. One
+    /// that opens again leaves the list, and later joins its end.
+    fn keeps_its_place(&self, bookmark: &Bookmark) -> bool {
+        let (_, index) = bookmark.erasure;
+        let found = self
+            .state
+            .erasures()
+            .completed_indexes()
+            .get(bookmark.place);
+        found.is_some_and(|&found| found as usize == index)
+            && self.at(index).1.completed <= bookmark.head.size
     }
 
     /// A page of the erasures accepted in a period. Clocks jump, so they need not lie together.
@@ -286,21 +294,17 @@ impl<'a> Overview<'a> {
         }
     }
 
-    /// The open erasures, from the index `start` on, that are at least `age_ms` old. Those that were
-    /// complete before a recovery do not age while they take their steps again.
-    fn open_for(&self, age_ms: Millis, start: usize) -> impl Iterator<Item = usize> {
-        let open = self.state.erasures().open_indexes().range(start..).copied();
-        open.take_while(move |&index| {
-            self.wall_ms.saturating_sub(self.at(index).1.accepted_ms) >= age_ms
-        })
-        .filter(|&index| self.state.earlier_completion(self.at(index).0).is_none())
+    /// The open erasures that are at least `age_ms` old, oldest first. Those that were complete before
+    /// a recovery do not age while they take their steps again.
+    fn open_for(&self, age_ms: Millis) -> impl Iterator<Item = Age> {
+        let open = self.state.erasures().open_by_age().keys().copied();
+        open.take_while(move |&(accepted_ms, _)| self.wall_ms.saturating_sub(accepted_ms) >= age_ms)
+            .filter(|&(_, index)| self.state.earlier_completion(self.at(index).0).is_none())
     }
 
-    fn blocked(&self, start: usize) -> impl Iterator<Item = usize> {
+    fn blocked(&self) -> impl Iterator<Item = usize> {
         let owed = self.blocked_by_site.iter();
-        owed.map(|owed| owed.range(start..).copied())
-            .kmerge()
-            .dedup()
+        owed.map(|owed| owed.iter().copied()).kmerge().dedup()
     }
 
     fn waits(&self) -> Vec<Period> {

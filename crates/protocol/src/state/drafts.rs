@@ -5,7 +5,7 @@
 
 use itertools::Itertools;
 
-use super::State;
+use super::{Pair, State};
 use crate::{PatientLink, Position, Pseudonym, SiteId, WaitingLink};
 
 /// The rest are shown once these are approved or cancelled.
@@ -21,11 +21,12 @@ impl State {
         let ends = link.ends.into_iter();
         let erased = ends.filter(|&end| self.erasures.get(end).is_some());
         let erased = erased.exactly_one().ok().filter(|_| link.holds())?;
-        let asked_at = self.erasures.get(erased)?.asked_at;
+        let erasure = self.erasures.get(erased)?;
         Some(WaitingLink {
             link,
             erased,
-            asked_at,
+            asked_at: erasure.asked_at,
+            requester: erasure.requester,
         })
     }
 
@@ -41,6 +42,21 @@ impl State {
     pub(super) fn unfile_draft(&mut self, link: PatientLink) {
         for site in self.sites_with_drafts().collect_vec() {
             self.drafts.remove(key(site, link));
+        }
+    }
+
+    /// Each list that stands on a waiting pair is a draft of its own.
+    pub(super) fn refile_drafts(&mut self, before: &Pair, after: &Pair) {
+        let waiting = |pair: &Pair| {
+            let links = pair.lists().filter(|&link| self.as_waiting(link).is_some());
+            links.collect_vec()
+        };
+        let (before, after) = (waiting(before), waiting(after));
+        for &link in before.iter().filter(|link| !after.contains(link)) {
+            self.unfile_draft(link);
+        }
+        for &link in after.iter().filter(|link| !before.contains(link)) {
+            self.file_draft(link.author.site, link);
         }
     }
 
@@ -73,7 +89,10 @@ impl State {
             })
         };
         let links = sites.map(filed_at_one).kmerge().dedup();
-        links.filter_map(|(_, ends)| self.as_waiting(self.links.get(ends)?))
+        links.filter_map(|(position, ends)| {
+            let pair = self.links.pair(ends);
+            self.as_waiting(pair.lists().find(|link| link.position == position)?)
+        })
     }
 
     /// The oldest waiting links that the privacy office at `site` should see: those that the site
@@ -85,13 +104,16 @@ impl State {
         links.take(SHOWN_MAX).collect()
     }
 
-    /// The links that cancelling a draft withdraws: those that wait, and the others that the same list
-    /// made to the waiting identifiers. If the list was wrong, none of them can be trusted, unless
-    /// another list has seconded it.
+    /// The links that cancelling a draft takes back: those that wait, and the others that the same
+    /// list made to the waiting identifiers. If the list was wrong, none of them can be trusted.
     pub fn links_of_draft(&self, position: Position) -> Vec<PatientLink> {
-        let waiting = self.draft(position).into_iter();
-        let links = self.links_of(waiting.map(|each| each.waiting().pseudonym).unique());
-        let of_the_list = links.filter(|link| link.position == position);
+        let draft = self.draft(position);
+        let ends = draft.iter().unique_by(|each| each.waiting().pseudonym);
+        let of_the_list = ends.flat_map(|each| {
+            let pairs = self.links.pairs_of(each.waiting().pseudonym);
+            pairs.filter_map(|pair| pair.list_of(&each.link))
+        });
+        // An earlier release noted that another list had named the pair, but not which.
         let of_the_list =
             of_the_list.filter(|&link| !link.seconded || self.as_waiting(link).is_some());
         of_the_list.unique_by(|link| link.ends).collect()

@@ -4,16 +4,18 @@
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::iter::repeat_n;
 use std::ops::RangeInclusive;
 
 use imbl::Vector;
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::paged::Map;
 use super::persons::Persons;
 use crate::{
-    Attestation, Claim, ErasureRequest, LogIndex, Position, Pseudonym, RosterStatus, Seal, SiteId,
-    Stage,
+    Attestation, Claim, ErasureRequest, LogIndex, Origin, Position, Pseudonym, RosterStatus, Seal,
+    SiteId, Stage, Tag,
 };
 
 /// A range is asked for by the first digits of an id, which few erasures share.
@@ -35,6 +37,8 @@ pub struct Erasure {
     pub position: Position,
     /// See [`ErasureRequest::reviewed`].
     pub reviewed: bool,
+    /// See [`Origin::requester`]. Earlier releases did not record it.
+    pub requester: Option<Tag>,
     /// The request.
     pub accepted: LogIndex,
     /// The first version that owes nothing to the patient. With no holder, no version ever did,
@@ -45,6 +49,10 @@ pub struct Erasure {
     /// Every identifier of the person is fenced, and every holder has attested.
     pub completed: LogIndex,
 }
+
+/// Orders erasures oldest first: when one was accepted, and its index. Indexes alone do not, since a
+/// recovery accepts requests again in the order in which the sites return.
+pub(crate) type Age = (u64, usize);
 
 /// The erasures that name one site.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -69,13 +77,17 @@ pub struct Erasures {
     assigned: usize,
     /// The indexes in `all` of those that were asked for, and are not complete.
     open: BTreeSet<usize>,
-    /// The same for those that were not asked for.
+    /// The [`Age`] of each of `open`, and the log index at which it was last opened.
+    open_by_age: BTreeMap<Age, LogIndex>,
+    /// The indexes of the incomplete erasures that were not asked for.
     open_linked: BTreeSet<usize>,
     /// The indexes of those that were asked for and are complete, in order of completion.
     completed: Vector<u32>,
     /// Each log index at which an erasure, asked for or not, became complete, and its index.
     completions: Vector<(LogIndex, u32)>,
     persons: Persons,
+    /// The [`Origin::erased_with`] of those that have one.
+    causes: Map<u32, Pseudonym>,
     /// Those that a restored link has reached after they were fenced. That stays true of the
     /// identifiers that they had, so only their completion waits for the new ones.
     grown_since_fenced: BTreeSet<usize>,
@@ -111,20 +123,21 @@ impl Erasures {
                 reopened.push(index);
             }
         }
-        self.reopen(&self.persons.dependents(reopened.into_iter()));
+        self.reopen(log_index, &self.persons.dependents(reopened.into_iter()));
     }
 
     /// These identifiers have gained links, so those that are erased may have more to wait for.
     /// Only those in `fenced` stay fenced meanwhile.
     pub(super) fn doubt_persons(
         &mut self,
+        log_index: LogIndex,
         pseudonyms: impl Iterator<Item = Pseudonym>,
         fenced: &BTreeSet<usize>,
     ) {
         let doubted = self.waiting_for_any(pseudonyms);
         self.grown_since_fenced.extend(doubted.intersection(fenced));
         doubted.iter().for_each(|&index| self.persons.doubt(index));
-        self.reopen(&doubted);
+        self.reopen(log_index, &doubted);
     }
 
     /// The indexes of the fenced erasures that wait for any of these identifiers.
@@ -148,16 +161,28 @@ impl Erasures {
         self.complete_if_done(log_index, members);
     }
 
-    fn reopen(&mut self, indexes: &BTreeSet<usize>) {
+    fn reopen(&mut self, log_index: LogIndex, indexes: &BTreeSet<usize>) {
         let mut any_was_complete = false;
         for &index in indexes {
             self.all[index].1.completed = 0;
-            any_was_complete |= self.open_set(index).insert(index);
+            any_was_complete |= self.set_open(log_index, index);
         }
         if any_was_complete {
             self.completed
                 .retain(|&index| !self.open.contains(&(index as usize)));
         }
+    }
+
+    /// Returns whether it was not open before.
+    fn set_open(&mut self, log_index: LogIndex, index: usize) -> bool {
+        if self.all[index].1.asked {
+            self.open_by_age.insert(self.age(index), log_index);
+        }
+        self.open_set(index).insert(index)
+    }
+
+    fn age(&self, index: usize) -> Age {
+        (self.all[index].1.accepted_ms, index)
     }
 
     fn open_set(&mut self, index: usize) -> &mut BTreeSet<usize> {
@@ -190,9 +215,7 @@ impl Erasures {
         request: ErasureRequest,
     ) {
         if let Some(index) = self.indexes.get(request.pseudonym) {
-            let accepted_ms = &mut self.all[index as usize].1.accepted_ms;
-            *accepted_ms = request.accepted_ms.min(*accepted_ms);
-            return self.list_if_asked(index as usize, request);
+            return self.accept_again(log_index, index as usize, request);
         }
         let index = self.all.len();
         self.indexes.insert(
@@ -206,24 +229,43 @@ impl Erasures {
             asked: request.asked,
             position: request.position,
             reviewed: request.reviewed,
+            requester: None,
             accepted: log_index,
             cleared: 0,
             fenced: 0,
             completed: 0,
         };
         self.all.push_back((request.pseudonym, erasure));
-        self.open_set(index).insert(index);
+        self.set_open(log_index, index);
         if request.linked {
             self.persons.doubt(index);
         }
     }
 
-    /// An identifier that went with its person enters the lists when somebody asks for it by name.
-    fn list_if_asked(&mut self, index: usize, request: ErasureRequest) {
-        if request.asked && !std::mem::replace(&mut self.all[index].1.asked, true) {
-            match self.open_linked.remove(&index) {
-                true => _ = self.open.insert(index),
-                false => self.completed.push_back(index as u32),
+    /// The earlier deadline stands. An identifier that went with its person enters the lists when
+    /// somebody asks for it by name.
+    fn accept_again(&mut self, log_index: LogIndex, index: usize, request: ErasureRequest) {
+        self.open_by_age.remove(&self.age(index));
+        let erasure = &mut self.all[index].1;
+        erasure.accepted_ms = request.accepted_ms.min(erasure.accepted_ms);
+        let is_newly_asked = request.asked && !std::mem::replace(&mut erasure.asked, true);
+        if erasure.completed == 0 {
+            self.open_linked.remove(&index);
+            self.set_open(log_index, index);
+        } else if is_newly_asked {
+            self.completed.push_back(index as u32);
+        }
+    }
+
+    /// Records the origins of the newest erasures.
+    pub(super) fn attribute(&mut self, runs: &[(usize, Option<Origin>)]) {
+        let origins = runs
+            .iter()
+            .flat_map(|&(count, origin)| repeat_n(origin, count));
+        for (index, origin) in (0..self.all.len()).rev().zip(origins.rev()) {
+            self.all[index].1.requester = origin.map(|origin| origin.requester);
+            if let Some(cause) = origin.and_then(|origin| origin.erased_with) {
+                self.causes.insert(index as u32, cause);
             }
         }
     }
@@ -320,6 +362,7 @@ impl Erasures {
             };
             if is_done && self.all[index].1.completed == 0 {
                 self.open_set(index).remove(&index);
+                self.open_by_age.remove(&self.age(index));
                 self.all[index].1.completed = log_index;
                 self.completions.push_back((log_index, index as u32));
                 self.completed
@@ -346,6 +389,11 @@ impl Erasures {
     /// The indexes in [`Self::all`] of those asked for and not complete.
     pub(crate) fn open_indexes(&self) -> &BTreeSet<usize> {
         &self.open
+    }
+
+    /// The same oldest first, each with the log index at which it was last opened.
+    pub(crate) fn open_by_age(&self) -> &BTreeMap<Age, LogIndex> {
+        &self.open_by_age
     }
 
     /// The indexes of those complete, in order of completion.
@@ -455,9 +503,21 @@ impl Erasures {
             .map(|index| self.request(index))
     }
 
-    /// The identifier whose request took the erasure at `index` with it. A request is accepted
-    /// ahead of the identifiers that it takes, so asking for one of those later changes nothing.
+    /// Who and what caused the erasure of `pseudonym`, if that was recorded.
+    pub(crate) fn origin(&self, pseudonym: Pseudonym) -> Option<Origin> {
+        let index = self.indexes.get(pseudonym)?;
+        Some(Origin {
+            requester: self.all[index as usize].1.requester?,
+            erased_with: self.causes.get(index),
+        })
+    }
+
+    /// The identifier whose request took the erasure at `index` with it.
     pub(super) fn erased_with(&self, index: usize) -> Option<Pseudonym> {
+        if let Some(origin) = self.origin(self.all[index].0) {
+            return origin.erased_with;
+        }
+        // Earlier releases did not record it, but accepted a request ahead of those that it took.
         let accepted_ms = self.all[index].1.accepted_ms;
         let asked = self.persons.members(index).filter(|&member| {
             let (_, erasure) = &self.all[member];
@@ -491,12 +551,14 @@ impl Erasures {
             .all(|index| index < self.assigned && !self.persons.unresolved().contains(&index))
     }
 
-    /// The erasures whose links the leader has yet to follow.
+    /// The erasures whose links the leader has yet to follow, in order of position. A person lists
+    /// earlier erasures too, and any of those that had no person yet would come to wait for it.
     pub(crate) fn unresolved(&self) -> impl Iterator<Item = (Pseudonym, Erasure)> {
         self.persons
             .unresolved()
             .iter()
             .map(|&index| self.all[index])
+            .sorted_by_key(|(_, erasure)| erasure.position)
     }
 
     /// All of them, in order of acceptance.

@@ -6,6 +6,7 @@ use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 
 use super::paged::Map;
+use super::pair::Pair;
 use crate::{Author, LinkState, ListMark, LogIndex, PatientLink, Position, Pseudonym, Tag};
 
 /// A [`PatientLink`] without its ends, which are its key.
@@ -14,25 +15,56 @@ type Details = ([Tag; 2], LinkState, [bool; 2], ListMark, Author, Position);
 /// Every link ever made or withdrawn.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Links {
+    /// The [summary](Pair::summary) of each pair.
     by_ends: Map<[Pseudonym; 2], Details>,
+    /// All the words of those few pairs that have more than one, numbered.
+    words: Map<([Pseudonym; 2], u32), Details>,
     /// Those not withdrawn, once from each end.
     neighbours: Map<[Pseudonym; 2], ()>,
     /// Where each changed, oldest first.
     changes: Vector<(LogIndex, [Pseudonym; 2])>,
 }
 
+fn details(link: PatientLink) -> Details {
+    (
+        link.systems,
+        link.state,
+        [link.late, link.seconded],
+        link.list,
+        link.author,
+        link.position,
+    )
+}
+
+fn link(ends: [Pseudonym; 2], details: Details) -> PatientLink {
+    let (systems, state, [late, seconded], list, author, position) = details;
+    PatientLink {
+        ends,
+        systems,
+        state,
+        late,
+        seconded,
+        list,
+        author,
+        position,
+    }
+}
+
 impl Links {
-    pub(super) fn set(&mut self, log_index: LogIndex, link: PatientLink) {
+    pub(super) fn set(&mut self, log_index: LogIndex, pair: &Pair) {
+        let link = pair
+            .summary()
+            .expect("a word stands unless one retracts it");
         let ends = link.ends;
-        let details = (
-            link.systems,
-            link.state,
-            [link.late, link.seconded],
-            link.list,
-            link.author,
-            link.position,
-        );
-        self.by_ends.insert(ends, details);
+        self.by_ends.insert(ends, details(link));
+        let words = Some(pair.words()).filter(|words| words.len() > 1);
+        let words = words.unwrap_or_default();
+        for number in words.len()..self.several_words(ends).count() {
+            self.words.remove((ends, number as u32));
+        }
+        for (number, &word) in (0..).zip(words) {
+            self.words.insert((ends, number), details(word));
+        }
         for way in [ends, [ends[1], ends[0]]] {
             match link.holds() {
                 true => self.neighbours.insert(way, ()),
@@ -42,18 +74,33 @@ impl Links {
         self.changes.push_back((log_index, ends));
     }
 
+    /// The [summary](Pair::summary) of a pair, which says whether it holds.
     pub(crate) fn get(&self, ends: [Pseudonym; 2]) -> Option<PatientLink> {
-        let (systems, state, [late, seconded], list, author, position) = self.by_ends.get(ends)?;
-        Some(PatientLink {
-            ends,
-            systems,
-            state,
-            late,
-            seconded,
-            list,
-            author,
-            position,
-        })
+        Some(link(ends, self.by_ends.get(ends)?))
+    }
+
+    /// All the words on a pair. Whoever keeps a copy of a link needs them all.
+    pub(crate) fn words(&self, ends: [Pseudonym; 2]) -> Vec<PatientLink> {
+        let mut words = Vec::from_iter(self.several_words(ends));
+        if words.is_empty() {
+            words.extend(self.get(ends));
+        }
+        words
+    }
+
+    fn several_words(&self, ends: [Pseudonym; 2]) -> impl Iterator<Item = PatientLink> {
+        let words = self.words.starting_at((ends, 0));
+        words.map_while(move |((found, _), details)| (found == ends).then(|| link(ends, details)))
+    }
+
+    pub(crate) fn pair(&self, ends: [Pseudonym; 2]) -> Pair {
+        self.words(ends).into_iter().collect()
+    }
+
+    /// The pairs of one identifier that hold.
+    pub(super) fn pairs_of(&self, pseudonym: Pseudonym) -> impl Iterator<Item = Pair> {
+        let others = self.neighbours(pseudonym);
+        others.map(move |other| self.pair(ends(pseudonym, other)))
     }
 
     pub(super) fn neighbours(&self, of: Pseudonym) -> impl Iterator<Item = Pseudonym> {
@@ -61,24 +108,17 @@ impl Links {
         ways.map_while(move |([from, to], ())| (from == of).then_some(to))
     }
 
-    /// The links of one identifier that are not withdrawn.
-    pub(super) fn of(&self, pseudonym: Pseudonym) -> impl Iterator<Item = PatientLink> {
-        self.neighbours(pseudonym)
-            .filter_map(move |other| self.get(ends(pseudonym, other)))
-    }
-
-    /// Those that changed at `log_index` or after it. One that changed twice comes twice.
-    pub(crate) fn since(&self, log_index: LogIndex) -> impl Iterator<Item = PatientLink> {
+    /// The pairs that changed at `log_index` or after it. One that changed twice comes twice.
+    pub(crate) fn since(&self, log_index: LogIndex) -> impl Iterator<Item = [Pseudonym; 2]> {
         let changes = self.changes.iter().rev();
-        changes
-            .take_while(move |(changed, _)| *changed >= log_index)
-            .filter_map(|&(_, ends)| self.get(ends))
+        changes.map_while(move |&(changed, ends)| (changed >= log_index).then_some(ends))
     }
 
     pub(crate) fn graph(&self) -> Graph<'_> {
         Graph {
             written: self,
             unwritten: OrdMap::new(),
+            pairs: OrdMap::new(),
         }
     }
 }
@@ -93,8 +133,9 @@ pub(crate) fn ends(one: Pseudonym, other: Pseudonym) -> [Pseudonym; 2] {
 #[derive(Clone)]
 pub(crate) struct Graph<'a> {
     written: &'a Links,
-    /// Once from each end.
+    /// The summaries of `pairs`, once from each end.
     unwritten: OrdMap<[Pseudonym; 2], PatientLink>,
+    pairs: OrdMap<[Pseudonym; 2], Pair>,
 }
 
 impl Graph<'_> {
@@ -103,7 +144,16 @@ impl Graph<'_> {
         unwritten.or_else(|| self.written.get(ends))
     }
 
-    pub(crate) fn set(&mut self, link: PatientLink) {
+    pub(crate) fn pair(&self, ends: [Pseudonym; 2]) -> Pair {
+        let unwritten = self.pairs.get(&ends).cloned();
+        unwritten.unwrap_or_else(|| self.written.pair(ends))
+    }
+
+    pub(crate) fn set(&mut self, pair: Pair) {
+        let link = pair
+            .summary()
+            .expect("a word stands unless one retracts it");
+        self.pairs.insert(link.ends, pair);
         let [one, other] = link.ends;
         self.unwritten.insert([one, other], link);
         self.unwritten.insert([other, one], link);
@@ -116,15 +166,6 @@ impl Graph<'_> {
         let ways = [of, Pseudonym::default()]..=[of, Pseudonym([u8::MAX; 16])];
         let unwritten = self.unwritten.range(ways).filter(|(_, link)| link.holds());
         written.chain(unwritten.map(|(&[_, to], _)| to))
-    }
-
-    /// The positions of the lists that link any of these identifiers to one that is not among them.
-    pub(crate) fn lists_beyond(&self, list: &BTreeSet<Pseudonym>) -> BTreeSet<Position> {
-        let outward = list.iter().flat_map(|&from| {
-            let others = self.neighbours(from).filter(|to| !list.contains(to));
-            others.filter_map(move |to| self.get(ends(from, to)))
-        });
-        outward.map(|link| link.position).collect()
     }
 
     /// Every identifier of the person who has this one.

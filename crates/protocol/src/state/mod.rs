@@ -7,6 +7,7 @@ mod links;
 mod member;
 mod membership;
 mod paged;
+mod pair;
 mod persons;
 mod previews;
 mod proposals;
@@ -18,6 +19,7 @@ mod trail;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+pub(crate) use erasures::Age;
 pub use erasures::{Erasure, Erasures};
 use imbl::{OrdMap, Vector};
 use links::Links;
@@ -25,6 +27,7 @@ pub(crate) use links::{Graph, ends};
 use member::Invited;
 pub use member::Member;
 use paged::Map;
+pub(crate) use pair::Pair;
 use serde::{Deserialize, Serialize};
 use tamsin_transparency::{Branch, Hash, Head, Tree};
 use timeline::as_of;
@@ -206,12 +209,14 @@ impl State {
                     self.erasures.assign(log_index);
                 }
             }
+            Event::Attribute(origins) => self.erasures.attribute(origins),
             Event::Person(identifiers) => self.erasures.resolve(log_index, identifiers),
             Event::Link(links) => self.link(log_index, links, fenced),
             Event::ShowDrafts { site, links } => {
                 for &ends in links {
-                    let link = self.links.get(ends).expect("only known links are drafts");
-                    self.file_draft(*site, link);
+                    for link in self.links.pair(ends).lists() {
+                        self.file_draft(*site, link);
+                    }
                 }
             }
             Event::WereComplete(completions) => {
@@ -249,10 +254,10 @@ impl State {
     ) {
         let mut links = Vec::new();
         for &(mut request) in requests {
-            for link in self.links.of(request.pseudonym) {
+            for pair in self.links.pairs_of(request.pseudonym) {
                 // A restored request may meet links that its own history did not have.
-                request.linked |= restored && link.is_followed_at(request.position);
-                links.push(link);
+                request.linked |= restored && pair.is_followed_at(request.position);
+                links.extend(pair.lists());
             }
             self.last_position = self.last_position.join(request.position);
             self.erasures.accept(log_index, site, request);
@@ -268,22 +273,22 @@ impl State {
     fn link(&mut self, log_index: LogIndex, links: &[PatientLink], fenced: &BTreeSet<usize>) {
         let mut overtaken = Vec::new();
         for &link in links {
-            let before = self.links.get(link.ends);
+            let before = self.links.pair(link.ends);
+            let after = before.with(link);
             // Only a recovery writes a link after an erasure that it precedes.
             overtaken.extend(link.ends.into_iter().filter(|&end| {
-                self.erasures.get(end).is_some_and(|erasure| {
-                    let is_followed = |link: PatientLink| link.is_followed_at(erasure.position);
-                    is_followed(link) && !before.is_some_and(is_followed)
-                })
+                self.erasures
+                    .get(end)
+                    .is_some_and(|&Erasure { position, .. }| {
+                        after.is_followed_at(position) && !before.is_followed_at(position)
+                    })
             }));
-            if let Some(waiting) = before.and_then(|before| self.as_waiting(before)) {
-                self.unfile_draft(waiting.link);
-            }
-            self.links.set(log_index, link);
+            self.refile_drafts(&before, &after);
+            self.links.set(log_index, &after);
             self.last_position = self.last_position.join(link.position);
-            self.file_draft(link.author.site, link);
         }
-        self.erasures.doubt_persons(overtaken.into_iter(), fenced);
+        self.erasures
+            .doubt_persons(log_index, overtaken.into_iter(), fenced);
     }
 
     fn publish(&mut self, log_index: LogIndex, publication: &Publication) {

@@ -52,7 +52,7 @@ impl<'a> Remainders<'a> {
         let erased = links.graph().walk(pseudonym, |from, to| {
             let is_erased = erasures.get(to).is_some();
             if !is_erased {
-                drafts.extend(links.get(ends(from, to)).map(|link| link.position));
+                drafts.extend(links.pair(ends(from, to)).lists().map(|link| link.position));
             }
             is_erased
         });

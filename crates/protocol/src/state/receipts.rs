@@ -32,7 +32,9 @@ impl State {
         let owed = self.erasures.owed_by(site);
         let requests = news.chain(owed).map(|(pseudonym, _)| pseudonym);
 
-        let links = self.links_since(log_index).filter(|link| {
+        let pairs = self.links_since(log_index).unique();
+        let words = pairs.flat_map(|ends| self.links.words(ends));
+        let links = words.filter(|link| {
             !link.holds()
                 || link.author.site == site
                 || !self.belongs(link.author.site)
@@ -42,7 +44,11 @@ impl State {
         let enrolled = roster.into_iter().flatten().map(|bytes| Pseudonym(*bytes));
         let links = links.chain(self.links_of(enrolled));
         let mut subjects = self.subjects_for(requests);
-        subjects.extend(links.unique_by(|link| link.ends).map(Subject::Link));
+        subjects.extend(
+            links
+                .unique_by(|link| (link.ends, link.position, link.list.hash))
+                .map(Subject::Link),
+        );
         let completions = self.completions_for(site, log_index);
         subjects.extend(completions.into_iter().map(Subject::Completion));
         subjects
@@ -61,7 +67,7 @@ impl State {
         all.take_while(move |(_, erasure)| may_inherit || erasure.accepted > log_index)
     }
 
-    fn links_since(&self, log_index: LogIndex) -> impl Iterator<Item = PatientLink> {
+    fn links_since(&self, log_index: LogIndex) -> impl Iterator<Item = [Pseudonym; 2]> {
         let may_inherit = self.may_inherit(log_index);
         self.links.since(if may_inherit { 0 } else { log_index })
     }
@@ -78,7 +84,9 @@ impl State {
         let taken: Vec<Pseudonym> = taken.map(|&(pseudonym, _)| pseudonym).collect();
         let mut subjects = self.subjects_for(taken.iter().copied());
         subjects.extend(self.completions(taken).into_iter().map(Subject::Completion));
-        let links = self.links.since(0).filter(|link| link.author.site == site);
+        let pairs = self.links.since(0).unique();
+        let words = pairs.flat_map(|ends| self.links.words(ends));
+        let links = words.filter(|link| link.author.site == site);
         subjects.extend(links.map(Subject::Link));
         subjects
     }
@@ -107,9 +115,9 @@ impl State {
                     .map(move |to| ends(from, to))
             },
         );
-        let links = links.filter_map(|ends| self.links.get(ends));
+        let links = links.flat_map(|ends| self.links.words(ends));
         let mut subjects: Vec<_> = links.map(Subject::Link).collect();
-        subjects.extend(requests.into_iter().map(Subject::Request));
+        subjects.extend(requests.into_iter().map(|request| self.subject_of(request)));
         subjects
     }
 
@@ -122,13 +130,23 @@ impl State {
             person.filter(|other| other.position != request.position)
         });
         let earlier = earlier.unique_by(|request| request.pseudonym);
-        earlier.map(Subject::Request).collect()
+        earlier.map(|request| self.subject_of(request)).collect()
     }
 
+    /// What the receipt for `request` says.
+    pub(crate) fn subject_of(&self, request: ErasureRequest) -> Subject {
+        match self.erasures.origin(request.pseudonym) {
+            Some(origin) => Subject::Attributed(request, origin),
+            None => Subject::Request(request),
+        }
+    }
+
+    /// All the words on those pairs of these identifiers that hold.
     pub(crate) fn links_of(
         &self,
         pseudonyms: impl Iterator<Item = Pseudonym>,
     ) -> impl Iterator<Item = PatientLink> {
-        pseudonyms.flat_map(|pseudonym| self.links.of(pseudonym))
+        let pairs = pseudonyms.flat_map(|pseudonym| self.links.pairs_of(pseudonym));
+        pairs.flat_map(|pair| pair.words().to_vec())
     }
 }

@@ -30,6 +30,7 @@ impl State {
                 is_held,
                 is_asked: erasure.asked,
                 erased_with: is_own.then(|| self.erasures().erased_with(index)).flatten(),
+                requester: erasure.requester.filter(|_| is_own),
             })
         };
         Some(TrailPage {

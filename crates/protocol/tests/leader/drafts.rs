@@ -6,13 +6,14 @@ use crate::links::*;
 use crate::lost_links::give_back_link;
 use crate::script::*;
 
-const STRANGER: Pseudonym = Pseudonym([10; 16]);
+pub const STRANGER: Pseudonym = Pseudonym([10; 16]);
 
 fn approve(waiting: WaitingLink, reviewed: &[Pseudonym]) -> Call {
     Call::Erase(vec![ErasureOrder {
         pseudonym: waiting.waiting().pseudonym,
         reviewed: Some(reviewed.to_vec()),
         approves: Some(Box::new(waiting.link)),
+        requester: Tag::default(),
     }])
 }
 
@@ -20,7 +21,7 @@ fn cancel(waiting: WaitingLink) -> Call {
     by_somebody(LinkAction::Cancel(vec![waiting.link]))
 }
 
-fn erase_reviewed(pseudonym: Pseudonym, reviewed: &[Pseudonym]) -> Call {
+pub fn erase_reviewed(pseudonym: Pseudonym, reviewed: &[Pseudonym]) -> Call {
     Call::Erase(vec![ErasureOrder {
         reviewed: Some(reviewed.to_vec()),
         ..pseudonym.into()
@@ -29,12 +30,12 @@ fn erase_reviewed(pseudonym: Pseudonym, reviewed: &[Pseudonym]) -> Call {
 
 impl Script {
     /// Sends a link that has to wait.
-    fn link_late(&mut self, site: u16, person: &[Pseudonym]) -> WaitingLink {
+    pub fn link_late(&mut self, site: u16, person: &[Pseudonym]) -> WaitingLink {
         linked(self.call(site, add(&[person]))).waiting[0]
     }
 
     /// Cancels the draft that `waiting` belongs to, as a privacy office does.
-    fn cancel_whole(&mut self, waiting: WaitingLink) {
+    pub fn cancel_whole(&mut self, waiting: WaitingLink) {
         let links = self.hub.state().links_of_draft(waiting.link.position);
         linked(self.call(HOLDER, by_somebody(LinkAction::Cancel(links))));
     }
@@ -325,14 +326,14 @@ fn a_late_link_is_a_draft_at_every_site_that_sends_it_until_one_decides() {
 }
 
 /// The receipts that the holder keeps of `call`, in a history that is then lost.
-fn lost(call: Call) -> Call {
+pub fn lost(call: Call) -> Call {
     let mut lost = with_alias();
     lost.call(HOLDER, call);
     Call::RestoreRequests(lost.receipts(HOLDER))
 }
 
 /// A history that goes on after [`lost`] has ended.
-fn later_history() -> Script {
+pub fn later_history() -> Script {
     let mut script = with_alias();
     script.pass(1_000, &[HOLDER, BYSTANDER]);
     script

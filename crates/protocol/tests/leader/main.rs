@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used, reason = "a test")]
 
 mod approvals;
+mod causes;
 mod completions;
 mod drafts;
 mod erasure;
@@ -10,6 +11,7 @@ mod histories;
 mod large_persons;
 mod limits;
 mod links;
+mod lists;
 mod losses;
 mod lost_links;
 mod lying_hub;

@@ -22,7 +22,7 @@ pub struct Args {
     /// The first day (2027-01-01) or moment (2027-01-01T08:00:00Z) [default: the beginning]
     #[arg(long, value_name = "DATE", value_parser = moment)]
     from: Option<Timestamp>,
-    /// The first day or moment AFTER the period [default: now]
+    /// The first day or moment AFTER the period [default: no end]
     #[arg(long, value_name = "DATE", value_parser = moment)]
     to: Option<Timestamp>,
     /// Print CSV instead, with a line for each patient of each event

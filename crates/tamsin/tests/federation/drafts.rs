@@ -193,6 +193,71 @@ async fn a_later_asker_does_not_stand_in_for_a_reviewer_whom_the_trail_has_lost(
 }
 
 #[tokio::test]
+async fn nobody_is_her_own_second_person_at_another_hospital() -> Result<()> {
+    let cluster = hospitals(2, Some(0)).await?;
+    let there = caller(&cluster, 2, "mallory", Role::Erase)?;
+    let here = caller(&cluster, 1, "mallory", Role::Erase)?;
+    link(cluster.site(2), &["A", "B"]).await?;
+    let patients = ids(&["A"]);
+    let erasure = there.erase_under(None, &patients, Some(&[]), State::Complete);
+    let left_out = erasure.await?.remove(0).drafts.remove(0);
+    // Her token at the second hospital may only load by now, so her late link waits.
+    access::revoke(&cluster.dir().join("site-2"), "mallory")?;
+    let there = caller(&cluster, 2, "mallory", Role::Load)?;
+    let late = link(&there, &["A", "C"]).await?.drafts.remove(0);
+    for draft in [late, left_out] {
+        assert_eq!(refusal(here.approve_draft(&draft, None).await), "own-draft");
+    }
+    assert_eq!(held(cluster.site(2)).await?, "BCD");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_cancellation_is_confirmed_only_once_the_ledger_would_show_its_loss() -> Result<()> {
+    let cluster = hospitals(1, Some(0)).await?;
+    let (site, ann) = (cluster.site(1), caller(&cluster, 1, "ann", Role::Erase)?);
+    let refused = ann.erase(&ids(&["A"]), State::Accepted).await.unwrap_err();
+    let id = refused.draft().unwrap();
+    cluster.kill("site-1");
+    let backup = cluster.backup("site-1")?;
+    cluster.start("site-1")?;
+    retry(PATIENCE, || site.drafts()).await?;
+    cluster.kill("hub-1");
+    assert_eq!(refusal(ann.cancel_draft(id).await), "unavailable");
+    cluster.start("hub-1")?;
+    retry(PATIENCE, || ann.cancel_draft(id)).await?;
+
+    cluster.kill("site-1");
+    cluster.restore("site-1", &backup)?;
+    cluster.start("site-1")?;
+    let approval = retry(PATIENCE, || site.approve_draft(id, None)).await;
+    assert_eq!(refusal(approval), "draft-decided");
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_executed_list_that_a_restored_trail_brings_back_cannot_be_cancelled() -> Result<()> {
+    let cluster = hospitals(1, Some(0)).await?;
+    let (site, ann) = (cluster.site(1), caller(&cluster, 1, "ann", Role::Erase)?);
+    let refused = ann.erase(&ids(&["A"]), State::Accepted).await.unwrap_err();
+    let id = refused.draft().unwrap();
+    cluster.kill("site-1");
+    let backup = cluster.backup("site-1")?;
+    cluster.start("site-1")?;
+    retry(PATIENCE, || site.approve_draft(id, None)).await?;
+
+    cluster.kill("site-1");
+    cluster.restore("site-1", &backup)?;
+    cluster.start("site-1")?;
+    for _ in 0..2 {
+        let cancellation = retry(PATIENCE, || ann.cancel_draft(id)).await;
+        assert_eq!(refusal(cancellation), "draft-decided");
+    }
+    assert!(site.drafts().await?.is_empty());
+    Ok(())
+}
+
+#[tokio::test]
 async fn nobody_approves_a_list_that_her_earlier_link_adds_to_even_while_no_hub_answers()
 -> Result<()> {
     let cluster = hospitals(2, Some(0)).await?;

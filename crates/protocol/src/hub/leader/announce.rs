@@ -79,7 +79,7 @@ impl LeaderState {
             self.tell_receipts(state, outputs, site, state.earlier_requests(&requests));
             let requests = requests
                 .iter()
-                .map(|&request| Subject::Request(request))
+                .map(|&request| state.subject_of(request))
                 .map(|request| {
                     self.receipt_key
                         .issue(request, request.sender_key(membership))
@@ -374,17 +374,19 @@ fn statuses(state: &State, pseudonyms: &[Pseudonym]) -> Vec<ErasureStatus> {
 
 /// What `site` should keep of the links that it has named, and what it is told of them.
 fn conclude_linking(state: &State, site: SiteId, reply: LinkReply) -> (Vec<Subject>, Linked) {
-    let links = reply.links.iter().unique();
-    let links = links
-        .filter_map(|&ends| state.links().get(ends))
-        .collect_vec();
-    let (mut erased, mut opened) = (Vec::new(), Vec::new());
+    let named = reply.links.iter();
+    let named = named.unique_by(|link| (link.ends, link.list.hash));
+    let links = named.filter_map(|link| {
+        let pair = state.links().pair(link.ends);
+        pair.list_of(link)
+    });
+    let links = links.collect_vec();
+    let mut opened = Vec::new();
     for link in &links {
         for end in link.ends {
             let Some(erasure) = state.erasures().get(end) else {
                 continue;
             };
-            erased.push(end);
             let is_own = erasure.asked && erasure.taken_at == site;
             if is_own && link.late && link.position.precedes(erasure.position) {
                 opened.push(end);
@@ -400,7 +402,10 @@ fn conclude_linking(state: &State, site: SiteId, reply: LinkReply) -> (Vec<Subje
         withdrawn: reply.withdrawn,
         still_linked: reply.still_linked,
     };
-    let mut subjects = state.subjects_for(erased.into_iter());
-    subjects.extend(links.into_iter().map(Subject::Link));
+    let ends = reply.links.iter().flat_map(|link| link.ends);
+    let mut subjects = state.subjects_for(ends.filter(|&end| state.erasures().get(end).is_some()));
+    let pairs = reply.links.iter().map(|link| link.ends).unique();
+    let words = pairs.flat_map(|ends| state.links().words(ends));
+    subjects.extend(words.map(Subject::Link));
     (subjects, linked)
 }

@@ -1,0 +1,140 @@
+//! Several lists that name one pair of identifiers, within one history and across a lost ledger.
+
+use std::time::{Duration, Instant};
+
+use itertools::Itertools;
+use tamsin_protocol::hub::CALL_PATIENTS_MAX;
+use tamsin_protocol::*;
+
+use crate::drafts::{STRANGER, erase_reviewed, later_history, lost};
+use crate::links::*;
+use crate::script::*;
+
+const OTHER: Pseudonym = Pseudonym([11; 16]);
+
+impl Script {
+    fn drafts(&self, site: u16) -> Vec<WaitingLink> {
+        let links = self.hub.state().waiting_links(SiteId(site)).into_iter();
+        links
+            .dedup_by(|a, b| a.link.position == b.link.position)
+            .collect()
+    }
+
+    fn erases_along(&mut self, asked: Pseudonym, linked: Pseudonym) -> bool {
+        self.call(HOLDER, Call::erase([asked]));
+        self.status(linked).is_some()
+    }
+}
+
+#[test]
+fn a_pair_holds_until_every_list_that_names_it_is_cancelled() {
+    for is_late in [false, true] {
+        for cancelled in [&[0][..], &[1], &[0, 1], &[1, 0]] {
+            let mut script = with_alias();
+            let mut calls = vec![
+                add(&[&[UNHELD, ALIAS, STRANGER], &[OTHER, ALIAS, STRANGER]]),
+                erase_reviewed(UNHELD, &[]),
+                erase_reviewed(OTHER, &[]),
+            ];
+            calls.rotate_left(usize::from(is_late));
+            for call in calls {
+                script.call(HOLDER, call);
+            }
+            let drafts = script.drafts(HOLDER);
+            for &index in cancelled {
+                script.cancel_whole(drafts[index]);
+            }
+            assert_eq!(script.erases_along(ALIAS, STRANGER), cancelled.len() < 2);
+        }
+    }
+}
+
+#[test]
+fn cancelling_a_wide_list_leaves_the_draft_of_a_narrow_one() {
+    let wide = [PATIENT, ALIAS, STRANGER];
+    let mut script = with_alias();
+    script.erase();
+    let wrong = script.link_late(HOLDER, &wide);
+    let right = script.link_late(BYSTANDER, &wide[..2]);
+    script.cancel_whole(wrong);
+    assert_eq!(script.drafts(BYSTANDER), [right]);
+    assert_eq!(
+        script.status(PATIENT).unwrap().drafts,
+        [right.link.position]
+    );
+    assert_eq!(linked(script.call(HOLDER, add(&[&wide]))).withdrawn, [0]);
+    assert!(!script.erases_along(ALIAS, STRANGER));
+}
+
+#[test]
+fn a_cancelled_list_stays_cancelled_although_other_lists_name_all_its_pairs() {
+    let mut script = with_alias();
+    script.erase();
+    let narrow = script.link_late(HOLDER, &[PATIENT, ALIAS]);
+    let wide = script.link_late(HOLDER, &[PATIENT, ALIAS, STRANGER]);
+    script.cancel_whole(narrow);
+    let again = linked(script.call(HOLDER, add(&[&[PATIENT, ALIAS]])));
+    assert_eq!(again.withdrawn, [0]);
+    script.cancel_whole(wide);
+    assert_eq!(script.drafts(HOLDER), []);
+}
+
+#[test]
+fn a_recovery_keeps_which_lists_stand_in_whatever_order_their_words_return() {
+    let mut lost = with_alias();
+    lost.call(HOLDER, Call::erase([UNHELD]));
+    let wrong = lost.link_late(HOLDER, &[UNHELD, ALIAS, STRANGER]);
+    lost.call(HOLDER, add(&[&[ALIAS, STRANGER]]));
+    lost.cancel_whole(wrong);
+    let is_of_the_pair = |receipt: &Receipt| match receipt.subject {
+        Subject::Link(link) => link.ends == [ALIAS, STRANGER],
+        _ => false,
+    };
+    let words = lost.receipts(HOLDER).into_iter().filter(is_of_the_pair);
+    let words = words.unique_by(Receipt::link_tag).collect_vec();
+    assert_eq!(words.len(), 3);
+    for order in words.into_iter().permutations(3) {
+        let mut script = with_alias();
+        script.call(HOLDER, Call::RestoreRequests(order));
+        assert!(script.erases_along(ALIAS, STRANGER));
+    }
+}
+
+#[test]
+fn a_link_that_returns_is_followed_although_it_was_restored_since_unless_it_was_withdrawn() {
+    for was_withdrawn in [false, true] {
+        let mut script = later_history();
+        if was_withdrawn {
+            script.call(BYSTANDER, withdraw(&[PATIENT, ALIAS]));
+        }
+        script.erase();
+        script.call(BYSTANDER, change(LinkAction::Restore, &[[PATIENT, ALIAS]]));
+        script.call(HOLDER, lost(add(&[&[PATIENT, ALIAS]])));
+        assert_eq!(script.status(ALIAS).is_none(), was_withdrawn);
+        assert_eq!(script.drafts(BYSTANDER).len(), usize::from(was_withdrawn));
+    }
+}
+
+#[test]
+fn a_feed_may_restore_a_list_for_ever_but_not_name_one_pair_in_ever_new_lists() {
+    let mut script = with_alias();
+    for _ in 0..200 {
+        linked(script.call(HOLDER, change(LinkAction::Restore, &[[PATIENT, ALIAS]])));
+    }
+    let others = (100..120).map(|byte| Pseudonym([byte; 16]));
+    let lists = others.tuple_combinations();
+    let lists = Vec::from_iter(lists.map(|(one, other)| [PATIENT, ALIAS, one, other]));
+    let reply = script.call(HOLDER, change(LinkAction::Add, &lists));
+    assert!(matches!(reply, Some(Reply::LinkRefused(64.., _))));
+}
+
+/// Walking the placeholder's links for each row took minutes, and this takes under a second.
+#[test]
+fn rows_that_share_a_placeholder_are_refused_without_holding_up_the_leader() {
+    let numbered = |number: usize| Pseudonym((number as u128).to_be_bytes());
+    let rows = Vec::from_iter((0..CALL_PATIENTS_MAX).map(|row| [UNHELD, numbered(row)]));
+    let (mut script, started) = (Script::new(), Instant::now());
+    let reply = script.call(HOLDER, change(LinkAction::Add, &rows));
+    assert_eq!(reply, Some(Reply::LinkRefused(0, LinkRefusal::TooMany)));
+    assert!(started.elapsed() < Duration::from_secs(20));
+}
