@@ -136,3 +136,13 @@ One page for each: how it showed, its cause, the fix and its test, and what the 
 - [Four previews of 300 kB killed a site](previews_exhaust_site.md)
 - [The console's own CSV files kept formulas](console_csv_keeps_formulas.md)
 - [What bounds the memory and time of a request?](what-bounds-a-request.md)
+- [A passing read error destroyed sound records](passing_read_error_destroys_records.md)
+- [An old backup wiped newer records from the mirror](old_backup_wipes_newer_mirror.md)
+- [The restore runbook deleted the audit trail](restore_runbook_discards_trail.md)
+- [The restore runbook deleted everything and restored nothing](restore_runbook_deletes_and_restores_nothing.md)
+- [A data disk that was not mounted passed for an empty one](unmounted_data_passes_for_empty.md)
+- [A mirror that was not mounted kept an erased patient](unmounted_mirror_keeps_patient.md)
+- [A full log killed the node](full_log_kills_node.md)
+- [Filling a new mirror filled the site's own disk](new_mirror_fills_the_disk.md)
+- [A full mirror raised no alarm](full_mirror_raises_no_alarm.md)
+- [An audit trail that failed to open was never tried again](trail_never_reopens.md)

@@ -46,7 +46,7 @@ async fn scrape(State(watched): Watched) -> Result<Scrape> {
     let (hub, config) = &*watched;
     let health = health_of(hub).await?;
     let mut scrape = Scrape::new(
-        &config.data_dir,
+        [&config.data_dir],
         config.trust.hubs.len(),
         health.hubs_voting,
     );

@@ -1,7 +1,7 @@
 //! Prometheus metrics. Labels are routes as written in the code and statuses, so no id can get into
 //! one.
 
-use std::path::Path;
+use std::path::PathBuf;
 use std::sync::atomic::AtomicU64;
 use std::time::Instant;
 
@@ -15,6 +15,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::{Metric, Registry};
+use rustix::fs::StatVfs;
 use tamsin_protocol::overview::Backlog;
 
 pub const MEDIA_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -64,8 +65,12 @@ pub async fn time_request(
 pub struct Scrape(Registry);
 
 impl Scrape {
-    /// Starts with what every node reports.
-    pub fn new(data_dir: &Path, hubs: usize, hubs_voting: u32) -> Self {
+    /// Starts with what every node reports. `folders` are those that it writes to.
+    pub fn new<'a>(
+        folders: impl IntoIterator<Item = &'a PathBuf>,
+        hubs: usize,
+        hubs_voting: u32,
+    ) -> Self {
         let mut scrape = Self(Registry::with_prefix("tamsin"));
         scrape.gauge("hubs", "Hubs in the federation", hubs as u64);
         scrape.gauge(
@@ -73,10 +78,12 @@ impl Scrape {
             "Hubs that are up, caught up and voting",
             hubs_voting,
         );
-        if let Ok(disk) = rustix::fs::statvfs(data_dir) {
+        let share_free = |disk: &StatVfs| disk.f_bavail as f64 / disk.f_blocks.max(1) as f64;
+        let disks = folders.into_iter().flat_map(rustix::fs::statvfs);
+        if let Some(disk) = disks.min_by(|a, b| share_free(a).total_cmp(&share_free(b))) {
             scrape.gauge(
                 "disk_size_bytes",
-                "Size of the data folder's disk",
+                "Size of the data folder's disk, or of the mirror's if that is fuller",
                 disk.f_blocks * disk.f_frsize,
             );
             scrape.gauge(

@@ -15,7 +15,7 @@ use crate::access::Gate;
 use crate::checksums::Checksums;
 use crate::error::require_match;
 use crate::settings::{self, Approval, Oidc, Webhook};
-use crate::{Error, PseudonymKey, Terms, Trust, files, keys, mirror, owner, tls};
+use crate::{Error, PseudonymKey, Terms, Trust, files, keys, mounts, owner, tls};
 
 /// Training shares the machine with predictions, so by default it takes only this many cores.
 const DEFAULT_MAX_THREADS: usize = 4;
@@ -107,15 +107,13 @@ impl SiteConfig {
         }
     }
 
-    /// Refuses data that another node wrote, and a mirror whose disk is not mounted. Marks the rest
-    /// as this site's. Call it before writing any.
+    /// Refuses data that another node wrote, and a disk that is not mounted. Marks the rest as
+    /// this site's. Call it before writing any.
     pub fn claim_data(&self) -> Result<(), Error> {
         let (name, identity) = (self.id.to_string(), self.signing_key.verifying_key());
-        owner::claim(&self.data_dir, &name, &identity)?;
-        self.mirror.iter().try_for_each(|mirror| {
-            mirror::require_mounted(mirror, &self.data_dir)?;
-            owner::claim(mirror, &name, &identity)
-        })
+        mounts::require_mounted(&self.folder, self.mirror.as_deref())?;
+        let mut folders = [&self.data_dir].into_iter().chain(&self.mirror);
+        folders.try_for_each(|folder| owner::claim(folder, &name, &identity))
     }
 
     /// The layout that the settings file asks for now. Unlike the rest, it may change while the
@@ -244,6 +242,8 @@ pub struct HubConfig {
 impl HubConfig {
     /// Like [`SiteConfig::claim_data`].
     pub fn claim_data(&self) -> Result<(), Error> {
+        let folder = self.data_dir.parent().unwrap_or(&self.data_dir);
+        mounts::require_mounted(folder, None)?;
         owner::claim(
             &self.data_dir,
             &format!("hub-{}", self.index),

@@ -19,7 +19,7 @@ mod init;
 mod join;
 mod keys;
 pub mod link;
-mod mirror;
+mod mounts;
 mod owner;
 mod settings;
 pub mod tls;

@@ -53,6 +53,8 @@ pub(crate) enum Fault {
     Format(i64),
     #[error("an event does not match its checksum")]
     Checksum,
+    #[error("it is not open")]
+    Closed,
 }
 
 impl Fault {
@@ -66,7 +68,7 @@ impl Fault {
                 None | Some(DatabaseCorrupt | NotADatabase | Unknown)
             ),
             Self::Checksum => true,
-            Self::Io(_) | Self::Format(_) => false,
+            Self::Io(_) | Self::Format(_) | Self::Closed => false,
         }
     }
 }

@@ -69,23 +69,25 @@ pub enum Ruling {
 impl Office {
     /// Opens the trail, of which each of `disks` has a copy. Fails only for want of a thread.
     pub fn open(disks: &[PathBuf], approval: Option<Approval>) -> std::io::Result<Self> {
-        let mut register = Register::new(approval);
-        let mut chronicle = Chronicle::default();
-        let replicas = Replicas::open(disks, |id, event| {
-            register.apply(&event);
-            chronicle.replay(id, &event);
-        });
+        let register = Arc::new(Mutex::new(Register::new(approval)));
+        let chronicle = Arc::<Mutex<Chronicle>>::default();
+        let (its_register, its_chronicle) = (register.clone(), chronicle.clone());
+        let replay = move |id, event: Event| {
+            lock(&its_register).apply(&event);
+            lock(&its_chronicle).replay(id, &event);
+        };
+        let replicas = Replicas::open(disks, &replay);
         let mark = replicas.mark.subscribe();
         let ((tasks, queue), (report, trouble)) = (mpsc::channel(), watch::channel(None));
         std::thread::Builder::new()
             .name("audit-trail".into())
-            .spawn(move || writer::run(replicas, &queue, &report))?;
+            .spawn(move || writer::run(replicas, &queue, &report, replay))?;
         Ok(Self {
-            register: Arc::new(Mutex::new(register)),
+            register,
             throttle: Arc::default(),
             tasks,
             trouble,
-            chronicle: Arc::new(Mutex::new(chronicle)),
+            chronicle,
             mark,
         })
     }

@@ -1,6 +1,8 @@
 //! The audit trail's copies, one under `data/` and one in the mirror, and what each has yet to be
 //! given. Events never change, so copies are mended by giving each what the other has.
 
+use std::collections::HashSet;
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -14,6 +16,12 @@ use crate::error::Error;
 
 /// Under the data folder, and under the mirror.
 const FOLDER: &str = "office";
+
+/// A subfolder whose name begins so has a trail from a backup, which is merged into the copy.
+const RESTORED: &str = "restored-";
+/// One whose name begins so has a copy that seemed damaged. A passing read error looks the same, so
+/// each start takes from it whatever is sound.
+const DAMAGED: &str = "damaged-";
 
 /// How much may wait in memory for a disk that is full or failing.
 const BACKLOG_BYTES_MAX: usize = 64 << 20;
@@ -37,20 +45,28 @@ pub(crate) fn is_original(event: &Event) -> bool {
 }
 
 struct Replica {
-    database: Database,
+    folder: PathBuf,
+    /// None until it can be opened.
+    database: Option<Database>,
     backlog: Vec<(Arc<Row>, Urgency)>,
     backlog_bytes: usize,
 }
 
 impl Replica {
+    /// The database, if it has every event so far.
+    fn whole(&self) -> Option<&Database> {
+        self.database.as_ref().filter(|_| self.backlog.is_empty())
+    }
+
     fn write(&mut self) -> Result<(), Fault> {
+        let database = self.database.as_ref().ok_or(Fault::Closed)?;
         if self.backlog.is_empty() {
             return Ok(());
         }
-        let is_full = self.database.is_nearly_full();
+        let is_full = database.is_nearly_full();
         let is_due = |urgency: &Urgency| !is_full || *urgency == Urgency::Awaited;
         let due = self.backlog.iter().filter(|(_, urgency)| is_due(urgency));
-        self.database.insert(due.map(|(row, _)| &**row))?;
+        database.insert(due.map(|(row, _)| &**row))?;
         self.backlog.retain(|(_, urgency)| !is_due(urgency));
         self.backlog_bytes = self.backlog.iter().map(|(row, _)| row.bytes()).sum();
         Ok(())
@@ -68,60 +84,82 @@ pub(crate) struct Replicas {
     dropped: u64,
     /// Whether an awaited event was among them since the last write.
     dropped_awaited: bool,
-    /// What went wrong at the start, and lasts until the next.
-    fault_at_start: Option<String>,
+    /// The ids of the events that the site knows, until the copies are open and alike.
+    known: Option<HashSet<i64>>,
+    /// Why they are not yet.
+    fault_in_opening: Option<String>,
     fault_in_writing: Option<String>,
 }
 
 impl Replicas {
     /// Opens and mends the copies, and shows `replay` every id and event in order. It goes without a copy
-    /// that cannot be opened, because the site must still erase.
-    pub(crate) fn open(disks: &[PathBuf], mut replay: impl FnMut(i64, Event)) -> Self {
-        let (mut databases, mut fault_at_start) = (Vec::new(), None);
-        for folder in disks.iter().map(|disk| disk.join(FOLDER)) {
-            match open_or_salvage(&folder) {
-                Ok(database) => databases.push(database),
-                Err(fault) => fault_at_start = Some(format!("{}: {fault}", folder.display())),
-            }
-        }
-        if let [first, second] = &databases[..] {
-            let copy = |from: &Database, to: &Database| from.scan(|rows| to.insert(rows));
-            if let Err(fault) = copy(second, first).and(copy(first, second)) {
-                fault_at_start = Some(format!("its copies cannot be made alike: {fault}"));
-            }
-        }
-        let (mut last_id, mut queued) = (0, TrailMark::default());
-        let replayed = databases.first().map(|first| {
-            first.scan(|rows| {
-                rows.iter().try_for_each(|row| {
-                    last_id = row.id;
-                    let event = row.event()?;
-                    if is_original(&event) {
-                        queued.add(row.id);
-                    }
-                    replay(row.id, event);
-                    Ok(())
-                })
-            })
-        });
-        if let Some(Err(fault)) = replayed {
-            fault_at_start = Some(fault.to_string());
-        }
-        let replica = |database| Replica {
-            database,
+    /// that cannot be opened yet, because the site must still erase.
+    pub(crate) fn open(disks: &[PathBuf], replay: impl FnMut(i64, Event)) -> Self {
+        let replica = |disk: &PathBuf| Replica {
+            folder: disk.join(FOLDER),
+            database: None,
             backlog: Vec::new(),
             backlog_bytes: 0,
         };
-        Self {
-            replicas: databases.into_iter().map(replica).collect(),
-            last_id,
-            queued,
-            mark: watch::Sender::new(queued),
+        let mut replicas = Self {
+            replicas: disks.iter().map(replica).collect(),
+            last_id: 0,
+            queued: TrailMark::default(),
+            mark: watch::Sender::default(),
             dropped: 0,
             dropped_awaited: false,
-            fault_at_start,
+            known: Some(HashSet::new()),
+            fault_in_opening: None,
             fault_in_writing: None,
+        };
+        replicas.finish_opening(replay);
+        replicas.mark.send_replace(replicas.queued);
+        replicas
+    }
+
+    /// Tries whatever opening and mending has failed so far, and shows `replay` the events that are
+    /// new to the site.
+    pub(crate) fn finish_opening(&mut self, mut replay: impl FnMut(i64, Event)) {
+        let Some(mut known) = self.known.take() else {
+            return;
+        };
+        let mut faults = Vec::new();
+        for Replica {
+            folder, database, ..
+        } in &mut self.replicas
+        {
+            let opened = database.take().map_or_else(|| open_or_salvage(folder), Ok);
+            let merged = opened.and_then(|it| merge_restored(database.insert(it), folder));
+            faults.extend(merged.err().map(|it| format!("{}: {it}", folder.display())));
         }
+        if let [first, second] = Vec::from_iter(self.databases())[..] {
+            let copy = |from: &Database, to: &Database| from.scan(|rows| to.insert(rows));
+            if let Err(fault) = copy(second, first).and(copy(first, second)) {
+                faults.push(format!("its copies cannot be made alike: {fault}"));
+            }
+        }
+        for replica in &mut self.replicas {
+            let mut take_in = |row: &Row| {
+                if !known.contains(&row.id) {
+                    let event = row.event()?;
+                    known.insert(row.id);
+                    self.last_id = self.last_id.max(row.id);
+                    if is_original(&event) {
+                        self.queued.add(self.queued.last_id.max(row.id));
+                    }
+                    replay(row.id, event);
+                }
+                Ok(())
+            };
+            let scan = |it: &Database| it.scan(|rows| rows.iter().try_for_each(&mut take_in));
+            if let Some(Err(fault)) = replica.database.as_ref().map(scan) {
+                // No request may rest on a trail that was read only in part.
+                replica.database = None;
+                faults.push(fault.to_string());
+            }
+        }
+        self.known = (!faults.is_empty()).then_some(known);
+        self.fault_in_opening = faults.into_iter().next();
     }
 
     /// Queues an event for the next [`write`](Self::write).
@@ -129,6 +167,9 @@ impl Replicas {
         // Ids follow the clock, so that a copy restored from a backup does not use one again.
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         self.last_id = (now.as_micros() as i64).max(self.last_id + 1);
+        if let Some(known) = &mut self.known {
+            known.insert(self.last_id);
+        }
         let is_counted = is_original(&event);
         let row = Arc::new(Row::new(self.last_id, event));
         // Routine events must leave room for the others.
@@ -157,8 +198,7 @@ impl Replicas {
         let outcomes: Vec<_> = self.replicas.iter_mut().map(Replica::write).collect();
         let fault = outcomes.iter().find_map(|outcome| outcome.as_ref().err());
         self.fault_in_writing = fault.map(Fault::to_string);
-        let has_room = |replica: &Replica| replica.backlog.is_empty();
-        let is_written = self.replicas.iter().any(has_room);
+        let is_written = self.replicas.iter().any(|it| it.whole().is_some());
         if is_written && *self.mark.borrow() != self.queued {
             self.mark.send_replace(self.queued);
         }
@@ -176,25 +216,27 @@ impl Replicas {
     }
 
     pub(crate) fn checkpoint(&self) {
-        for replica in &self.replicas {
-            replica.database.checkpoint();
-        }
+        self.databases().for_each(Database::checkpoint);
+    }
+
+    fn databases(&self) -> impl Iterator<Item = &Database> {
+        self.replicas.iter().flat_map(|replica| &replica.database)
     }
 
     /// The first events of `span`, and the id of the last.
     pub(crate) fn page(&self, span: &Span) -> Result<Page, Error> {
-        let read = |replica: &Replica| {
-            let rows = replica.database.page(span)?;
+        let read = |database: &Database| {
+            let rows = database.page(span)?;
             Ok::<_, Fault>(Page {
                 last_id: rows.last().map(|row| row.id),
                 events: rows.iter().map(Row::event).collect::<Result<_, _>>()?,
             })
         };
         // A copy with a backlog would give an account with holes in it.
-        let whole = (self.replicas.iter()).filter(|replica| replica.backlog.is_empty());
+        let whole = self.replicas.iter().filter_map(Replica::whole);
         let mut failure = self.failure();
-        for replica in whole {
-            match read(replica) {
+        for database in whole {
+            match read(database) {
                 Ok(page) => return Ok(page),
                 Err(fault) => failure = Error::Disk(format!("{fault}; a restart mends it")),
             }
@@ -204,12 +246,12 @@ impl Replicas {
 
     /// What an operator should know, if anything.
     pub(crate) fn trouble(&self) -> Option<String> {
-        let fault = (self.fault_in_writing.as_ref()).or(self.fault_at_start.as_ref())?;
+        let fault = (self.fault_in_opening.as_ref()).or(self.fault_in_writing.as_ref())?;
         Some(format!("a copy of the audit trail is not kept up: {fault}"))
     }
 
     fn failure(&self) -> Error {
-        let fault = (self.fault_in_writing.as_ref()).or(self.fault_at_start.as_ref());
+        let fault = (self.fault_in_opening.as_ref()).or(self.fault_in_writing.as_ref());
         Error::Disk(fault.map_or("the disk is full", String::as_str).into())
     }
 }
@@ -222,7 +264,7 @@ pub struct Page {
     pub last_id: Option<i64>,
 }
 
-/// A damaged database is kept for inspection, and replaced by what can still be read of it.
+/// A damaged database is set aside, and replaced by an empty one.
 fn open_or_salvage(folder: &Path) -> Result<Database, Fault> {
     let checked =
         Database::open(folder).and_then(|database| database.scan(|_| Ok(())).map(|()| database));
@@ -230,10 +272,36 @@ fn open_or_salvage(folder: &Path) -> Result<Database, Fault> {
         Err(fault) if fault.is_damage() => fault,
         other => return other,
     };
-    let aside = folder.join(format!("damaged-{}", Timestamp::now().0));
+    let aside = folder.join(format!("{DAMAGED}{}", Timestamp::now().0));
     tracing::error!(%fault, kept = %aside.display(), "a copy of the audit trail is damaged");
     Database::move_files(folder, &aside)?;
-    let database = Database::open(folder)?;
-    _ = Database::open(&aside).and_then(|damaged| damaged.scan(|rows| database.insert(rows)));
-    Ok(database)
+    Database::open(folder)
+}
+
+/// Moves into `database` the events of each trail that was restored into `folder`, and copies
+/// those that can be read of each that was set aside there.
+fn merge_restored(database: &Database, folder: &Path) -> Result<(), Fault> {
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        let (restored, name) = (entry.path(), entry.file_name().display().to_string());
+        let merge = || Database::open(&restored)?.scan(|rows| database.insert(rows));
+        if name.starts_with(DAMAGED) {
+            _ = merge();
+        }
+        if !name.starts_with(RESTORED) {
+            continue;
+        }
+        // The backup may have been made before an earlier restore was merged.
+        merge_restored(database, &restored)?;
+        match merge() {
+            Ok(()) => fs::remove_dir_all(restored)?,
+            Err(fault) if fault.is_damage() => {
+                let aside = folder.join(format!("{DAMAGED}{name}"));
+                tracing::error!(%fault, kept = %aside.display(), "a restored trail is damaged");
+                fs::rename(restored, aside)?;
+            }
+            Err(fault) => return Err(fault),
+        }
+    }
+    Ok(())
 }

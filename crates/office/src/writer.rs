@@ -14,6 +14,10 @@ use crate::replicas::{Page, Replicas, Urgency};
 /// and a sync for each would get in the way of the requests to erase.
 const PERIOD: Duration = Duration::from_millis(250);
 
+/// How long to wait before a copy that could not be opened is tried again, at least. A try reads the
+/// whole trail, so it may take only a twentieth of the time.
+const REOPEN_PAUSE: Duration = Duration::from_secs(1);
+
 /// Tasks are taken in order.
 pub(crate) enum Task {
     Append(Box<Event>, Urgency),
@@ -26,9 +30,16 @@ pub(crate) fn run(
     mut replicas: Replicas,
     tasks: &Receiver<Task>,
     trouble: &watch::Sender<Option<String>>,
+    mut replay: impl FnMut(i64, Event),
 ) {
     let mut period_began = Instant::now();
+    let mut reopen_at = period_began + REOPEN_PAUSE;
     loop {
+        let now = Instant::now();
+        if now >= reopen_at {
+            replicas.finish_opening(&mut replay);
+            reopen_at = Instant::now() + REOPEN_PAUSE.max(20 * now.elapsed());
+        }
         let first = match tasks.recv_timeout(PERIOD) {
             Err(RecvTimeoutError::Disconnected) => return,
             first => first.ok(),

@@ -18,6 +18,12 @@ pub enum Error {
         /// What the system said.
         source: io::Error,
     },
+    /// The disk works, but cannot read the only copy of some records. The fault may pass.
+    #[error(
+        "the disk cannot read records in {0} that have no other copy; try again later, or see \
+         \"A site's disk has bad blocks\" in the runbooks"
+    )]
+    Unreadable(PathBuf),
     /// Another process has the folder.
     #[error("{} is in use by another process; stop that one first", .0.display())]
     Locked(PathBuf),

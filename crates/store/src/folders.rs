@@ -3,6 +3,7 @@
 //! A segment has a random name, and only the process that made it appends to it. So an extent means
 //! the same frame in every folder and in every old copy of one.
 
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -15,6 +16,9 @@ const FORMAT: &str = "v2";
 /// Loads leave this much of a disk free: for an erasure's new checkpoints, for compaction, and for
 /// file systems that need room even to overwrite.
 const SLACK_BYTES: u64 = 16 << 20;
+
+/// An operator makes this file beside the segments to let the store write over what it cannot read.
+const CONSENT_NAME: &str = "give-up-unreadable";
 
 /// Names a segment file.
 pub type SegmentId = u64;
@@ -31,6 +35,10 @@ pub struct Extent {
 impl Extent {
     pub(crate) fn end(&self) -> u64 {
         u64::from(self.offset) + u64::from(self.length)
+    }
+
+    pub(crate) fn overlaps(&self, segment: SegmentId, bytes: &Range<u64>) -> bool {
+        self.segment == segment && u64::from(self.offset) < bytes.end && bytes.start < self.end()
     }
 }
 
@@ -80,9 +88,21 @@ impl Folders {
         self.disk
             .list(folder)?
             .iter()
-            .filter(|name| *name != salvage::PROBE_NAME)
+            .filter(|name| *name != salvage::PROBE_NAME && *name != CONSENT_NAME)
             .map(parse)
             .collect()
+    }
+
+    /// Whether an operator has given up the records that cannot be read.
+    pub(crate) fn has_consent(&self) -> Result<bool, Error> {
+        let names = self.disk.list(&self.paths[0])?;
+        Ok(names.iter().any(|name| name == CONSENT_NAME))
+    }
+
+    /// Ends that consent, so that it does not cover a later fault.
+    pub(crate) fn end_consent(&self) -> Result<(), Error> {
+        self.disk.remove(&self.paths[0].join(CONSENT_NAME))?;
+        self.disk.sync(&self.paths[0])
     }
 
     /// Refuses a load of this size if it would eat into the slack of any folder's disk.
@@ -121,19 +141,21 @@ impl Folders {
 
     /// The frame at `extent` in one copy of its segment, if it is intact.
     pub fn read(&self, file: &Path, extent: Extent) -> Result<Option<Frame>, Error> {
-        let bytes = salvage::read(&*self.disk, file, extent.offset.into()..extent.end())?;
+        let bytes = salvage::insist(&*self.disk, file, extent.offset.into()..extent.end())?;
         Ok(bytes.and_then(|bytes| Frame::parse(&self.secret, &bytes)))
     }
 
     /// Visits all of a segment that is not zeros: intact frames, and as `None` the remains of
-    /// others. Padding that is not zeros counts as remains, and leaves its frame intact.
+    /// others. Padding that is not zeros counts as remains, and leaves its frame intact. Returns
+    /// the blocks that were unreadable, which count as remains too.
     pub fn scan(
         &self,
         folder: &Path,
         segment: SegmentId,
         mut visit: impl FnMut(Extent, Option<Frame>),
-    ) -> Result<(), Error> {
-        let bytes = salvage::read_all(&*self.disk, &self.file(folder, segment))?;
+    ) -> Result<Vec<Range<u64>>, Error> {
+        let (file, mut unreadable) = (self.file(folder, segment), Vec::new());
+        let bytes = salvage::read_around(&*self.disk, &file, |block| unreadable.push(block))?;
         let extent = |start: usize, end: usize| Extent {
             segment,
             offset: start as u32,
@@ -163,6 +185,6 @@ impl Folders {
             start = end;
         }
         remains.into_iter().for_each(|remains| visit(remains, None));
-        Ok(())
+        Ok(unreadable)
     }
 }

@@ -101,6 +101,32 @@ impl Chart {
         self.merge(revision.encounter, &revision.rows)
     }
 
+    /// Adds the hours of an `older` chart that this one has never heard of. A stay that was sent
+    /// whole needs none.
+    pub(crate) fn fill_from(&mut self, older: Self) {
+        let is_news = |&(encounter, hour): &(u128, u32)| {
+            let rows = self.stays.get(&encounter);
+            !self.history.visits.contains_key(&encounter)
+                && !self.history.versions.contains_key(&(encounter, hour))
+                && rows.is_none_or(|rows| of_hour(rows, hour).is_empty())
+        };
+        let Self {
+            mut stays,
+            mut history,
+        } = older;
+        for (&encounter, rows) in &mut stays {
+            rows.retain(|row| is_news(&(encounter, row.hour)));
+        }
+        history.versions.retain(|hour, _| is_news(hour));
+        for (encounter, rows) in stays {
+            self.merge(encounter, &rows);
+        }
+        self.history.versions.extend(history.versions);
+        for (encounter, visit) in history.visits {
+            self.history.visits.entry(encounter).or_insert(visit);
+        }
+    }
+
     /// Each stay and hour that once had a record, and has none now.
     pub(crate) fn removed_hours(&self) -> impl Iterator<Item = (u128, u32)> {
         let is_removed = |(encounter, hour): &(u128, u32)| {

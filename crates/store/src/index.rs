@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use tamsin_protocol::{Holding, Pseudonym};
 
-use crate::folders::Extent;
+use crate::folders::{Extent, SegmentId};
 use crate::frame::Summary;
 
 /// A patient's present frame.
@@ -29,6 +29,11 @@ pub struct Index {
     pub suppressed: HashSet<Pseudonym>,
     /// Entries of which no copy is intact.
     pub damaged: BTreeSet<Pseudonym>,
+    /// Frames that could not be read, and may be sound. They count as damaged and leave the
+    /// entries, but stay on the disk until their patient is erased, sent again or written off.
+    pub(crate) unreadable: BTreeMap<Pseudonym, Entry>,
+    /// Those of them that have been read since.
+    pub(crate) readable_again: BTreeSet<Pseudonym>,
     /// The last holdings of patients who have no intact frame to keep them in. The next load builds
     /// on these, since its news from the ledger may be older.
     pub frameless: BTreeMap<Pseudonym, Holding>,
@@ -49,8 +54,9 @@ impl Index {
 
     /// Returns the entry that this one replaces, whose frame is then dead.
     pub fn insert(&mut self, pseudonym: Pseudonym, entry: Entry) -> Option<Entry> {
-        let old = self.remove(pseudonym);
-        self.dead.extend(old.map(|old| old.extent));
+        let old = self.entries.get(&pseudonym).copied();
+        let superseded = self.remove(pseudonym);
+        self.dead.extend(superseded.map(|old| old.extent));
         self.rows += u64::from(entry.summary.rows);
         self.patients += u64::from(entry.summary.rows > 0);
         self.frameless.remove(&pseudonym);
@@ -58,8 +64,55 @@ impl Index {
         old
     }
 
-    /// The caller must see to it that the frame is wiped.
+    /// The caller must see to it that the frame is wiped, which may be an unreadable one.
     pub fn remove(&mut self, pseudonym: Pseudonym) -> Option<Entry> {
+        self.readable_again.remove(&pseudonym);
+        let unreadable = self.unreadable.remove(&pseudonym);
+        self.take_entry(pseudonym).or(unreadable)
+    }
+
+    /// Takes a damaged entry out, and has its frame wiped unless it is only unreadable.
+    pub fn drop_damaged(&mut self, pseudonym: Pseudonym) {
+        if let Some(entry) = self.take_entry(pseudonym)
+            && !self.unreadable.contains_key(&pseudonym)
+        {
+            self.discard(entry.extent);
+        }
+    }
+
+    /// Has a patient's unreadable frame wiped after all, if there is one.
+    pub fn give_up(&mut self, pseudonym: Pseudonym) {
+        self.readable_again.remove(&pseudonym);
+        if let Some(entry) = self.unreadable.remove(&pseudonym)
+            && !self.entries.contains_key(&pseudonym)
+        {
+            self.discard(entry.extent);
+        }
+    }
+
+    /// Makes entries again of the dropped frames that have become readable, and says whose they are.
+    pub fn take_back(&mut self) -> Vec<Pseudonym> {
+        let is_wanted = |pseudonym: &Pseudonym| {
+            !self.entries.contains_key(pseudonym) && !self.suppressed.contains(pseudonym)
+        };
+        let patients = Vec::from_iter(self.readable_again.iter().copied().filter(is_wanted));
+        for &pseudonym in &patients {
+            if let Some(entry) = self.remove(pseudonym) {
+                self.insert(pseudonym, entry);
+                // One good read is no reason to trust the place, or the other copy.
+                self.degraded.insert(pseudonym);
+            }
+        }
+        patients
+    }
+
+    /// Whether a segment must stay, because it has a frame that cannot be moved out of it.
+    pub(crate) fn pins(&self, segment: SegmentId) -> bool {
+        let mut frames = self.unreadable.values();
+        frames.any(|entry| entry.extent.segment == segment)
+    }
+
+    fn take_entry(&mut self, pseudonym: Pseudonym) -> Option<Entry> {
         let entry = self.entries.remove(&pseudonym)?;
         self.rows -= u64::from(entry.summary.rows);
         self.patients -= u64::from(entry.summary.rows > 0);

@@ -8,6 +8,7 @@
 //! From the top down:
 //!
 //! - [`Store`] reads, appends and purges, and [`Scrub`] takes it through every record to find rot.
+//! - `open` decides at a start which frames count, and `unreadable` keeps those that cannot be read.
 //! - [`Index`] says in memory where each patient's frame is, and `writer` changes the segments.
 //! - [`Folders`] names and scans the segment files, on the site's disk and on its mirror.
 //! - [`Frame`] is a patient's [`Chart`] as bytes, checked by hashes keyed with the [`Secret`].
@@ -25,9 +26,11 @@ mod frame;
 mod history;
 mod index;
 mod keys;
+mod open;
 pub mod salvage;
 mod scrub;
 mod store;
+mod unreadable;
 mod writer;
 
 pub use chart::Chart;
@@ -40,3 +43,4 @@ pub use index::{Entry, Index};
 pub use keys::Secret;
 pub use scrub::Scrub;
 pub use store::Store;
+pub use unreadable::Held;

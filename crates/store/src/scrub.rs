@@ -15,6 +15,7 @@ impl Store {
     /// Reads the next segment's records from the device, and says how many bytes they take. It does
     /// not take the writer's lock, so no purge waits for it.
     pub fn scrub(&self, scrub: &mut Scrub) -> Result<u64, Error> {
+        self.retry_unreadable();
         let index = self.index.read();
         let segments = || index.entries.values().map(|entry| entry.extent.segment);
         let next = segments()
@@ -45,9 +46,9 @@ impl Store {
             .sum()
     }
 
-    /// Whether reads have found damage that has yet to be dealt with.
+    /// Whether reads have found damage, or the end of a fault, that has yet to be dealt with.
     pub fn has_damage(&self) -> bool {
         let index = self.index.read();
-        !index.damaged.is_empty() || !index.degraded.is_empty()
+        !index.damaged.is_empty() || !index.degraded.is_empty() || !index.readable_again.is_empty()
     }
 }

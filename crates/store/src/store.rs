@@ -1,9 +1,6 @@
-//! The store itself: opening, reading, appending, purging and upkeep.
+//! The store itself: reading, appending, purging and upkeep.
 
-use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::{Mutex, RwLock};
@@ -11,16 +8,11 @@ use tamsin_protocol::holding::Corrections;
 use tamsin_protocol::{Holding, Pseudonym};
 
 use crate::chart::Chart;
-use crate::disk::Disk;
 use crate::error::Error;
 use crate::folders::{Extent, Folders, SegmentId};
-use crate::frame::{Frame, Summary};
+use crate::frame::Frame;
 use crate::index::{Entry, Index};
-use crate::keys::Secret;
 use crate::writer::Writer;
-
-/// How many patients one round of upkeep restores from their other copy.
-const RESTORED_AT_ONCE: usize = 1024;
 
 /// A site's records. Any thread may read them, and one at a time writes.
 pub struct Store {
@@ -28,79 +20,15 @@ pub struct Store {
     /// Never held across a file call.
     pub index: RwLock<Index>,
     /// Held across file calls, and taken before the index.
-    writer: Mutex<Writer>,
-    next_sequence: AtomicU64,
+    pub(crate) writer: Mutex<Writer>,
+    pub(crate) next_sequence: AtomicU64,
     /// Whether the writer may have deferred work or a wasteful segment.
-    writer_has_work: AtomicBool,
-}
-
-/// An intact frame that a scan found, perhaps in several folders.
-struct FoundFrame {
-    sequence: u64,
-    summary: Summary,
-    files: Vec<PathBuf>,
+    pub(crate) writer_has_work: AtomicBool,
+    /// Whether an operator has given up unreadable records, and that is to end with the next purge.
+    pub(crate) uses_consent: AtomicBool,
 }
 
 impl Store {
-    /// Indexes the newest intact frame of each patient in any folder, and lists all else for
-    /// wiping: whose a torn or damaged frame was cannot be known, so none may outlive the next
-    /// purge.
-    pub fn open(disk: Arc<dyn Disk>, secret: Secret, paths: Vec<PathBuf>) -> Result<Self, Error> {
-        paths.iter().try_for_each(|path| disk.create_folder(path))?;
-        let folders = Folders::new(disk, secret, paths);
-        let mut writer = Writer::default();
-        let mut found = BTreeMap::new();
-        // What the last process wrote but did not sync is about to be believed, so it must be
-        // durable.
-        folders.sync_names()?;
-        for folder in &folders.paths {
-            for id in folders.segments(folder)? {
-                let file = folders.file(folder, id);
-                folders.disk.sync(&file)?;
-                folders.disk.drop_cache(&file)?;
-                scan(&folders, folder, id, &mut writer, &mut found)?;
-            }
-        }
-        let mut index = Index::default();
-        let mut last_sequence = 0;
-        for (pseudonym, mut seen) in found {
-            // Of equally new frames, keep the one that the most folders have.
-            seen.sort_by_key(|(_, frame)| (frame.sequence, frame.files.len()));
-            let (extent, newest) = seen
-                .pop()
-                .expect("a pseudonym is listed with its first frame");
-            index.insert(
-                pseudonym,
-                Entry {
-                    summary: newest.summary,
-                    extent,
-                },
-            );
-            index
-                .degraded
-                .extend((newest.files.len() < folders.paths.len()).then_some(pseudonym));
-            writer
-                .segments
-                .entry(extent.segment)
-                .or_default()
-                .live_bytes += u64::from(extent.length);
-            last_sequence = last_sequence.max(newest.sequence);
-            for (extent, superseded) in seen {
-                superseded
-                    .files
-                    .into_iter()
-                    .for_each(|file| writer.to_wipe.entry(file).or_default().push(extent));
-            }
-        }
-        Ok(Self {
-            folders,
-            index: RwLock::new(index),
-            writer: Mutex::new(writer),
-            next_sequence: AtomicU64::new(last_sequence + 1),
-            writer_has_work: AtomicBool::new(true),
-        })
-    }
-
     /// Encodes a chart as the patient's newest frame.
     pub fn frame(
         &self,
@@ -112,7 +40,8 @@ impl Store {
         Frame::new(&self.folders.secret, pseudonym, sequence, chart, notes)
     }
 
-    /// A patient's present records; `None` if there are none, or if they turn out to be damaged.
+    /// A patient's present records; `None` if there are none, or if they turn out to be damaged or
+    /// unreadable.
     pub fn read(&self, pseudonym: Pseudonym) -> Result<Option<Frame>, Error> {
         loop {
             let Some(entry) = self.index.read().intact(pseudonym) else {
@@ -144,8 +73,18 @@ impl Store {
                 return copies.swap_remove(intact);
             }
             // A copy that could not be read may yet be intact.
-            copies.into_iter().try_for_each(|copy| copy.map(drop))?;
-            tracing::error!("a patient's records are damaged, and must be sent again");
+            let mut is_unreadable = false;
+            for copy in copies {
+                match copy {
+                    Err(Error::Unreadable(_)) => is_unreadable = true,
+                    copy => drop(copy?),
+                }
+            }
+            if is_unreadable {
+                index.unreadable.insert(pseudonym, entry);
+            } else {
+                tracing::error!("a patient's records are damaged, and must be sent again");
+            }
             index.damaged.insert(pseudonym);
             index.frameless.insert(pseudonym, entry.summary.holding);
         }
@@ -173,7 +112,8 @@ impl Store {
 
     /// Whether every folder has the patient's frame, as far as is known.
     pub fn is_fully_held(&self, pseudonym: Pseudonym) -> bool {
-        !self.index.read().degraded.contains(&pseudonym)
+        let index = self.index.read();
+        index.intact(pseudonym).is_some() && !index.degraded.contains(&pseudonym)
     }
 
     /// Whether every disk has more than its slack.
@@ -210,7 +150,7 @@ impl Store {
     }
 
     /// Wipes `erased` and every other dead frame. On success, the files durably hold only what the
-    /// index does.
+    /// index does, unreadable frames included.
     pub fn purge(&self, erased: Vec<Extent>) -> Result<(), Error> {
         let mut writer = self.writer.lock();
         let dead = std::mem::take(&mut self.index.write().dead);
@@ -218,12 +158,19 @@ impl Store {
             .into_iter()
             .chain(dead)
             .for_each(|extent| writer.wipe(&self.folders, extent));
-        let flushed = writer.flush(&self.folders);
+        let flushed = writer.flush(&self.folders, |file, segment, block| {
+            self.ensure_expendable(file, segment, block)
+        });
         self.writer_has_work.store(
-            flushed.is_err() || writer.wasteful().is_some(),
+            flushed.is_err() || self.segment_to_rewrite(&writer).is_some(),
             Ordering::SeqCst,
         );
-        flushed
+        flushed?;
+        if self.uses_consent.load(Ordering::SeqCst) {
+            self.folders.end_consent()?;
+            self.uses_consent.store(false, Ordering::SeqCst);
+        }
+        Ok(())
     }
 
     /// Whether [`Self::upkeep`] has anything to do.
@@ -234,51 +181,45 @@ impl Store {
             || !index.degraded.is_empty()
     }
 
-    /// One bounded round of upkeep: restores some lost copies, or else compacts one segment.
+    /// One bounded round of upkeep: rewrites one segment, which wins back its waste and restores its
+    /// lost copies. Filling a new mirror therefore needs room for only one more segment.
     pub fn upkeep(&self) -> Result<(), Error> {
         self.purge(Vec::new())?;
         let mut writer = self.writer.lock();
-        let degraded: Vec<Pseudonym> = self
-            .index
-            .read()
-            .degraded
-            .iter()
-            .take(RESTORED_AT_ONCE)
-            .copied()
-            .collect();
         self.writer_has_work.store(true, Ordering::SeqCst);
-        if !degraded.is_empty() {
-            self.rewrite(&mut writer, degraded)?;
-        } else if let Some(segment) = writer.wasteful() {
+        if let Some(segment) = self.segment_to_rewrite(&writer) {
             let inside = |(&pseudonym, entry): (&Pseudonym, &Entry)| {
                 (entry.extent.segment == segment).then_some(pseudonym)
             };
-            let pseudonyms = self
-                .index
-                .read()
-                .entries
-                .iter()
-                .filter_map(inside)
-                .collect();
+            let pseudonyms = Vec::from_iter(self.index.read().entries.iter().filter_map(inside));
+            let frames: Vec<Frame> = pseudonyms
+                .into_iter()
+                .filter_map(|pseudonym| self.read(pseudonym).transpose())
+                .collect::<Result<_, _>>()?;
             writer.seal(segment);
-            self.rewrite(&mut writer, pseudonyms)?;
-            writer.remove(segment);
+            self.write_again(&mut writer, &frames)?;
+            if !self.index.read().pins(segment) {
+                writer.remove(segment);
+            }
         }
         drop(writer);
         self.purge(Vec::new())
     }
 
-    /// Moves patients' frames to the end of the active segment.
-    fn rewrite(&self, writer: &mut Writer, pseudonyms: Vec<Pseudonym>) -> Result<(), Error> {
-        let frames: Vec<Frame> = pseudonyms
-            .into_iter()
-            .filter_map(|pseudonym| self.read(pseudonym).transpose())
-            .collect::<Result<_, _>>()?;
-        let extents = writer.append(&self.folders, &frames)?;
+    fn segment_to_rewrite(&self, writer: &Writer) -> Option<SegmentId> {
+        let index = self.index.read();
+        let degraded = index.degraded.iter().find_map(|&it| index.intact(it));
+        let segment = degraded.map(|entry| entry.extent.segment);
+        segment.or_else(|| writer.wasteful().find(|&segment| !index.pins(segment)))
+    }
+
+    /// Puts frames at the end of the active segment, in place of their patients' present ones.
+    pub(crate) fn write_again(&self, writer: &mut Writer, frames: &[Frame]) -> Result<(), Error> {
+        let extents = writer.append(&self.folders, frames)?;
         let mut index = self.index.write();
         for (frame, extent) in frames.iter().zip(extents) {
-            // The patient may have been erased since their frame was read.
-            if index.entries.contains_key(&frame.pseudonym) {
+            // The patient may have been erased, or left out of training, since their frame was read.
+            if index.intact(frame.pseudonym).is_some() {
                 index.insert(
                     frame.pseudonym,
                     Entry {
@@ -292,37 +233,4 @@ impl Store {
         }
         Ok(())
     }
-}
-
-/// Adds the intact frames in one copy of a segment to `found`, and lists the rest for wiping.
-fn scan(
-    folders: &Folders,
-    folder: &Path,
-    id: SegmentId,
-    writer: &mut Writer,
-    found: &mut BTreeMap<Pseudonym, Vec<(Extent, FoundFrame)>>,
-) -> Result<(), Error> {
-    let file = folders.file(folder, id);
-    let segment = writer.segments.entry(id).or_default();
-    segment.length_bytes = segment.length_bytes.max(folders.disk.length(&file)?);
-    folders.scan(folder, id, |extent, frame| {
-        let Some(frame) = frame else {
-            let bytes = extent.length;
-            tracing::warn!(file = %file.display(), bytes, "found torn or damaged records");
-            return writer.to_wipe.entry(file.clone()).or_default().push(extent);
-        };
-        let seen = found
-            .entry(frame.pseudonym)
-            .or_insert_with(|| Vec::with_capacity(1));
-        if let Some((_, twin)) = seen.iter_mut().find(|(other, _)| *other == extent) {
-            twin.files.push(file.clone());
-        } else {
-            let first = FoundFrame {
-                sequence: frame.sequence,
-                summary: frame.summary,
-                files: vec![file.clone()],
-            };
-            seen.push((extent, first));
-        }
-    })
 }

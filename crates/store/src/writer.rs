@@ -5,7 +5,8 @@
 //! have both succeeded.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
 
 use crate::folders::{Extent, Folders, SegmentId};
 use crate::frame::Frame;
@@ -109,8 +110,13 @@ impl Writer {
         self.to_remove.insert(segment);
     }
 
-    /// Carries out all the deferred work. None of it needs free space.
-    pub fn flush(&mut self, folders: &Folders) -> Result<(), Error> {
+    /// Carries out all the deferred work. None of it needs free space. `ensure_expendable` is asked
+    /// before an unreadable block is overwritten whole.
+    pub fn flush(
+        &mut self,
+        folders: &Folders,
+        ensure_expendable: impl Fn(&Path, SegmentId, Range<u64>) -> Result<(), Error>,
+    ) -> Result<(), Error> {
         let disk = &folders.disk;
         if !self.to_remove.is_empty() {
             self.to_remove
@@ -141,6 +147,7 @@ impl Writer {
                     next.key(),
                     extent.offset.into()..extent.end().min(length),
                     length,
+                    |block| ensure_expendable(next.key(), extent.segment, block),
                 )?;
             }
             disk.sync(next.key())?;
@@ -149,8 +156,8 @@ impl Writer {
         Ok(())
     }
 
-    /// A segment that is worth rewriting.
-    pub fn wasteful(&self) -> Option<SegmentId> {
+    /// The segments that are worth rewriting.
+    pub fn wasteful(&self) -> impl Iterator<Item = SegmentId> {
         let is_short = |segment: &Segment| segment.length_bytes < SEGMENT_BYTES / 4;
         let crowded = self
             .segments
@@ -158,12 +165,12 @@ impl Writer {
             .filter(|segment| is_short(segment))
             .count()
             > TOLERATED_SHORT_SEGMENTS;
-        let wasteful = |(id, segment): &(&SegmentId, &Segment)| {
+        let wasteful = move |(id, segment): &(&SegmentId, &Segment)| {
             let waste = segment.length_bytes - segment.live_bytes;
             waste > TOLERATED_WASTE_BYTES.max(segment.length_bytes / 4)
                 || (crowded && is_short(segment) && self.active != Some(**id))
         };
-        self.segments.iter().find(wasteful).map(|(&id, _)| id)
+        self.segments.iter().filter(wasteful).map(|(&id, _)| id)
     }
 
     /// Appends nothing more to `segment`.

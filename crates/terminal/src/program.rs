@@ -1,6 +1,6 @@
 //! How a program starts and ends.
 
-use std::io::{IsTerminal, stderr};
+use std::io::{IsTerminal, Write, stderr};
 use std::process::ExitCode;
 
 use clap::ValueEnum;
@@ -40,7 +40,7 @@ pub fn run(logging: Logging, command: impl FnOnce() -> anyhow::Result<()>) -> Ex
     match command() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            _ = writeln!(stderr(), "error: {error:#}");
             exit::code(&error)
         }
     }
@@ -51,6 +51,8 @@ fn start_logging(format: LogFormat) {
         .unwrap_or_else(|_| EnvFilter::new("warn,tamsin=info"));
     let logs = tracing_subscriber::fmt()
         .with_env_filter(filter)
+        // A line that cannot be written would be reported by `eprintln!`, which then panics.
+        .log_internal_errors(false)
         .with_writer(stderr);
     match format {
         LogFormat::Text => logs.with_ansi(stderr().is_terminal()).init(),

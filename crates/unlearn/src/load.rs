@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use tamsin_protocol::holding::{Corrections, Load};
 use tamsin_protocol::{Holding, Pseudonym};
 use tamsin_records::Stay;
-use tamsin_store::{Chart, Entry, Frame};
+use tamsin_store::{Chart, Entry, Frame, Held};
 
 use crate::error::Error;
 use crate::resources::Resources;
@@ -157,7 +157,11 @@ impl Loader {
     ) -> Result<Merged, Error> {
         let Resources { store, secret, .. } = resources;
         let (pseudonym, confirmed) = (patient.pseudonym, patient.confirmed);
-        let old = store.read(pseudonym)?;
+        let (old, unreadable) = match store.read_to_change(pseudonym)? {
+            Held::Nothing => (None, None),
+            Held::Intact(frame) => (Some(frame), None),
+            Held::Unreadable(file) => (None, Some(file)),
+        };
         let mut chart = old
             .as_ref()
             .map_or_else(Chart::default, Frame::chart_with_history);
@@ -204,6 +208,14 @@ impl Loader {
             write_off,
         }
         .holding();
+        if let Some(file) = unreadable {
+            // Only a load that brings every row back may take the place of records that may be sound.
+            if notes.0.has_lost() {
+                return Err(tamsin_store::Error::Unreadable(file).into());
+            } else if write_off {
+                store.index.write().give_up(pseudonym);
+            }
+        }
         let frame = store.frame(pseudonym, &chart, &notes);
         if after.is_empty() {
             store

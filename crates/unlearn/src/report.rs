@@ -24,6 +24,7 @@ pub enum Report {
     /// These patients were purged, nothing in memory has seen them either, and the lineage that
     /// contributes has been retrained without them.
     Retrained(Vec<Purge>),
-    /// No copy of these patients' records is intact, so they are held no longer.
+    /// No copy of these patients' records is intact and readable, so they are held no longer.
+    /// Those that were only unreadable may come back.
     Damaged(Vec<Pseudonym>),
 }

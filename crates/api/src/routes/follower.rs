@@ -62,6 +62,8 @@ pub async fn catch_up_briefly(app: &App) -> Option<TrailMark> {
 /// Gives the trail all that the ledger has for it now, and returns the ledger's mark.
 async fn catch_up(app: &App, place: &mut Option<TrailPlace>) -> Result<TrailMark> {
     let (site, office) = (&app.site, &app.office);
+    // A trail that could not be opened yet would seem to lack everything.
+    office.sync().await?;
     let names = site.names().await?;
     loop {
         let page = match site.ask(Query::Trail(*place)).await? {

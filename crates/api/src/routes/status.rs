@@ -105,7 +105,8 @@ async fn status_of(app: &App) -> Result<Status> {
             .trouble
             .map(|trouble| trouble.to_string())
             .or(engine.trouble)
-            .or(app.office.trouble()),
+            .or(app.office.trouble())
+            .or_else(|| Some(app.site.engine().ensure_room().err()?.to_string())),
         left_out: (status.left_out.into_iter())
             .map(|it| (it.site.to_string(), it.reason))
             .collect(),
@@ -129,7 +130,8 @@ pub async fn scrape(State(app): State<App>) -> Result<Scrape> {
     let (config, status) = (app.site.config(), status_of(&app).await?);
     // What was last heard from a hub that no longer answers must not keep the quorum alert quiet.
     let hubs_voting = backlog.map_or(0, |_| status.hubs_voting);
-    let mut scrape = Scrape::new(&config.data_dir, config.hubs.len(), hubs_voting);
+    let folders = [&config.data_dir].into_iter().chain(&config.mirror);
+    let mut scrape = Scrape::new(folders, config.hubs.len(), hubs_voting);
     backlog.inspect(|backlog| scrape.backlog(backlog));
     scrape.gauge(
         "serving",

@@ -13,6 +13,8 @@ mod seal;
 #[cfg(test)]
 mod tests;
 
+use std::cmp::Ordering;
+
 use checksum::Checksum;
 pub use checksum::RowHash;
 pub use seal::Seal;
@@ -62,7 +64,23 @@ pub struct Load<'a> {
     pub write_off: bool,
 }
 
-impl Load<'_> {
+impl<'a> Load<'a> {
+    /// A load as the process that made `last` would have gone on to do it.
+    pub fn continuing(
+        last: (Holding, Corrections),
+        before: &'a [RowHash],
+        after: &'a [RowHash],
+    ) -> Self {
+        Self {
+            run: last.0.run,
+            confirmed: None,
+            last: Some(last),
+            before,
+            after,
+            write_off: false,
+        }
+    }
+
     /// What to write beside the merged rows, and to confirm. It is `last` if the load changes
     /// nothing.
     pub fn holding(self) -> (Holding, Corrections) {
@@ -118,6 +136,13 @@ impl Holding {
         self.revision > confirmed.revision && self.follows(confirmed)
     }
 
+    /// Orders the holdings of two disks by how much of the ledger each has built on, which no
+    /// restore of a disk sets back.
+    pub fn recency(&self, other: &Self) -> Ordering {
+        let by_descent = self.supersedes(other).cmp(&other.supersedes(self));
+        by_descent.then((self.since, self.revision).cmp(&(other.since, other.revision)))
+    }
+
     /// Whether this is `other` or was built on it, and so accounts for all that it does.
     fn follows(&self, other: &Self) -> bool {
         self == other
@@ -125,7 +150,8 @@ impl Holding {
             || (self.run == other.run && self.revision > other.revision)
     }
 
-    fn has_lost(&self) -> bool {
+    /// Whether it knows of acknowledged records that it does not hold.
+    pub fn has_lost(&self) -> bool {
         self.lost.iter().any(Checksum::has_rows)
     }
 

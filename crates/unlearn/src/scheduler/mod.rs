@@ -315,6 +315,7 @@ impl Scheduler {
             .into_iter()
             .for_each(|lineage| self.erasures.stop_awaiting(lineage));
         self.drop_damaged(lineages);
+        self.take_back_readable(lineages);
         self.erasures.clear_forgotten(lineages);
     }
 
@@ -356,10 +357,7 @@ impl Scheduler {
         let index = &self.resources.store.index;
         let damaged = index.read().damaged.clone();
         for &pseudonym in &damaged {
-            let entry = index.write().remove(pseudonym);
-            entry
-                .into_iter()
-                .for_each(|entry| index.write().discard(entry.extent));
+            index.write().drop_damaged(pseudonym);
             self.lost.insert(pseudonym);
             for lineage in &mut lineages.active {
                 let shard = lineage.shard_of(pseudonym);
@@ -377,6 +375,18 @@ impl Scheduler {
             self.next
                 .reports
                 .push(Report::Damaged(damaged.into_iter().collect()));
+        }
+    }
+
+    /// Trains again on the records that were dropped as unreadable, and have been read since.
+    fn take_back_readable(&mut self, lineages: &mut Lineages) {
+        let patients = self.resources.store.index.write().take_back();
+        for pseudonym in patients {
+            let before = Before::Nothing;
+            let change = Change { pseudonym, before };
+            for lineage in &mut lineages.active {
+                lineage.trainer.load(&change);
+            }
         }
     }
 

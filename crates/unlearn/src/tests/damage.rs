@@ -1,5 +1,7 @@
 //! Flipped bits, unreadable blocks and lost files.
 
+use std::path::Path;
+
 use tamsin_memory_disk::{BLOCK_BYTES, MemoryDisk};
 use tamsin_store::Disk;
 
@@ -139,12 +141,16 @@ fn spoil_a_block(disk: &MemoryDisk) -> Person {
 }
 
 #[test]
-fn an_unreadable_block_costs_only_its_patients_and_holds_up_no_erasure() {
+fn a_block_that_is_mirrored_or_given_up_costs_only_its_patients_and_holds_up_no_erasure() {
     for (restart, mirrored) in [(false, false), (false, true), (true, false), (true, true)] {
         both_ways(1, 1, |setup| {
             let setup = if mirrored { setup.mirrored() } else { setup };
             let mut rig = Rig::holding(&setup, 0..100);
             let erased = spoil_a_block(&rig.disk);
+            let consent = Path::new("/data/records/give-up-unreadable");
+            if !mirrored {
+                rig.disk.write(consent, 0, &[1]).unwrap();
+            }
             if restart {
                 rig = Rig::on(&setup, rig.disk.after_kill(), &[]);
             }
@@ -159,6 +165,7 @@ fn an_unreadable_block_costs_only_its_patients_and_holds_up_no_erasure() {
                 (75..99).contains(&held.len())
             });
             assert_eq!(outcome, setup.twin_of(held));
+            assert_eq!(rig.disk.length(consent).unwrap(), 0, "consent is used once");
             rig.load(0..100, 0).unwrap();
             assert_eq!(
                 rig.settle(),

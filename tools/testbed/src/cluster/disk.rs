@@ -112,6 +112,8 @@ impl Cluster {
     pub fn leave_small_disk(&self, node: &str, disk: SmallDisk) -> Result<()> {
         let backup = self.backup(node)?;
         drop(disk);
+        // As the runbook says for a disk that is gone for good. A node that never ran has no note.
+        _ = fs::remove_file(self.dir().join(node).join("mounts.json"));
         self.restore(node, &backup)?;
         Ok(fs::remove_dir_all(backup)?)
     }
@@ -129,7 +131,7 @@ impl Cluster {
             if relative
                 .iter()
                 .nth(1)
-                .is_some_and(|folder| folder == "data")
+                .is_some_and(|name| name == "data" || name == "mounts.json")
             {
                 continue;
             }

@@ -1,0 +1,166 @@
+"""A site whose disks fill up, are not mounted, or are restored as the runbook says."""
+
+import os
+import re
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+from federation import ROOT, eventually, tamsin
+
+
+@pytest.fixture
+def mount():
+    """Mounts a small disk, or binds a folder, until the test ends."""
+    points = []
+
+    def mount(point, folder=None):
+        point.mkdir(exist_ok=True)
+        what = ["--bind", folder] if folder else ["-t", "tmpfs", "-o", "size=64m,mode=700", "small-disk"]
+        if subprocess.run(["mount", *what, point], capture_output=True).returncode != 0:
+            pytest.skip("needs the right to mount a file system")
+        points.append(point)
+        return point
+
+    yield mount
+    for point in points:
+        subprocess.run(["umount", "--lazy", point], capture_output=True)
+
+
+def fill(disk):
+    subprocess.run(["cp", "/dev/zero", disk / "filler"], capture_output=True)
+    assert shutil.disk_usage(disk).free == 0
+    return disk / "filler"
+
+
+def set_mirror(net, folder):
+    settings = net.folder / "site-1/site.toml"
+    settings.write_text(f'mirror = "{folder}"\n' + settings.read_text())
+
+
+def status(net):
+    return net.call("site-1", "/v1/status").json()
+
+
+class Runbook:
+    """Runs the commands under "Back up and restore". The test stands in for systemd."""
+
+    def __init__(self, net, home):
+        text = (ROOT / "docs/guides/runbooks.md").read_text()
+        section = re.search(r"## Back up and restore\n(.*?)\n## ", text, re.S)[1]
+        self.back_up, self.restore = re.findall(r"```sh\n(.*?)```", section, re.S)
+        self.net, self.home = net, home
+        home.mkdir()
+
+    def follow(self, block, **variables):
+        self.net.kill("site-1")
+        script = "systemctl() { :; }\n" + block.replace("/var/lib/tamsin", str(self.net.folder))
+        variables |= {"NODE": "site-1", "PATH": os.environ["PATH"]}
+        done = subprocess.run(["bash", "-c", script], cwd=self.home, env=variables, umask=0o022)
+        self.net.start("site-1")
+        return done.returncode
+
+
+def ask(net, reference):
+    net.persist("site-1", "/v1/erasures", json={"patient_ids": [f"of-{reference}"], "reference": reference})
+
+
+def references(net):
+    return set(re.findall(r"DSR-\d", tamsin("trail", net.folder / "site-1")))
+
+
+@pytest.mark.parametrize("kept", ["all", "trail"])
+def test_a_restore_joins_the_old_trail_with_the_new(federation, tmp_path, kept):
+    net = federation(1, "--lease", "1s").start()
+    runbook = Runbook(net, tmp_path / "backups")
+    ask(net, "DSR-1")
+    assert runbook.follow(runbook.back_up) == 0
+    if kept == "trail":
+        next(runbook.home.glob("*data.tar")).unlink()
+
+    net.kill("site-1")
+    shutil.rmtree(net.folder / "site-1/data")
+    net.start("site-1")
+    ask(net, "DSR-2")
+    assert runbook.follow(runbook.restore) == 0
+    assert references(net) == {"DSR-1", "DSR-2"}
+    assert not any(path.stat().st_mode & 0o077 for path in runbook.home.iterdir())
+
+
+def test_a_restore_fills_a_mount_point_and_a_bad_backup_deletes_nothing(federation, tmp_path, mount):
+    net = federation(1, "--lease", "1s")
+    mount(net.folder / "site-1/data")
+    net.start().load("site-1", ["a", "b"])
+    runbook = Runbook(net, tmp_path / "backups")
+    assert runbook.follow(runbook.back_up) == 0
+    assert runbook.follow(runbook.restore) == 0
+    assert status(net)["records"] == 16
+
+    backup = next(runbook.home.glob("*data.tar"))
+    os.truncate(backup, 700)
+    assert runbook.follow(runbook.restore) != 0
+    assert status(net)["records"] == 16
+
+
+@pytest.mark.parametrize("missing", ["data", "mirror", "bound data"])
+def test_a_site_does_not_start_without_a_disk_that_it_had(federation, tmp_path, mount, missing):
+    net = federation(1)
+    site = net.folder / "site-1"
+    point = tmp_path / "second-disk" if missing == "mirror" else site / "data"
+    mount(point, tmp_path if missing == "bound data" else None)
+    if missing == "mirror":
+        set_mirror(net, point / "tamsin")
+    net.start("site-1").kill("site-1")
+    subprocess.run(["umount", point], check=True)
+    if missing == "mirror":
+        shutil.rmtree(site / "data")
+
+    net.launch("site-1")
+    eventually(lambda: net.processes["site-1"].poll() is not None or net.call("site-1", "/healthz").ok)
+    assert net.processes["site-1"].poll() == 1
+    del net.processes["site-1"]
+    refusal = (net.folder / "site-1.log").read_text().splitlines()[-1]
+    assert f"not mounted at {point}" in refusal and not list(point.iterdir())
+
+    Path(re.search(r"delete (\S+)", refusal)[1]).unlink()
+    net.start("site-1")
+
+
+def test_a_node_outlives_a_log_that_cannot_be_written(federation):
+    net = federation(1)
+    for node in net.nodes:
+        (net.folder / f"{node}.log").symlink_to("/dev/full")
+        net.launch(node)
+    has_ended = lambda: any(process.poll() is not None for process in net.processes.values())
+    eventually(lambda: has_ended() or net.call("site-1", "/v1/erasures", json={"patient_ids": ["a"]}).ok)
+    assert not has_ended()
+
+
+def test_a_full_mirror_shows_in_the_metrics_and_the_status(federation, tmp_path, mount):
+    net = federation(1)
+    set_mirror(net, mount(tmp_path / "second-disk") / "tamsin")
+    net.start().load("site-1", ["a"])
+    fill(tmp_path / "second-disk")
+    metrics = net.call("site-1", "/metrics").text
+    assert int(re.search(r"^tamsin_disk_free_bytes (\d+)", metrics, re.M)[1]) < 1 << 20
+    assert "second-disk" in status(net)["trouble"]
+
+
+def test_a_trail_that_could_not_be_opened_is_opened_later(federation):
+    net = federation(1, "--lease", "1s").start()
+    ask(net, "DSR-1")
+    net.kill("site-1")
+    office = net.folder / "site-1/data/office"
+    away = office.rename(office.with_name("away"))
+    office.write_text("not a folder")
+    net.start("site-1")
+    eventually(lambda: "audit trail" in (status(net).get("trouble") or ""))
+    link = office.with_name("link")
+    link.symlink_to(away)
+    link.replace(office)
+
+    ask(net, "DSR-2")
+    (first,) = net.erase("site-1", ["of-DSR-1"])
+    assert net.persist("site-1", f"/v1/erasures/{first}")["reference"] == "DSR-1"
+    assert "gap" not in tamsin("trail", net.folder / "site-1")
