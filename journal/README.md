@@ -146,3 +146,13 @@ One page for each: how it showed, its cause, the fix and its test, and what the 
 - [Filling a new mirror filled the site's own disk](new_mirror_fills_the_disk.md)
 - [A full mirror raised no alarm](full_mirror_raises_no_alarm.md)
 - [An audit trail that failed to open was never tried again](trail_never_reopens.md)
+- [One load over a slow link between hubs deposed every leader](slow_hub_link_poisons_ledger.md): a large write now changes the heartbeat as it goes.
+- [Slow offers made every new leader step down](slow_offers_depose_every_leader.md): part of a message is a sign of life.
+- [A welcome never arrived over a narrow line](slow_welcome_never_arrives.md): a link is dead only when no byte arrives.
+- [A stranger's health checks stalled the leader](stranger_stalls_the_leader.md): health is read from what the driver has posted.
+- [Strangers' messages filled a hub's memory](stranger_fills_a_hubs_memory.md): a message is bounded while it is parsed.
+- [A leader that no site could reach kept office](unreachable_leader_keeps_office.md): hubs tell each other how many sites reach them.
+- [One site kept a cut-off leader in office](one_site_keeps_cut_off_leader.md): a leader gives way to a hub that two more sites reach.
+- [A slow etcd could never found a cluster](slow_etcd_start_never_founds.md): a new member is not judged by the hubs that wait for it.
+- [Hubs that were emptied in turn waited for ever](hubs_emptied_in_turn_never_recover.md): a head that no hub can reach is given up.
+- [An operator's etcd outlived the hub's archive](own_etcd_outlives_no_hub.md): the same rule, with one hub or a backup.

@@ -28,7 +28,7 @@ pub async fn serve_hub(listener: TcpListener, hub: Hub, config: &HubConfig) -> !
 /// A hub is ready when it could lead: it has read the whole ledger, and a quorum is voting.
 async fn readiness(State(watched): Watched) -> Result<&'static str> {
     let (hub, config) = &*watched;
-    match health_of(hub).await? {
+    match health_of(hub)? {
         Health {
             caught_up: false, ..
         } => Err(unavailable("this hub has not caught up with the ledger")),
@@ -44,7 +44,7 @@ async fn readiness(State(watched): Watched) -> Result<&'static str> {
 
 async fn scrape(State(watched): Watched) -> Result<Scrape> {
     let (hub, config) = &*watched;
-    let health = health_of(hub).await?;
+    let health = health_of(hub)?;
     let mut scrape = Scrape::new(
         [&config.data_dir],
         config.trust.hubs.len(),
@@ -84,10 +84,9 @@ async fn scrape(State(watched): Watched) -> Result<Scrape> {
     Ok(scrape)
 }
 
-async fn health_of(hub: &Hub) -> Result<Health> {
+fn health_of(hub: &Hub) -> Result<Health> {
     hub.health()
-        .await
-        .ok_or_else(|| unavailable("this hub is stopping"))
+        .ok_or_else(|| unavailable("this hub is starting, stopping or stuck"))
 }
 
 fn unavailable(reason: &str) -> Refusal {

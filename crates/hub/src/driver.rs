@@ -8,22 +8,25 @@ use std::time::{Duration, Instant};
 
 use tamsin_ledger::Ledger;
 use tamsin_node::{HubConfig, clock};
-use tamsin_protocol::hub::{Hub, LinkId, Output, Settings};
-use tamsin_protocol::{Genesis, Query, State, ToSite};
+use tamsin_protocol::hub::{Hub, LinkId, Output, Settings, Write};
+use tamsin_protocol::{Genesis, LogIndex, Query, State, ToSite};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::answers::Question;
 use crate::changeover::Reports;
+use crate::health::Bulletin;
 use crate::input::{INPUTS_MAX, Input};
 use crate::peer::Peer;
 use crate::prover::ProofQueue;
+use crate::pulse::Pulse;
 use crate::snapshots::{self, SnapshotWriter};
-use crate::{Error, Health, ledger_io};
+use crate::{Error, ledger_io};
 
 /// The rules hear of the passing of time at least this often.
 const TICK: Duration = Duration::from_millis(20);
+const COMPARE_LINKS_EVERY: Duration = Duration::from_millis(100);
 
 pub(crate) struct Driver {
     rules: Hub,
@@ -33,6 +36,7 @@ pub(crate) struct Driver {
     inputs: mpsc::Sender<Input>,
     peers: HashMap<LinkId, Peer>,
     reports: Reports,
+    bulletin: Bulletin,
     proofs: ProofQueue,
     snapshot_writer: SnapshotWriter,
     data_dir: PathBuf,
@@ -40,13 +44,20 @@ pub(crate) struct Driver {
     stamping: JoinSet<()>,
     reading: bool,
     caught_up: bool,
+    /// Whether the last read brought entries. Applying them may have taken long, and that time says
+    /// nothing of the leader, so a follower reads again before it takes over.
+    has_just_applied: bool,
+    /// How long the ledger is once this hub's last write has succeeded.
+    written_length: LogIndex,
     leading: bool,
+    links_compared_at: Instant,
 }
 
 impl Driver {
     pub(crate) async fn open(
         config: &HubConfig,
         inputs: &mpsc::Sender<Input>,
+        bulletin: &Bulletin,
         rewound: bool,
     ) -> Result<Self, Error> {
         let genesis = Genesis {
@@ -83,11 +94,15 @@ impl Driver {
             inputs: inputs.clone(),
             peers: HashMap::new(),
             reports: Reports::default(),
+            bulletin: bulletin.clone(),
             data_dir: config.data_dir.clone(),
             stamping: JoinSet::new(),
             reading: true,
             caught_up: false,
+            has_just_applied: false,
+            written_length: 0,
             leading: false,
+            links_compared_at: Instant::now(),
         };
         driver.spawn(async { Ok(Input::Restored(restoring.await?.map(Box::new))) });
         Ok(driver)
@@ -95,8 +110,12 @@ impl Driver {
 
     pub(crate) async fn run(mut self, inbox: &mut mpsc::Receiver<Input>) -> Error {
         let mut batch = Vec::new();
+        let pulse = Pulse::start(Arc::clone(&self.ledger));
         loop {
             self.advance();
+            pulse.begin_step(self.leading.then_some(self.written_length));
+            self.bulletin
+                .post(&self.rules, &*self.ledger, self.caught_up);
             _ = timeout(TICK, inbox.recv_many(&mut batch, INPUTS_MAX)).await;
             for input in batch.drain(..) {
                 if let Err(error) = self.handle(input).and_then(|()| self.check_origin()) {
@@ -119,6 +138,7 @@ impl Driver {
             }
             Input::Disconnected(link) => self.close(link),
             Input::Message(link, message, _room) => self.rules.receive(now, link, *message),
+            Input::Arriving(link) => self.rules.arriving(now, link),
             Input::Restored(state) => {
                 state
                     .into_iter()
@@ -132,6 +152,7 @@ impl Driver {
                 heartbeat,
             } => {
                 self.rules.observe(now, &entries, heartbeat);
+                self.has_just_applied = !entries.is_empty();
                 (self.reading, self.caught_up) = (false, self.rules.state().last_index() >= length);
             }
             Input::Written => {
@@ -145,7 +166,6 @@ impl Driver {
             }
             Input::Proven((link, call), reply) => self.send(link, ToSite::Reply(call, *reply)),
             Input::Inspect(look) => look(&self.rules),
-            Input::Health(reply) => _ = reply.send(self.health()),
             Input::Failed(error) => return Err(error),
         }
         if self.rules.state().last_index() > log_index {
@@ -166,26 +186,29 @@ impl Driver {
         }
     }
 
-    fn health(&self) -> Health {
-        Health {
-            leading: self.rules.is_leading(),
-            caught_up: self.caught_up,
-            halted: self.rules.state().is_halted(),
-            hubs_voting: self.ledger.voting(),
-            integrity: self.ledger.integrity(),
-            log_index: self.rules.state().last_index(),
-            backlog: self
-                .rules
-                .overview(clock::now(), clock::wall_ms())
-                .backlog(),
+    /// Tells the other hubs how many sites reach this one, and the rules how many reach them.
+    fn compare_links(&mut self) {
+        if self.links_compared_at.elapsed() < COMPARE_LINKS_EVERY {
+            return;
+        }
+        self.links_compared_at = Instant::now();
+        let (now, elsewhere) = (clock::now(), self.ledger.sites_linked_elsewhere());
+        self.rules.set_sites_linked_elsewhere(now, elsewhere);
+        if self.caught_up {
+            let here = self.rules.sites_linked(now);
+            self.ledger.report_sites_linked(here);
         }
     }
 
     fn advance(&mut self) {
+        self.compare_links();
         if self.caught_up
             && !self.reading
+            && !self.has_just_applied
             && let Some(write) = self.rules.next_write(clock::now(), clock::wall_ms())
         {
+            let (Write::Append(length, _) | Write::Touch(length)) = write;
+            self.written_length = length;
             self.spawn(ledger_io::write(Arc::clone(&self.ledger), write));
         }
         if self.rules.is_following() && !self.reading {

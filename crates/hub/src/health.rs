@@ -1,7 +1,20 @@
 //! What a hub reports of itself.
 
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use tamsin_ledger::Ledger;
+use tamsin_node::clock;
 use tamsin_protocol::LogIndex;
+use tamsin_protocol::hub::Hub;
 use tamsin_protocol::overview::Backlog;
+
+/// Counting the backlog may walk every open erasure, so it is done this often at most.
+const COUNT_EVERY: Duration = Duration::from_millis(100);
+/// The pause after a count is also this many times as long as the count took.
+const COUNT_PAUSE_FACTOR: u32 = 50;
+/// A driver that has posted nothing for this long has stopped, or hangs.
+const STALE_AFTER: Duration = Duration::from_secs(5);
 
 /// How a hub is doing.
 #[derive(Clone, Copy, Debug)]
@@ -20,4 +33,54 @@ pub struct Health {
     pub log_index: LogIndex,
     /// Erasures, counted as far as it has read.
     pub backlog: Backlog,
+}
+
+/// Where the driver posts its health. Anybody may ask for that, so asking costs the driver nothing.
+#[derive(Clone, Default)]
+pub(crate) struct Bulletin(Arc<Mutex<Option<Posted>>>);
+
+#[derive(Clone, Copy)]
+struct Posted {
+    health: Health,
+    at: Instant,
+    recount_at: Instant,
+}
+
+impl Bulletin {
+    pub(crate) fn read(&self) -> Option<Health> {
+        let posted = (*self.posted())?;
+        (posted.at.elapsed() < STALE_AFTER).then_some(posted.health)
+    }
+
+    pub(crate) fn post(&self, rules: &Hub, ledger: &dyn Ledger, caught_up: bool) {
+        let (at, last) = (Instant::now(), *self.posted());
+        let (backlog, recount_at) = match last {
+            Some(last) if at < last.recount_at && last.health.caught_up == caught_up => {
+                (last.health.backlog, last.recount_at)
+            }
+            _ => {
+                let backlog = rules.overview(clock::now(), clock::wall_ms()).backlog();
+                let pause = COUNT_EVERY.max(at.elapsed() * COUNT_PAUSE_FACTOR);
+                (backlog, at + pause.min(STALE_AFTER))
+            }
+        };
+        let health = Health {
+            leading: rules.is_leading(),
+            caught_up,
+            halted: rules.state().is_halted(),
+            hubs_voting: ledger.voting(),
+            integrity: ledger.integrity(),
+            log_index: rules.state().last_index(),
+            backlog,
+        };
+        *self.posted() = Some(Posted {
+            health,
+            at,
+            recount_at,
+        });
+    }
+
+    fn posted(&self) -> MutexGuard<'_, Option<Posted>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
 }

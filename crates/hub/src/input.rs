@@ -5,7 +5,7 @@ use tamsin_protocol::hub::{Hub, LinkId};
 use tamsin_protocol::{CallId, Entry, LogIndex, Reply, State, ToHub, ToSite};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
-use crate::{Error, Health};
+use crate::Error;
 
 /// Inputs beyond this many make links wait.
 pub(crate) const INPUTS_MAX: usize = 4_096;
@@ -18,6 +18,8 @@ pub(crate) enum Input {
     Disconnected(LinkId),
     /// The permit is the message's room in its link's window, given back once it is handled.
     Message(LinkId, Box<ToHub>, OwnedSemaphorePermit),
+    /// More of a long message has arrived.
+    Arriving(LinkId),
     /// The state in the hub's snapshot, if it has one that the ledger agrees with.
     Restored(Option<Box<State>>),
     Read {
@@ -30,7 +32,6 @@ pub(crate) enum Input {
     Overtaken,
     Proven(Caller, Box<Reply>),
     Inspect(Box<dyn FnOnce(&Hub) + Send>),
-    Health(oneshot::Sender<Health>),
     Failed(Error),
 }
 

@@ -14,6 +14,7 @@ mod ledger_io;
 mod links;
 mod peer;
 mod prover;
+mod pulse;
 mod samples;
 mod snapshots;
 
@@ -21,6 +22,7 @@ use std::sync::Arc;
 
 use driver::Driver;
 pub use error::Error;
+use health::Bulletin;
 pub use health::Health;
 use input::{INPUTS_MAX, Input};
 use tamsin_node::HubConfig;
@@ -32,6 +34,7 @@ use tokio::sync::{mpsc, oneshot};
 #[derive(Clone)]
 pub struct Hub {
     inputs: mpsc::Sender<Input>,
+    bulletin: Bulletin,
 }
 
 impl Hub {
@@ -43,7 +46,8 @@ impl Hub {
             .await
             .map_err(|error| Error::Listen(config.listen, error))?;
         let (inputs, mut inbox) = mpsc::channel(INPUTS_MAX);
-        let mut driver = Driver::open(config, &inputs, false).await?;
+        let bulletin = Bulletin::default();
+        let mut driver = Driver::open(config, &inputs, &bulletin, false).await?;
         let trust = Arc::new(config.trust.clone());
         tokio::spawn(links::accept_all(listener, trust, inputs.clone()));
 
@@ -51,6 +55,7 @@ impl Hub {
             config.clone(),
             Self {
                 inputs: inputs.clone(),
+                bulletin: bulletin.clone(),
             },
         );
         let life = async move {
@@ -61,7 +66,7 @@ impl Hub {
                     }
                     error => return error,
                 }
-                driver = match Driver::open(&config, &inputs, true).await {
+                driver = match Driver::open(&config, &inputs, &bulletin, true).await {
                     Ok(driver) => driver,
                     Err(error) => return error,
                 };
@@ -77,11 +82,9 @@ impl Hub {
         }))
     }
 
-    /// How the hub is doing; nothing if it has stopped.
-    pub async fn health(&self) -> Option<Health> {
-        let (reply, health) = oneshot::channel();
-        self.inputs.send(Input::Health(reply)).await.ok()?;
-        health.await.ok()
+    /// How the hub is doing; nothing if it has stopped or hangs.
+    pub fn health(&self) -> Option<Health> {
+        self.bulletin.read()
     }
 
     /// Looks at the hub's rules between two of their steps; nothing if the hub has stopped. Be

@@ -4,7 +4,7 @@
 use std::collections::HashMap;
 use std::io;
 use std::sync::{Arc, Mutex, PoisonError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ed25519_dalek::VerifyingKey;
 use tamsin_node::Trust;
@@ -33,6 +33,9 @@ const MESSAGE_BYTES_MIN: usize = WINDOW_BYTES / 256;
 /// What a site sends may go into an entry, and one that the ledger refuses would stop the hub for
 /// everyone.
 const ENVELOPE_BYTES_MAX: usize = tamsin_ledger::ENTRY_BYTES_MAX / 2;
+/// A site's pings wait behind its long messages, so the driver is told this often that one is
+/// arriving.
+const PROGRESS_EVERY: Duration = Duration::from_millis(100);
 
 struct Link {
     id: LinkId,
@@ -150,7 +153,15 @@ impl Link {
     async fn receive_all(&self, site: SiteId, reader: FrameReader) -> io::Result<()> {
         let mut inbox = Inbox::within(reader, ENVELOPE_BYTES_MAX, wire::BYTES_MAX);
         loop {
-            let message: ToHub = inbox.receive().await?;
+            let mut told_at = None;
+            let progress = || {
+                let told_at = told_at.get_or_insert_with(Instant::now);
+                if told_at.elapsed() >= PROGRESS_EVERY {
+                    *told_at = Instant::now();
+                    _ = self.inputs.try_send(Input::Arriving(self.id));
+                }
+            };
+            let message: ToHub = inbox.receive_noting(progress).await?;
             if !message.is_authentic(site, &self.key, &self.trust.hubs, &self.trust.origin) {
                 return Err(io::Error::new(
                     io::ErrorKind::InvalidData,

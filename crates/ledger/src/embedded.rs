@@ -114,6 +114,12 @@ impl Ledger for Embedded {
         1
     }
 
+    fn report_sites_linked(&self, _: u32) {}
+
+    fn sites_linked_elsewhere(&self) -> u32 {
+        0
+    }
+
     fn integrity(&self) -> Integrity {
         self.scrub.integrity()
     }

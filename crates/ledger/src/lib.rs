@@ -50,7 +50,8 @@ pub struct Page {
     pub entries: Vec<Bytes>,
     /// How many entries the log has.
     pub length: u64,
-    /// Changes with every append and touch, which tells a follower that the leader is alive.
+    /// Changes with every append and touch, and all through a large append, which tells a follower
+    /// that the leader is alive.
     pub heartbeat: u64,
 }
 
@@ -80,6 +81,13 @@ pub trait Ledger: Send + Sync {
 
     /// How many hubs are up, caught up and voting, as last heard.
     fn voting(&self) -> u32;
+
+    /// Tells the other hubs how many sites this one could serve if it led. A report that is not
+    /// repeated lapses within seconds.
+    fn report_sites_linked(&self, sites: u32);
+
+    /// The most sites that another voting hub reports.
+    fn sites_linked_elsewhere(&self) -> u32;
 
     /// What the scrub has found in this hub's archive.
     fn integrity(&self) -> Integrity;

@@ -5,9 +5,12 @@
 //! asks the ledger.
 
 mod handshake;
+mod metered;
 
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -23,6 +26,7 @@ use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 
 use crate::SiteConfig;
 use crate::crowd::{Crowd, file_limit};
+use metered::Metered;
 
 /// The longest frame that either end accepts.
 pub const FRAME_BYTES_MAX: usize = 256 << 20;
@@ -31,22 +35,30 @@ const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 const PENDING_HANDSHAKES_MAX: usize = 2048;
 
 /// The receiving half of a link.
-pub struct FrameReader(FramedRead<ReadHalf<TlsStream<TcpStream>>, LengthDelimitedCodec>);
+pub struct FrameReader {
+    frames: FramedRead<ReadHalf<TlsStream<Metered>>, LengthDelimitedCodec>,
+    bytes_received: Arc<AtomicU64>,
+}
 
 impl FrameReader {
     /// The next frame, or none if the other end closed the link cleanly. Safe to cancel.
     pub async fn recv(&mut self) -> io::Result<Option<Bytes>> {
-        Ok(self.0.next().await.transpose()?.map(Bytes::from))
+        Ok(self.frames.next().await.transpose()?.map(Bytes::from))
+    }
+
+    /// How many bytes have been read from the network, whether or not they complete a frame.
+    pub fn bytes_received(&self) -> u64 {
+        self.bytes_received.load(Ordering::Relaxed)
     }
 
     /// Refuses frames longer than `bytes`, as befits a peer whose key is not yet known.
     pub fn limit(&mut self, bytes: usize) {
-        self.0.decoder_mut().set_max_frame_length(bytes);
+        self.frames.decoder_mut().set_max_frame_length(bytes);
     }
 }
 
 /// The sending half of a link. After a cancelled or failed call the link must be dropped.
-pub struct FrameWriter(BufWriter<WriteHalf<TlsStream<TcpStream>>>);
+pub struct FrameWriter(BufWriter<WriteHalf<TlsStream<Metered>>>);
 
 impl FrameWriter {
     /// Queues a frame. It may not leave until [`flush`](Self::flush).
@@ -67,13 +79,17 @@ impl FrameWriter {
     }
 }
 
-fn frames(stream: TlsStream<TcpStream>) -> (FrameReader, FrameWriter) {
+fn frames(stream: TlsStream<Metered>) -> (FrameReader, FrameWriter) {
+    let bytes_received = stream.get_ref().0.bytes_received();
     let (reader, writer) = tokio::io::split(stream);
     let codec = LengthDelimitedCodec::builder()
         .max_frame_length(FRAME_BYTES_MAX)
         .new_codec();
     (
-        FrameReader(FramedRead::new(reader, codec)),
+        FrameReader {
+            frames: FramedRead::new(reader, codec),
+            bytes_received,
+        },
         FrameWriter(BufWriter::new(writer)),
     )
 }
@@ -100,10 +116,8 @@ pub async fn connect(
         TlsConnector::from(handshake::client(identity, hub_key).map_err(io::Error::other)?);
     let attempt = async {
         let socket = TcpStream::connect(address).await?;
-        socket.set_nodelay(true)?;
-        connector
-            .connect(ServerName::from(socket.peer_addr()?.ip()), socket)
-            .await
+        let name = ServerName::from(socket.peer_addr()?.ip());
+        connector.connect(name, Metered::new(socket)?).await
     };
     Ok(frames(timeout(HANDSHAKE_LIMIT, attempt).await??.into()))
 }
@@ -176,7 +190,7 @@ async fn greet(
     acceptor: TlsAcceptor,
     socket: TcpStream,
 ) -> io::Result<(VerifyingKey, FrameReader, FrameWriter)> {
-    socket.set_nodelay(true)?;
+    let socket = Metered::new(socket)?;
     let stream = timeout(HANDSHAKE_LIMIT, acceptor.accept(socket)).await??;
     let presented = stream
         .get_ref()

@@ -2,8 +2,9 @@
 //!
 //! A message is a few *blobs*: an envelope, then those parts of its version or contribution that
 //! the last such message did not have. A blob is a frame with its length and then frames with its
-//! bytes, so that a slow link shows signs of life all through a large one. An empty frame is a
-//! keepalive.
+//! bytes. An empty frame is a keepalive. A link is dead only when no byte at all arrives on it.
+
+mod bounded;
 
 use std::collections::HashMap;
 use std::io;
@@ -15,7 +16,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tamsin_protocol::{Digest, Part, ToHub, ToSite};
 use tokio::sync::mpsc;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::link::{FrameReader, FrameWriter};
 
@@ -29,6 +30,13 @@ const PART_OVERHEAD_BYTES: usize = size_of::<Part>();
 
 const KEEPALIVE: Duration = Duration::from_secs(1);
 const SILENCE_MAX: Duration = Duration::from_secs(5);
+/// How often a receiver looks whether part of a frame has arrived.
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+
+/// Once parsed, a site's envelope may take this many times its bytes. Honest ones take less.
+const SWELLING_MAX: usize = 8;
+/// What an envelope of any size may take besides.
+const PARSED_SLACK_BYTES: usize = 64 << 10;
 
 /// How many messages may wait for a link. A peer that falls further behind is cut off, and catches
 /// up from a new welcome.
@@ -155,11 +163,13 @@ async fn send_blob(frames: &mut FrameWriter, blob: &[u8]) -> io::Result<()> {
 }
 
 /// Reads an envelope: a message without its parts, and where to find those.
-fn open_envelope<M: Message>(envelope: &[u8]) -> io::Result<(M, Vec<Stretch>)> {
+fn open_envelope<M: Message>(
+    envelope: &[u8],
+    parsed_bytes_max: usize,
+) -> io::Result<(M, Vec<Stretch>)> {
     match envelope {
-        [FORMAT, rest @ ..] => {
-            postcard::from_bytes(rest).map_err(|_| invalid("the peer sent a malformed message"))
-        }
+        [FORMAT, rest @ ..] => bounded::from_bytes(rest, parsed_bytes_max)
+            .map_err(|_| invalid("the peer sent a message that is malformed or too large")),
         _ => Err(invalid(format!(
             "the peer does not speak wire format {FORMAT}; run the same release on both"
         ))),
@@ -172,15 +182,21 @@ pub struct Inbox {
     last_parts: Vec<Part>,
     envelope_bytes_max: usize,
     parts_bytes_max: usize,
+    swelling_max: usize,
 }
 
 impl Inbox {
     /// Reads messages from `frames`.
     pub fn new(frames: FrameReader) -> Self {
-        Self::within(frames, BYTES_MAX, BYTES_MAX)
+        Self {
+            // A hub's answers can be lists of absent things, at one byte each.
+            swelling_max: usize::MAX,
+            ..Self::within(frames, BYTES_MAX, BYTES_MAX)
+        }
     }
 
-    /// The same, from a peer that has no reason to send larger messages than this.
+    /// The same, from a peer that has no reason to send larger messages than this. Parsed, an
+    /// envelope may take twice `envelope_bytes_max`.
     pub fn within(
         mut frames: FrameReader,
         envelope_bytes_max: usize,
@@ -192,20 +208,35 @@ impl Inbox {
             last_parts: Vec::new(),
             envelope_bytes_max,
             parts_bytes_max,
+            swelling_max: SWELLING_MAX,
         }
     }
 
     /// The next message. It fails when the link closes, breaks or falls silent.
     pub async fn receive<M: Message>(&mut self) -> io::Result<M> {
+        self.receive_noting(|| {}).await
+    }
+
+    /// The same, calling `progress` whenever more of the message has arrived. Keepalives do not
+    /// count, since a peer whose rules hang still sends them.
+    pub async fn receive_noting<M: Message>(
+        &mut self,
+        mut progress: impl FnMut(),
+    ) -> io::Result<M> {
         let mut room = self.envelope_bytes_max;
-        let (mut message, stretches) = open_envelope::<M>(&self.blob(&mut room).await?)?;
+        let envelope = self.blob(&mut room, &mut progress).await?;
+        let parsed_bytes_max =
+            (envelope.len().saturating_mul(self.swelling_max)).min(2 * self.envelope_bytes_max);
+        let (mut message, stretches) =
+            open_envelope::<M>(&envelope, parsed_bytes_max + PARSED_SLACK_BYTES)?;
+        drop(envelope);
         if message.parts().is_some() {
             let (mut parts, mut room) = (Vec::new(), self.parts_bytes_max);
             for stretch in stretches {
                 match stretch {
                     Stretch::New => {
                         take(&mut room, PART_OVERHEAD_BYTES)?;
-                        parts.push(Part::new(self.blob(&mut room).await?));
+                        parts.push(Part::new(self.blob(&mut room, &mut progress).await?));
                     }
                     Stretch::Kept { start, count } => {
                         let kept = (self.last_parts.get(start..start.saturating_add(count)))
@@ -223,9 +254,9 @@ impl Inbox {
         Ok(message)
     }
 
-    async fn blob(&mut self, room: &mut usize) -> io::Result<Bytes> {
+    async fn blob(&mut self, room: &mut usize, progress: &mut impl FnMut()) -> io::Result<Bytes> {
         let length = loop {
-            match *self.frame().await? {
+            match *self.frame(progress).await? {
                 [] => {}
                 [a, b, c, d] => break u32::from_le_bytes([a, b, c, d]) as usize,
                 _ => return Err(invalid("the peer sent a malformed frame")),
@@ -235,7 +266,8 @@ impl Inbox {
         // Copied, so that a part that lives long does not pin the link's buffer.
         let mut blob = BytesMut::with_capacity(length);
         while blob.len() < length {
-            blob.extend_from_slice(&self.frame().await?);
+            progress();
+            blob.extend_from_slice(&self.frame(progress).await?);
         }
         if blob.len() == length {
             Ok(blob.freeze())
@@ -244,10 +276,20 @@ impl Inbox {
         }
     }
 
-    async fn frame(&mut self) -> io::Result<Bytes> {
-        timeout(SILENCE_MAX, self.frames.recv())
-            .await??
-            .ok_or_else(|| io::ErrorKind::UnexpectedEof.into())
+    async fn frame(&mut self, progress: &mut impl FnMut()) -> io::Result<Bytes> {
+        let mut heard_at = Instant::now();
+        loop {
+            let before = self.frames.bytes_received();
+            if let Ok(frame) = timeout(LOOK_EVERY, self.frames.recv()).await {
+                return frame?.ok_or_else(|| io::ErrorKind::UnexpectedEof.into());
+            }
+            if self.frames.bytes_received() > before {
+                heard_at = Instant::now();
+                progress();
+            } else if heard_at.elapsed() >= SILENCE_MAX {
+                return Err(io::ErrorKind::TimedOut.into());
+            }
+        }
     }
 }
 

@@ -14,9 +14,14 @@ use crate::archive::Tip;
 
 /// How long a peer has to answer before the next is asked.
 const RELAY_PATIENCE: Duration = Duration::from_secs(3);
+/// How long nobody must have offered the next entry before this hub says so. That leaves time for a
+/// member whose copy of it is damaged to be found out.
+const STRANDED_AFTER: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub(super) struct CatchUp {
+    /// The head towards which this hub has nobody to ask, and since when.
+    stranded: Option<(Tip, Instant)>,
     /// The request that this hub's status carries, and since when.
     asking: Option<(RelayRequest, Instant)>,
     attempts: u64,
@@ -33,6 +38,11 @@ impl CatchUp {
         self.asking.map(|(request, _)| request)
     }
 
+    pub fn stranded_below(&self) -> Option<Tip> {
+        let (head, since) = self.stranded?;
+        (since.elapsed() >= STRANDED_AFTER).then_some(head)
+    }
+
     /// Takes one step towards `target`, and says whether the archive has reached it.
     ///
     /// `before` is the archive's tip from before the survey, so it is ahead of the head only if the
@@ -44,6 +54,7 @@ impl CatchUp {
         target: Tip,
         survey: &mut Survey,
     ) -> Result<bool, Error> {
+        let stranded = self.stranded.take().filter(|&(head, _)| head == target);
         if before.length > target.length {
             abandon(replica, target.length).await?;
         }
@@ -56,7 +67,12 @@ impl CatchUp {
             match pulled {
                 Pulled::Progress => self.asking = None,
                 Pulled::Diverged => self.cut_further(replica).await?,
-                Pulled::Trimmed => self.fetch(replica, survey).await?,
+                Pulled::Trimmed => {
+                    self.fetch(replica, survey).await?;
+                    if self.asking.is_none() && survey.head.is_some() {
+                        self.stranded = stranded.or(Some((target, Instant::now())));
+                    }
+                }
             }
             if replica.archive.tip().length < target.length {
                 return Ok(false);

@@ -15,6 +15,7 @@ mod wire;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Instant;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -29,6 +30,9 @@ use crate::{
 use client::Client;
 use member::{Signals, Supervisor};
 use store::{Head, Store, Swap};
+
+/// A pull ends with the first entry that takes it past this many bytes.
+const PULL_BYTES: usize = 1 << 20;
 
 pub(crate) struct Etcd {
     replica: Arc<Replica>,
@@ -59,6 +63,9 @@ struct View {
     rewound: bool,
     heartbeat: u64,
     voting: u32,
+    /// This hub's last report of its sites, and when it was made.
+    sites_linked: Option<(u32, Instant)>,
+    sites_linked_elsewhere: u32,
 }
 
 /// What an attempt to extend the archive from etcd came to.
@@ -181,6 +188,14 @@ impl Ledger for Etcd {
         self.replica.view().voting
     }
 
+    fn report_sites_linked(&self, sites: u32) {
+        self.replica.view().sites_linked = Some((sites, Instant::now()));
+    }
+
+    fn sites_linked_elsewhere(&self) -> u32 {
+        self.replica.view().sites_linked_elsewhere
+    }
+
     fn integrity(&self) -> Integrity {
         self.replica.scrub.integrity()
     }
@@ -245,7 +260,7 @@ impl Replica {
         let (head, recent) = self.store.recent(from.length + 1).await?;
         let head = head.ok_or_else(catching_up)?;
         self.view().heartbeat = head.heartbeat;
-        let (mut tip, mut entries) = (from, Vec::new());
+        let (mut tip, mut entries, mut bytes) = (from, Vec::new(), 0);
         if head.tip.length > from.length
             && recent
                 .first()
@@ -262,9 +277,9 @@ impl Replica {
                 return Ok(Pulled::Diverged);
             }
             tip = to;
-            let large = entry.len() > store::PART_BYTES;
+            bytes += entry.len();
             entries.push(entry);
-            if large {
+            if bytes > PULL_BYTES {
                 break;
             }
         }

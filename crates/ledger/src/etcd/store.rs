@@ -30,8 +30,10 @@ use crate::{Error, checked};
 
 /// The first byte under the checksum of every value but a part.
 const FORMAT: u8 = 2;
-/// etcd refuses requests over 1.5 MiB unless told otherwise.
-pub(super) const PART_BYTES: usize = 1 << 20;
+/// etcd passes writes on in order, so whatever is in flight holds up every hub's signs of life. Both
+/// bounds together take 0.4 s at 5 Mbit/s.
+const PART_BYTES: usize = 64 << 10;
+const PARTS_IN_FLIGHT_MAX: usize = 4;
 const ENTRIES_PER_READ: u64 = 64;
 
 /// The log's end, as one member had it.
@@ -52,6 +54,11 @@ pub(super) struct HubStatus {
     /// Whether it has caught up and its member votes.
     pub voting: bool,
     pub request: Option<RelayRequest>,
+    /// The head that it has long been unable to reach, since neither etcd nor a peer has its next
+    /// entry.
+    pub stranded_below: Option<Tip>,
+    /// See [`Ledger::report_sites_linked`](crate::Ledger::report_sites_linked).
+    pub sites_linked: u32,
 }
 
 /// A request for entries that etcd no longer has.
@@ -112,7 +119,7 @@ impl Store {
     pub async fn swap(&self, from: Tip, to: Tip, entry: Option<Bytes>) -> Result<Swap, Error> {
         let mut success = vec![Op::put(head_key(), encode(&to))];
         if let Some(entry) = entry {
-            let payload = self.wrap(part_key(to.length), entry).await?;
+            let payload = self.wrap(part_key(to.length), entry, Some(from)).await?;
             success.push(Op::put(entry_key(to.length), encode(&(to, payload))));
         }
         let compare = vec![Compare::equal(head_key(), encode(&from))];
@@ -144,6 +151,21 @@ impl Store {
             })
             .await
             .map(drop)
+    }
+
+    /// Deletes the ledger if its head is still `tip`, so that it is founded anew.
+    pub async fn dissolve(&self, tip: Tip) -> Result<(), Error> {
+        let prefixes = [
+            "tamsin/head",
+            "tamsin/entry/",
+            "tamsin/part/",
+            "tamsin/relay/",
+        ];
+        let dissolve = Txn {
+            compare: vec![Compare::equal(head_key(), encode(&tip))],
+            ..Txn::of(prefixes.map(|prefix| Op::delete(under(prefix))))
+        };
+        self.0.call(dissolve).await.map(drop)
     }
 
     /// The head and some of the entries from log index `from` on, possibly stale. Damaged ones are
@@ -195,7 +217,7 @@ impl Store {
         page: Option<Vec<Bytes>>,
     ) -> Result<(), Error> {
         let page = match page {
-            Some(entries) => Some(self.wrap(relay_key(hub), encode(&entries)).await?),
+            Some(entries) => Some(self.wrap(relay_key(hub), encode(&entries), None).await?),
             None => None,
         };
         self.0
@@ -245,7 +267,7 @@ impl Store {
     pub async fn lend(&self, loan: Loan, lender: u8, copy: &SegmentCopy) -> Result<(), Error> {
         let lent = lent_key(loan.borrower);
         let parts = format!("{lent}part/{lender}/{}/", loan.nonce);
-        let payload = self.wrap(parts.clone(), encode(copy)).await?;
+        let payload = self.wrap(parts.clone(), encode(copy), None).await?;
         let answer = Txn {
             compare: vec![Compare::equal(loan_key(loan.borrower), encode(&loan))],
             success: vec![Op::put(
@@ -282,18 +304,37 @@ impl Store {
     }
 
     /// Parts are named by the whole's digest, so two hubs racing for a log index cannot mix theirs.
-    async fn wrap(&self, prefix: String, bytes: Bytes) -> Result<Payload, Error> {
+    ///
+    /// While the head is `touching`, each part also changes the heartbeat. So a leader is not taken
+    /// for dead as long as its entry is getting through, however slowly.
+    async fn wrap(
+        &self,
+        prefix: String,
+        bytes: Bytes,
+        touching: Option<Tip>,
+    ) -> Result<Payload, Error> {
         if bytes.len() <= PART_BYTES {
             return Ok(Payload::Inline(bytes));
         }
         let prefix = format!("{prefix}{}/", blake3::hash(&bytes));
         let mut puts = tokio::task::JoinSet::new();
         for (number, part) in bytes.chunks(PART_BYTES).enumerate() {
-            let (client, put) = (
-                self.0.clone(),
-                Op::put(format!("{prefix}{number:04}"), bytes.slice_ref(part)),
-            );
-            puts.spawn(async move { client.call_patiently(Txn::of([put])).await });
+            if puts.len() == PARTS_IN_FLIGHT_MAX
+                && let Some(put) = puts.join_next().await
+            {
+                put.expect("a panic ends the process")?;
+            }
+            let put = || Op::put(format!("{prefix}{number:04}"), bytes.slice_ref(part));
+            let request = match touching {
+                Some(tip) => Txn {
+                    compare: vec![Compare::equal(head_key(), encode(&tip))],
+                    success: vec![put(), Op::put(head_key(), encode(&tip))],
+                    failure: vec![put()],
+                },
+                None => Txn::of([put()]),
+            };
+            let client = self.0.clone();
+            puts.spawn(async move { client.call_patiently(request).await });
         }
         puts.join_all()
             .await

@@ -29,13 +29,19 @@ struct Upkeep {
     synced: Tip,
     /// Whether the archive reached the head in the last round.
     at_head: bool,
-    /// The revision of each hub's status, and when it was last seen to change while the hub was
-    /// voting.
-    heard: BTreeMap<u8, (i64, Option<Instant>)>,
+    heard: BTreeMap<u8, Heard>,
     served_at: Option<Instant>,
     trimmed_at: Instant,
     /// How many entries were safe on a majority at each of the last few trims, oldest first.
     safe_history: VecDeque<u64>,
+}
+
+/// A hub's latest status.
+struct Heard {
+    status: HubStatus,
+    revision: i64,
+    /// When the revision was last seen to change. A status found at the start may be of any age.
+    changed_at: Option<Instant>,
 }
 
 pub(super) async fn run(replica: Arc<Replica>) {
@@ -52,7 +58,7 @@ pub(super) async fn run(replica: Arc<Replica>) {
     let mut complained_at = Instant::now();
     loop {
         let round = upkeep.round().await;
-        upkeep.replica.view().voting = upkeep.voters().count() as u32;
+        upkeep.count_voters();
         let busy = !upkeep.at_head || upkeep.served_at.is_some_and(|at| at.elapsed() < SILENCE);
         if let Err(error) = &round {
             // A hub that cannot write its archive is falling behind, whatever the last good round
@@ -95,6 +101,7 @@ impl Upkeep {
                 if self.at_head && replica.verify(head.tip).await? {
                     replica.view().caught_up = true;
                 }
+                self.dissolve_if_unreachable(head.tip).await?;
                 self.trim(&survey).await?;
             }
             None => self.found(status.tip, survey).await?,
@@ -113,12 +120,34 @@ impl Upkeep {
             .as_ref()
             .is_none_or(|member| member.is_voting());
         let safe = replica.view().verified.min(tip.length);
+        let report = replica.view().sites_linked;
+        let report = report.filter(|(_, made_at)| made_at.elapsed() < SILENCE / 2);
         Ok(HubStatus {
             tip,
             safe,
             voting: votes && self.at_head,
             request: self.catch_up.request(),
+            stranded_below: self.catch_up.stranded_below(),
+            sites_linked: report.map_or(0, |(sites, _)| sites),
         })
+    }
+
+    /// If every hub is up and none can reach the head, the entries between are lost, and waiting
+    /// cannot bring them back. The ledger is then [founded](Self::found) anew, and the sites notice
+    /// what it lacks.
+    async fn dissolve_if_unreachable(&self, head: Tip) -> Result<(), Error> {
+        let stranded = self
+            .present()
+            .filter(|(_, status)| status.stranded_below == Some(head));
+        if stranded.count() < self.replica.hubs.into() {
+            return Ok(());
+        }
+        tracing::error!(
+            length = head.length,
+            "no hub has the entries that lead to etcd's head: going back to the longest archive. \
+             Run `tamsin recover` to put back what the sites remember"
+        );
+        self.replica.store.dissolve(head).await
     }
 
     /// Starts the ledger in an etcd that has none, from the longest of *all* the hubs' archives. At
@@ -156,22 +185,38 @@ impl Upkeep {
 
     fn listen(&mut self, survey: &Survey) {
         for (&hub, &(status, revision)) in &survey.statuses {
-            let heard = self.heard.entry(hub).or_insert((revision, None));
-            if heard.0 != revision {
-                *heard = (
+            let before = self.heard.get(&hub).map(|heard| heard.revision);
+            if before != Some(revision) {
+                let voting = status.voting && survey.head.is_some();
+                let heard = Heard {
+                    status: HubStatus { voting, ..status },
                     revision,
-                    (status.voting && survey.head.is_some()).then(Instant::now),
-                );
+                    changed_at: before.map(|_| Instant::now()),
+                };
+                self.heard.insert(hub, heard);
             }
         }
     }
 
-    fn voters(&self) -> impl Iterator<Item = u8> {
+    /// The hubs that are up, in order.
+    fn present(&self) -> impl Iterator<Item = (u8, HubStatus)> {
         let recent = |at: Instant| at.elapsed() < SILENCE;
         self.heard
             .iter()
-            .filter(move |(_, (_, at))| at.is_some_and(recent))
-            .map(|(&hub, _)| hub)
+            .filter(move |(_, heard)| heard.changed_at.is_some_and(recent))
+            .map(|(&hub, heard)| (hub, heard.status))
+    }
+
+    fn voters(&self) -> impl Iterator<Item = (u8, HubStatus)> {
+        self.present().filter(|(_, status)| status.voting)
+    }
+
+    fn count_voters(&self) {
+        let others = self.voters().filter(|&(hub, _)| hub != self.replica.hub);
+        let most_sites = others.map(|(_, status)| status.sites_linked).max();
+        let mut view = self.replica.view();
+        view.voting = self.voters().count() as u32;
+        view.sites_linked_elsewhere = most_sites.unwrap_or(0);
     }
 
     fn statuses(&self, survey: &Survey) -> impl Iterator<Item = Option<HubStatus>> {
@@ -192,7 +237,7 @@ impl Upkeep {
         let (on_all, on_majority) = (safe[0], safe[safe.len() - majority(safe.len())]);
         self.safe_history.push_back(on_majority);
         let long_on_majority = self.safe_history.pop_front().unwrap_or(0).min(on_majority);
-        if self.voters().next() == Some(self.replica.hub) {
+        if self.voters().next().map(|(hub, _)| hub) == Some(self.replica.hub) {
             self.replica
                 .store
                 .trim(on_all.max(long_on_majority))

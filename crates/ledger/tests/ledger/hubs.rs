@@ -12,6 +12,9 @@ use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, 
 use rustix::process::{Pid, Signal, kill_process};
 use tamsin_ledger::{Address, Backend, Error, External, Ledger, Member, Outcome, Settings, Tls};
 use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::sync::Semaphore;
 
 const PATIENCE: Duration = Duration::from_secs(90);
 
@@ -120,6 +123,33 @@ impl Hubs {
         }
     }
 
+    /// Has a hub reach the external etcd through a relay, from its next start. The relay passes on
+    /// one of the hub's bytes for each permit.
+    pub async fn ration(&mut self, hub: usize, permits: Arc<Semaphore>) {
+        let relay = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let Backend::External(external) = &mut self.backends[hub] else {
+            panic!("these hubs run their own members")
+        };
+        external.endpoints = vec![format!("http://{}", relay.local_addr().unwrap())];
+        let etcd = ("127.0.0.1", self.ports.numbers[0]);
+        tokio::spawn(async move {
+            while let Ok((near, _)) = relay.accept().await {
+                let permits = permits.clone();
+                tokio::spawn(async move {
+                    let (mut from_hub, mut to_hub) = near.into_split();
+                    let (mut from_etcd, mut to_etcd) = TcpStream::connect(etcd).await?.into_split();
+                    tokio::spawn(async move { tokio::io::copy(&mut from_etcd, &mut to_hub).await });
+                    let mut buffer = [0; 4096];
+                    while let read @ 1.. = from_hub.read(&mut buffer).await? {
+                        permits.acquire_many(read as u32).await.unwrap().forget();
+                        to_etcd.write_all(&buffer[..read]).await?;
+                    }
+                    std::io::Result::Ok(())
+                });
+            }
+        });
+    }
+
     pub async fn start(&mut self, hub: usize) {
         self.ledgers[hub] = Some(tamsin_ledger::open(self.settings(hub)).await.unwrap());
     }
@@ -181,16 +211,15 @@ impl Hubs {
             key,
         } = tls(self.dir.path());
         let mut get = Command::new("etcdctl");
-        get.arg(format!(
-            "--endpoints=https://127.0.0.1:{}",
-            self.ports.numbers[0]
-        ));
-        get.arg("--cacert")
-            .arg(ca)
-            .arg("--cert")
-            .arg(certificate)
-            .arg("--key")
-            .arg(key);
+        get.arg(format!("--endpoints=127.0.0.1:{}", self.ports.numbers[0]));
+        if self.external.is_none() {
+            get.arg("--cacert")
+                .arg(ca)
+                .arg("--cert")
+                .arg(certificate)
+                .arg("--key")
+                .arg(key);
+        }
         let listed = get
             .args(["get", "--prefix", "--keys-only", "tamsin/entry/"])
             .output()

@@ -5,6 +5,7 @@
 mod contract;
 mod faults;
 mod hubs;
+mod progress;
 mod rollback;
 mod rot;
 mod timing;

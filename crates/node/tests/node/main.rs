@@ -6,6 +6,7 @@ mod folders;
 mod https;
 mod links;
 mod tampering;
+mod wire;
 
 use std::fs;
 use std::path::{Path, PathBuf};

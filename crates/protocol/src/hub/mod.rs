@@ -16,6 +16,7 @@ mod leases;
 mod linking;
 mod output;
 mod quota;
+mod reach;
 mod reconfiguring;
 mod recovery;
 mod relay;
@@ -24,7 +25,7 @@ mod session;
 mod settings;
 mod slots;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 pub use calls::CALL_PATIENTS_MAX;
@@ -32,6 +33,7 @@ use ed25519_dalek::VerifyingKey;
 use leader::LeaderState;
 pub use output::{LinkId, Output, Write};
 pub use quota::QUOTA_BYTES_DEFAULT;
+use reach::Reach;
 pub use reconfiguring::PROPOSALS_A_SITE_MAX;
 pub use roster_snapshot::{RosterSnapshot, SiteRoster};
 use settings::GRACE_MS;
@@ -68,6 +70,7 @@ pub struct Hub {
     links: BTreeMap<LinkId, VerifyingKey>,
     in_flight: Option<Write>,
     hubs_voting: u32,
+    reach: Reach,
     outputs: Vec<Output>,
 }
 
@@ -86,6 +89,7 @@ impl Hub {
             links: BTreeMap::new(),
             in_flight: None,
             hubs_voting: 0,
+            reach: Reach::default(),
             outputs: Vec::new(),
         }
     }
@@ -149,6 +153,26 @@ impl Hub {
         self.hubs_voting = hubs_voting;
     }
 
+    /// How many members reach this hub. A leader also counts those that it has just heard, since it
+    /// closes links itself.
+    pub fn sites_linked(&self, now: Millis) -> u32 {
+        let linked: BTreeSet<_> = self.links.values().map(VerifyingKey::as_bytes).collect();
+        let was_heard = |site| {
+            self.silence_ms(now, site)
+                .is_some_and(|ms| ms < 2 * GRACE_MS)
+        };
+        let members = self.state.members().filter(|(site, member)| {
+            !member.removed && (linked.contains(member.key.as_bytes()) || was_heard(*site))
+        });
+        members.count() as u32
+    }
+
+    /// Notes the most members that reach any other hub which could lead. Call it several times a
+    /// second.
+    pub fn set_sites_linked_elsewhere(&mut self, now: Millis, sites: u32) {
+        self.reach.compare(now, self.sites_linked(now), sites);
+    }
+
     /// Skips to a state that the ledger is known to add up to, before anything is observed.
     pub fn restore(&mut self, state: State) {
         assert!(
@@ -177,7 +201,8 @@ impl Hub {
                     .saturating_add(heartbeat.is_some_and(|old| old != latest_heartbeat).into()),
             };
             self.witnessed |= self.heartbeats_seen >= WITNESS_HEARTBEATS;
-            (*quiet_since, *heartbeat) = (now, Some(latest_heartbeat));
+            // A hub that has given way keeps the handicap that it took.
+            (*quiet_since, *heartbeat) = (now.max(*quiet_since), Some(latest_heartbeat));
         }
     }
 
@@ -201,6 +226,15 @@ impl Hub {
     pub fn receive(&mut self, now: Millis, link: LinkId, message: ToHub) {
         if let (Role::Leading(leader), Some(key)) = (&mut self.role, self.links.get(&link)) {
             leader.receive(&self.state, &mut self.outputs, now, link, key, message);
+        }
+    }
+
+    /// More of a long message has arrived, which is as good a sign of life as the pings behind it.
+    pub fn arriving(&mut self, now: Millis, link: LinkId) {
+        if let Role::Leading(leader) = &mut self.role
+            && let Some(site) = leader.site_at(link)
+        {
+            leader.hear(&self.state, now, site);
         }
     }
 
@@ -229,7 +263,7 @@ impl Hub {
                 let wait_ms = if hubs == 1 {
                     0
                 } else {
-                    GRACE_MS + STAGGER_MS * Millis::from(turn)
+                    GRACE_MS + STAGGER_MS * Millis::from(turn) + self.reach.handicap_ms()
                 };
                 if heartbeat.is_none() || now < *quiet_since + wait_ms {
                     return None;
@@ -240,9 +274,12 @@ impl Hub {
                 found.into_iter().chain([lead]).collect()
             }
             Role::Claiming => return None,
-            // A leader that can reach the ledger but no site gives another hub the chance.
+            // A leader that can reach the ledger, but few sites or none, gives another hub the
+            // chance.
             Role::Leading(leader)
-                if self.settings.hubs > 1 && leader.is_isolated(&self.state, now) =>
+                if self.settings.hubs > 1
+                    && (self.reach.is_outdone(now)
+                        || leader.is_isolated(&self.state, now, self.reach.elsewhere())) =>
             {
                 self.follow(now + GRACE_MS);
                 return None;
@@ -288,6 +325,7 @@ impl Hub {
             leader.announce(&written, &mut self.outputs);
             self.witnessed |= !leader.is_surveying() && leader.evidence.is_empty();
         } else {
+            self.reach = Reach::default();
             let links = self.links.keys().copied().collect();
             let leader = LeaderState::new(&self.state, now, !self.witnessed, links, &self.settings);
             self.role = Role::Leading(Box::new(leader));

@@ -16,6 +16,7 @@ mod losses;
 mod lost_links;
 mod lying_hub;
 mod purges;
+mod reach;
 mod recovery;
 mod relay;
 mod script;

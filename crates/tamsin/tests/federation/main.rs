@@ -22,6 +22,7 @@ mod fhir_increments;
 mod history;
 mod http;
 mod hub_disks;
+mod hub_office;
 mod identifiers;
 mod interface;
 mod intruders;

@@ -148,6 +148,7 @@ impl Supervisor {
             .map_or(vec![0; hubs], |stamp| stamp.generations.clone());
         self.generations
             .send_replace(Generations::new(self.own, generations));
+        let is_new = stamp.is_none();
         let bootstrap = match stamp {
             None => self.start_afresh().await?,
             Some(stamp) => match self.resume(stamp.raft_index).await? {
@@ -160,7 +161,7 @@ impl Supervisor {
             Process::spawn(self.program.command(&self.settings, &self.dir, &bootstrap)).await?;
         let ending = tokio::select! {
             exit = process.exited() => Ok(exit),
-            reason = self.watch() => Err(reason),
+            reason = self.watch(is_new) => Err(reason),
             never = self.promote(bootstrap.learner) => match never {},
             reason = self.keep_advancing() => Err(reason),
             reason = self.keep_comparing() => Err(reason),
@@ -207,7 +208,10 @@ impl Supervisor {
     }
 
     /// Looks after the running member. Returns only with a reason to give it up.
-    async fn watch(&self) -> &'static str {
+    ///
+    /// Hubs enter a cluster one at a time. So until a new member has first answered, a majority in
+    /// the lobby may only be waiting for it.
+    async fn watch(&self, mut is_new: bool) -> &'static str {
         let mut claimed_at = Instant::now();
         let mut stuck = Duration::ZERO;
         loop {
@@ -222,7 +226,7 @@ impl Supervisor {
             self.signals.voting.send_replace(voting && can_resume);
             let Some(status) = status else {
                 let seen = self.lobby.look(&self.settings.members).await;
-                if self.is_majority(&seen, Presence::Waiting) {
+                if !is_new && self.is_majority(&seen, Presence::Waiting) {
                     return MAJORITY_LOST;
                 }
                 // A voter's data is precious while the others have no quorum, however long that
@@ -239,7 +243,7 @@ impl Supervisor {
                 }
                 continue;
             };
-            stuck = Duration::ZERO;
+            (stuck, is_new) = (Duration::ZERO, false);
             let id = status.header.member_id;
             // With etcd's leader on the hub that writes, an append crosses the network once, not
             // twice.

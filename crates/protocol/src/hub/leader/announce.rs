@@ -22,6 +22,10 @@ impl LeaderState {
     /// Tells the sites what a write has changed, and then sends the replies that waited for it.
     pub(in crate::hub) fn announce(&mut self, written: &Written, outputs: &mut Vec<Output>) {
         let Written { state, now, .. } = *written;
+        if self.head.is_none() {
+            // Sites are greeted only now, however long the first write took.
+            self.heard_at = now;
+        }
         if self
             .head
             .is_none_or(|signed| signed.head.size != state.last_index())

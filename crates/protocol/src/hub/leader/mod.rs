@@ -95,10 +95,11 @@ impl LeaderState {
         self.survey_ms.is_some()
     }
 
-    pub(super) fn is_isolated(&self, state: &State, now: Millis) -> bool {
+    /// Whether it hears no site, though some seem to run: they hold leases, or reach another hub.
+    pub(super) fn is_isolated(&self, state: &State, now: Millis, linked_elsewhere: u32) -> bool {
         !self.is_surveying()
             && !state.is_halted()
-            && !state.incarnations().is_empty()
+            && (linked_elsewhere > 0 || !state.incarnations().is_empty())
             && self.is_deserted(now, 2 * GRACE_MS)
     }
 

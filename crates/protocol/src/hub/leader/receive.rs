@@ -41,11 +41,7 @@ impl LeaderState {
             outputs.extend(number.map(|number| Output::Send(link, ToSite::Renumbered(number))));
             return self.close(outputs, link);
         }
-        // A removed hospital must not keep a leader in office that no member can reach.
-        if state.belongs(site) || !state.members().any(|(_, member)| !member.removed) {
-            self.heard_at = now;
-        }
-        self.slots.hear(now, site);
+        self.hear(state, now, site);
         if let ToHub::Hello(hello) = message {
             self.dismiss(outputs, site);
             self.slots.forget_attestations(site);
@@ -54,6 +50,14 @@ impl LeaderState {
         } else if !self.receive_in_session(state, outputs, now, site, message) {
             self.close(outputs, link);
         }
+    }
+
+    pub(in crate::hub) fn hear(&mut self, state: &State, now: Millis, site: SiteId) {
+        // A removed hospital must not keep a leader in office that no member can reach.
+        if state.belongs(site) || !state.members().any(|(_, member)| !member.removed) {
+            self.heard_at = now;
+        }
+        self.slots.hear(now, site);
     }
 
     /// Returns whether an honest site could have sent the message.

@@ -1,0 +1,93 @@
+//! Slow links, slow members and lost entries cost time, but the ledger always comes back.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::sync::Arc;
+
+use tokio::sync::Semaphore;
+
+use crate::hubs::{Hubs, answered, back_up, grow, large_entry, restore, until};
+
+#[tokio::test]
+async fn the_heartbeat_goes_on_while_a_large_entry_is_on_its_way() {
+    let (mut hubs, log) = (Hubs::with_external(2).await, [large_entry(3 << 20)]);
+    let permits = Arc::new(Semaphore::new(900 << 10));
+    hubs.stop(0).await;
+    hubs.ration(0, permits.clone()).await;
+    hubs.start_all().await;
+    let read = async || answered(async || hubs.get(1).read(1).await).await;
+    let before = read().await.heartbeat;
+    let watch = async {
+        let changed = async || Some(read().await).filter(|page| page.heartbeat != before);
+        assert_eq!(until("the heartbeat changes", changed).await.length, 0);
+        permits.add_permits(1 << 28);
+    };
+    tokio::join!(hubs.append(0, 0, &log), watch);
+    hubs.expect_everywhere(&log).await;
+}
+
+#[tokio::test]
+async fn a_hub_learns_how_many_sites_reach_another_for_as_long_as_that_one_says_so() {
+    let hubs = Hubs::with_external(2).await;
+    until("the report arrives", async || {
+        hubs.get(0).report_sites_linked(7);
+        (hubs.get(1).sites_linked_elsewhere() == 7).then_some(())
+    })
+    .await;
+    assert_eq!(hubs.get(0).sites_linked_elsewhere(), 0);
+    let lapsed = async || (hubs.get(1).sites_linked_elsewhere() == 0).then_some(());
+    until("the report lapses", lapsed).await;
+}
+
+/// Of five hubs, a majority is still waiting when the second joins.
+#[tokio::test]
+async fn members_that_are_slow_to_open_their_ports_form_a_cluster() {
+    let mut hubs = Hubs::unstarted_members(5);
+    let program = hubs.folder(0).with_extension("sh");
+    let script = "#!/bin/sh\n[ $1 = --help ] || sleep 0.4\nexec etcd \"$@\"\n";
+    fs::write(&program, script).unwrap();
+    fs::set_permissions(&program, fs::Permissions::from_mode(0o755)).unwrap();
+    hubs.use_program(&program);
+    hubs.start_all().await;
+    grow(&hubs, 0, &mut Vec::new(), "first", 1).await;
+}
+
+/// Hub 0 ends up with an old copy, and any others with nothing, while etcd lives on.
+async fn outlive_every_archive(count: u8) {
+    let (mut hubs, mut log) = (Hubs::with_external(count).await, Vec::new());
+    grow(&hubs, 0, &mut log, "kept", 5).await;
+    hubs.stop(0).await;
+    back_up(&hubs.folder(0));
+    hubs.start_all().await;
+    grow(&hubs, 0, &mut log.clone(), "lost", 5).await;
+    let trimmed = async || (hubs.entries_in_etcd() == 0).then_some(());
+    until("etcd is trimmed", trimmed).await;
+    hubs.stop_all().await;
+    restore(&hubs.folder(0));
+    (1..count.into()).for_each(|hub| fs::remove_dir_all(hubs.folder(hub)).unwrap());
+
+    hubs.start_all().await;
+    grow(&hubs, 0, &mut log, "anew", 1).await;
+    hubs.expect_everywhere(&log).await;
+}
+
+#[tokio::test]
+async fn a_head_that_no_hub_can_reach_gives_way_to_the_longest_archive() {
+    tokio::join!(outlive_every_archive(1), outlive_every_archive(3));
+}
+
+#[tokio::test]
+async fn emptied_hubs_wait_for_an_absent_one_that_may_have_the_entries() {
+    let (mut hubs, mut log) = (Hubs::with_external(3).await, Vec::new());
+    grow(&hubs, 2, &mut log, "kept", 5).await;
+    let trimmed = async || (hubs.entries_in_etcd() == 0).then_some(());
+    until("etcd is trimmed", trimmed).await;
+    hubs.stop_all().await;
+    for hub in [0, 1] {
+        fs::remove_dir_all(hubs.folder(hub)).unwrap();
+        hubs.start(hub).await;
+    }
+    crate::hubs::stays_unavailable(&hubs, 0, 0).await;
+    hubs.start_all().await;
+    hubs.expect_everywhere(&log).await;
+}

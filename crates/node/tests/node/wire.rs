@@ -1,0 +1,70 @@
+//! Messages on narrow lines, and messages built to swell.
+
+use std::time::{Duration, Instant};
+
+use ed25519_dalek::SigningKey;
+use tamsin_node::link::{self, FrameReader, Listener};
+use tamsin_node::wire::{self, Inbox};
+use tamsin_protocol::{Call, LinkAction, LinkChange, Pseudonym, Tag, ToHub};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
+
+/// A link whose bytes only trickle for `narrow_for`, from just after its handshake.
+async fn connect(narrow_for: Duration) -> (mpsc::Sender<ToHub>, FrameReader) {
+    let key = SigningKey::from_bytes(&[1; 32]);
+    let mut hub = Listener::bind(([127, 0, 0, 1], 0).into(), &key)
+        .await
+        .unwrap();
+    let line = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (near, far) = (line.local_addr().unwrap(), hub.local_addr().unwrap());
+    tokio::spawn(async move {
+        let (mut from_site, mut to_site) = line.accept().await?.0.into_split();
+        let (mut from_hub, mut to_hub) = TcpStream::connect(far).await?.into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut from_hub, &mut to_site).await });
+        tokio::io::copy(&mut (&mut from_site).take(4_000), &mut to_hub).await?;
+        let start = Instant::now();
+        while start.elapsed() < narrow_for {
+            to_hub.write_u8(from_site.read_u8().await?).await?;
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        tokio::io::copy(&mut from_site, &mut to_hub).await
+    });
+    let near = near.to_string();
+    let dialling = link::connect(&key, &near, key.verifying_key());
+    let (dialled, (_, reader, _)) = tokio::join!(dialling, hub.accept());
+    let (outbox, queue) = mpsc::channel(8);
+    tokio::spawn(wire::send_all(dialled.unwrap().1, queue));
+    (outbox, reader)
+}
+
+fn erasure_of(patients: usize) -> ToHub {
+    ToHub::Call(0, Call::erase(vec![Pseudonym::default(); patients]))
+}
+
+#[tokio::test]
+async fn a_frame_may_take_any_time_to_arrive_and_shows_life_all_the_while() {
+    let (outbox, reader) = connect(Duration::from_secs(6)).await;
+    outbox.send(erasure_of(1_000)).await.unwrap();
+    let (mut inbox, mut signs) = (Inbox::new(reader), 0);
+    let received = inbox.receive_noting::<ToHub>(|| signs += 1).await;
+    assert!(received.unwrap() == erasure_of(1_000));
+    assert!(signs > 3, "{signs}");
+}
+
+#[tokio::test]
+async fn a_message_that_would_swell_in_memory_is_refused_and_the_largest_honest_one_is_not() {
+    let is_taken = async |message, envelope_bytes_max| {
+        let (outbox, reader) = connect(Duration::ZERO).await;
+        outbox.send(message).await.unwrap();
+        let mut inbox = Inbox::within(reader, envelope_bytes_max, 0);
+        inbox.receive::<ToHub>().await.is_ok()
+    };
+    let empty_lists = LinkAction::Add(vec![Vec::new(); 100_000]);
+    let swelling = Call::Link(LinkChange::new(Tag::default(), empty_lists));
+    assert!(!is_taken(ToHub::Call(0, swelling), 16 << 20).await);
+
+    let honest = erasure_of(tamsin_protocol::hub::CALL_PATIENTS_MAX);
+    assert!(is_taken(honest.clone(), 16 << 20).await);
+    assert!(!is_taken(honest, 1 << 20).await, "it fits only unparsed");
+}
