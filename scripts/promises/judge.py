@@ -6,7 +6,7 @@ Every event has `t0` and `t1`, when it was sent and answered. "A before B" alway
 import argparse, json, re, sys
 from bisect import bisect
 from collections import Counter, defaultdict
-from itertools import accumulate, combinations
+from itertools import accumulate, combinations, permutations, product
 
 NEVER, UNSURE, RANK = float("inf"), (0, 503), {"accepted": 1, "fenced": 2, "complete": 3}
 TIMES = ("accepted_at", "fenced_at", "purged_at", "completed_at")
@@ -40,6 +40,7 @@ class History:
         self.grace = 3 * self.terms["lease"] + 3
         self.disks = [e for e in self.by_op["disk"] if e["node"] in self.terms["sites"]]
         self.losses = [min(d["t0"] for d in self.by_op["disk"] if d["t0"] > e["t0"]) for e in self.by_op["ledger-lost"]]
+        self.forgetful = [(site, time) for e, time in zip(self.by_op["ledger-lost"], self.losses) for site in e["with_sites"]]
         self.named = [(e, p, id) for e in self.ok("preview") for p, id in zip(e["patient_ids"], e["got"])]
         self.named += [(e, p, r["id"]) for e in self.ok("erase") for p, r in zip(e["patient_ids"], e["got"]["erasures"])]
         self.id, self.patient = {p: id for _, p, id in self.named}, {id: p for _, p, id in self.named}
@@ -48,11 +49,23 @@ class History:
     def ok(self, *ops):
         return [e for op in ops for e in self.by_op[op] if 200 <= e["status"] < 300]
 
+    def applies(self, number):
+        return number != 51 or len(self.terms["hubs"]) > 1  # A lone hub has no peers to catch up with.
+
     def epoch(self, e):
         return bisect(self.losses, e["t1"])
 
     def lost_disk(self, site, since, until):
         return any(d["node"] == site and d["lost"] and since < d["t0"] < until for d in self.disks)
+
+    def held(self, p, time):
+        """The holders of a patient, but for one that has since lost its disks together with the ledger, and not been sent the patient again."""
+        return {site for site, since in self.holders[p].items()
+                if not any(site == lost and since < loss < time and not any(loss < again < time for again in self.stored[p, site]) for lost, loss in self.forgetful)}
+
+    def unreadable(self, e):
+        """Whether the site's reads were failing, or it had yet to read again what had failed."""
+        return any(span["site"] == e["site"] and span["t0"] < e["t1"] and e["t0"] < span["t1"] for span in self.by_op["unreadable"])
 
     def draft(self, e):
         """A list's draft is named by its site alone, and a link's is the same everywhere."""
@@ -82,9 +95,19 @@ class History:
             for pair in (tuple(e["links"][0]), tuple(reversed(e["links"][0]))):
                 tried.note(pair, e["t0"]), senders[pair].add(e["who"])
                 done.note(pair, e["t1"] if e["status"] == 200 and not e["got"].get("withdrawn") else NEVER)
+        unsure = {frozenset(e["links"][0]) for e in self.by_op["withdraw"] if e["status"] in UNSURE}  # which may yet arrive
+        for e in self.by_op["restore"]:  # Clients restore a link only after its withdrawal, and never withdraw it again.
+            for pair in permutations(e["links"][0]):
+                self.withdrawn.pop(pair, None), self.sent.note(pair, e["t0"])
+                if e["status"] == 200 and frozenset(pair) not in unsure and self.withdrawing.pop(pair, None):
+                    self.linked[pair] = e["t1"]
+        for e in self.by_op["import"]:  # An export that is loaded links what it says is one person. One that is refused may have.
+            for pair in permutations(e["same_person"], 2):
+                self.sent.note(pair, e["t0"]), self.linked.note(pair, e["t1"] if e["exit"] == 0 else NEVER), senders[pair].add("admin")
         self.person = {p: {p} for p in self.id}  # the identifiers that surely share an erasure
         self.kin = {p: {p} for p in self.id}  # and those that possibly do
         self.origin = Earliest(self.may)  # the first moment at which anyone of the person may have been asked for
+        self.follow_rows()
         for _ in range(4):  # the longest chain of links
             for (a, b), sent in self.sent.items():
                 self.kin[a] |= self.kin[b]
@@ -96,6 +119,25 @@ class History:
         for e in self.ok("link"):
             for receipt in e["got"].get("erasures", []):
                 self.must.note(self.patient[receipt["id"]], e["t1"])
+
+    def follow_rows(self):
+        """A row of more than two identifiers stands until its draft is cancelled. An erasure that came first, or was reviewed without them, does not follow it."""
+        cancelled, cancelling, follows = Earliest(), Earliest(), Earliest()
+        for e in self.by_op["cancel"]:
+            if "row" in e:
+                cancelling.note(tuple(e["row"]), e["t0"]), cancelled.note(tuple(e["row"]), e["t1"] if e["status"] == 200 else NEVER)
+        for e in self.by_op["erase"]:
+            for p in e["patient_ids"] if "reviewed" not in e else []:
+                follows.note(p, e["t0"])
+        for e in self.by_op["row"]:
+            row = tuple(e["links"][0])
+            for a, b in permutations(row, 2):
+                self.kin[a] |= self.kin[b]
+                self.kin[b] |= self.kin[a]
+                if e["t0"] < self.must[a] and follows[a] < cancelled[row]:
+                    self.may.note(b, follows[a]), self.origin.note(b, follows[a])
+                    if e["status"] == 200 and e["t1"] < self.may[a] and cancelling[row] == NEVER and b != row[0] and a != row[0]:
+                        self.must.note(b, self.must[a])
 
     def follow_states(self):
         """Every statement about an erasure, as (event, patient, what was said), and when each state was first reported."""
@@ -114,12 +156,15 @@ class History:
     def follow_records(self):
         """`holders` surely stored a patient, and `sent_to` was at least sent them."""
         self.loads = sorted(self.ok("load", "resend"), key=lambda e: e["t0"])
-        self.holders, self.sent_to = defaultdict(Earliest), defaultdict(Earliest)
+        self.holders, self.sent_to, self.stored = defaultdict(Earliest), defaultdict(Earliest), defaultdict(list)
         for e in self.by_op["load"] + self.by_op["resend"]:
             for p in e["charts"]:
                 self.sent_to[p].note(e["site"], e["t0"])
                 if e["status"] == 200 and (not e["got"]["suppressed"] or e["t1"] < self.may[p]):
-                    self.holders[p].note(e["site"], e["t1"])
+                    self.holders[p].note(e["site"], e["t1"]), self.stored[p, e["site"]].append(e["t1"])
+        for e in self.by_op["import"]:
+            for p in e["patients"]:
+                self.sent_to[p].note(e["site"], e["t0"]), self.holders[p].note(e["site"], e["t1"] if e["exit"] == 0 else NEVER)
 
     def follow_lineage(self):
         """Which contributions and checkpoints saw whom. A settled site's contribution has everyone whom it had confirmed and nobody had
@@ -131,7 +176,7 @@ class History:
         for e in self.ok("status"):
             site, name = e["site"], self.slots.get(e["got"]["model_version"], {}).get(e["site"])
             if name and e["got"]["settled"] and not e["got"]["records_missing"] and (site, name) not in self.saw:
-                seen = self.saw[site, name] = {p for p in placed[site] if self.holders[p][site] < e["t0"] and e["t1"] < self.may[p]}
+                seen = self.saw[site, name] = {p for p in placed[site] if self.holders[p][site] < e["t0"] and e["t1"] < self.may[p] and site in self.held(p, e["t0"])}
                 for part, key in (("shards", "shard"), ("base", "base_shard")):
                     for shard in self.parts.get(name, {}).get(part) or []:
                         self.saw[site, shard["checkpoint"]] |= {p for p in seen if placed[site][p].get(key) == shard["shard"]}
@@ -159,16 +204,18 @@ class History:
         return [o for o in self.by_op["outage"] if node in o["nodes"]]
 
     def no_majority(self, behind):
-        return [(max(a["t0"], b["t0"]), min(a["t1"], b["t1"])) for one, other in combinations(self.terms["hubs"], 2)
-                for a in self.outages(one) for b in self.outages(other) if ("behind" in (a["how"], b["how"])) == behind]
+        hubs = self.terms["hubs"]
+        return [(max(o["t0"] for o in out), min(o["t1"] for o in out)) for most in combinations(hubs, len(hubs) // 2 + 1)
+                for out in product(*map(self.outages, most)) if any(o["how"] == "behind" for o in out) == behind]
 
     def during(self, op, spans, after=0):
         return [e for t0, t1 in spans if t0 < t1 for e in self.by_op[op] if t0 + after < e["t0"] and e["t1"] < t1]
 
     def awaited(self):
         """Statements made while a holder had been out of action ever since the request."""
-        away = {p: [(site, o["t1"]) for q in self.person[p] for site in self.holders[q] for o in self.outages(site)
-                    if o["t0"] < min(self.may[k] for k in self.kin[p]) < o["t1"]] for p in self.person}
+        outages = {site: self.outages(site) for site in self.terms["sites"]}
+        away = {p: [(site, o["t1"]) for q in self.person[p] for site in self.holders[q] for o in outages[site]
+                    if o["t0"] < min(self.may[k] for k in self.kin[p]) < o["t1"] and site in self.held(q, o["t1"])] for p in self.person}
         return [(e, p, r, site) for e, p, r in self.said if r for site, back in away.get(p, []) if e["t1"] < back]
 
     def scans(self):
@@ -191,7 +238,7 @@ class History:
                     vouched |= {p: doubted.pop(p) for p, missing in zip(e["patient_ids"], e["got"]["missing"]) if not missing and p in doubted}
                 elif "charts" in e:
                     same = lambda known: sum(chart[0] for p, chart in e["charts"].items() if known.get(p) == chart and e["t1"] < self.may[p])
-                    if same(vouched if after_loss else confirmed):
+                    if same(vouched if after_loss else confirmed) and not self.unreadable(e):
                         yield e["got"]["unchanged"] >= (least := same(confirmed) + same(vouched) * after_loss), e, f"at least {least} rows should be unchanged"
                     for p, chart in e["charts"].items():
                         confirmed[p] = chart
@@ -205,7 +252,7 @@ class History:
             removed = sorted([(0, 0)] + [(self.may[p], count) for p, count in rows.items()])
             plus, minus = ([*accumulate(count for _, count in steps)] for steps in (added, removed))
             for e in self.ok("status"):
-                if e["site"] == site and e["got"]["serving"] and self.lost_disk(site, 0, e["t1"]) == after_loss:
+                if e["site"] == site and e["got"]["serving"] and self.lost_disk(site, 0, e["t1"]) == after_loss and not self.unreadable(e):
                     least = plus[bisect(added, (e["t0"],)) - 1] - minus[bisect(removed, (e["t1"],)) - 1]
                     yield after_loss if e["got"]["records_missing"] else e["got"]["records"] >= least, e, f"it confirmed at least {least} records"
 
@@ -246,12 +293,18 @@ def times_agree(h):
             same = all(first.setdefault((p, h.epoch(e), key), r[key]) == r[key] for key in TIMES if r.get(key))
             ordered = not completed or bool(fenced and purged) and accepted <= min(fenced, purged) and max(fenced, purged) <= completed
             yield same and ordered, e, f"{p} has {[r.get(key) for key in TIMES]}, and had {[first.get((p, h.epoch(e), key)) for key in TIMES]}"
+    ended = {}  # An erasure that had long been complete when the ledger was lost ends with the times that it had.
+    for e, p, r in sorted(h.said, key=lambda said: said[0]["t1"]):
+        if r and r["state"] == "complete" and "due_at" in r and e["op"] != "certificate" and h.kin[p] == h.person[p]:
+            before, had = ended.setdefault(p, (e, times := (r["purged_at"], r["completed_at"])))
+            if h.epoch(before) < h.epoch(e) and before["t1"] + h.grace < h.losses[h.epoch(before)]:
+                yield times == had, e, f"{p} was purged and complete at {had} before the ledger was lost, and now at {times}"
 
 @promise(8)
 def outcome(h):
     for e, p, r in h.said:
         if r and "accepted_at" in r:
-            held, sent = any(h.holders[q] for q in h.person[p]), any(t < h.must[q] for q in h.kin[p] for t in h.sent_to[q].values())
+            held, sent = any(h.held(q, h.complete[p]) for q in h.person[p]), any(t < h.must[q] for q in h.kin[p] for t in h.sent_to[q].values())
             right = [None] if r["state"] != "complete" else ["erased"] if held else ["erased", "not_found"] if sent else ["not_found"]
             yield r.get("outcome") in right, e, f"{p} has the outcome {r.get('outcome')}, not {right}"
 
@@ -276,12 +329,17 @@ def suppressed(h):
         if least := sum(rows for p, (rows, _) in e["charts"].items() if h.must[p] < e["t0"]):
             yield e["got"]["suppressed"] >= least, e, f"{least} rows were of erased patients"
 
+@promise(14)
+def unblocked(h):
+    return ((h.purged[e["patient"]] < e["t1"], e, f"{e['patient']} was not purged in {e['t1'] - e['t0']:.0f} s") for e in h.by_op["unblocked"])
+
 @promise(15)
 def one_function(h):
     first = {}
     for e in h.ok("predict"):
         version, risk = e["got"].get("model_version"), e["got"]["risk"]
-        yield bool(version) and 0 <= risk <= 1 and first.setdefault((e["site"], version), risk) == risk, e, f"it gave {first.get((e['site'], version))} before"
+        before, form = first.setdefault((e["site"], version), (risk, e.get("form", "a batch")))
+        yield bool(version) and 0 <= risk <= 1 and before == risk, e, f"it gives {risk} for {e.get('form', 'a batch')}, and gave {before} for {form}"
 
 @promise(16)
 def clean_once_complete(h):
@@ -336,7 +394,8 @@ def checkpoints_level(h):
 
 @promise(32)
 def records_kept(h):
-    return h.kept(after_loss=False)
+    yield from h.kept(after_loss=False)
+    yield from ((e["is_whole"], e, "40 s after reads failed, records are still missing") for e in h.by_op["unreadable"] if e["was_whole"] and e["failed_reads"])
 
 @promise(33)
 def loss_is_told(h):
@@ -390,7 +449,7 @@ def certified(h):
         if e["status"] in (404, 409):
             yield not h.reached[p, h.epoch(e), 3] < e["t0"], e, f"{p} is complete, and has no certificate"
         elif e["status"] == 200:
-            least = set() if e["got"]["recovered"] else {site for q in h.person[p] for site in h.holders[q]}
+            least = set() if e["got"]["recovered"] else {site for q in h.person[p] for site in h.held(q, e["t1"])}
             most = {site for q in h.kin[p] for site, time in h.sent_to[q].items() if time < h.must[q]}
             yield least <= set(e["got"]["holders"]) <= most, e, f"the holders of {p} are at least {sorted(least)}, and at most {sorted(most)}"
 
@@ -421,7 +480,7 @@ def trail_kept(h):
 def holders_trail(h):
     for e in h.ok("trail"):
         ids = {id for line in e["got"] for id in line["pseudonyms"]} if e["t0"] > h.end else None
-        yield from ((h.id[p] in ids, e, f"it lacks the erasure of {p}") for p, r in h.final.items() if r and ids is not None and e["site"] in h.holders[p])
+        yield from ((h.id[p] in ids, e, f"it lacks the erasure of {p}") for p, r in h.final.items() if r and ids is not None and e["site"] in h.held(p, e["t1"]))
 
 @promise(51)
 def hub_catches_up(h):
@@ -432,13 +491,14 @@ def recovers(h):
     for e in h.by_op["healed"]:
         yield e["healed"], e, f"for 40 s not every site served and every hub voted, after {[f['kind'] for f in h.by_op['fault'] if f['t1'] < e['t0']][-1:]}"
     yield from ((r["state"] == "complete", e, f"{p} never completed: {r}") for e, p, r in h.said if r and e["t0"] > h.end)
-    yield from ((bool(e["statuses"]) and not any(s["records_missing"] for s in e["statuses"]), e, "the sites did not settle") for e in h.by_op["model"])
+    yield from ((bool(e["statuses"]) and not any(s["records_missing"] for s in e["statuses"]), e, "the sites did not settle") for e in h.by_op["settled"] + h.by_op["model"])
 
 @promise(53)
 def documented(h):
     yield from ((e["exit"] is None, e, f"{e['node']} exited by itself") for e in h.by_op["alive"])
     leaving = {e["leaving"] for e in h.by_op["propose"]}
-    also = {"erase": [409], "approve": [403, 404, 409], "cancel": [404, 409], "certificate": [404, 409], "draft": [404], "version": [404], "contribution": [404]}
+    also = {"erase": [409], "approve": [403, 404, 409], "cancel": [404, 409], "certificate": [404, 409], "draft": [404], "version": [404], "contribution": [404],
+            "me": [401]}
     for e in h.events:
         if "status" in e:
             forbidden = e["site"] in leaving or (e["op"], e["who"]) == ("erase", "feed")
@@ -446,11 +506,16 @@ def documented(h):
 
 @promise(54)
 def removal(h):
-    if len(agreed := h.ok("agree")) == 2:  # with the proposer, three of the four others
-        site = agreed[0]["leaving"]
-        yield any(e["site"] == site and e["status"] == 200 for e in h.during("predict", [(agreed[0]["t1"], agreed[1]["t0"])])), agreed[0], "two approvals were enough"
+    if (agreed := h.ok("agree")) and len(agreed) == h.by_op["propose"][0]["members"] // 2:  # with the proposer, a majority
+        site, agreed = agreed[0]["leaving"], agreed[-2:]
+        yield any(e["site"] == site and e["status"] == 200 for e in h.during("predict", [(agreed[0]["t1"], agreed[1]["t0"])])), agreed[0], "too few approvals were enough"
         for e in h.during("predict", [(agreed[1]["t1"], NEVER)], h.grace):
             yield e["status"] != 200 or e["site"] != site and site not in h.slots.get(e["got"].get("model_version"), {}), e, f"{site} still has a part"
+
+@promise(55)
+def needs_its_disks(h):
+    return ((e["exit"] not in (None, 0) and f"{e['site']}/{e['folder']}" in e["said"], e, f"without its {e['folder']}, its exit code is {e['exit']}")
+            for e in h.by_op["unmounted"])
 
 @promise(58)
 def stays_home(h):
@@ -461,7 +526,8 @@ def stays_home(h):
 
 @promise(59)
 def roles(h):
-    return ((e["status"] == 403, e, "a token that may only load was let in") for e in h.by_op["erase"] if e["who"] == "feed" and e["status"] not in UNSURE)
+    yield from ((e["status"] == 403, e, "a token that may only load was let in") for e in h.by_op["erase"] if e["who"] == "feed" and e["status"] not in UNSURE)
+    yield from ((e["was_refused"] and e["reply"] in (0, 401, 408), e, "a revoked token was let in") for e in h.by_op["revoked"])
 
 
 def verdict(history, number):
@@ -471,6 +537,16 @@ def verdict(history, number):
         count += 1
         broken += [] if kept else [(e, seen)]
     return count, broken
+
+
+def by_fault(h, broken):
+    """The broken cases by the last fault that had begun. A patient counts under the fault in which it first broke this promise."""
+    groups, first, starts = defaultdict(list), {}, [e["t0"] for e in h.by_op["strike"]]
+    for e, seen in sorted(broken, key=lambda case: case[0]["t1"]):
+        kind = h.by_op["strike"][n - 1]["kind"] if (n := bisect(starts, e["t1"])) else "the start"
+        patient = re.search(r"site-\d\|MRN\d+", seen)
+        groups[first.setdefault(patient[0], kind) if patient else kind].append((e, seen))
+    return groups
 
 
 def read(path):
@@ -483,11 +559,11 @@ def report(events):
     for number, (name, _) in PROMISES.items():
         count, broken = verdict(h, number)
         print(f"{number:3} {name:20} {count:8} checks {len(broken):6} violations")
-        untested += [] if count else [f"{number} ({name})"]
-        if broken:
-            e, seen = min(broken, key=lambda case: case[0]["t1"])
-            bugs.append(f"{number} ({name})")
-            print(f"      first on line {e['line']}, {e['t0'] - h.terms['t0']:.3f} s in: {seen}\n      {json.dumps(e)[:400]}")
+        untested += [] if count or not h.applies(number) else [f"{number} ({name})"]
+        bugs += [f"{number} ({name})"] if broken else []
+        for kind, cases in list(by_fault(h, broken).items())[:6]:
+            e, seen = cases[0]
+            print(f"      {len(cases)} from {kind} on; the first on line {e['line']}, {e['t0'] - h.terms['t0']:.3f} s in, at {e.get('site')}: {seen[:400]}")
     totals = (f"seed {h.terms['seed']}, {events[-1]['t1'] - h.terms['t0']:.0f} s, {sum('status' in e for e in events)} requests, "
               f"{sum(map(bool, h.final.values()))} erasures, {len(h.by_op['fault'])} faults")
     print(*[e["trace"] for e in h.by_op["broken"]], totals, sep="\n")
