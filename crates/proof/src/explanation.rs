@@ -20,6 +20,10 @@ pub struct Explanation {
     pub recovered: bool,
     /// Whether an identifier that is linked to the erased person is not erased yet.
     pub identifiers_remain: bool,
+    /// Whether the time of completion is the issuer's word, as in certificates of earlier releases.
+    pub completion_on_trust: bool,
+    /// Whether an audit of every shard could not judge the contribution, or the checkpoints kept.
+    pub checks_skipped: bool,
     /// Whether an audit left the retraining of the members to the audited site's own worker.
     pub members_on_trust: bool,
     /// False for a genuine report of an audit that failed.

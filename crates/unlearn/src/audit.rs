@@ -30,6 +30,8 @@ pub struct Inspection {
     lengths_bytes: BTreeMap<(Pseudonym, u64, u128), u32>,
     /// The digest of every checkpoint file, from its bytes.
     pub checkpoints: BTreeSet<Digest>,
+    /// How many records the patients have, by the last frame that was found of each.
+    pub rows: u64,
     /// The newest frame of each patient in the wanted shards.
     frames: BTreeMap<Pseudonym, Frame>,
     site: SiteId,
@@ -107,8 +109,8 @@ impl Inspection {
         let secret = Secret(settings.secret);
         let checkpoints = Self::checkpoints_on(&*disk, settings)?;
 
-        let (mut pseudonyms, mut stray_bytes, mut frames) =
-            (BTreeSet::new(), 0, BTreeMap::<Pseudonym, Frame>::new());
+        let (mut rows, mut stray_bytes, mut frames) =
+            (BTreeMap::new(), 0, BTreeMap::<Pseudonym, Frame>::new());
         let mut lengths_bytes = BTreeMap::new();
         let folders = Folders::new(disk, secret.clone(), settings.record_folders());
         for folder in &folders.paths {
@@ -124,7 +126,7 @@ impl Inspection {
                     let Some(frame) = frame else {
                         return stray_bytes += u64::from(extent.length);
                     };
-                    pseudonyms.insert(frame.pseudonym);
+                    rows.insert(frame.pseudonym, u64::from(frame.summary.rows));
                     let key = (frame.pseudonym, frame.sequence, frame.summary.fingerprint);
                     lengths_bytes.insert(key, extent.length);
                     if plan
@@ -140,7 +142,8 @@ impl Inspection {
             }
         }
         Ok(Self {
-            pseudonyms,
+            rows: rows.values().sum(),
+            pseudonyms: rows.into_keys().collect(),
             stray_bytes,
             lengths_bytes,
             checkpoints,
@@ -172,6 +175,23 @@ impl Inspection {
         disk.list(&checkpoint_store)?.iter().map(digest).collect()
     }
 
+    /// The digests of the checkpoint files whose own labels list any of the `erased`.
+    pub fn tainted_checkpoints(
+        settings: &Settings,
+        erased: &BTreeSet<Pseudonym>,
+    ) -> Result<BTreeSet<Digest>, Error> {
+        let (folder, secret) = (settings.checkpoint_folder(), Secret(settings.secret));
+        let disk: &dyn Disk = &SystemDisk;
+        let mut tainted = BTreeSet::new();
+        for name in disk.list(&folder)? {
+            let file = disk.read_all(&folder.join(name))?;
+            if label_in(&secret, &file).is_some_and(|label| label.is_tainted(erased)) {
+                tainted.insert(digest_of(&secret, state_in(&file)));
+            }
+        }
+        Ok(tainted)
+    }
+
     /// What a scan would find at a site that held these stays and had no checkpoints. For
     /// experiments.
     pub fn imagine<'a>(
@@ -194,8 +214,11 @@ impl Inspection {
                 )
             })
             .collect();
+        let rows = charts.values().flat_map(|chart| chart.stays.values());
+        let rows = rows.map(|stay| stay.len() as u64).sum();
         let (pseudonyms, checkpoints) = (charts.into_keys().collect(), BTreeSet::new());
         Self {
+            rows,
             pseudonyms,
             stray_bytes: 0,
             lengths_bytes: BTreeMap::new(),

@@ -37,7 +37,8 @@ pub struct Statement {
     pub layout: Layout,
     /// The identity of the learner that it runs, which covers the hardware that it has pinned.
     pub learner: Digest,
-    /// Whether the site had nothing left to train, purge or publish.
+    /// Whether the site had nothing left to train, purge or publish. A site that denies it can
+    /// delay a verdict, and never make a check pass.
     pub settled: bool,
 }
 
@@ -76,7 +77,8 @@ pub struct Reading {
     pub files: Files,
     /// The shards retrained from them.
     pub replays: Vec<Replay>,
-    /// The name of the contribution that those make, if they are all the shards of a site at rest.
+    /// The name of the contribution that those make, if they are all the shards. A site that was
+    /// not at rest has one only if it agrees.
     pub contribution: Option<Digest>,
 }
 
@@ -306,9 +308,17 @@ impl Report {
             head.size,
             timestamp(time_ms)
         ));
+        let is_thorough = last.contribution.is_some() && last.files.stray_checkpoints.is_some();
+        let checks_skipped = favourable && self.scope == Scope::All && !is_thorough;
         let verdict = if favourable && self.members_on_trust {
             format!(
                 "Passed in part: nothing differs at {site}, but its members are taken on trust."
+            )
+        } else if checks_skipped {
+            format!(
+                "Passed in part: every shard agrees at {site}, but the audit could not judge all \
+                 its checkpoints and its contribution. That takes one reading of a site that is at \
+                 rest and has no candidate."
             )
         } else if favourable && self.scope == Scope::All {
             format!("Passed: every bit agrees at {site}.")
@@ -324,7 +334,9 @@ impl Report {
             silent: Vec::new(),
             recovered: false,
             identifiers_remain: false,
+            completion_on_trust: false,
             members_on_trust: self.members_on_trust,
+            checks_skipped,
             favourable,
         }
     }

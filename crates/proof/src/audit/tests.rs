@@ -154,3 +154,19 @@ fn any_change_to_the_file_is_refused() {
         );
     }
 }
+
+#[test]
+fn an_audit_of_every_shard_that_skipped_a_check_has_passed_only_in_part() {
+    let verdict = |change: fn(&mut Reading)| {
+        let mut report = report();
+        report.readings[0].files.stray_checkpoints = Some(0);
+        change(&mut report.readings[0]);
+        let explanation = crate::verify(issue(report).to_json().as_bytes(), &trust());
+        explanation.unwrap().verdict
+    };
+    assert!(verdict(|_| ()).starts_with("Passed: every bit"));
+    assert!(verdict(|reading| reading.contribution = None).starts_with("Passed in part"));
+    assert!(
+        verdict(|reading| reading.files.stray_checkpoints = None).starts_with("Passed in part")
+    );
+}

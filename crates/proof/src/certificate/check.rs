@@ -11,7 +11,7 @@ use tamsin_protocol::{
 };
 use tamsin_transparency::{verify_consistency, verify_inclusion};
 
-use super::{Attested, Clearing, Evidence, Holder, Included, Person, Place, Word};
+use super::{Attested, Clearing, Dating, Evidence, Holder, Included, Person, Place, Subject, Word};
 use crate::Invalid;
 use crate::document::key;
 use crate::encoding::encode;
@@ -49,14 +49,28 @@ fn work(retirements: &[Retirement], unlisted: Option<Digest>) -> Result<Work, In
 }
 
 impl Evidence {
-    pub(super) fn check(&self, issuer: SiteId, trust: &Trust) -> Result<(), Invalid> {
+    pub(super) fn check(&self, issuer: SiteId, trust: &Trust) -> Result<Dating, Invalid> {
         let mut hubs = trust.hubs.iter();
         let hub = hubs.find(|hub| self.head.is_by(hub, &trust.origin));
         let hub = hub.ok_or(Invalid::UnsignedHead)?;
-        require(
-            self.remainder.is_by(hub, self.id, self.head.head),
-            Invalid::Unproven("the hub has said what is left of the person"),
-        )?;
+        let is_signed = |completion| {
+            let (id, head) = (self.id, self.head.head);
+            self.remainder.is_by(
+                hub,
+                Subject {
+                    id,
+                    head,
+                    completion,
+                },
+            )
+        };
+        let dating = if is_signed(Some(self.completion.header.log_index)) {
+            Dating::ByHub
+        } else {
+            let claim = "the hub has said when it was complete, and what is left of the person";
+            require(is_signed(None), Invalid::Unproven(claim))?;
+            Dating::ByIssuer
+        };
 
         self.check_person()?;
 
@@ -80,7 +94,8 @@ impl Evidence {
             )?,
         }
         self.check_completion()?;
-        self.check_history()
+        self.check_history()?;
+        Ok(dating)
     }
 
     /// That the identifiers are exactly those that the ledger fixed, and each has its request.

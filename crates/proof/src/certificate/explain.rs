@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tamsin_protocol::{Finding, Retirement, SiteId};
 
-use super::{Certificate, Clearing, Holder, Summary, Word};
+use super::{Certificate, Clearing, Dating, Holder, Summary, Word};
 use crate::Explanation;
 use crate::explanation::{counted, names, timestamp};
 
@@ -15,7 +15,7 @@ pub(super) const RECOVERED: &str = "\
     that lost its disk as well. A certificate that was fetched before remains valid.";
 
 impl Certificate {
-    pub(super) fn explain(&self, issuer: SiteId) -> Explanation {
+    pub(super) fn explain(&self, issuer: SiteId, dating: Dating) -> Explanation {
         let Self { summary, evidence } = self;
         let Summary {
             id,
@@ -81,7 +81,21 @@ impl Certificate {
             "{issuer} issued this file, and nothing in it has changed since."
         ));
 
-        let mut verdict = format!("Valid: erasure {id} was complete at {completed_at}.");
+        let mut verdict = if dating == Dating::ByHub {
+            let entry = evidence.completion.header.log_index;
+            trusted.push(format!(
+                "The hub signed that entry {entry} completed the erasure."
+            ));
+            format!("Valid: erasure {id} was complete at {completed_at}.")
+        } else {
+            trusted.push(format!(
+                "That it was complete as early as {completed_at} is {issuer}'s word. A certificate \
+                 fetched now has the hub's."
+            ));
+            // A hub gives evidence only under a head by which the erasure is complete.
+            let latest = timestamp(evidence.last_entry.header.time_ms).max(completed_at.clone());
+            format!("Valid: erasure {id} was complete by {latest}.")
+        };
         if let Some(remainder) = self.remainder() {
             verdict = format!("{verdict} {remainder}");
         }
@@ -98,7 +112,9 @@ impl Certificate {
             silent,
             recovered: *recovered,
             identifiers_remain: summary.identifiers_remain,
+            completion_on_trust: dating == Dating::ByIssuer,
             members_on_trust: false,
+            checks_skipped: false,
             favourable: true,
         }
     }

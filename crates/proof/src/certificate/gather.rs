@@ -9,7 +9,7 @@ use tamsin_protocol::{
 
 use super::{
     Attested, CleanSlot, Clearing, EarlyPurge, ErasureRequest, Evidence, Holder, Included, Person,
-    Place, RosterExcerpt, SignedRemainder, Word,
+    Place, RosterExcerpt, SignedRemainder, Subject, Word,
 };
 use crate::archive::{Archive, Opened, Stub, Unprovable};
 
@@ -117,10 +117,15 @@ impl ErasureEntries {
                 .map(|accepted| site.roster.prove(&accepted.identifier.0))
                 .collect(),
         });
+        let subject = Subject {
+            id,
+            head: head.head,
+            completion: Some(self.completed.log_index),
+        };
         let mut evidence = Evidence {
             id,
             head,
-            remainder: SignedRemainder::sign(id, as_of, left, head.head, key),
+            remainder: SignedRemainder::sign(subject, as_of, left, key),
             last_entry: included(roster_snapshot, roster_snapshot.header),
             request: self.own.request(archive, roster_snapshot)?,
             person: self.person(archive, roster_snapshot)?,

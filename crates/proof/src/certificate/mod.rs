@@ -135,6 +135,8 @@ pub struct ErasureRequest {
 
 /// The hub's word on the links that the erasure did not follow. No entry of the ledger can show that
 /// there are none, so every certificate has it.
+///
+/// The signature also covers which entry completed the erasure, since no entry says so of itself.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SignedRemainder {
     #[serde(with = "tamsin_transparency::signature")]
@@ -145,8 +147,8 @@ pub struct SignedRemainder {
 }
 
 impl SignedRemainder {
-    fn sign(id: Pseudonym, as_of: LogIndex, left: Remainder, head: Head, key: &SigningKey) -> Self {
-        let signature = key.sign(&Self::statement(id, as_of, &left, head));
+    fn sign(subject: Subject, as_of: LogIndex, left: Remainder, key: &SigningKey) -> Self {
+        let signature = key.sign(&Self::statement(subject, as_of, &left));
         Self {
             signature,
             as_of,
@@ -154,14 +156,34 @@ impl SignedRemainder {
         }
     }
 
-    fn is_by(&self, hub: &VerifyingKey, id: Pseudonym, head: Head) -> bool {
-        let statement = Self::statement(id, self.as_of, &self.left, head);
+    fn is_by(&self, hub: &VerifyingKey, subject: Subject) -> bool {
+        let statement = Self::statement(subject, self.as_of, &self.left);
         hub.verify_strict(&statement, &self.signature).is_ok()
     }
 
-    fn statement(id: Pseudonym, as_of: LogIndex, left: &Remainder, head: Head) -> Vec<u8> {
-        encode(&("tamsin remainder 1", id, as_of, left, head))
+    fn statement(subject: Subject, as_of: LogIndex, left: &Remainder) -> Vec<u8> {
+        let Subject { id, head, .. } = subject;
+        match subject.completion {
+            Some(entry) => encode(&("tamsin remainder 2", id, as_of, left, head, entry)),
+            None => encode(&("tamsin remainder 1", id, as_of, left, head)),
+        }
     }
+}
+
+/// The erasure of which a [`SignedRemainder`] speaks.
+#[derive(Clone, Copy)]
+struct Subject {
+    id: Pseudonym,
+    head: Head,
+    /// The entry that completed it. Hubs of earlier releases did not sign that.
+    completion: Option<LogIndex>,
+}
+
+/// Who vouches for the entry that a certificate shows as the completion.
+#[derive(Clone, Copy, PartialEq)]
+enum Dating {
+    ByHub,
+    ByIssuer,
 }
 
 /// The identifiers that the ledger fixed as one person for this request.
@@ -392,11 +414,11 @@ impl Content for Certificate {
     }
 
     fn check(&self, issuer: SiteId, trust: &Trust) -> Result<Explanation, Invalid> {
-        self.evidence.check(issuer, trust)?;
+        let dating = self.evidence.check(issuer, trust)?;
         require(
             self.summary == self.evidence.summary(),
             Invalid::Unproven("its summary is true"),
         )?;
-        Ok(self.explain(issuer))
+        Ok(self.explain(issuer, dating))
     }
 }

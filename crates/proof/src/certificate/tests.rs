@@ -352,3 +352,36 @@ fn the_issuer_must_itself_have_signed_the_head() {
         Err(Invalid::AbsentIssuer(ISSUER))
     );
 }
+
+#[test]
+fn an_issuer_cannot_name_another_entry_as_the_completion() {
+    let honest = evidence();
+    assert_ne!(honest.completion, honest.last_entry);
+    let forged = Evidence {
+        completion: honest.last_entry.clone(),
+        ..honest
+    };
+    assert!(judge(forged).is_err());
+}
+
+#[test]
+fn a_certificate_of_an_earlier_release_proves_only_that_it_was_complete_by_its_head() {
+    let mut earlier = evidence();
+    assert!(!judge(earlier.clone()).unwrap().completion_on_trust);
+    let SignedRemainder { as_of, left, .. } = &earlier.remainder;
+    let statement = (
+        "tamsin remainder 1",
+        earlier.id,
+        as_of,
+        left,
+        earlier.head.head,
+    );
+    earlier.remainder.signature = key(HUB).sign(&encode(&statement));
+    let explanation = judge(earlier).unwrap();
+    assert!(explanation.favourable && explanation.completion_on_trust);
+    let verdict = explanation.verdict;
+    assert!(
+        verdict.contains("complete by 2027-01-15T08:00:12"),
+        "{verdict}"
+    );
+}

@@ -1,51 +1,77 @@
 //! `tamsin verify`.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tamsin_node::Trust;
 
-/// Check an erasure certificate or an audit report, offline
+/// Check erasure certificates or audit reports, offline
 ///
-/// Says in plain words what the file proves and what it takes on trust. Exits with 0 only for a
-/// valid certificate, or a valid report of an audit that passed.
+/// Says in plain words what each file proves and what it takes on trust. Exits with 0 only if each is
+/// a valid certificate, or a valid report of an audit that passed.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The certificate or report
-    file: PathBuf,
+    /// The certificates or reports
+    #[arg(required = true, value_name = "FILE")]
+    files: Vec<PathBuf>,
     /// The federation's public keys: the trust.json that `tamsin init` wrote
     #[arg(long, value_name = "FILE")]
     trust: PathBuf,
     /// Also fail if any hospital was silent, so that the hub had to speak for its roster; if the
-    /// ledger has lost part of the erasure's history; if a linked identifier is not erased yet; or if
-    /// an audit took the members on trust
+    /// ledger has lost part of the erasure's history; if a linked identifier is not erased yet; if
+    /// the time of completion is only the issuer's word; or if an audit passed only in part
     #[arg(long)]
     strict: bool,
-    /// Print the result as JSON
+    /// Print the result as JSON, a line for each file
     #[arg(long)]
     json: bool,
 }
 
-pub fn run(
-    Args {
-        file,
-        trust,
-        strict,
-        json,
-    }: Args,
-) -> Result<()> {
-    let trust = Trust::read(&trust)?;
-    let bytes = fs::read(&file).with_context(|| format!("cannot read {}", file.display()))?;
-    let outcome = tamsin_proof::verify(&bytes, &trust);
+pub fn run(args: Args) -> Result<()> {
+    let trust = Trust::read(&args.trust)?;
+    if let [file] = &args.files[..] {
+        return verify(file, &trust, &args);
+    }
+    let mut failures = 0;
+    for file in &args.files {
+        if !args.json {
+            println!("{}:", file.display());
+        }
+        if let Err(error) = verify(file, &trust, &args) {
+            eprintln!("{}: {error:#}", file.display());
+            failures += 1;
+        }
+        if !args.json {
+            println!();
+        }
+    }
+    ensure!(
+        failures == 0,
+        "{failures} of {} files did not pass",
+        args.files.len()
+    );
+    Ok(())
+}
+
+fn verify(file: &Path, trust: &Trust, &Args { strict, json, .. }: &Args) -> Result<()> {
+    let bytes = fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
+    let outcome = tamsin_proof::verify(&bytes, trust);
+    let name = file.to_string_lossy();
     match &outcome {
         Ok(explanation) if json => {
-            println!("{}", json!({"valid": true, "explanation": explanation}))
+            println!(
+                "{}",
+                json!({"file": name, "valid": true, "explanation": explanation})
+            )
         }
         Ok(explanation) => println!("{explanation}"),
         Err(reason) if json => {
-            println!("{}", json!({"valid": false, "reason": reason.to_string()}))
+            println!(
+                "{}",
+                json!({"file": name, "valid": false, "reason": reason.to_string()})
+            )
         }
         Err(_) => {}
     }
@@ -66,6 +92,14 @@ pub fn run(
     ensure!(
         !(strict && explanation.identifiers_remain),
         "an identifier that is linked to this person is not erased yet"
+    );
+    ensure!(
+        !(strict && explanation.completion_on_trust),
+        "the time of completion is only the issuer's word; fetch the certificate again"
+    );
+    ensure!(
+        !(strict && explanation.checks_skipped),
+        "the audit could not make every check; audit again when the site is at rest"
     );
     ensure!(
         !(strict && explanation.members_on_trust),

@@ -6,11 +6,11 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use serde_json::Value;
 use tamsin_records::{PatientId, Stay};
 use tamsin_testbed::synth::{Population, Settings};
-use tamsin_testbed::{Cluster, Spec, load};
+use tamsin_testbed::{Cluster, PATIENCE, Spec, eventually, load};
 
 use crate::certificates::{certificate, erased, federation, verify};
 
@@ -86,6 +86,36 @@ async fn an_honest_site_passes_in_every_scope_until_it_keeps_a_retired_checkpoin
         )
         .await;
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_audit_that_cannot_judge_all_passes_in_part_and_still_finds_a_tainted_checkpoint()
+-> Result<()> {
+    let (cluster, stays) = federation(replaying()).await?;
+    let before = files(&cluster, "checkpoints");
+    erased(&cluster, &stays[0].patient).await?;
+    cluster.settle().await?;
+    let (path, retired) = before.iter().rfind(|(path, _)| !path.exists()).unwrap();
+    // Retraining does not give a candidate's checkpoints, so they could be anything.
+    cluster.decide("model propose site-1 --seed=2").await?;
+    eventually("the candidate to be trained", PATIENCE, || async {
+        ensure!(cluster.site(1).model().await?.waiting_for.is_empty());
+        Ok(())
+    })
+    .await?;
+    expect(&cluster, &[], 0, "Passed in part").await;
+    let report = fs::read(cluster.scratch().join("report.json"))?;
+    let strict = verify(&cluster, &serde_json::from_slice(&report)?, &["--strict"]);
+    assert_eq!(strict.status.code(), Some(1));
+
+    // With a candidate that never finishes, the site says for ever that it is not settled.
+    cluster.decide("model abandon site-1").await?;
+    let endless = "model propose site-1 --setting=epochs=4000000000";
+    cluster.decide(endless).await?;
+    fs::write(path, retired)?;
+    let finding = "1 checkpoint that its records do not give";
+    expect(&cluster, &["--patience=0s"], 1, finding).await;
     Ok(())
 }
 

@@ -221,3 +221,22 @@ async fn an_export_accounts_for_exactly_the_requests_of_its_period() -> Result<(
     );
     Ok(())
 }
+
+#[tokio::test]
+async fn verify_takes_several_files_and_fails_if_any_of_them_does() -> Result<()> {
+    let (cluster, stays) = federation(Spec::new(3)).await?;
+    for (name, stay) in ["a.json", "b.json"].into_iter().zip(&stays) {
+        let id = erased(&cluster, &stay.patient).await?;
+        let certificate = certificate(cluster.site(1), id).await?;
+        fs::write(cluster.dir().join(name), certificate.to_string())?;
+    }
+    fs::write(cluster.dir().join("bad.json"), "{}")?;
+    let run = |files| {
+        crate::support::tamsin(cluster.dir(), &format!("verify {files} --trust trust.json"))
+    };
+    assert_eq!(run("a.json b.json").succeeds().matches("Valid:").count(), 2);
+    let mixed = run("a.json bad.json b.json");
+    assert_eq!(mixed.out.matches("Valid:").count(), 2);
+    mixed.fails(1, "bad.json");
+    Ok(())
+}

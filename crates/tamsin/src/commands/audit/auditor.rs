@@ -4,6 +4,9 @@
 //! right. A difference may only mean that records changed during the reading, so it counts only if
 //! the site was *at rest*: settled on the same commitments before and after. Otherwise that shard
 //! is read again.
+//!
+//! Being at rest is the site's own word, so it never decides whether a check is made. Where something
+//! differs at a site that denies it, the audit gives no verdict or a pass in part.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -87,6 +90,17 @@ fn random() -> Result<Digest> {
     Ok(Digest(bytes))
 }
 
+/// How to take the differences that a reading found.
+#[derive(PartialEq)]
+enum Standing {
+    /// They are faults.
+    AtRest,
+    /// They may be work in progress.
+    Busy,
+    /// The site is busy, but has records or checkpoints of patients whom it has attested are gone.
+    KeepsErased,
+}
+
 pub struct Auditor<'a> {
     pub config: &'a SiteConfig,
     pub site: Client,
@@ -114,7 +128,8 @@ impl Auditor<'_> {
             layout,
         };
         let (scope, mut pending) = self.choice.shards(&plan)?;
-        let rows_held = retry(PATIENCE, || self.site.status()).await?.records;
+        let settings = tamsin_site::engine_settings(self.config);
+        let rows_held = Inspection::read(&settings, plan.clone(), &[])?.rows;
         let rows_of = |shard: &ShardId| match shard {
             ShardId::Member(_) => rows_held.div_ceil(layout.shards.into()),
             ShardId::Base(_) => rows_held.div_ceil(Layout::BASE.shards.into()),
@@ -132,15 +147,15 @@ impl Auditor<'_> {
             let shards = take_reading(&mut pending, rows_held, rows_of);
             let is_last_try = Instant::now() >= deadline;
             progress.inc_length(shards.iter().map(rows_of).sum());
-            let (mut reading, at_rest) = self.read(&plan, &shards, &progress).await?;
-            if !at_rest {
+            let (mut reading, standing) = self.read(&plan, &shards, &progress).await?;
+            if standing != Standing::AtRest {
                 let mut replays = std::mem::take(&mut reading.replays);
                 replays
                     .retain(|replay| reading.agrees(replay) && reading.files.faults().is_empty());
                 reading.replays = replays;
                 // Only a site that is purging an old backup may have erased patients, and not for
                 // long.
-                if is_last_try && reading.files.erased_patients > 0 {
+                if is_last_try && standing == Standing::KeepsErased {
                     report.readings.push(reading);
                     break;
                 }
@@ -192,17 +207,18 @@ impl Auditor<'_> {
         status.map_or(0, |status| status.places_for_erasures as usize)
     }
 
-    /// Also says whether the site was at rest.
     async fn read(
         &self,
         plan: &TrainingPlan,
         shards: &[ShardId],
         progress: &ProgressBar,
-    ) -> Result<(Reading, bool)> {
+    ) -> Result<(Reading, Standing)> {
         let before = self.challenge(true).await?;
         let settings = tamsin_site::engine_settings(self.config);
         let inspection = Inspection::read(&settings, plan.clone(), shards);
         let survey = Survey::of(&settings).context("cannot list the site's folders");
+        let erased = before.annex.erased.iter().copied().collect();
+        let tainted = Inspection::tainted_checkpoints(&settings, &erased);
         let (after, inspection, survey) = (self.challenge(false).await?, inspection?, survey?);
         // A site wipes superseded frames before it answers a challenge. Only a frame that was
         // superseded before the answer, and is still there after it, has been kept.
@@ -258,26 +274,30 @@ impl Auditor<'_> {
         };
         let replays = retrained.iter().filter_map(replay).collect();
 
-        let sees_all = at_rest && shards.len() == plan.shards().len();
-        let contribution = (sees_all && extract.slot.is_some())
+        let sees_all = shards.len() == plan.shards().len();
+        let committed = extract.slot.as_ref().map(|&(name, _)| name);
+        let contribution = (sees_all && committed.is_some())
             .then(|| inspection.contribution_of(&retrained))
             .transpose()?
-            .map(|contribution| contribution.manifest.name(extract.site));
+            .map(|contribution| contribution.manifest.name(extract.site))
+            .filter(|&rebuilt| at_rest || Some(rebuilt) == committed);
         let genuine: BTreeSet<Digest> = retrained
             .iter()
             .flat_map(|it| &it.heads)
             .map(|head| head.checkpoint)
             .collect();
-        let unexplained = inspection.checkpoints.difference(&genuine);
-        let stray_checkpoints = match &self.choice {
-            _ if sees_all && !before.annex.has_candidate => Some(unexplained.count()),
-            Choice::Erasure { retired, .. } => Some(
-                unexplained
-                    .filter(|digest| retired.contains(digest))
-                    .count(),
-            ),
+        let tainted = tainted?;
+        let mut strays = &inspection.checkpoints - &genuine;
+        // A candidate's checkpoints, or those of work in progress, look like any other strays.
+        let judges_all = sees_all && (strays.is_empty() || at_rest && !before.annex.has_candidate);
+        let retired = match &self.choice {
+            Choice::Erasure { retired, .. } => Some(retired),
             _ => None,
         };
+        strays.retain(|digest| judges_all || retired.is_some_and(|named| named.contains(digest)));
+        strays.extend(&tainted);
+        let stray_checkpoints =
+            (judges_all || retired.is_some() || !strays.is_empty()).then_some(strays.len());
         let count = |test: &dyn Fn(&Pseudonym) -> bool| {
             inspection
                 .pseudonyms
@@ -296,6 +316,13 @@ impl Auditor<'_> {
             unaccounted: survey.unaccounted,
             on_trust: survey.on_trust,
         };
+        let standing = if at_rest {
+            Standing::AtRest
+        } else if files.erased_patients > 0 || !tainted.is_empty() {
+            Standing::KeepsErased
+        } else {
+            Standing::Busy
+        };
         Ok((
             Reading {
                 extract: before.extract,
@@ -303,7 +330,7 @@ impl Auditor<'_> {
                 replays,
                 contribution,
             },
-            at_rest,
+            standing,
         ))
     }
 }
