@@ -139,3 +139,42 @@ fn a_purge_waits_for_the_running_slice_of_a_dismissed_candidate() {
     assert!(!early);
     assert_eq!(rig.settle(), setup.twin_of(1..40));
 }
+
+#[test]
+fn a_shard_that_was_empty_does_not_serve_until_it_has_trained_its_first_records() {
+    let setup = Setup::replayed(2, 1);
+    let rig = Rig::holding(&setup, []);
+    let first = setup.people_in(0, 0)[0];
+    setup.toy.stop_at(&[first]);
+    rig.load([first], 0).unwrap();
+    rig.until("the shard is held up", || setup.toy.has_stopped_at(first));
+    // Any erasure is answered with a contribution.
+    rig.erase(&setup.people_in(1, 0)[..1]);
+    let heads = rig.contribution().manifest.shards.clone();
+    setup.toy.stop_at(&[]);
+    assert_eq!((heads[0].slices, heads[1].slices), (0, 1));
+    assert_eq!(rig.settle(), setup.twin_of([first]));
+}
+
+#[test]
+fn a_candidate_that_was_ready_with_no_records_is_not_ready_until_it_has_trained_some() {
+    let setup = Setup::replayed(1, 1);
+    let rig = Rig::holding(&setup, []);
+    let toy = Toy::new(false);
+    let mut candidate = toy.plan(1, 2);
+    candidate.spec.seed += 1;
+    rig.engine.follow(setup.plan.clone(), Some(candidate));
+    let is_ready = || rig.engine.status().candidate_ready;
+    rig.until("the empty candidate is ready", is_ready);
+
+    toy.stop_at(&[0]);
+    rig.load([0], 0).unwrap();
+    rig.until("the candidate is held up", || toy.has_stopped_at(0));
+    rig.until("the status has the load", || {
+        rig.engine.status().records > 0
+    });
+    let early = is_ready();
+    toy.stop_at(&[]);
+    assert!(!early);
+    rig.until("the candidate is ready again", is_ready);
+}

@@ -138,7 +138,7 @@ impl Lineage {
         if changes
             .iter()
             .all(|change| matches!(change.before, Before::Nothing))
-            && self.serves_all_of(shard)
+            && (self.trainer.serving(shard)).is_some_and(|head| self.is_last(head))
         {
             let chain = self.trainer.chain(shard).into_iter();
             work.replacements.extend(chain.map(|entry| ShardHead {
@@ -349,9 +349,10 @@ impl Lineage {
         !self.contributed.is_empty() && !self.heads(Admit::All).eq(self.heads(Admit::Known))
     }
 
-    /// Whether each shard has been trained to the end, if only once.
+    /// Whether each shard has been trained to the end, if only once. One that was empty then must
+    /// still be.
     pub fn is_whole(&self) -> bool {
-        self.unfinished.is_empty()
+        self.unfinished.is_empty() && !self.shards().any(|shard| self.is_untrained(shard))
     }
 
     pub fn rows_serving(&self) -> u64 {
@@ -413,7 +414,7 @@ impl Lineage {
     /// accuracy that is worth its bytes, so a shard is whole or out of service.
     fn in_service(&self, shard: u32, admit: Admit) -> Option<&Checkpoint> {
         let is_known = |head| self.contributed.get(shard as usize) == Some(&head);
-        (self.trainer.serving(shard))
+        self.serving(shard)
             .filter(|_| self.plan.spec.base.is_none() || self.serves_all_of(shard))
             .filter(|checkpoint| admit == Admit::All || is_known(checkpoint.head()))
     }
@@ -423,10 +424,24 @@ impl Lineage {
         (self.shards()).map(move |shard| head(shard).unwrap_or(OUT_OF_SERVICE))
     }
 
+    /// Whether a shard's head has seen no record, and there is more to train. Such a head stands
+    /// for an empty shard, which this one may no longer be.
+    fn is_untrained(&self, shard: u32) -> bool {
+        let head = self.trainer.serving(shard);
+        head.is_some_and(|head| head.ancestry.rows == 0) && self.trainer.is_behind(shard)
+    }
+
+    fn serving(&self, shard: u32) -> Option<&Checkpoint> {
+        let head = self.trainer.serving(shard);
+        head.filter(|_| !self.is_untrained(shard))
+    }
+
     fn serves_all_of(&self, shard: u32) -> bool {
-        self.trainer
-            .serving(shard)
-            .is_some_and(|head| head.ancestry.slices == self.plan.layout.slices)
+        self.serving(shard).is_some_and(|head| self.is_last(head))
+    }
+
+    fn is_last(&self, checkpoint: &Checkpoint) -> bool {
+        checkpoint.ancestry.slices == self.plan.layout.slices
     }
 
     fn back_off(&mut self, shard: u32, error: &Error, now: Timestamp) {

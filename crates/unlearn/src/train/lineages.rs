@@ -236,8 +236,9 @@ impl Lineages {
 
     pub fn is_candidate_ready(&self) -> bool {
         let is_whole = |plan: &_, keep| {
-            self.position(plan, keep)
-                .is_some_and(|it| self.active[it].is_whole())
+            let lineage = self.position(plan, keep).map(|it| &self.active[it]);
+            // After a switch, erasures would wait for a learner that is failing.
+            lineage.is_some_and(|lineage| lineage.is_whole() && lineage.trouble().is_none())
         };
         (self.plans.candidate.as_ref()).is_some_and(|plan| {
             is_whole(plan, self.keep) && plan.base().is_none_or(|base| is_whole(&base, BASE_KEEP))

@@ -280,6 +280,10 @@ impl Trainer for Replay {
         self.replay_queue.is_idle()
     }
 
+    fn is_behind(&self, shard: u32) -> bool {
+        self.replay_queue.is_behind(shard)
+    }
+
     fn outlook(&self, _ready: &dyn Fn(u32) -> bool) -> Outlook {
         let backlog: Vec<u32> = self.replay_queue.erasure_backlog().collect();
         let Some(&longest) = backlog.iter().max() else {

@@ -252,6 +252,11 @@ impl ReplayQueue {
         self.shards[shard as usize].kept
     }
 
+    /// Whether some slice of a shard has no checkpoint of its present records.
+    pub fn is_behind(&self, shard: u32) -> bool {
+        self.shards[shard as usize].current < self.slices
+    }
+
     /// How many runs a shard has begun for erasures.
     pub fn replays(&self, shard: u32) -> u32 {
         self.shards[shard as usize].replays

@@ -139,6 +139,9 @@ pub(crate) trait Trainer: Send {
     /// Whether every checkpoint matches the store.
     fn is_current(&self) -> bool;
 
+    /// Whether a shard's records have changed in a way that its last checkpoint does not show yet.
+    fn is_behind(&self, shard: u32) -> bool;
+
     /// Among the shards that are `ready`.
     fn outlook(&self, ready: &dyn Fn(u32) -> bool) -> Outlook;
 

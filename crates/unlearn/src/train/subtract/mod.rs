@@ -345,6 +345,11 @@ impl Trainer for Subtract {
             .all(|(number, shard)| is_current(shard) && !self.is_training(number))
     }
 
+    fn is_behind(&self, shard: u32) -> bool {
+        let shard = &self.shards[shard as usize];
+        !shard.behind.is_empty() || shard.in_flight.iter().any(|job| !job.edits.is_empty())
+    }
+
     fn outlook(&self, ready: &dyn Fn(u32) -> bool) -> Outlook {
         if (0..)
             .zip(&self.shards)
