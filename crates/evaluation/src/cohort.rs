@@ -22,6 +22,8 @@ pub struct Cohort {
     hospitals: Vec<String>,
     /// For each stay, an index into `hospitals`.
     admitted_to: Vec<usize>,
+    /// For each stay, the system and the value of its patient's id.
+    patients: Vec<(String, String)>,
     pub(crate) outcomes: Vec<Outcome>,
 }
 
@@ -44,8 +46,18 @@ pub(crate) struct Group {
 
 impl Cohort {
     /// Adds one hospital's stays. A row without a label counts as negative.
-    pub fn add(&mut self, hospital: String, stays: Vec<Stay>) {
+    ///
+    /// `system_of` gives the identifier system that an id names, or that a bare id is in. The same
+    /// value in two systems is two patients.
+    pub fn add(
+        &mut self,
+        hospital: String,
+        stays: Vec<Stay>,
+        system_of: impl Fn(Option<&str>) -> String,
+    ) {
         for stay in stays {
+            let (system, value) = stay.patient.split();
+            self.patients.push((system_of(system), value.into()));
             let onset = utility::onset(&stay.rows);
             self.outcomes.extend(stay.rows.iter().map(|row| Outcome {
                 label: row.label == Some(true),
@@ -125,7 +137,7 @@ impl Cohort {
         for (index, stay) in self.stays.iter().enumerate() {
             if includes(index) {
                 let next = numbers.len() as u32;
-                let patient = *numbers.entry(&stay.patient).or_insert(next);
+                let patient = *numbers.entry(&self.patients[index]).or_insert(next);
                 records.extend((start..start + stay.rows.len()).map(|record| (record, patient)));
             }
             start += stay.rows.len();

@@ -36,7 +36,7 @@ fn stay(patient: usize, labels: impl IntoIterator<Item = bool>) -> Stay {
 
 fn judged(stays: Vec<Stay>, models: &[Vec<f64>]) -> Evaluation {
     let mut cohort = Cohort::default();
-    cohort.add("<St Mary's>".into(), stays);
+    cohort.add("<St Mary's>".into(), stays, |_| "shared".into());
     let models: Vec<_> = models
         .iter()
         .map(|risks| Scored {

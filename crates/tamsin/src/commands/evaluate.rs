@@ -9,8 +9,9 @@ use tamsin_client::{Client, retry};
 use tamsin_evaluation::{Cohort, Scored, Settings, evaluate, train_pooled, train_whole};
 use tamsin_learn::{Learner, Members, Model};
 use tamsin_node::SiteConfig;
+use tamsin_protocol::systems::SHARED;
 use tamsin_protocol::{Digest, ModelSpec, TrainingPlan};
-use tamsin_records::{Labels, Row, Stay, read_file};
+use tamsin_records::{Labels, Row, Stay, read_file, screen};
 use tamsin_unlearn::Inspection;
 
 use crate::exit::Exit;
@@ -72,7 +73,7 @@ pub async fn run(args: Args) -> Result<()> {
     );
     let (sites, site) = (target.sites()?, target.any_site().await?);
     let usual = retry(PATIENCE, || site.with_further_columns()).await?;
-    let cohort = read_cohort(&usual, &args.held_out)?;
+    let cohort = read_cohort(&usual, &args.held_out).await?;
     let mut scorers = Vec::new();
     for (name, stays) in cohort.hospitals() {
         let site = sites
@@ -125,19 +126,27 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 /// Each file or folder is one hospital.
-pub fn read_cohort(site: &Client, paths: &[PathBuf]) -> Result<Cohort> {
+pub async fn read_cohort(site: &Client, paths: &[PathBuf]) -> Result<Cohort> {
+    let systems = retry(PATIENCE, || site.systems()).await?;
     let mut cohort = Cohort::default();
     for path in paths {
         let stays = read_file(path, site.columns().schema(Labels::Required))
             .with_context(|| path.display().to_string())?
             .stays;
-        cohort.add(
-            path.file_stem()
-                .unwrap_or(path.as_os_str())
-                .to_string_lossy()
-                .into(),
-            stays,
-        );
+        let name = path.file_stem().unwrap_or(path.as_os_str());
+        let name = name.to_string_lossy();
+        // Where ids are local, a bare id is that hospital's own number.
+        let bare = if systems.bare == SHARED {
+            SHARED
+        } else {
+            &name
+        };
+        cohort.add(name.to_string(), stays, |system| {
+            let system = system.unwrap_or(bare);
+            let declared = systems.declared.iter().find(|known| known.name == system);
+            let same = declared.and_then(|declared| declared.same_as.clone());
+            same.unwrap_or_else(|| system.into())
+        });
     }
     Ok(cohort)
 }
@@ -145,10 +154,13 @@ pub fn read_cohort(site: &Client, paths: &[PathBuf]) -> Result<Cohort> {
 /// A site, and the held-out stays that it scores.
 type Judge<'a> = (&'a Client, &'a [Stay]);
 
+/// The risks as a site would give them, which leaves impossible values out.
 fn score(model: &dyn Model, stays: &[Stay]) -> Vec<f64> {
-    let risks = stays
-        .par_iter()
-        .flat_map_iter(|stay| model.risks(&stay.rows));
+    let risks = stays.par_iter().flat_map_iter(|stay| {
+        let mut rows = stay.rows.clone();
+        screen(&mut rows);
+        model.risks(&rows)
+    });
     risks.collect()
 }
 
@@ -156,7 +168,7 @@ fn score(model: &dyn Model, stays: &[Stay]) -> Vec<f64> {
 pub async fn ask(judges: &[Judge<'_>]) -> Result<(Digest, Vec<f64>)> {
     let total = judges.iter().map(|(_, stays)| stays.len() as u64).sum();
     let bar = progress::bar("stays scored", Some(total));
-    let (mut version, mut risks) = (None, Vec::new());
+    let (mut version, mut partial, mut risks) = (None, None, Vec::new());
     let requests = (judges.iter()).flat_map(|(site, stays)| {
         stays
             .chunks(STAYS_A_REQUEST)
@@ -170,8 +182,13 @@ pub async fn ask(judges: &[Judge<'_>]) -> Result<(Digest, Vec<f64>)> {
             )
             .into());
         }
+        let mut warnings = answer.warnings.into_iter();
+        partial = partial.or(warnings.find(|warning| warning.code == "partial_model"));
         risks.extend(answer.risks);
         bar.inc(stays.len() as u64);
+    }
+    if let Some(warning) = partial {
+        eprintln!("warning: {}", warning.detail);
     }
     Ok((version.context("there are no held-out records")?, risks))
 }

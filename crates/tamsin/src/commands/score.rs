@@ -36,7 +36,7 @@ pub async fn run(site: &Client, args: &ScoreArgs, json: bool) -> Result<()> {
         "the threshold is a risk, from 0 to 1"
     );
     let site = &retry(PATIENCE, || site.with_further_columns()).await?;
-    let cohort = read_cohort(site, &args.data)?;
+    let cohort = read_cohort(site, &args.data).await?;
     let candidate = ask_candidate(site, cohort.stays()).await?;
     let (version, served) = ask(&[(site, cohort.stays())]).await?;
     let models = [("served", served), ("candidate", candidate.risks)].map(|(name, risks)| Scored {

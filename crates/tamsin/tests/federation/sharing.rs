@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use tamsin_records::to_csv;
-use tamsin_testbed::Spec;
+use tamsin_testbed::{Cluster, Spec, load};
 
 use crate::support::{Region, stays, tamsin};
 
@@ -48,5 +48,41 @@ async fn evaluate_has_each_hospital_score_the_records_that_are_named_after_it() 
     let brier = |group: usize, model: usize| &findings["groups"][group]["models"][model]["brier"];
     assert!(brier(1, 0) != brier(2, 0) && brier(1, 0) == brier(3, 0));
     assert!((1..=3).all(|group| brier(group, 0) == brier(group, 1)));
+    Ok(())
+}
+
+#[tokio::test]
+async fn evaluate_leaves_out_an_impossible_value_for_every_model() -> Result<()> {
+    let region = Region::launch(Spec::new(1)).await?;
+    let mut held_out = stays(100);
+    let temperature = region.site(1).columns().named("Temp").unwrap();
+    for row in held_out
+        .iter_mut()
+        .step_by(3)
+        .flat_map(|stay| &mut stay.rows)
+    {
+        row.values[temperature.index().unwrap()] = 98.6;
+    }
+    std::fs::write(region.dir().join("ward.csv"), to_csv(&held_out))?;
+    let line = "evaluate . ward.csv --retrain --resamples=40 --json";
+    let models = &tamsin(region.dir(), line).json()["groups"][0]["models"];
+    assert_eq!(models[0]["brier"], models[1]["brier"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn evaluate_counts_one_number_at_two_hospitals_as_two_patients_where_ids_are_local()
+-> Result<()> {
+    for (ids, patients) in [("--ids=local", 100), ("--ids=shared", 50)] {
+        let cluster = Cluster::launch(crate::TAMSIN, Spec::new(1).with([ids])).await?;
+        load(cluster.site(1), &stays(50)).await?;
+        cluster.settle().await?;
+        for name in ["site-1.csv", "north.csv"] {
+            std::fs::write(cluster.dir().join(name), to_csv(&stays(50)))?;
+        }
+        let line = "evaluate . site-1.csv north.csv --resamples=40 --json";
+        let findings = tamsin(cluster.dir(), line).json();
+        assert_eq!(findings["groups"][0]["patients"], patients, "{ids}");
+    }
     Ok(())
 }
