@@ -1,6 +1,7 @@
 """The console in headless Chromium. Screenshots are left in target/screenshots/."""
 
 import csv
+import json
 import re
 import shutil
 from datetime import UTC, datetime, timedelta
@@ -355,6 +356,19 @@ def test_a_late_link_is_a_draft_to_approve_or_cancel(page, local):
     expect(page.get_by_text("Nothing is waiting for a decision.")).to_be_visible()
     found = local.persist("site-2", "/v1/erasures/find", json={"patient_ids": ["B-77101", "B-77102"]})
     assert [erasure is not None for erasure in found["erasures"]] == [True, False]
+
+
+def test_an_open_request_downloads_a_certificate_that_names_a_later_draft(page, local):
+    [erased] = local.erase("site-1", ["100201"], wait="complete")
+    sign_in(page, local, token_of(local, "ann"))
+    press(page, "link", "Requests")
+    press(page, "button", f"Request {erased}")
+    expect(page.get_by_role("button", name="Download certificate")).to_be_visible()
+    index = {"Authorization": f"Bearer {token_of(local, 'patient-index', 'load')}"}
+    local.persist("site-1", "/v1/links", json={"links": [["100201", "site-2|B-77101"]]}, headers=index)
+    expect(page.get_by_text("A linked identifier of this patient is not erased")).to_be_visible()
+    certificate = json.loads(downloaded(page, "Download certificate").read_text())
+    assert certificate["content"]["summary"]["identifiers_remain"]
 
 
 def test_only_what_was_shown_is_erased_and_the_rest_can_be_checked(page, local):

@@ -63,13 +63,11 @@ function showErasure(id) {
   keepFresh(signal, async () => {
     const erasure = await ask(`/v1/erasures/${id}`);
     show(summary, h("p", standing(erasure)), remainder(erasure), erasure.outcome === "not_found" ? nobodyHeld() : steps(erasure), delay(erasure), particulars(erasure));
-    // A certificate names the drafts that wait, so it is fetched again when they change.
+    // A recovery or a later link can change what the certificate shows, so it is fetched again.
     const standsOn = JSON.stringify([erasure.state, erasure.drafts, erasure.unfinished]);
     if (erasure.state !== "complete" || standsOn === certified) return;
-    // The file is handed on byte for byte: JavaScript's numbers could not carry all that is signed.
-    const file = await (await request(`/v1/erasures/${id}/certificate`)).blob();
-    const { holders } = JSON.parse(await file.text()).content.evidence;
-    show(proof, heldAt(holders), certificateButtons(id, file));
+    const { holders } = (await ask(`/v1/erasures/${id}/certificate`)).content.evidence;
+    show(proof, heldAt(holders), certificateButtons(id));
     show(checkpoints, holders.map(beforeAndAfter));
     certified = standsOn;
   });
@@ -123,12 +121,15 @@ function heldAt(holders) {
   return names.size > 0 && facts({ "Was held by": [...names].join(", ") });
 }
 
-function certificateButtons(id, file) {
+/** Each fetches at the click, since a certificate names the drafts that wait at that moment. */
+function certificateButtons(id) {
   const message = h("p.error", { role: "alert" });
+  // The file is handed on byte for byte: JavaScript's numbers could not carry all that is signed.
+  const save = attempt(message, async () => download(`certificate-${id}.json`, await (await request(`/v1/erasures/${id}/certificate`)).blob()));
   const print = attempt(message, async () => printPage(await (await request(`/v1/erasures/${id}/certificate.html`)).text()));
   return h("div",
     h("div.actions",
-      h("button.primary", { onclick: () => download(`certificate-${id}.json`, file) }, "Download certificate"),
+      h("button.primary", { onclick: save }, "Download certificate"),
       h("button", { onclick: print }, "Print for the patient's file")),
     message);
 }

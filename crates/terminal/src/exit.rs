@@ -17,6 +17,9 @@ pub enum Exit {
     /// Code 3.
     #[error("{0}")]
     TryAgain(String),
+    /// Code 3, and no error: the command has done its part, and others have yet to do theirs.
+    #[error("{0}")]
+    Waiting(String),
     /// Code 4.
     #[error("{0}")]
     NeedsAttention(String),
@@ -25,7 +28,7 @@ pub enum Exit {
 /// The code that the process ends with after `error`.
 pub fn code(error: &anyhow::Error) -> ExitCode {
     match error.downcast_ref() {
-        Some(Exit::TryAgain(_)) => ExitCode::from(3),
+        Some(Exit::TryAgain(_) | Exit::Waiting(_)) => ExitCode::from(3),
         Some(Exit::NeedsAttention(_)) => ExitCode::from(4),
         None if error
             .downcast_ref()

@@ -40,7 +40,9 @@ pub fn run(logging: Logging, command: impl FnOnce() -> anyhow::Result<()>) -> Ex
     match command() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            _ = writeln!(stderr(), "error: {error:#}");
+            let is_waiting = matches!(error.downcast_ref(), Some(exit::Exit::Waiting(_)));
+            let prefix = if is_waiting { "" } else { "error: " };
+            _ = writeln!(stderr(), "{prefix}{error:#}");
             exit::code(&error)
         }
     }

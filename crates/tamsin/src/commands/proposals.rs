@@ -107,7 +107,7 @@ pub fn made<T>(decision: Decision<T>, json: bool) -> Result<T> {
         true => println!("{}", serde_json::json!({"proposal": proposal.id})),
         false => println!("{}", proposal.id),
     }
-    Err(Exit::TryAgain(format!(
+    Err(Exit::Waiting(format!(
         "nothing has changed yet: {} more of the hospitals must run `tamsin approve SITE {}` by {}",
         proposal.approvals_missing, proposal.id, proposal.expires_at
     ))

@@ -22,6 +22,7 @@ use crate::support::{stays, tamsin};
 fn proposed(cluster: &Cluster, line: &str) -> String {
     let ran = tamsin(cluster.dir(), &format!("{line} --json"));
     let printed: Value = serde_json::from_str(&ran.out).unwrap_or_default();
+    assert!(!ran.err.contains("error:"), "{}", ran.err);
     ran.fails(3, "tamsin approve");
     let id = printed["proposal"].as_str().unwrap();
     assert_eq!(printed, json!({"proposal": id}));

@@ -177,7 +177,7 @@ pub fn stays(count: u32) -> Vec<Stay> {
 pub struct Ran {
     pub code: i32,
     pub out: String,
-    err: String,
+    pub err: String,
 }
 
 /// Runs a command line, split at spaces, in `folder`.
