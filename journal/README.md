@@ -157,3 +157,13 @@ One page for each: how it showed, its cause, the fix and its test, and what the 
 - [A slow etcd could never found a cluster](slow_etcd_start_never_founds.md): a new member is not judged by the hubs that wait for it.
 - [Hubs that were emptied in turn waited for ever](hubs_emptied_in_turn_never_recover.md): a head that no hub can reach is given up.
 - [An operator's etcd outlived the hub's archive](own_etcd_outlives_no_hub.md): the same rule, with one hub or a backup.
+- [One stay had two risks](empty_hours_change_risk.md), depending on whether empty hours had rows.
+- [The audited site chose its own audit](site_switches_off_its_audit.md).
+- [An issuer could backdate a completion](issuer_backdates_completion.md).
+- [A shard that had never trained counted as serving](untrained_shards_count_as_serving.md).
+- [A hospital was ready for a learner that it could not start](ready_without_the_learner.md).
+- [`evaluate` found a difference where there was none](retrained_differs_from_served.md).
+- [`evaluate` took strangers for one patient](evaluate_merges_strangers.md).
+- [The console downloaded a stale certificate](console_downloads_stale_certificate.md).
+- [A proposal was announced as an error](proposal_prints_error.md).
+- [A storm cost eleven points, in silence](storm_loses_accuracy_silently.md): still open at the default settings.

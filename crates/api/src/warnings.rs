@@ -32,7 +32,7 @@ pub fn of_table(doubts: &[Doubts], columns: &Columns) -> Vec<Warning> {
     places_of_each(doubts, columns).map(warn).collect()
 }
 
-/// The warning of a risk that comes from only some of a model that has no base.
+/// The warning of a risk that comes from only some of the model.
 pub fn of_partial_model(extent: Extent) -> Warning {
     Warning {
         code: "partial_model".into(),
@@ -40,7 +40,9 @@ pub fn of_partial_model(extent: Extent) -> Warning {
             (serving, total) if serving < total => {
                 format!("The risk comes from only {serving} of the model's {total} shards.")
             }
-            _ => "The risk comes from shards that are trained on only some of their slices.".into(),
+            _ => {
+                "The risk comes from shards that are trained on only some of their records.".into()
+            }
         },
         ..Warning::default()
     }

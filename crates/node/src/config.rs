@@ -69,8 +69,8 @@ pub struct SiteConfig {
     pub hubs: Vec<String>,
     /// How long it may serve after asking for a lease.
     pub lease: Duration,
-    /// It refuses predictions when a smaller share of the federation's records is serving.
-    pub min_serving_share: f64,
+    /// It refuses predictions when a smaller share of the base, or of the members, is serving.
+    pub min_serving_share: Option<f64>,
     /// Whether it shares its members with the other hospitals.
     pub contribute: bool,
     /// How it divides its patients, if not as the federation does.

@@ -91,8 +91,7 @@ pub struct Site {
     pub hubs: Vec<String>,
     #[serde(with = "humantime_serde")]
     pub lease: Duration,
-    #[serde(default = "default_min_serving_share")]
-    pub min_serving_share: f64,
+    pub min_serving_share: Option<f64>,
     pub contribute: Option<bool>,
     pub mirror: Option<PathBuf>,
     pub training: Training,
@@ -153,10 +152,6 @@ pub struct Founding {
     pub base: Option<String>,
 }
 
-fn default_min_serving_share() -> f64 {
-    0.05
-}
-
 fn default_at_risk_after() -> Duration {
     2 * DAY
 }
@@ -185,7 +180,8 @@ impl Site {
     pub fn check(&self, hubs: usize) -> Result<(), Error> {
         check_hubs(&self.hubs, hubs)?;
         require(
-            (0.0..=1.0).contains(&self.min_serving_share),
+            self.min_serving_share
+                .is_none_or(|share| (0.0..=1.0).contains(&share)),
             "min_serving_share must be from 0 to 1",
         )?;
         if let Some(oidc) = &self.oidc {

@@ -2,6 +2,8 @@
 
 use std::fmt;
 
+use crate::screening::DEMOGRAPHICS;
+
 /// How many measurements a record has room for: the standard ones, and then any that its
 /// federation has declared in its [`Columns`](crate::Columns).
 pub const MEASUREMENT_COUNT: usize = 55;
@@ -38,6 +40,13 @@ impl Row {
     /// Whether it has any value that could be stored.
     pub fn has_values(&self) -> bool {
         self.values.iter().any(|value| value.is_finite())
+    }
+
+    /// Whether anything was measured in this hour. Age, sex, unit and time of admission do not
+    /// count, since tables repeat them in every row.
+    pub fn is_measured(&self) -> bool {
+        let mut cells = self.values.iter().enumerate();
+        cells.any(|(index, value)| !value.is_nan() && !DEMOGRAPHICS.contains(&index))
     }
 
     /// An hour in which nothing was measured.

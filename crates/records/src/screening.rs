@@ -27,7 +27,7 @@ const POSSIBLE: [(&str, f32, f32); MEASUREMENTS.len()] = [
 
 const AGE: usize = 34;
 /// These columns describe the patient and the admission, and are not measured during the stay.
-const DEMOGRAPHICS: Range<usize> = AGE..MEASUREMENTS.len();
+pub(crate) const DEMOGRAPHICS: Range<usize> = AGE..MEASUREMENTS.len();
 const ADULT_YEARS: f32 = 18.0;
 /// This many hours in a row without a measurement are a whole nursing shift that the model cannot
 /// see.
@@ -177,9 +177,7 @@ pub fn screen(stay: &mut [Row]) -> Vec<Doubts> {
             }
         }
         let is_known = |index: usize| !row.values[index].is_nan();
-        is_measured = is_measured
-            || (0..MEASUREMENT_COUNT)
-                .any(|index| !DEMOGRAPHICS.contains(&index) && is_known(index));
+        is_measured = is_measured || row.is_measured();
         if is_known(AGE) {
             is_child = row.values[AGE] < ADULT_YEARS;
         }

@@ -74,14 +74,14 @@ pub(crate) struct ServingPlan {
 
 pub(crate) struct Combining {
     site: SiteId,
-    min_share: f64,
+    min_share: Option<f64>,
     /// With the name of its model spec.
     combiner: Option<(Digest, Box<dyn Combiner>)>,
     verdicts: Verdicts,
 }
 
 impl Combining {
-    pub(crate) fn new(site: SiteId, min_share: f64) -> Self {
+    pub(crate) fn new(site: SiteId, min_share: Option<f64>) -> Self {
         Self {
             site,
             min_share,

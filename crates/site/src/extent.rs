@@ -24,6 +24,14 @@ pub(crate) enum Makeup {
     MembersAlone,
 }
 
+/// Over a base, a model that lacks no more than this share is not called partial. A few members of
+/// hundreds are always being retrained, and a warning on every risk would be read by nobody.
+const IMMATERIAL_SHARE: f64 = 0.05;
+
+/// Unless a site sets `min_serving_share`, it refuses below this share of the base, or of the members
+/// if there is no base.
+const DEFAULT_MIN_SHARE: f64 = 0.05;
+
 /// How much of the model a site serves.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Extent {
@@ -31,26 +39,31 @@ pub struct Extent {
     pub shards_serving: u32,
     /// The shards that it would serve, were none withdrawn or left out.
     pub shards_total: u32,
-    /// The share of a hospital's slices that is served, as a mean over those that have patients.
-    /// Each counts alike, so none can change it much by what it claims. A base counts alone.
-    share: f64,
+    /// The share of a hospital's base that is served, as a mean over those that have patients. Each
+    /// counts alike, so none can change it much by what it claims. Nothing if there is no base.
+    base_share: Option<f64>,
+    /// The same for the members. Nothing if the model is a base alone.
+    members_share: Option<f64>,
     /// Whether a hospital that contributes has slices out of service, as when an erasure has rolled
     /// a member back. Such a member still counts among `shards_serving`.
     lacks_slices: bool,
-    min_share: f64,
+    min_share: Option<f64>,
     members: u32,
-    has_base: bool,
 }
 
 impl Extent {
     /// Of these hospitals, whose members the site would serve if all were well.
-    pub(crate) fn new(hospitals: &[(Presence, Seating)], makeup: Makeup, min_share: f64) -> Self {
+    pub(crate) fn new(
+        hospitals: &[(Presence, Seating)],
+        makeup: Makeup,
+        min_share: Option<f64>,
+    ) -> Self {
         let mut extent = Self {
             min_share,
-            has_base: makeup != Makeup::MembersAlone,
             ..Self::default()
         };
-        let mut shares = Vec::new();
+        // A presence's own share is that of the base, if there is one.
+        let (mut shares, mut shares_over_base) = (Vec::new(), Vec::new());
         for &(presence, seating) in hospitals {
             let kept = match (makeup, seating.served + seating.left_out) {
                 (Makeup::MembersOverBase, _) => 1.0,
@@ -59,20 +72,30 @@ impl Extent {
             };
             shares.extend(presence.share_serving.map(|share| share * kept));
             let sent_none = seating.served + seating.left_out == 0 && !seating.is_refused;
-            let is_trained = presence.share_serving.is_some() && presence.shards_serving > 0;
+            let is_trained = presence.share_serving.is_some()
+                && presence.shards_serving == presence.shards_total;
             if sent_none && is_trained && makeup != Makeup::BaseAlone {
                 // The hospital does not contribute, so its shards are no part of the model.
                 continue;
             }
             extent.lacks_slices |= presence.share_serving.is_some_and(|share| share < 1.0);
-            let serving = presence.shards_serving.saturating_sub(seating.left_out);
-            if !seating.is_refused {
-                extent.shards_serving = extent.shards_serving.saturating_add(serving);
+            let serving = match seating.is_refused {
+                true => 0,
+                false => presence.shards_serving.saturating_sub(seating.left_out),
+            };
+            if presence.share_serving.is_some() {
+                shares_over_base.push(f64::from(serving) / f64::from(presence.shards_total.max(1)));
             }
+            extent.shards_serving = extent.shards_serving.saturating_add(serving);
             extent.shards_total = extent.shards_total.saturating_add(presence.shards_total);
             extent.members += seating.served;
         }
-        extent.share = shares.iter().sum::<f64>() / shares.len().max(1) as f64;
+        let share = Some(mean(&shares).unwrap_or(0.0));
+        (extent.base_share, extent.members_share) = match makeup {
+            Makeup::BaseAlone => (share, None),
+            Makeup::MembersOverBase => (share, mean(&shares_over_base)),
+            Makeup::MembersAlone => (None, share),
+        };
         extent
     }
 
@@ -80,22 +103,37 @@ impl Extent {
     /// than `min_serving_share`.
     pub fn without(mut self, abstentions: u32) -> Result<Self, Error> {
         self.shards_serving = self.shards_serving.saturating_sub(abstentions);
-        if !self.has_base {
-            self.share *= 1.0 - f64::from(abstentions) / f64::from(self.members.max(1));
-        }
-        if self.share < self.min_share {
-            return Err(Error::unavailable(format!(
-                "too little of the model is serving: {:.1}% of it",
-                100.0 * self.share
-            )));
-        }
+        let voting = 1.0 - f64::from(abstentions) / f64::from(self.members.max(1));
+        self.members_share = self.members_share.map(|share| share * voting);
+        let require = |share: Option<f64>, min_share: f64, part: &str| match share {
+            Some(share) if share < min_share => Err(Error::unavailable(format!(
+                "too little of the model is serving: {:.1}% of {part}",
+                100.0 * share
+            ))),
+            _ => Ok(()),
+        };
+        let essential = self.base_share.or(self.members_share);
+        require(essential, self.min_share.unwrap_or(DEFAULT_MIN_SHARE), "it")?;
+        require(
+            self.members_share,
+            self.min_share.unwrap_or(0.0),
+            "its members",
+        )?;
         Ok(self)
     }
 
-    /// Whether members or slices of them are missing, and no base stands in for them.
+    /// Whether enough of the model is missing that a risk must say so. Without a base, any is.
     pub fn is_partial(self) -> bool {
-        !self.has_base && (self.lacks_slices || self.shards_serving < self.shards_total)
+        let is_depleted = |share: f64| share < 1.0 - IMMATERIAL_SHARE;
+        match self.base_share {
+            Some(base) => is_depleted(base) || self.members_share.is_some_and(is_depleted),
+            None => self.lacks_slices || self.shards_serving < self.shards_total,
+        }
     }
+}
+
+fn mean(shares: &[f64]) -> Option<f64> {
+    (!shares.is_empty()).then(|| shares.iter().sum::<f64>() / shares.len() as f64)
 }
 
 #[cfg(test)]
@@ -126,25 +164,53 @@ mod tests {
     #[test]
     fn a_member_that_is_rolled_back_makes_a_model_without_a_base_partial() {
         let mut hospitals = [hospital(10, 0), hospital(10, 0)];
-        assert!(!Extent::new(&hospitals, Makeup::MembersAlone, 0.0).is_partial());
+        assert!(!Extent::new(&hospitals, Makeup::MembersAlone, None).is_partial());
         hospitals[1].0.share_serving = Some(73.0 / 80.0);
-        let alone = Extent::new(&hospitals, Makeup::MembersAlone, 0.0);
+        let alone = Extent::new(&hospitals, Makeup::MembersAlone, None);
         assert_eq!((alone.shards_serving, alone.is_partial()), (20, true));
-        assert!(!Extent::new(&hospitals, Makeup::MembersOverBase, 0.0).is_partial());
+        // Over a base that share is the base's, and the mean over hospitals is above 95%.
+        assert!(!Extent::new(&hospitals, Makeup::MembersOverBase, None).is_partial());
     }
 
     #[test]
     fn members_that_are_refused_left_out_or_abstain_do_not_count_as_serving() {
         let hospitals = [hospital(10, 0), hospital(2, 8), hospital(0, 0)];
-        let alone = Extent::new(&hospitals, Makeup::MembersAlone, 0.35);
+        let alone = Extent::new(&hospitals, Makeup::MembersAlone, Some(0.35));
         let served = alone.without(1).unwrap();
         assert_eq!((served.shards_serving, served.shards_total), (11, 30));
         assert!(served.is_partial());
         let refusal = alone.without(3).unwrap_err().to_string();
         assert!(refusal.contains("30.0% of it"), "{refusal}");
 
-        let over_base = Extent::new(&hospitals, Makeup::MembersOverBase, 0.35);
+        let over_base = Extent::new(&hospitals, Makeup::MembersOverBase, None);
         let served = over_base.without(12).unwrap();
-        assert_eq!((served.shards_serving, served.is_partial()), (0, false));
+        assert_eq!((served.shards_serving, served.is_partial()), (0, true));
+        let over_base = Extent::new(&hospitals, Makeup::MembersOverBase, Some(0.35));
+        assert!(over_base.without(1).is_ok());
+        let refusal = over_base.without(3).unwrap_err().to_string();
+        assert!(refusal.contains("30.0% of its members"), "{refusal}");
+    }
+
+    #[test]
+    fn over_a_base_one_hospital_in_forty_is_no_material_part_and_three_are() {
+        for makeup in [Makeup::BaseAlone, Makeup::MembersOverBase] {
+            let is_partial_without = |away: usize| {
+                let mut hospitals = [hospital(10, 0); 40];
+                for (presence, seating) in &mut hospitals[..away] {
+                    (presence.shards_serving, presence.share_serving) = (0, Some(0.0));
+                    *seating = Seating::default();
+                }
+                Extent::new(&hospitals, makeup, None).is_partial()
+            };
+            assert_eq!([1, 3].map(is_partial_without), [false, true]);
+        }
+    }
+
+    #[test]
+    fn an_empty_shard_does_not_hide_that_all_of_a_hospitals_members_are_away() {
+        let (mut presence, _) = hospital(10, 0);
+        presence.shards_serving = 1;
+        let hospitals = [hospital(10, 0), (presence, Seating::default())];
+        assert!(Extent::new(&hospitals, Makeup::MembersOverBase, None).is_partial());
     }
 }

@@ -156,10 +156,8 @@ mod tests {
         std::fs::write(folder.path().join(FILE), "format = [").unwrap();
         let learner = crate::learner(&identity.spec(0), Some(folder.path())).unwrap();
 
-        let stay = [Row {
-            label: Some(false),
-            ..Row::empty(1)
-        }];
+        let mut stay = [Row::empty(1)];
+        (stay[0].values[0], stay[0].label) = (80.0, Some(false));
         let trained = learner.train(learner.start([0; 32]).unwrap(), &[&stay], [0; 32]);
         let error = trained.unwrap_err().to_string();
         assert!(error.contains(FILE), "{error}");

@@ -14,7 +14,7 @@ use crate::pool::{Pool, Workers};
 use crate::run::WorkerRun;
 use crate::serving::Form;
 
-const CODE_VERSION: &str = "tamsin worker 3";
+const CODE_VERSION: &str = "tamsin worker 4";
 
 pub struct WorkerLearner {
     identity: Digest,

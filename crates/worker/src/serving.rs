@@ -243,18 +243,44 @@ struct Ensemble {
 }
 
 impl Ensemble {
-    /// The risks at a stay's rows from `first` on. A member that gives no probability for one
-    /// abstains.
-    fn score(&self, mut inputs: Vec<f32>, first: usize) -> Vec<Vote> {
+    fn reads_the_past(&self) -> bool {
+        self.members.iter().any(|member| member.reads_the_past())
+    }
+
+    fn shown(&self, mut inputs: Vec<f32>) -> Vec<f32> {
         directions::hide(&self.form.features, self.form.monotone, &mut inputs);
+        inputs
+    }
+
+    /// The risks at the rows of `inputs` from `first` on. A member that gives no probability for one
+    /// abstains.
+    fn score(&self, inputs: &[f32], first: usize) -> Vec<Vote> {
         let width = self.form.features.width();
         self.form
             .in_turns(first..inputs.len() / width, |runner, rows| {
-                let score = |member: usize| {
-                    self.members[member].score(runner, &inputs, width, rows.clone())
-                };
+                let score =
+                    |member: usize| self.members[member].score(runner, inputs, width, rows.clone());
                 self.ballot.count(rows.len(), score)
             })
+    }
+
+    /// The risks at a stay's rows from `first` on, by members that read the past. As in training,
+    /// the past is the hours with a measurement.
+    fn score_sequence(&self, stay: &[Row], first: usize) -> Vec<Vote> {
+        let width = self.form.features.width();
+        let all = self.shown(self.form.features.all(stay));
+        let (mut sequence, mut votes) = (Vec::new(), Vec::new());
+        for (place, (row, inputs)) in stay.iter().zip(all.chunks(width)).enumerate() {
+            let past = sequence.len();
+            sequence.extend(inputs);
+            if place >= first {
+                votes.extend(self.score(&sequence, past / width));
+            }
+            if !row.is_measured() {
+                sequence.truncate(past);
+            }
+        }
+        votes
     }
 }
 
@@ -268,14 +294,18 @@ impl Model for Ensemble {
     }
 
     fn vote(&self, stay: &[Row]) -> Vote {
-        if self.members.iter().any(|member| member.reads_the_past()) {
-            self.score(self.form.features.all(stay), stay.len() - 1)[0]
+        if self.reads_the_past() {
+            self.score_sequence(stay, stay.len() - 1)[0]
         } else {
-            self.score(self.form.features.last(stay), 0)[0]
+            self.score(&self.shown(self.form.features.last(stay)), 0)[0]
         }
     }
 
     fn votes(&self, stay: &[Row]) -> Vec<Vote> {
-        self.score(self.form.features.all(stay), 0)
+        if self.reads_the_past() {
+            self.score_sequence(stay, 0)
+        } else {
+            self.score(&self.shown(self.form.features.all(stay)), 0)
+        }
     }
 }

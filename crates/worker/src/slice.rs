@@ -11,7 +11,7 @@ use tamsin_records::Row;
 
 use crate::{directions, export};
 
-/// The labelled records of some stays.
+/// The labelled records of some stays, without the hours in which nothing was measured.
 pub struct Slice {
     pub rows: u64,
     /// An Arrow stream with the columns `stay` (numbered within the slice), `inputs` and `label`.
@@ -23,7 +23,7 @@ impl Slice {
     pub fn new(features: &Features, stays: &[impl AsRef<[Row]>]) -> Self {
         let (mut numbers, mut inputs, mut labels) = (Vec::new(), Vec::new(), Vec::new());
         for (number, stay) in (0..).zip(stays) {
-            features.each(stay.as_ref(), |row, values| {
+            features.each_example(stay.as_ref(), |row, values| {
                 if let Some(label) = row.label {
                     numbers.push(number);
                     inputs.extend(values);

@@ -1,4 +1,7 @@
 //! The running summaries of one stay.
+//!
+//! They depend on the measurements and their hours alone. One source has a row for every hour and
+//! another only for those with a measurement, and both must give the same bits.
 
 use tamsin_records::Row;
 
@@ -71,9 +74,13 @@ impl Summary {
 }
 
 /// What is remembered of a stay so far. Its size does not grow with the stay.
-pub struct History<'a> {
+#[derive(Clone)]
+pub(super) struct History<'a> {
     features: &'a Features,
+    /// That of the last row that was taken in.
     hour: Option<u32>,
+    /// What the rows that were passed over since then said of the patient, such as the age.
+    noted: Option<Row>,
     /// In the signal's own unit, and NaN until known. All other values are scaled.
     latest: Lanes,
     last: Lanes,
@@ -95,6 +102,7 @@ impl<'a> History<'a> {
         Self {
             features,
             hour: None,
+            noted: None,
             latest: [f32::NAN; SIGNALS_MAX],
             last: zeros,
             previous: zeros,
@@ -110,14 +118,66 @@ impl<'a> History<'a> {
         }
     }
 
-    /// Takes in the stay's next row.
+    /// Takes in the stay's next row. An hour without a measurement moves no summary.
     pub fn push(&mut self, row: &Row) {
-        let gap_hours = self
-            .hour
-            .map_or(1, |hour| row.hour.saturating_sub(hour).max(1));
-        self.hour = Some(row.hour);
-        let [short_pull, long_pull] = [SHORT_HALF_LIFE_HOURS, LONG_HALF_LIFE_HOURS]
-            .map(|half_life| 1.0 - libm::exp2f(-(gap_hours as f32) / half_life));
+        if row.is_measured() {
+            self.take_in(row);
+        } else {
+            self.noted = Some(self.with_noted(row));
+        }
+    }
+
+    /// The same, and writes the inputs at that row: [`Features::width`] numbers, each within
+    /// [`INPUT_LIMIT`].
+    pub fn push_and_write(&mut self, row: &Row, inputs: &mut [f32]) {
+        self.push(row);
+        if row.is_measured() {
+            self.write(inputs);
+        } else {
+            let mut passing = self.clone();
+            passing.take_in(row);
+            passing.write(inputs);
+        }
+    }
+
+    fn with_noted(&self, row: &Row) -> Row {
+        let mut row = *row;
+        let noted = self.noted.iter().flat_map(|noted| noted.values);
+        for (value, noted) in row.values.iter_mut().zip(noted) {
+            if value.is_nan() {
+                *value = noted;
+            }
+        }
+        row
+    }
+
+    fn take_in(&mut self, row: &Row) {
+        let row = self.with_noted(row);
+        let since = self.hour.map_or(0, |hour| row.hour.saturating_sub(hour));
+        if since > 1 {
+            // The old values held until the hour before this one.
+            self.advance(&Row::empty(row.hour - 1), since - 1);
+        }
+        self.advance(&row, 1);
+        (self.hour, self.noted) = (Some(row.hour), None);
+    }
+
+    /// Lets some hours pass in which each signal stays at its value as of `row`.
+    fn advance(&mut self, row: &Row, gap_hours: u32) {
+        let kept_after = |hours: f32| {
+            [SHORT_HALF_LIFE_HOURS, LONG_HALF_LIFE_HOURS]
+                .map(|half_life| libm::exp2f(-hours / half_life))
+        };
+        let [short_kept, long_kept] = kept_after(gap_hours as f32);
+        let (short_pull, long_pull) = (1.0 - short_kept, 1.0 - long_kept);
+        // The short mean closes in on a value that stays, so later hours add less to the spread.
+        let fading = if gap_hours == 1 {
+            1.0
+        } else {
+            let [short_hourly, long_hourly] = kept_after(1.0);
+            (long_kept - short_kept) / (long_hourly - short_hourly) * (1.0 - long_hourly)
+                / long_pull
+        };
 
         for lane in 0..SIGNALS_MAX {
             self.age_hours[lane] += gap_hours as f32;
@@ -138,7 +198,8 @@ impl<'a> History<'a> {
         for lane in 0..SIGNALS_MAX {
             let last = self.last[lane];
             let pulled = |summary: f32| summary + long_pull * (last - summary);
-            self.spread[lane] += long_pull * ((last - self.short[lane]).abs() - self.spread[lane]);
+            let straying = fading * (last - self.short[lane]).abs();
+            self.spread[lane] += long_pull * (straying - self.spread[lane]);
             self.short[lane] += short_pull * (last - self.short[lane]);
             self.long[lane] = pulled(self.long[lane]);
             self.high[lane] = if last > self.high[lane] {
@@ -176,9 +237,7 @@ impl<'a> History<'a> {
         self.rate[lane] += 1.0;
     }
 
-    /// Writes the inputs at the latest row: [`Features::width`] numbers, each within
-    /// [`INPUT_LIMIT`].
-    pub fn write(&self, inputs: &mut [f32]) {
+    fn write(&self, inputs: &mut [f32]) {
         assert_eq!(inputs.len(), self.features.width());
         for (value, input) in inputs.iter_mut().zip(&self.features.inputs) {
             *value = self

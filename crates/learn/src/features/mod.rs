@@ -11,8 +11,7 @@ use std::ops::Range;
 use tamsin_records::{Columns, Row};
 
 pub use self::direction::Direction;
-pub use self::history::History;
-use self::history::Summary;
+use self::history::{History, Summary};
 use self::signal::Signal;
 use crate::Error;
 
@@ -152,17 +151,13 @@ impl Features {
         self.signals[self.inputs[input].signal].scale(value)
     }
 
-    /// The history of a stay that has not begun.
-    pub fn history(&self) -> History<'_> {
-        History::new(self)
-    }
-
     /// The inputs at the stay's last row.
     pub fn last(&self, stay: &[Row]) -> Vec<f32> {
-        let mut history = self.history();
-        stay.iter().for_each(|row| history.push(row));
-        let mut inputs = vec![0.0; self.width()];
-        history.write(&mut inputs);
+        let (mut history, mut inputs) = (History::new(self), vec![0.0; self.width()]);
+        if let Some((last, earlier)) = stay.split_last() {
+            earlier.iter().for_each(|row| history.push(row));
+            history.push_and_write(last, &mut inputs);
+        }
         inputs
     }
 
@@ -175,13 +170,21 @@ impl Features {
 
     /// Calls `visit` with each row of the stay and the inputs at that row.
     pub fn each(&self, stay: &[Row], mut visit: impl FnMut(&Row, &[f32])) {
-        let mut history = self.history();
-        let mut inputs = vec![0.0; self.width()];
+        let (mut history, mut inputs) = (History::new(self), vec![0.0; self.width()]);
         for row in stay {
-            history.push(row);
-            history.write(&mut inputs);
+            history.push_and_write(row, &mut inputs);
             visit(row, &inputs);
         }
+    }
+
+    /// The same for the rows that a learner trains on: those with a measurement. So it learns the
+    /// same from a source that leaves the other hours out.
+    pub fn each_example(&self, stay: &[Row], mut visit: impl FnMut(&Row, &[f32])) {
+        self.each(stay, |row, inputs| {
+            if row.is_measured() {
+                visit(row, inputs);
+            }
+        });
     }
 }
 

@@ -65,6 +65,41 @@ fn values_are_scaled_by_their_range_and_carried_forward() {
 }
 
 #[test]
+fn an_hour_without_a_measurement_leaves_no_trace() {
+    let features = Features::parse(DEFAULT_FEATURES).unwrap();
+    let age = ("Age", 70.0);
+    let short = [
+        row(3, &[age, ("HR", 60.0), ("SBP", 120.0)]),
+        row(4, &[age, ("HR", 130.0)]),
+        row(30, &[age, ("SBP", 80.0)]),
+    ];
+    let fill = |hour| {
+        let measured = short.iter().find(|row| row.hour == hour);
+        measured.copied().unwrap_or(row(hour, &[age]))
+    };
+    let padded = Vec::from_iter((1..=30).map(fill));
+    assert_eq!(features.last(&padded), features.last(&short));
+    check(
+        &[row(1, &[age]), row(2, &[("HR", 80.0)])],
+        &[("Age.last", 2.0 / 3.0)],
+    );
+}
+
+#[test]
+fn a_gap_moves_the_summaries_as_its_hours_would_one_by_one() {
+    let features = Features::parse(DEFAULT_FEATURES).unwrap();
+    let start = [row(1, &[("HR", 60.0)]), row(2, &[("HR", 130.0)])];
+    let others = |hours: std::ops::Range<u32>| hours.map(|hour| row(hour, &[("WBC", 7.0)]));
+    let hourly = features.last(&Vec::from_iter(start.into_iter().chain(others(3..10))));
+    let of_heart_rate = features.names().zip(hourly);
+    let expected = Vec::from_iter(of_heart_rate.filter(|(name, _)| name.starts_with("HR.")));
+    check(
+        &Vec::from_iter(start.into_iter().chain(others(9..10))),
+        &expected,
+    );
+}
+
+#[test]
 fn scores_use_the_latest_values() {
     let stay = [
         row(1, &[("Temp", 39.0), ("WBC", 3.0)]),

@@ -23,7 +23,7 @@ use crate::features::Features;
 use crate::{Combiner, Error, Learner, Model, Run, Seed, Tally, ensemble};
 
 /// Changes whenever the arithmetic does, so that old checkpoints are retrained and not continued.
-const CODE_VERSION: &str = "tamsin mlp 3";
+const CODE_VERSION: &str = "tamsin mlp 4";
 
 /// The settings that ship with the learner.
 pub const DEFAULT_SETTINGS: &str = include_str!("settings.toml");

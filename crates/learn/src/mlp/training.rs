@@ -64,7 +64,7 @@ impl Run for Training {
     fn read(&mut self, stays: Vec<Vec<Row>>) {
         let (inputs, examples) = (&mut self.inputs, &mut self.examples);
         for stay in &stays {
-            self.mlp.features.each(stay, |row, values| {
+            self.mlp.features.each_example(stay, |row, values| {
                 let Some(label) = row.label else { return };
                 let start = inputs.len();
                 let present = (0..).zip(values).filter(|(_, value)| value.abs() > 1e-6);

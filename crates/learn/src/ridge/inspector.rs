@@ -46,6 +46,7 @@ impl Inspector {
     /// An hour's weight in the fit, and the value that its weighted terms are fitted to.
     pub fn weight_and_target(&self, row: &Row) -> (f64, f64) {
         match row.label {
+            _ if !row.is_measured() => (0.0, 0.0),
             Some(true) => (self.0.settings.septic_weight.into(), 1.0 - self.0.base()),
             _ => (1.0, -self.0.base()),
         }

@@ -93,10 +93,12 @@ impl Form {
     /// Adds stays to a checkpoint, or with a `sign` of -1 takes them out.
     fn add(&self, checkpoint: &mut [u8], stays: &[&[Row]], sign: i32) -> Result<(), Error> {
         let (rows, cells) = checkpoint::open(checkpoint, self.side())?;
-        let added: i64 = stays
+        let examples = stays
             .iter()
-            .map(|stay| i64::from(sign) * stay.len() as i64)
-            .sum();
+            .copied()
+            .flatten()
+            .filter(|row| row.is_measured());
+        let added = i64::from(sign) * examples.count() as i64;
         let total = u64::from_le_bytes(*rows).checked_add_signed(added);
         *rows = total
             .ok_or(Error::Malformed(
@@ -108,7 +110,7 @@ impl Form {
         let mut batches = weights.map(|weight| Batch::new(self.kernel, self.side(), sign * weight));
         let mut columns = Vec::with_capacity(self.side());
         for stay in stays {
-            self.features.each(stay, |row, inputs| {
+            self.features.each_example(stay, |row, inputs| {
                 let septic = row.label == Some(true);
                 self.basis.expand(inputs, &mut columns);
                 columns.push(if septic { ONE } else { 0.0 });
@@ -128,7 +130,7 @@ pub(crate) struct Ridge {
 
 impl Ridge {
     pub(crate) fn new(spec: &ModelSpec) -> Result<Self, Error> {
-        let identity = Digest::of("tamsin ridge 2", &[&spec.name().0]);
+        let identity = Digest::of("tamsin ridge 3", &[&spec.name().0]);
         Ok(Self {
             identity,
             form: Arc::new(Form::new(spec)?),

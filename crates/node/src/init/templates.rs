@@ -33,9 +33,10 @@ hubs = {hubs}
 # How long it may serve without hearing from a hub. Fixed at the founding.
 lease = "{lease}"
 
-# Predictions are refused while a smaller share of the federation's records is serving. Where there is a
-# base, only that counts, and tainted members never cause a refusal.
-# min_serving_share = 0.05
+# Predictions are refused while a smaller share of the base, or of the members over it, is serving. Set it
+# if `tamsin evaluate` shows that the members add more than a point. If it is not set, the base must
+# have 0.05, and missing members cause a warning and no refusal.
+# min_serving_share = 0.9
 
 # With this, it shares nothing that it learns, and still serves from its own and the others' members.
 # That suits a hospital whose status says that it is too small to hide its patients.

@@ -60,6 +60,7 @@ async fn serves_at_home_and_forgets_exactly(example: &str, declared: Layout) -> 
         assert_eq!(single.to_bits(), risk.to_bits(), "row {row}");
     }
     risk_never_falls_as_lactate_rises(site, &stay).await?;
+    crate::empty_hours::gets_one_risk(site, &region.population.held_out(0)).await?;
     let before = region.answers(site).await?;
     assert_ne!(before, region.answers(region.site(2)).await?);
 

@@ -89,8 +89,11 @@ impl From<&Checkpoint> for ChainEntry {
 }
 
 /// The digest that the ledger commits to and an audit recomputes.
+///
+/// Its number rises whenever the features change their meaning. A file from before then fails its
+/// check, so it can be neither served nor built on, and no version keeps its name.
 pub(crate) fn digest_of(secret: &Secret, state: &[u8]) -> Digest {
-    secret.hash("checkpoint", &[state])
+    secret.hash("checkpoint 2", &[state])
 }
 
 /// Seeds the noise of the contribution that is made of these checkpoints.

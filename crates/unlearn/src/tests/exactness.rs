@@ -171,7 +171,7 @@ fn names_seeds_and_placements_are_pinned() {
         names,
         [
             "41128d42ebad32ceddec5df145b976ab651110710e07b72027ba729a9eac8d3f",
-            "275fe0c412e9d658421d0f75ee26dcfb2b4d587783f649ca132b6cc14e928574"
+            "082a81db01394cf27fe924196125ce6840b79e5779885971ac899776b8084394"
         ]
     );
 }

@@ -1,0 +1,119 @@
+//! A model that has lost its members, as in a storm, on records where they matter.
+
+use std::sync::Arc;
+
+use anyhow::{Result, bail, ensure};
+use serde_json::{Value, json};
+use tamsin_client::{Client, retry};
+use tamsin_learn::metrics::areas;
+use tamsin_records::Stay;
+use tamsin_testbed::synth::{Population, Settings};
+use tamsin_testbed::{Cluster, PATIENCE, Spec, erase, eventually, load_population};
+
+use crate::TAMSIN;
+use crate::changeover::model;
+use crate::support::{MLP, Region, SMALL_LAYOUT, fenced};
+
+/// A fiftieth of the patients.
+const STORM_PATIENTS: u32 = 50;
+
+/// How many points of AUROC a batch loses while a storm has the members out of service. Nothing if
+/// it is refused. `settings` go at the top of `site.toml`.
+async fn points_lost_in_a_storm(settings: &str) -> Result<Option<f64>> {
+    let population = Arc::new(Population::new(Settings {
+        interaction: 0.75,
+        ..Settings::new(1, 100_000)
+    }));
+    let learner = ["--learner=mlp", "--shards=1", "--slices=1"];
+    let spec = Spec::new(1).with(learner).with(["--setting=epochs=20"]);
+    let cluster = Cluster::init(TAMSIN, spec)?;
+    cluster.edit("site-1", "site.toml", |text| format!("{settings}\n{text}"))?;
+    cluster.start_all().await?;
+    load_population(cluster.sites(), &population, |_| ()).await?;
+    let held_out = Vec::from_iter((0..300).map(|number| population.held_out(number)));
+    let site = cluster.site(1);
+
+    // On a busy machine, the member can be back before the batch is asked for.
+    for first in (0..10).map(|storm| storm * STORM_PATIENTS) {
+        cluster.settle().await?;
+        let whole = retry(PATIENCE, || site.predict_stays(&held_out)).await?;
+        let storm = (first..first + STORM_PATIENTS).map(|patient| population.id(patient));
+        let ids = erase(site, &Vec::from_iter(storm)).await?;
+        fenced(site, ids[0]).await?;
+        match site.predict_stays(&held_out).await {
+            Err(refusal) if refusal.to_string().contains("too little of the model") => {
+                return Ok(None);
+            }
+            Ok(batch) if batch.warnings.iter().any(|it| it.code == "partial_model") => {
+                let lost = score(&held_out, &whole.risks) - score(&held_out, &batch.risks);
+                return Ok(Some(100.0 * lost));
+            }
+            _ => {}
+        }
+    }
+    bail!("no batch was refused or said that its model was partial")
+}
+
+fn score(stays: &[Stay], risks: &[f64]) -> f64 {
+    let rows = stays.iter().flat_map(|stay| &stay.rows);
+    let labels = rows.map(|row| row.label == Some(true));
+    areas(risks.iter().copied().zip(labels)).unwrap().auroc
+}
+
+async fn card(site: &Client) -> Result<Value> {
+    let observation = json!({
+        "resourceType": "Observation", "status": "final", "subject": {"reference": "Patient/p"},
+        "code": {"coding": [{"system": "http://loinc.org", "code": "8867-4"}]},
+        "effectiveDateTime": "2020-01-01T00:30:00Z",
+        "valueQuantity": {"value": 90, "system": "http://unitsofmeasure.org", "code": "/min"},
+    });
+    let call = json!({"hook": "patient-view", "context": {"patientId": "p"}, "prefetch": {
+        "patient": {"resourceType": "Patient", "id": "p"},
+        "observations": {"resourceType": "Bundle", "entry": [{"resource": observation}]},
+    }});
+    let reply: Value = retry(PATIENCE, || site.post("/cds-services/sepsis-risk", &call)).await?;
+    Ok(reply["cards"][0].clone())
+}
+
+#[tokio::test]
+async fn every_route_says_that_the_members_are_missing() -> Result<()> {
+    let region = Region::launch(Spec::new(1).with(SMALL_LAYOUT).with(MLP)).await?;
+    let (site, stays) = (region.site(1), [region.population.held_out(0)]);
+    assert_eq!(site.predict_stays(&stays).await?.warnings, []);
+    // Members that never finish stay away for as long as the test needs.
+    model(&region, "propose", &["--setting=epochs=4000000000"]).await?;
+    model(&region, "switch", &["--force"]).await?;
+    eventually("the members to be gone", PATIENCE, || async {
+        ensure!(site.predict(&stays[0].rows).await?.shards_serving == 0);
+        Ok(())
+    })
+    .await?;
+
+    let single = retry(PATIENCE, || site.predict(&stays[0].rows)).await?;
+    let batch = retry(PATIENCE, || site.predict_stays(&stays)).await?;
+    for warnings in [&single.warnings, &batch.warnings] {
+        let codes = Vec::from_iter(warnings.iter().map(|warning| &warning.code));
+        assert_eq!(codes, ["partial_model"]);
+    }
+    let card = card(site).await?;
+    let detail = card["detail"].as_str().unwrap();
+    assert!(detail.contains(&single.warnings[0].detail), "{card}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_site_can_refuse_rather_than_answer_over_a_point_worse() -> Result<()> {
+    assert_eq!(
+        points_lost_in_a_storm("min_serving_share = 0.9").await?,
+        None
+    );
+    Ok(())
+}
+
+/// A known issue: see `journal/storm_loses_accuracy_silently.md`.
+#[tokio::test]
+#[should_panic(expected = "a storm cost more than a point")]
+async fn by_default_no_answer_in_a_storm_is_over_a_point_worse() {
+    let lost = points_lost_in_a_storm("").await.unwrap().unwrap_or(0.0);
+    assert!(lost <= 1.0, "a storm cost more than a point: {lost:.1}");
+}
