@@ -167,3 +167,10 @@ One page for each: how it showed, its cause, the fix and its test, and what the 
 - [The console downloaded a stale certificate](console_downloads_stale_certificate.md).
 - [A proposal was announced as an error](proposal_prints_error.md).
 - [A storm cost eleven points, in silence](storm_loses_accuracy_silently.md): still open at the default settings.
+- [A restored hub served a fenced patient](restored_hub_serves_fenced_patient.md)
+- [An erasure completed early after a hub's disk went back in place](complete_after_hub_snapshot.md)
+- [An erasure completed early on a ledger that was founded anew](stale_survivor_completes_early.md)
+- [`tamsin join` deleted a member's only key](join_deletes_admitted_key.md)
+- [One member could open every erasure again](member_reopens_every_erasure.md)
+- [A recovery without a site looked whole](recovery_without_a_site_looks_whole.md)
+- [A backup from before a recovery stopped every erasure](backup_from_before_a_recovery_stops_erasures.md)

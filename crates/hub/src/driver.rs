@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tamsin_ledger::Ledger;
+use tamsin_ledger::{Backend, Ledger};
 use tamsin_node::{HubConfig, clock};
 use tamsin_protocol::hub::{Hub, LinkId, Output, Settings, Write};
 use tamsin_protocol::{Genesis, LogIndex, Query, State, ToSite};
@@ -58,7 +58,6 @@ impl Driver {
         config: &HubConfig,
         inputs: &mpsc::Sender<Input>,
         bulletin: &Bulletin,
-        rewound: bool,
     ) -> Result<Self, Error> {
         let genesis = Genesis {
             origin: config.trust.origin.clone(),
@@ -68,17 +67,20 @@ impl Driver {
             approvals: config.trust.terms.approvals,
         };
         let state = State::new(&genesis);
+        // An etcd member that is a copy catches up from a quorum, or else the ledger is founded anew
+        // and marks itself.
+        let has_member = matches!(config.ledger.backend, Backend::Member(_));
         let settings = Settings {
             index: config.index,
             hubs: config.trust.hubs.len() as u8,
             run: getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?,
             genesis,
-            restored: rewound || !tamsin_ledger::is_stamped_current(&config.data_dir),
+            restored: !has_member && !tamsin_ledger::is_stamped_current(&config.data_dir),
             receipt_key: config.receipt_key,
             quota_bytes: config.quota_bytes,
             signer: Box::new(config.signing_key.clone()),
         };
-        let ledger = tamsin_ledger::open(config.ledger.clone()).await?;
+        let ledger = ledger_io::open(config.ledger.clone()).await?;
         let snapshot = snapshots::path(&config.data_dir);
         let restoring = ledger_io::restore(Arc::clone(&ledger), snapshot.clone());
         let driver = Self {
@@ -222,7 +224,7 @@ impl Driver {
         if self.caught_up {
             self.snapshot_writer.advance(self.rules.state());
         }
-        if self.rules.has_witnessed() && self.stamping.is_empty() {
+        if !self.rules.is_unmarked_copy() && self.stamping.is_empty() {
             self.stamping
                 .spawn(ledger_io::keep_stamping(self.data_dir.clone()));
         }

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tamsin_ledger::{Error, Ledger, Outcome};
+use tamsin_ledger::{Error, Ledger, Outcome, Settings};
+use tamsin_node::clock;
 use tamsin_protocol::hub::Write;
-use tamsin_protocol::{Entry, LogIndex, State};
+use tamsin_protocol::{Entry, Event, LogIndex, State};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
@@ -21,6 +22,15 @@ const RETRY: Duration = Duration::from_millis(50);
 const STAMP_EVERY: Duration = Duration::from_secs(5);
 /// A ledger that keeps failing is logged once in this many tries.
 const TRIES_PER_WARNING: u32 = 100;
+
+/// Opens a ledger that says so, in an entry, when it was taken from a copy.
+pub(crate) async fn open(settings: Settings) -> Result<Arc<dyn Ledger>, Error> {
+    let mark = || {
+        let (time_ms, events) = (clock::wall_ms(), vec![Event::Restored]);
+        Bytes::from(Entry { time_ms, events }.to_bytes())
+    };
+    tamsin_ledger::open_marking(settings, Some(mark)).await
+}
 
 /// The state in the hub's snapshot, if the ledger has the very entries that it was made from.
 pub(crate) async fn restore(
@@ -116,7 +126,7 @@ async fn persist<T, F: Future<Output = Result<T, Error>>>(
 
 #[cfg(test)]
 mod tests {
-    use tamsin_ledger::{Backend, ENTRY_BYTES_MAX, Settings};
+    use tamsin_ledger::{Backend, ENTRY_BYTES_MAX};
 
     use super::*;
 

@@ -47,7 +47,7 @@ impl Hub {
             .map_err(|error| Error::Listen(config.listen, error))?;
         let (inputs, mut inbox) = mpsc::channel(INPUTS_MAX);
         let bulletin = Bulletin::default();
-        let mut driver = Driver::open(config, &inputs, &bulletin, false).await?;
+        let mut driver = Driver::open(config, &inputs, &bulletin).await?;
         let trust = Arc::new(config.trust.clone());
         tokio::spawn(links::accept_all(listener, trust, inputs.clone()));
 
@@ -66,7 +66,7 @@ impl Hub {
                     }
                     error => return error,
                 }
-                driver = match Driver::open(&config, &inputs, &bulletin, true).await {
+                driver = match Driver::open(&config, &inputs, &bulletin).await {
                     Ok(driver) => driver,
                     Err(error) => return error,
                 };

@@ -96,11 +96,24 @@ pub trait Ledger: Send + Sync {
 /// Opens the ledger, without waiting for other hubs: until it has caught up with them, its calls
 /// fail with [`Error::Unavailable`]. Dropping it stops whatever it started.
 pub async fn open(settings: Settings) -> Result<Arc<dyn Ledger>, Error> {
+    open_marking(settings, None).await
+}
+
+/// Makes an entry which says that the log may have lost entries just before it.
+pub type Mark = fn() -> Bytes;
+
+/// Like [`open`], and the ledger appends `mark` whenever it is founded anew from the archives, or
+/// finds that an archive had entries which it lacks. As an entry, that news is durable, reaches
+/// every hub, and overtakes a writer that has noticed nothing.
+pub async fn open_marking(
+    settings: Settings,
+    mark: Option<Mark>,
+) -> Result<Arc<dyn Ledger>, Error> {
     let Settings { dir, backend } = settings;
     Ok(match backend {
         Backend::Embedded => Arc::new(Embedded::open(dir).await?),
-        Backend::Member(member) => Arc::new(Etcd::with_member(dir, member).await?),
-        Backend::External(external) => Arc::new(Etcd::external(dir, external).await?),
+        Backend::Member(member) => Arc::new(Etcd::with_member(dir, member, mark).await?),
+        Backend::External(external) => Arc::new(Etcd::external(dir, external, mark).await?),
     })
 }
 

@@ -142,17 +142,22 @@ impl NewFolder {
 
     /// Writes durably into `dir`, and on failure takes away what it wrote.
     pub fn add_to(&self, dir: &Path) -> Result<(), Error> {
-        let tops = || {
-            self.files
-                .iter()
-                .filter_map(|(path, ..)| Some(dir.join(path.iter().next()?)))
-        };
-        if let Some(taken) = tops().find(|top| top.exists()) {
+        if let Some(taken) = self.tops(dir).find(|top| top.exists()) {
             return Err(Error::Refused(format!("{} is in the way", taken.display())));
         }
-        self.write_files(dir).inspect_err(|_| {
-            tops().for_each(|top| _ = fs::remove_dir_all(&top).or_else(|_| fs::remove_file(&top)))
-        })
+        self.write_files(dir).inspect_err(|_| self.remove_from(dir))
+    }
+
+    /// Takes away whatever is in the way of [`Self::add_to`], as far as it can.
+    pub fn remove_from(&self, dir: &Path) {
+        for top in self.tops(dir) {
+            _ = fs::remove_dir_all(&top).or_else(|_| fs::remove_file(&top));
+        }
+    }
+
+    fn tops(&self, dir: &Path) -> impl Iterator<Item = PathBuf> {
+        let paths = self.files.iter();
+        paths.filter_map(move |(path, ..)| Some(dir.join(path.iter().next()?)))
     }
 
     fn write_files(&self, dir: &Path) -> Result<(), Error> {

@@ -1,8 +1,9 @@
 //! Joining a running federation: the invitation file, and the folder that it leads to.
 
-use std::io;
 use std::path::Path;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, SystemTime};
+use std::{fs, io};
 
 use ed25519_dalek::{SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
@@ -25,6 +26,8 @@ const PATIENCE: Duration = Duration::from_secs(30);
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 /// Holds the node's key while it applies, so that a second attempt applies for the same one.
 const PENDING_KEY: &str = "pending.key";
+/// Begins the name under which that key is kept, if it was admitted and then removed.
+const REMOVED_KEY: &str = "removed-";
 
 /// What an invited hospital is handed. It is a secret until it is used or expires, and worthless
 /// after.
@@ -105,22 +108,8 @@ pub async fn join(
     // The federation's root is long forgotten, so the hospital's own clients get a root of their
     // own.
     let root = Authority::root("Tamsin root")?;
-    let pending = dir.join(PENDING_KEY);
-    if !pending.exists() {
-        let mut new_folder = NewFolder::default();
-        new_folder.private(PENDING_KEY, keys::encode(&keys::random()));
-        new_folder.write(dir)?;
-    }
-    let identity = SigningKey::from_bytes(&keys::read(&pending)?);
     let ticket = Ticket(SigningKey::from_bytes(&invitation.ticket));
-    let forget_pending = || std::fs::remove_file(&pending).map_err(Error::file(&pending));
-
-    let admitted = match apply_at_every_hub(invitation, &ticket, &identity).await? {
-        Ok(admitted) => admitted,
-        // A recovered ledger may have this key as a site, and have lost only the invitation.
-        Err(Denial::Unknown) => return Err(Error::Denied(Denial::Unknown)),
-        Err(denial) => return forget_pending().and(Err(Error::Denied(denial))),
-    };
+    let (identity, admitted) = gain_admission(dir, invitation, &ticket).await?;
 
     let decided = invitation.trust.governance().replay(&admitted.records);
     let key = identity.verifying_key();
@@ -157,16 +146,72 @@ pub async fn join(
     let mut new_folder = NewFolder::default();
     new_folder.nest(&node.name, template.site(&node, keys::random(), &root)?);
     let directory = template.publish(&mut new_folder, root, vec![node.listing(NodeRole::Site)]);
+    // An attempt that was killed may have written part of it. A site that has run is left alone.
+    let folder = dir.join(&node.name);
+    if folder.exists() && !folder.join(files::DATA).exists() {
+        new_folder.remove_from(dir);
+    }
     new_folder.add_to(dir)?;
-    forget_pending()?;
+    let pending = dir.join(PENDING_KEY);
+    fs::remove_file(&pending).map_err(Error::file(&pending))?;
     Ok(directory)
 }
 
+/// Applies with the key that waits in `dir`, or else with a new one.
+///
+/// Every erasure may have to wait for a member's key, and a ledger that denies one may have lost its
+/// admission. So a key is deleted only if it is known never to have been admitted.
+async fn gain_admission(
+    dir: &Path,
+    invitation: &InvitationFile,
+    ticket: &Ticket,
+) -> Result<(SigningKey, Admitted), Error> {
+    let pending = dir.join(PENDING_KEY);
+    let forget_pending = || fs::remove_file(&pending).map_err(Error::file(&pending));
+    if fs::metadata(&pending).is_ok_and(|file| file.len() == 0) {
+        forget_pending()?;
+    }
+    loop {
+        let is_new = !pending.exists();
+        if is_new {
+            let mut new_folder = NewFolder::default();
+            new_folder.private(PENDING_KEY, keys::encode(&keys::random()));
+            match has_only_old_keys(dir) {
+                true => new_folder.add_to(dir)?,
+                false => new_folder.write(dir)?,
+            }
+        }
+        let (identity, sent) = (
+            SigningKey::from_bytes(&keys::read(&pending)?),
+            AtomicU32::new(0),
+        );
+        match apply_at_every_hub(invitation, ticket, &identity, &sent).await? {
+            Ok(admitted) => return Ok((identity, admitted)),
+            Err(Denial::Removed(site)) if !is_new => {
+                let aside = dir.join(format!("{REMOVED_KEY}{site}.key"));
+                fs::rename(&pending, aside).map_err(Error::file(&pending))?;
+            }
+            Err(denial) if is_new && sent.into_inner() == 1 => {
+                return forget_pending().and(Err(Error::Denied(denial)));
+            }
+            Err(denial) => return Err(Error::Denied(denial)),
+        }
+    }
+}
+
+fn has_only_old_keys(dir: &Path) -> bool {
+    let is_old_key =
+        |file: fs::DirEntry| file.file_name().to_string_lossy().starts_with(REMOVED_KEY);
+    fs::read_dir(dir).is_ok_and(|files| files.flatten().all(is_old_key))
+}
+
 /// The first decision of any hub. Which of them leads is not known, so all are asked at once.
+/// Counts the applications in `sent`.
 async fn apply_at_every_hub(
     invitation: &InvitationFile,
     ticket: &Ticket,
     identity: &SigningKey,
+    sent: &AtomicU32,
 ) -> Result<Result<Admitted, Denial>, Error> {
     let (origin, name) = (&invitation.trust.origin, invitation.name.clone());
     let application = &ToHub::Apply(ticket.application(origin, &identity.verifying_key(), name));
@@ -174,7 +219,7 @@ async fn apply_at_every_hub(
     let attempts = hubs.map(|(address, &hub)| {
         Box::pin(async move {
             loop {
-                match apply(identity, address, hub, application.clone()).await {
+                match apply(identity, address, hub, application.clone(), sent).await {
                     Ok(decision) => return decision,
                     Err(error) => tracing::debug!(address, %error, "no decision from this hub"),
                 }
@@ -194,6 +239,7 @@ async fn apply(
     address: &str,
     hub: VerifyingKey,
     application: ToHub,
+    sent: &AtomicU32,
 ) -> io::Result<Result<Admitted, Denial>> {
     let (reader, writer) = link::connect(identity, address, hub).await?;
     let (outbox, queue) = mpsc::channel(1);
@@ -201,10 +247,11 @@ async fn apply(
         let mut inbox = Inbox::new(reader);
         loop {
             match inbox.receive().await? {
-                ToSite::Greeting => outbox
-                    .send(application.clone())
-                    .await
-                    .map_err(io::Error::other)?,
+                ToSite::Greeting => {
+                    sent.fetch_add(1, Ordering::Relaxed);
+                    let sending = outbox.send(application.clone());
+                    sending.await.map_err(io::Error::other)?;
+                }
                 ToSite::Decision(decision) => return Ok(decision),
                 _ => return Err(io::ErrorKind::InvalidData.into()),
             }

@@ -143,6 +143,8 @@ pub enum Denial {
          is refused"
     )]
     AdmittedWithOtherIds(SiteId),
+    #[error("an earlier attempt in this folder was admitted as {0}, which has been removed")]
+    Removed(SiteId),
 }
 
 fn statement(origin: &str, key: &[u8; 32], name: &Option<HospitalName>) -> Vec<u8> {

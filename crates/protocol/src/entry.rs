@@ -11,9 +11,9 @@ use crate::governance::{Approval, Attachment, Ballot, Governance, OpenProposal, 
 use crate::systems::Declaration;
 use crate::trail::TrailMark;
 use crate::{
-    Admission, Attestation, Commitment, Completion, Configuration, Coverage, Digest, LogIndex,
-    Manifest, Millis, Origin, PatientLink, Position, Pseudonym, Seal, SignedHead, SiteId, Slot,
-    TrainingPlan,
+    Admission, Attestation, Commitment, Completion, Configuration, Coverage, Digest, Endorsement,
+    LogIndex, Manifest, Millis, Origin, PatientLink, Position, Pseudonym, Seal, SignedHead, SiteId,
+    Slot, TrainingPlan,
 };
 
 /// The first byte of every entry.
@@ -149,7 +149,6 @@ pub enum Event {
     /// The first event of all.
     Genesis(Genesis),
     /// A hub takes over. Every write is a compare-and-swap, so its predecessor can write no more.
-    /// A hub that starts cold repeats it until it has heard the sites.
     Lead { hub: u8, run: u64 },
     /// A site's process may be granted leases, and must be waited for.
     Join(Incarnation),
@@ -224,6 +223,20 @@ pub enum Event {
     /// What caused the erasures that the event before it has opened, in their order. Each count says
     /// how many in a row have that origin.
     Attribute(Vec<(usize, Option<Origin>)>),
+    /// A hub has started cold, so the log may have lost its end. Nothing is done until the members
+    /// have been listened to.
+    Survey,
+    /// The same, for a log that was taken from a copy. Nothing is done until every member is heard.
+    Restored,
+    /// The survey is over. These members were not heard, and may hold anyone until they are.
+    Surveyed { unheard: Vec<SiteId> },
+    /// One of those has shown that it knows of no loss.
+    Heard { site: SiteId },
+    /// `site` has accepted this history, whatever it knew of earlier epochs.
+    Endorse {
+        site: SiteId,
+        endorsement: Endorsement,
+    },
 }
 
 /// The terms on which a federation starts.

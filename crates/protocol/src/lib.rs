@@ -60,7 +60,8 @@ pub use receipt::{KeyPrefix, Receipt, ReceiptKey, ReceiptTag, Subject};
 pub use slot::{Coverage, Slot};
 pub use state::{Erasure, Erasures, Member, State};
 pub use statement::{
-    Attestation, Attested, Claim, Commitment, RosterSignature, SignedHead, Signer, Work,
+    Attestation, Attested, Claim, Commitment, Endorsement, RosterSignature, SignedHead, Signer,
+    Work,
 };
 pub use status::{Completion, CompletionTimes, ErasureStatus, Finding, RosterStatus, Stage};
 pub use version::{Presence, Provenance, Version};

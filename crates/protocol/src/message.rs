@@ -9,10 +9,10 @@ use tamsin_transparency::Hash;
 use crate::sealing::{KeyCopy, Keyring, SealedContribution};
 use crate::trail::TrailMark;
 use crate::{
-    Admitted, Answer, Application, Attestation, Commitment, ConfigChange, Denial, ErasureOrder,
-    ErasureStatus, Incarnation, LinkChange, LinkRefusal, Linked, LogIndex, Millis, Provenance,
-    Pseudonym, Query, Receipt, RosterSignature, RosterStatus, Seal, SignedConfiguration,
-    SignedHead, SiteId, Version,
+    Admitted, Answer, Application, Attestation, Commitment, ConfigChange, Denial, Endorsement,
+    ErasureOrder, ErasureStatus, Incarnation, LinkChange, LinkRefusal, Linked, LogIndex, Millis,
+    Provenance, Pseudonym, Query, Receipt, RosterSignature, RosterStatus, Seal,
+    SignedConfiguration, SignedHead, SiteId, Version,
 };
 
 /// Matches a reply to its call.
@@ -127,7 +127,7 @@ pub enum Call {
     /// Puts back requests and links that the ledger may have lost.
     RestoreRequests(Vec<Receipt>),
     /// Like [`Call::Enrol`], for patients whom the site has had already. The erasures among them
-    /// wait for it anew.
+    /// wait for it anew. It may name the erased only while the ledger does not know the roster.
     RestoreRoster {
         pseudonyms: Vec<Pseudonym>,
         commitment: Commitment,
@@ -135,6 +135,8 @@ pub enum Call {
     /// Says that the ledger has all that the site remembers, and lets a halt end without the
     /// `excused` sites.
     Vouch { excused: Vec<SiteId> },
+    /// Has the ledger remember that the site accepted its epoch.
+    Endorse(Endorsement),
 }
 
 /// The outcome of a [`Call`].
@@ -216,6 +218,8 @@ pub enum ToSite {
     Reply(CallId, Reply),
     /// The outcome of an application, after which the link closes.
     Decision(Result<Admitted, Denial>),
+    /// The ledger was taken from a copy, and nobody is welcomed until these members are heard.
+    Awaiting(Vec<SiteId>),
 }
 
 impl ToSite {
@@ -251,4 +255,7 @@ pub struct Welcome {
     pub last_erasure: LogIndex,
     /// Every pseudonym that the site has ever enrolled.
     pub roster: Vec<(Pseudonym, RosterStatus)>,
+    /// If the ledger lacks the site's head: the site's endorsement of a later epoch, and a proof
+    /// that the ledger extends that.
+    pub endorsement: Option<(Endorsement, Vec<Hash>)>,
 }

@@ -36,6 +36,25 @@ impl SignedHead {
     }
 }
 
+/// A site's word that it accepts the history with this head. Only that site ever checks it, when
+/// its disk has gone back to an earlier epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Endorsement {
+    /// What is signed.
+    pub head: Head,
+    /// The site's signature.
+    #[serde(with = "tamsin_transparency::signature")]
+    pub signature: Signature,
+}
+
+impl Endorsement {
+    /// Endorses `head`. The same signer always makes the same bytes.
+    pub fn sign(head: Head, origin: &str, signer: &Signer) -> Self {
+        let signature = signer.sign(&encode(&("tamsin endorsement 1", origin, head)));
+        Self { head, signature }
+    }
+}
+
 /// A site's word on every pseudonym that it has ever enrolled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Commitment {

@@ -83,7 +83,8 @@ impl<'t> Env<'t> {
             oracle: Oracle::new(&scenario),
             counts: Counts::default(),
             wall_offset_ms: 0,
-            restored: vec![true; scenario.hubs],
+            // Only a lone hub goes by its folder at the first start.
+            restored: vec![scenario.hubs == 1; scenario.hubs],
             linked_lists: Vec::new(),
             machines: vec![Machine::default(); scenario.hubs + scenario.sites],
             agenda: BTreeMap::new(),

@@ -112,7 +112,7 @@ impl HubProcess {
                 Event::Ledger(self.process, Request::Write { attempt, write }),
             );
         }
-        if let (Node::Hub(hub), true) = (node, self.hub.has_witnessed()) {
+        if let (Node::Hub(hub), true) = (node, !self.hub.is_unmarked_copy()) {
             env.restored[hub] = false;
         }
         for output in self.hub.take_outputs() {

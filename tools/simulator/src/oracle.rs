@@ -309,7 +309,13 @@ impl Oracle {
         if !entry.events.iter().all(|event| {
             matches!(
                 event,
-                Event::Genesis(_) | Event::Lead { .. } | Event::Doubt { .. } | Event::Reinstate(_)
+                Event::Genesis(_)
+                    | Event::Lead { .. }
+                    | Event::Survey
+                    | Event::Restored
+                    | Event::Doubt { .. }
+                    | Event::Heard { .. }
+                    | Event::Reinstate(_)
             )
         }) {
             self.hub_acts();

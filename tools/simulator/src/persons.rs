@@ -189,7 +189,11 @@ impl Persons {
         let (pseudonym, name) = (request.pseudonym, (request.position, request.accepted_ms));
         if request.asked && !self.asked.has(pseudonym) {
             return Err(LinkViolation::Stranger([pseudonym].into_iter().collect()));
-        } else if self.erased.contains_key(&pseudonym) {
+        } else if let Some(erased) = self.erased.get(&pseudonym) {
+            // A request that was made twice takes the earlier time, and can come back under that.
+            if erased.request.0 == request.position {
+                self.causes.entry((pseudonym, name)).or_insert(erased.cause);
+            }
             return Ok(());
         }
         let now = self.now();

@@ -216,7 +216,7 @@ pub fn shown(office: &Office, status: &ErasureStatus) -> Erasure {
             &status.removed,
         ),
         (
-            "may hold anyone until it has been started, or recovered after a loss of the ledger",
+            "may hold anyone until the hubs have heard it, or it is recovered after a loss of the ledger",
             &status.unknown,
         ),
     ];

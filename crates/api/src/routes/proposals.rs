@@ -10,7 +10,8 @@ use similar::TextDiff;
 use tamsin_client::shapes::{Proposal, ProposalKind, Proposals, Timestamp, hospital_label};
 use tamsin_office::{Action, Event};
 use tamsin_protocol::governance::{Attachment, Change};
-use tamsin_protocol::{Digest, ModelSpec, SiteId, Succession, TrainingPlan};
+use tamsin_protocol::overview;
+use tamsin_protocol::{Answer, Digest, ModelSpec, Query, SiteId, Succession, TrainingPlan};
 use tamsin_site::{Standing, Unsigned};
 use tamsin_worker::Identity;
 
@@ -137,8 +138,17 @@ async fn shown(app: &App, all: Vec<Standing>) -> Result<Vec<Proposal>> {
         let name = names.get(&site).map(ToString::to_string);
         hospital_label(&site.to_string(), name.as_ref())
     };
+    let sites = match all.iter().any(|it| open_removal(it).is_some()) {
+        false => Vec::new(),
+        true => match app.site.ask(Query::Network).await? {
+            Answer::Network(network) => network.sites,
+            other => return Err(other.into()),
+        },
+    };
     let show = move |standing: Standing| {
-        let (kind, summary) = summary(&standing, &label);
+        let (kind, mut summary) = summary(&standing, &label);
+        let leaving = (sites.iter()).find(|it| open_removal(&standing) == Some(it.site));
+        summary.extend(leaving.and_then(roster_warning));
         let (proposal, approvals) = (&standing.ballot.proposal, &standing.ballot.approvals);
         let open_plan = standing.missing.and(standing.plan.as_ref());
         Proposal {
@@ -156,6 +166,26 @@ async fn shown(app: &App, all: Vec<Standing>) -> Result<Vec<Proposal>> {
         }
     };
     Ok(pools::urgent(move || all.into_iter().map(show).collect()).await)
+}
+
+fn open_removal(standing: &Standing) -> Option<SiteId> {
+    match standing.ballot.proposal.change {
+        Change::Remove(site) if standing.missing.is_some() => Some(site),
+        _ => None,
+    }
+}
+
+/// What those who vote on removing a hospital must know, if the ledger is unsure whom it holds.
+fn roster_warning(leaving: &overview::Standing) -> Option<&'static str> {
+    (!leaving.roster_known).then_some(match leaving.unheard {
+        true => {
+            ". Its roster is unconfirmed: it has not been heard since the hubs started. Erasures \
+             will stop waiting for that, so agree only if no hub's disk was rolled back"
+        }
+        false => {
+            ". Its roster is unknown, and no erasure will complete until it has given that back"
+        }
+    })
 }
 
 fn summary(standing: &Standing, label: impl Fn(SiteId) -> String) -> (ProposalKind, String) {

@@ -6,7 +6,8 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use axum::Json;
 use axum::extract::State;
 use tamsin_client::shapes::{
-    Backlog, Identity, Network, Presence, ShardCounts, SiteOverview, Status, Timestamp, Waits,
+    Backlog, Identity, Network, Presence, RosterState, ShardCounts, SiteOverview, Status,
+    Timestamp, Waits,
 };
 use tamsin_office::{Action, Event};
 use tamsin_protocol::overview::{Period, Standing};
@@ -234,5 +235,10 @@ fn site_overview(standing: &Standing, name: Option<&HospitalName>) -> SiteOvervi
                 .saturating_sub(coverage.whole_shards + coverage.partial_shards),
         },
         erasures_owed: standing.owed,
+        roster: match (standing.roster_known, standing.unheard) {
+            (true, _) => RosterState::Known,
+            (_, true) => RosterState::Unconfirmed,
+            _ => RosterState::Unknown,
+        },
     }
 }

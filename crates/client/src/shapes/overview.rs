@@ -137,6 +137,20 @@ pub enum Presence {
     Removed,
 }
 
+/// Whether the ledger is sure whom a site holds. Until it is, erasures wait for that site.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum RosterState {
+    /// It is.
+    Known,
+    /// The site has not been heard since the hubs started. Starting it ends the wait, and so does
+    /// removing it.
+    Unconfirmed,
+    /// The site has never started, or has yet to take part in a recovery. Only the site itself can
+    /// end the wait.
+    Unknown,
+}
+
 /// One site, as the leading hub sees it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct SiteOverview {
@@ -160,6 +174,8 @@ pub struct SiteOverview {
     pub shards: ShardCounts,
     /// Erasures that wait for it.
     pub erasures_owed: u64,
+    /// Whether the ledger is sure whom it holds.
+    pub roster: RosterState,
 }
 
 /// A site's shards, by their part in the newest version.

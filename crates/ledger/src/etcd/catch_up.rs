@@ -208,6 +208,7 @@ async fn abandon(replica: &Replica, length: u64) -> Result<(), Error> {
         // The chain has just been shown wrong, and nobody knows yet from where.
         (view.caught_up, view.verified) = (false, 0);
     }
+    replica.losses.note_cut().await?;
     replica.on_disk(move |archive| archive.cut(length)).await?;
     replica.view().verified = 0;
     Ok(())

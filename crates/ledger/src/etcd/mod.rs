@@ -7,6 +7,7 @@
 mod catch_up;
 mod client;
 mod loan;
+mod loss;
 mod member;
 mod store;
 mod upkeep;
@@ -24,10 +25,11 @@ use tokio::task::JoinSet;
 use crate::archive::{Archive, Role, Tip};
 use crate::scrub::Scrub;
 use crate::{
-    Address, Error, External, Fingerprint, Integrity, Ledger, Member, Outcome, Page, Tls, blocking,
-    check_size, locked,
+    Address, Error, External, Fingerprint, Integrity, Ledger, Mark, Member, Outcome, Page, Tls,
+    blocking, check_size, locked,
 };
 use client::Client;
+use loss::Losses;
 use member::{Signals, Supervisor};
 use store::{Head, Store, Swap};
 
@@ -48,6 +50,7 @@ struct Replica {
     store: Store,
     archive: Arc<Archive>,
     member: Option<Arc<Signals>>,
+    losses: Losses,
     scrub: Scrub,
     view: Mutex<View>,
 }
@@ -79,17 +82,34 @@ enum Pulled {
 }
 
 impl Etcd {
-    pub(crate) async fn with_member(dir: PathBuf, member: Member) -> Result<Self, Error> {
+    pub(crate) async fn with_member(
+        dir: PathBuf,
+        member: Member,
+        mark: Option<Mark>,
+    ) -> Result<Self, Error> {
+        let losses = Losses::new(&dir, mark);
         let (hub, hubs, pem) = (member.hub, member.members.len() as u8, member.tls.read()?);
         let client = Client::new(member.members.iter().map(Address::client_url), Some(&pem))?;
         let archive = open_archive(dir.clone(), hub, hubs).await?;
         let supervisor = Supervisor::new(dir, member, &pem, client.clone()).await?;
-        let mut ledger = Self::start(hub, hubs, client, archive, Some(supervisor.signals()));
+        let mut ledger = Self::start(
+            hub,
+            hubs,
+            client,
+            archive,
+            losses,
+            Some(supervisor.signals()),
+        );
         ledger.workers.spawn(supervisor.run());
         Ok(ledger)
     }
 
-    pub(crate) async fn external(dir: PathBuf, external: External) -> Result<Self, Error> {
+    pub(crate) async fn external(
+        dir: PathBuf,
+        external: External,
+        mark: Option<Mark>,
+    ) -> Result<Self, Error> {
+        let losses = Losses::new(&dir, mark);
         let External {
             hub,
             hubs,
@@ -102,6 +122,7 @@ impl Etcd {
             hubs,
             client,
             open_archive(dir, hub, hubs).await?,
+            losses,
             None,
         ))
     }
@@ -111,6 +132,7 @@ impl Etcd {
         hubs: u8,
         client: Client,
         archive: Archive,
+        losses: Losses,
         member: Option<Arc<Signals>>,
     ) -> Self {
         let (store, archive) = (Store(client), Arc::new(archive));
@@ -120,6 +142,7 @@ impl Etcd {
             store,
             archive,
             member,
+            losses,
             scrub: Scrub::default(),
             view: Mutex::default(),
         });

@@ -141,9 +141,18 @@ impl Store {
         })
     }
 
-    /// Creates the head, unless there is one.
-    pub async fn found(&self, tip: Tip) -> Result<(), Error> {
-        let create = Txn::of([Op::put(head_key(), encode(&tip))]);
+    /// Creates the head, unless there is one: at `tip`, or after an `entry` that follows it.
+    pub async fn found(&self, tip: Tip, entry: Option<Bytes>) -> Result<(), Error> {
+        let create = match entry {
+            None => Txn::of([Op::put(head_key(), encode(&tip))]),
+            Some(entry) => {
+                let to = tip.after(&entry);
+                Txn::of([
+                    Op::put(head_key(), encode(&to)),
+                    Op::put(entry_key(to.length), encode(&(to, Payload::Inline(entry)))),
+                ])
+            }
+        };
         self.0
             .call(Txn {
                 compare: vec![Compare::absent(head_key())],

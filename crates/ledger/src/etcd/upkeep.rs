@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use super::Replica;
 use super::catch_up::CatchUp;
+use super::loss::mark_cut;
 use super::store::{HubStatus, Survey};
 use crate::archive::{Archive, Tip};
 use crate::{Error, majority};
@@ -99,6 +100,7 @@ impl Upkeep {
                     .step(replica, status.tip, head.tip, &mut survey)
                     .await?;
                 if self.at_head && replica.verify(head.tip).await? {
+                    mark_cut(replica, head.tip).await?;
                     replica.view().caught_up = true;
                 }
                 self.dissolve_if_unreachable(head.tip).await?;
@@ -177,7 +179,8 @@ impl Upkeep {
             .all(|status| status.voting && status.tip == longest)
         {
             tracing::info!(length = longest.length, "founding the ledger in etcd");
-            replica.store.found(longest).await?;
+            let mark = replica.losses.mark_after(longest);
+            replica.store.found(longest, mark).await?;
             self.at_head = false;
         }
         Ok(())

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use super::entry_builder::{DeferredReply, EntryBuilder, Outcome, over_quota};
 use super::quota::{Priority, Quotas};
 use crate::{
-    Call, CallId, Commitment, ErasureOrder, Event, Pseudonym, Query, Receipt, Reply, SiteId,
-    Subject,
+    Call, CallId, Commitment, Endorsement, ErasureOrder, Event, Pseudonym, Query, Receipt, Reply,
+    SiteId, Subject,
 };
 
 /// The most patients, or links, in one call.
@@ -46,7 +46,13 @@ impl EntryBuilder<'_> {
             Call::RestoreRoster {
                 pseudonyms,
                 commitment,
-            } => self.enrol(quotas, site, pseudonyms, commitment, Priority::Vital),
+            } => {
+                // Or any member could open every erasure again, by claiming to hold its patient.
+                let is_known = self.state.knows_roster(site);
+                (self.refuse_the_erased(if is_known { &pseudonyms } else { &[] })).and_then(|()| {
+                    self.enrol(quotas, site, pseudonyms, commitment, Priority::Vital)
+                })
+            }
             // A load that enrols nobody begins with this, and is turned away here rather than half
             // done.
             Call::Confirm(seals) if seals.is_empty() => quotas
@@ -65,6 +71,7 @@ impl EntryBuilder<'_> {
                 self.charge(quotas, site, event, Priority::Ordinary)
             }
             Call::Vouch { excused } => self.vouch(quotas, site, &excused),
+            Call::Endorse(endorsement) => self.endorse(quotas, site, endorsement),
         };
         DeferredReply::Reply(id, outcome.err().unwrap_or(Reply::Done))
     }
@@ -90,7 +97,10 @@ impl EntryBuilder<'_> {
         }
         let restores = matches!(
             call,
-            Call::RestoreRequests(_) | Call::RestoreRoster { .. } | Call::Vouch { .. }
+            Call::RestoreRequests(_)
+                | Call::RestoreRoster { .. }
+                | Call::Vouch { .. }
+                | Call::Endorse(_)
         );
         match state.is_halted() && !restores {
             true => Err(Reply::Unavailable(
@@ -174,6 +184,18 @@ impl EntryBuilder<'_> {
         )
     }
 
+    /// One endorsement is kept for each epoch. Only its site relies on the signature.
+    fn endorse(&mut self, quotas: &mut Quotas, site: SiteId, endorsement: Endorsement) -> Outcome {
+        let (state, head) = (self.state, endorsement.head);
+        let kept = state.member(site).and_then(|member| member.endorsement);
+        let is_news = kept.map_or(0, |kept| kept.head.epoch) < head.epoch;
+        if !is_news || !state.contains(&head) || head.epoch != state.epoch_at(head.size) {
+            return Ok(());
+        }
+        let event = Event::Endorse { site, endorsement };
+        self.charge(quotas, site, event, Priority::Vital)
+    }
+
     fn vouch(&mut self, quotas: &mut Quotas, site: SiteId, excused: &[SiteId]) -> Outcome {
         let state = self.state;
         if !self.vouching.contains(&site) && !state.knows_roster(site) {
@@ -211,7 +233,7 @@ impl Call {
             Self::Confirm(seals) => seals.len(),
             Self::RestoreRequests(requests) => requests.len(),
             Self::Vouch { excused } => excused.len(),
-            Self::Query(_) | Self::Reconfigure(_) | Self::MarkTrail(_) => 0,
+            Self::Query(_) | Self::Reconfigure(_) | Self::MarkTrail(_) | Self::Endorse(_) => 0,
         }
     }
 }

@@ -24,6 +24,7 @@ mod roster_snapshot;
 mod session;
 mod settings;
 mod slots;
+mod survey;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -63,7 +64,8 @@ pub struct Hub {
     settings: Settings,
     state: State,
     role: Role,
-    /// Whether this process has seen the ledger alive, and so knows that it was not just restored.
+    /// Whether this process has seen the ledger alive, or has led. Either way, the ledger itself
+    /// says whether a survey is needed.
     witnessed: bool,
     /// Changes of heartbeat seen since the last [`Event::Lead`].
     heartbeats_seen: u32,
@@ -104,9 +106,9 @@ impl Hub {
         matches!(self.role, Role::Leading(_))
     }
 
-    /// Whether this process has seen the ledger alive, or has heard or doubted every site.
-    pub fn has_witnessed(&self) -> bool {
-        self.witnessed
+    /// Whether the hub's disk is a copy, and nothing but that disk says so yet.
+    pub fn is_unmarked_copy(&self) -> bool {
+        self.settings.restored && !self.witnessed
     }
 
     /// Whether the driver should read the ledger and call [`Hub::observe`].
@@ -242,15 +244,11 @@ impl Hub {
     /// input.
     pub fn next_write(&mut self, now: Millis, wall_ms: u64) -> Option<Write> {
         if let Role::Leading(leader) = &mut self.role {
-            leader.tick(&self.state, &mut self.outputs, now, self.settings.restored);
+            leader.tick(&self.state, &mut self.outputs, now);
         }
         if self.in_flight.is_some() {
             return None;
         }
-        let lead = Event::Lead {
-            hub: self.settings.index,
-            run: self.settings.run,
-        };
         let events = match &mut self.role {
             Role::Following {
                 quiet_since,
@@ -269,9 +267,7 @@ impl Hub {
                     return None;
                 }
                 self.role = Role::Claiming;
-                let found = (self.state.last_index() == 0)
-                    .then(|| Event::Genesis(self.settings.genesis.clone()));
-                found.into_iter().chain([lead]).collect()
+                self.claim()
             }
             Role::Claiming => return None,
             // A leader that can reach the ledger, but few sites or none, gives another hub the
@@ -284,13 +280,7 @@ impl Hub {
                 self.follow(now + GRACE_MS);
                 return None;
             }
-            Role::Leading(leader) => {
-                let mut events = leader.next_events(&self.state, now, wall_ms)?;
-                // Saying it again keeps followers from taking this heartbeat for that of a settled
-                // leader.
-                events.extend(leader.is_surveying().then_some(lead));
-                events
-            }
+            Role::Leading(leader) => leader.next_events(&self.state, now, wall_ms)?,
         };
         self.in_flight = Some(if events.is_empty() {
             Write::Touch(self.state.last_index())
@@ -304,6 +294,23 @@ impl Hub {
             )
         });
         self.in_flight.clone()
+    }
+
+    /// The entry with which this hub takes over.
+    fn claim(&self) -> Vec<Event> {
+        let Settings { index, run, .. } = self.settings;
+        let mut events = Vec::new();
+        if self.state.last_index() == 0 {
+            // A first start is no copy. It begins with every roster unknown, which is all that
+            // can be done for a ledger that no site remembers.
+            events.extend([Event::Genesis(self.settings.genesis.clone()), Event::Survey]);
+        } else if self.is_unmarked_copy() {
+            events.push(Event::Restored);
+        } else if !self.witnessed {
+            events.push(Event::Survey);
+        }
+        events.push(Event::Lead { hub: index, run });
+        events
     }
 
     /// The write in flight is durable.
@@ -323,11 +330,11 @@ impl Hub {
                 now,
             };
             leader.announce(&written, &mut self.outputs);
-            self.witnessed |= !leader.is_surveying() && leader.evidence.is_empty();
         } else {
             self.reach = Reach::default();
             let links = self.links.keys().copied().collect();
-            let leader = LeaderState::new(&self.state, now, !self.witnessed, links, &self.settings);
+            let leader = LeaderState::new(&self.state, now, links, &self.settings);
+            self.witnessed = true;
             self.role = Role::Leading(Box::new(leader));
         }
     }

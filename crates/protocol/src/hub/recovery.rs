@@ -17,6 +17,8 @@ pub(super) struct RollbackEvidence {
     lost_epoch: Option<u32>,
     configurations: VecDeque<Arc<SignedConfiguration>>,
     doubted: BTreeSet<SiteId>,
+    /// Sites that have said hello. For one that a survey missed, that may end the doubt.
+    heard: BTreeSet<SiteId>,
     /// No lease was granted after this, if the ledger is halted.
     halted_at: Millis,
 }
@@ -27,6 +29,7 @@ impl RollbackEvidence {
             lost_epoch: None,
             configurations: VecDeque::new(),
             doubted: BTreeSet::new(),
+            heard: BTreeSet::new(),
             halted_at: now,
         }
     }
@@ -54,24 +57,21 @@ impl RollbackEvidence {
         {
             self.configurations.push_back(Arc::clone(signed));
         }
+        let counts = |&site: &SiteId| state.belongs(site) || state.erasures().is_unheard(site);
         self.doubted
-            .extend(site.filter(|&site| head.is_some() && state.belongs(site)));
-    }
-
-    pub(super) fn doubt(&mut self, site: SiteId) {
-        self.doubted.insert(site);
-    }
-
-    pub(super) fn is_empty(&self) -> bool {
-        self.lost_epoch.is_none() && self.configurations.is_empty() && self.doubted.is_empty()
+            .extend(site.filter(|site| head.is_some() && counts(site)));
+        self.heard.extend(site);
     }
 
     /// The next events that the evidence calls for. They change the rules, so they need an entry of
     /// their own.
     pub(super) fn take_events(&mut self, state: &State) -> Vec<Event> {
         let halt = self.lost_epoch.take().filter(|&lost| lost >= state.epoch());
+        let is_unheard = |site: &SiteId| state.erasures().is_unheard(*site);
         let doubted = std::mem::take(&mut self.doubted).into_iter();
-        let doubts = doubted.filter(|&site| state.belongs(site) && state.knows_roster(site));
+        let doubts = doubted
+            .filter(|site| is_unheard(site) || (state.belongs(*site) && state.knows_roster(*site)));
+        let heard = std::mem::take(&mut self.heard).into_iter();
         self.configurations
             .retain(|signed| state.has_lost_part_of(&signed.configuration));
         let reinstated = self
@@ -80,6 +80,8 @@ impl RollbackEvidence {
             .map(|signed| Box::new(signed.configuration.clone()));
         (halt.map(|lost| Event::Halt { epoch: lost + 1 }).into_iter())
             .chain(doubts.map(|site| Event::Doubt { site }))
+            // This undoes neither a halt nor a doubt that comes before it.
+            .chain(heard.filter(is_unheard).map(|site| Event::Heard { site }))
             .chain(reinstated.map(Event::Reinstate))
             .collect()
     }

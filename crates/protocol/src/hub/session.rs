@@ -6,8 +6,8 @@ use std::sync::Arc;
 use super::output::LinkId;
 use crate::sealing::KeyringTree;
 use crate::{
-    Attestation, Call, CallId, Claim, Hello, Incarnation, LogIndex, Millis, Pseudonym, State,
-    encoded_bytes,
+    Attestation, Call, CallId, Claim, Hello, Incarnation, LogIndex, Millis, Pseudonym, SiteId,
+    State, encoded_bytes,
 };
 
 /// A site's calls are turned away once this many wait, or this many bytes of them.
@@ -31,6 +31,8 @@ pub(super) struct Session {
     pub(super) attesting: BTreeSet<(Claim, Pseudonym)>,
     /// The size of the last head sent; zero before the welcome.
     pub(super) told: LogIndex,
+    /// The last [`ToSite::Awaiting`](crate::ToSite::Awaiting) sent.
+    pub(super) told_awaited: Vec<SiteId>,
 }
 
 impl Session {
@@ -45,6 +47,7 @@ impl Session {
             keyring: None,
             attesting: BTreeSet::new(),
             told: 0,
+            told_awaited: Vec::new(),
         }
     }
 

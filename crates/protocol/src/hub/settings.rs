@@ -17,7 +17,8 @@ pub struct Settings {
     pub genesis: Genesis,
     /// The hub's identity key.
     pub signer: Signer,
-    /// Whether the hub's disk is empty or a copy, so that its ledger may well lack entries.
+    /// Whether the hub's disk is a copy, and no other hub has checked its ledger, which may
+    /// therefore well lack entries.
     pub restored: bool,
     /// The key of all hubs.
     pub receipt_key: ReceiptKey,

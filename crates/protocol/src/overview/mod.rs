@@ -68,6 +68,10 @@ pub struct Standing {
     pub slot: Slot,
     /// How many erasures wait for it.
     pub owed: u64,
+    /// Whether the ledger is sure to have its whole roster.
+    pub roster_known: bool,
+    /// Whether it is unsure only because the site has not been heard since a cold start.
+    pub unheard: bool,
 }
 
 /// The erasures that completed in one period.
@@ -154,6 +158,8 @@ impl<'a> Overview<'a> {
                 patients: member.roster.len() as u64 - state.erasures().count_at(site),
                 slot: member.slot,
                 owed: owed.len() as u64,
+                roster_known: state.knows_roster(site),
+                unheard: state.erasures().is_unheard(site),
             });
             blocked_by_site.extend((away || member.removed).then_some(owed));
         }

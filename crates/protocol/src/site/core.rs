@@ -1,6 +1,6 @@
 //! What outlives a session: the saved memory, the lease, and the client requests that still wait.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ed25519_dalek::VerifyingKey;
@@ -42,6 +42,8 @@ pub(super) struct Core {
     pub(super) last_batch: u64,
     /// Set while an operator's consent to a recovery stands, with the sites not to wait for.
     pub(super) recovery: Option<Vec<SiteId>>,
+    /// Patients whom the ledger would not put back on the roster, because they are erased.
+    pub(super) erased_strays: BTreeSet<Pseudonym>,
     /// Whether the disk that the process started with has been purged of everyone erased since.
     pub(super) caught_up: bool,
     pub(super) records_missing: bool,

@@ -2,25 +2,38 @@
 
 use std::sync::Arc;
 
-use tamsin_transparency::{Hash, verify_consistency};
+use tamsin_transparency::{Hash, Head, verify_consistency};
 
 use super::core::Core;
 use super::interface::{Trouble, Verdict};
-use crate::{Receipt, SignedHead, Welcome};
+use crate::{Endorsement, Receipt, SignedHead, Welcome};
 
 /// The ledger as one session shows it.
 pub(super) struct History {
     pub(super) head: SignedHead,
     /// Whether `head` extends the site's own. While it does not, the site holds on to its own.
     consistent: bool,
+    /// Whether the site accepted this history earlier, and its disk has gone back since.
+    endorsed: bool,
 }
 
-fn extends(old: Option<SignedHead>, new: SignedHead, proof: &[Hash]) -> bool {
-    old.is_none_or(|SignedHead { head: old, .. }| {
+fn extends(old: Option<Head>, new: SignedHead, proof: &[Hash]) -> bool {
+    old.is_none_or(|old| {
         old.watermark <= new.head.watermark
             && old.epoch <= new.head.epoch
             && verify_consistency(old.size, old.root, new.head.size, new.head.root, proof)
     })
+}
+
+/// Whether the welcome continues a head that this site endorsed, in a later epoch than it
+/// remembers. The hub's word would not do, since it could then fork any site unnoticed.
+fn is_endorsed(core: &Core, welcome: &Welcome) -> bool {
+    let (Some((shown, proof)), Some(own)) = (&welcome.endorsement, core.memory.head) else {
+        return false;
+    };
+    *shown == Endorsement::sign(shown.head, &core.settings.origin, &core.settings.signer)
+        && own.head.epoch < shown.head.epoch
+        && extends(Some(shown.head), welcome.head, proof)
 }
 
 impl History {
@@ -30,15 +43,18 @@ impl History {
         welcome: &Welcome,
         receipts: Vec<Receipt>,
     ) -> Verdict<Self> {
-        let consistent = extends(core.memory.head, welcome.head, &welcome.proof);
+        let own = core.memory.head.map(|signed| signed.head);
+        let consistent = extends(own, welcome.head, &welcome.proof);
+        let endorsed = is_endorsed(core, welcome);
         // The hospitals' decisions stand in any history, so they can be taken in first.
         core.configure(Arc::clone(&welcome.configuration))?;
-        if !(consistent || core.recovery.is_some() || core.is_removed()) {
+        if !(consistent || endorsed || core.recovery.is_some() || core.is_removed()) {
             return Err(Some(Trouble::Forked));
         }
         let mut history = Self {
             head: welcome.head,
             consistent,
+            endorsed,
         };
         history.accept(core, welcome.head);
         let mut notes = core.enrol(welcome.roster.iter().map(|&(pseudonym, _)| pseudonym));
@@ -52,15 +68,27 @@ impl History {
     }
 
     pub(super) fn extend(&mut self, core: &mut Core, head: SignedHead, proof: &[Hash]) -> Verdict {
-        if !extends(Some(self.head), head, proof) {
+        if !extends(Some(self.head.head), head, proof) {
             return Err(Some(Trouble::Forked));
         }
         self.accept(core, head);
         Ok(())
     }
 
-    /// Lets go of the lost history, now that this one has all that the site remembered of it.
+    /// The site's acceptance of this history, if it comes after a loss. A member is in a session
+    /// only with a history that it accepts.
+    pub(super) fn endorsement(&self, core: &Core) -> Option<Endorsement> {
+        let (head, settings) = (self.head.head, &core.settings);
+        (head.epoch > 0 && !core.is_removed())
+            .then(|| Endorsement::sign(head, &settings.origin, &settings.signer))
+    }
+
+    /// Lets go of the lost history, now that this one has all that the site remembered of it, if an
+    /// operator has consented now or earlier.
     pub(super) fn adopt(&mut self, core: &mut Core) {
+        if core.recovery.take().is_none() && !self.endorsed {
+            return;
+        }
         self.consistent = true;
         self.accept(core, self.head);
         core.save(Vec::new());

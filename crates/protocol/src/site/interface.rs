@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use itertools::Itertools;
+
 use super::memory::Note;
 #[cfg(doc)]
 use super::{Memory, Site};
@@ -162,6 +164,13 @@ pub enum Trouble {
         number = .0.0
     )]
     Renumbered(SiteId),
+    /// The ledger was taken from a copy, and these members may know what it lacks.
+    #[error(
+        "the hubs were restored from a copy, and wait to hear from {names}; start what is down, or \
+         else go on with `tamsin recover --without {names}`",
+        names = .0.iter().join(",")
+    )]
+    Awaiting(Vec<SiteId>),
     /// Another site found the ledger rolled back.
     #[error("the ledger was rolled back, and waits for every site to vouch; see `tamsin recover`")]
     Halted,

@@ -79,6 +79,7 @@ impl Site {
             last_call: 0,
             last_batch: 0,
             recovery: None,
+            erased_strays: BTreeSet::new(),
             caught_up: false,
             records_missing: false,
             hubs_voting: 0,
@@ -134,6 +135,11 @@ impl Site {
             ) => {
                 let core = &mut self.core;
                 return (core.serving).renew(&mut core.outputs, now, asked_at, watermark);
+            }
+            (Link::Greeted(_), ToSite::Awaiting(sites)) => {
+                self.core.withdraw();
+                self.core.trouble = Some(Trouble::Awaiting(sites));
+                return;
             }
             (Link::Greeted(_), ToSite::Diverged) => Err(Some(Trouble::Diverged)),
             (Link::Greeted(_), ToSite::Renumbered(site)) => Err(Some(Trouble::Renumbered(site))),
@@ -365,7 +371,8 @@ impl Core {
             .chain(&self.memory.roster)
             .copied()
             .collect();
-        let strays: Vec<Pseudonym> = known.difference(&listed).copied().collect();
+        let (erased, strays): (Vec<Pseudonym>, Vec<_>) = (known.difference(&listed))
+            .partition(|stray| welcome.vouched && self.erased_strays.contains(stray));
         let (site, secret) = (self.settings.incarnation.site, self.settings.secret);
         let (holdings, mut catch_up) =
             Holdings::reconcile(site, secret, &welcome.roster, on_disk, &self.memory.losses);
@@ -391,6 +398,8 @@ impl Core {
             self.losses_saved = false;
             self.save_losses(disk);
             catch_up.to_erase.extend(strays);
+            self.holdings.refuse(&erased);
+            catch_up.to_erase.extend(erased);
             Link::Open(Box::new(Session::open(
                 self, history, welcome, catch_up, disk,
             )))

@@ -10,7 +10,9 @@ use super::core::Core;
 use super::history::History;
 use super::interface::{Output, Trouble, Verdict};
 use crate::hub::CALL_PATIENTS_MAX;
-use crate::{Call, CallId, Commitment, Pseudonym, Receipt, Reply, ToHub, ToSite, Welcome};
+use crate::{
+    Call, CallId, Commitment, Endorsement, Pseudonym, Receipt, Reply, ToHub, ToSite, Welcome,
+};
 
 enum Step {
     /// Waiting for the saved requests.
@@ -28,6 +30,7 @@ pub(super) struct Recovery {
     /// As the ledger has it, or will once the call in flight is done.
     roster: Roster,
     /// What is yet to be restored.
+    endorsement: Option<Endorsement>,
     patients: Vec<Pseudonym>,
     requests: Vec<Receipt>,
     step: Step,
@@ -54,6 +57,7 @@ impl Recovery {
         let (halted, requests) = (welcome.halted, Vec::new());
         core.outputs.push(Output::Recall);
         Self {
+            endorsement: history.endorsement(core),
             history,
             halted,
             roster,
@@ -81,12 +85,14 @@ impl Recovery {
                 self.call_next(core)
             }
             (ToSite::Reply(id, Reply::Done), &Step::Vouching(call)) if id == call => {
-                if core.recovery.take().is_some() {
-                    self.history.adopt(core);
-                }
+                self.history.adopt(core);
                 self.step = Step::Vouched;
                 // The next welcome says what the site owes now.
                 return if self.halted { Ok(()) } else { Err(None) };
+            }
+            (ToSite::Reply(_, Reply::Erased(pseudonyms)), _) => {
+                core.erased_strays.extend(pseudonyms);
+                return Err(None);
             }
             (ToSite::Reply(_, Reply::Unavailable(reason)), _) => {
                 return Err(Some(Trouble::Unrestored(reason)));
@@ -101,7 +107,9 @@ impl Recovery {
     fn call_next(&mut self, core: &mut Core) {
         let (id, settings) = (core.next_call(), &core.settings);
         self.step = Step::Restoring(id);
-        let call = if !self.requests.is_empty() {
+        let call = if let Some(endorsement) = self.endorsement.take() {
+            Call::Endorse(endorsement)
+        } else if !self.requests.is_empty() {
             Call::RestoreRequests(take_some(&mut self.requests))
         } else if !self.patients.is_empty() {
             let pseudonyms = take_some(&mut self.patients);

@@ -191,6 +191,7 @@ impl Session {
             ToSite::Greeting
             | ToSite::Renewal { .. }
             | ToSite::Welcome(_)
+            | ToSite::Awaiting(_)
             | ToSite::Diverged
             | ToSite::Renumbered(_)
             | ToSite::Decision(_) => {

@@ -101,6 +101,9 @@ pub struct Erasures {
     /// The sites whose rosters may lack somebody. Each counts as a holder of everyone, so nothing
     /// completes.
     unknown_rosters: BTreeSet<SiteId>,
+    /// Those of them that were merely not heard after a cold start, each with how many erasures had
+    /// been assigned by then. Those gained no holder in any lost entry, so they do not wait.
+    unheard: BTreeMap<SiteId, usize>,
     /// For each erasure that has holders and awaits a fence, how many slots stand in its way.
     tainted_slots: BTreeMap<usize, u16>,
     /// Cleared but not fenced, oldest first.
@@ -194,10 +197,26 @@ impl Erasures {
 
     pub(super) fn doubt_roster(&mut self, site: SiteId) {
         self.unknown_rosters.insert(site);
+        self.unheard.remove(&site);
+    }
+
+    /// A survey has not heard `site`.
+    pub(super) fn miss(&mut self, site: SiteId) {
+        if self.unknown_rosters.insert(site) {
+            self.unheard.insert(site, self.assigned);
+        }
+    }
+
+    /// Ends a doubt that has no other ground than that `site` was not heard.
+    pub(super) fn hear(&mut self, log_index: LogIndex, site: SiteId) {
+        if self.is_unheard(site) {
+            self.trust_roster(log_index, site);
+        }
     }
 
     pub(super) fn trust_roster(&mut self, log_index: LogIndex, site: SiteId) {
-        if self.unknown_rosters.remove(&site) && self.unknown_rosters.is_empty() {
+        self.unheard.remove(&site);
+        if self.unknown_rosters.remove(&site) && self.unknown_rosters.len() == self.unheard.len() {
             self.complete_if_done(log_index, &self.open | &self.open_linked);
         }
     }
@@ -376,8 +395,25 @@ impl Erasures {
         let (pseudonym, erasure) = self.all[index];
         let fenced = erasure.fenced != 0 && !self.tainted_slots.contains_key(&index);
         let retrained =
-            self.unknown_rosters.is_empty() && self.waiting_for(pseudonym).next().is_none();
+            self.unknown_at(index).next().is_none() && self.waiting_for(pseudonym).next().is_none();
         fenced && retrained && !self.persons.unresolved().contains(&index)
+    }
+
+    /// The sites that may hold the identifier at `index`, though their rosters lack it.
+    fn unknown_at(&self, index: usize) -> impl Iterator<Item = SiteId> {
+        let unknown = self.unknown_rosters.iter().copied();
+        unknown.filter(move |site| self.unheard.get(site).is_none_or(|&first| first <= index))
+    }
+
+    /// The same for any identifier of the person whom `pseudonym` was erased with.
+    pub(super) fn unknown_holders(&self, pseudonym: Pseudonym) -> impl Iterator<Item = SiteId> {
+        let newest = self.member_indexes(pseudonym).max();
+        newest.into_iter().flat_map(|index| self.unknown_at(index))
+    }
+
+    /// Whether the roster of `site` is unknown only because a survey has not heard it.
+    pub fn is_unheard(&self, site: SiteId) -> bool {
+        self.unheard.contains_key(&site)
     }
 
     fn index_of(&self, pseudonym: Pseudonym) -> usize {
@@ -414,7 +450,8 @@ impl Erasures {
 
     /// Those of [`Self::open_indexes`] that wait for `site`.
     pub(crate) fn owed_indexes(&self, site: SiteId) -> Cow<'_, BTreeSet<usize>> {
-        if self.unknown_rosters.contains(&site) {
+        let first_unknown = self.unheard.get(&site);
+        if self.unknown_rosters.contains(&site) && first_unknown.is_none() {
             return Cow::Borrowed(&self.open);
         }
         let owed = self
@@ -423,7 +460,9 @@ impl Erasures {
             .into_iter()
             .flat_map(|pending| &pending.owed);
         let waiting = self.persons.dependents(owed.copied()).into_iter();
-        Cow::Owned(waiting.filter(|index| self.open.contains(index)).collect())
+        let waiting = waiting.filter(|index| self.open.contains(index));
+        let unknown = (first_unknown.into_iter()).flat_map(|&first| self.open.range(first..));
+        Cow::Owned(waiting.chain(unknown.copied()).collect())
     }
 
     /// The erasures that name `site`, and that it has not attested.
@@ -436,7 +475,7 @@ impl Erasures {
     }
 
     /// The sites that have not vouched for their rosters: since the founding, or since the ledger
-    /// lost entries.
+    /// lost entries. Also those that have not been heard since a cold start.
     pub fn unknown_rosters(&self) -> &BTreeSet<SiteId> {
         &self.unknown_rosters
     }

@@ -7,7 +7,7 @@ use tamsin_transparency::Roster;
 
 use super::timeline::as_of;
 use crate::trail::TrailMark;
-use crate::{Commitment, Digest, LogIndex, SiteId, Slot};
+use crate::{Commitment, Digest, Endorsement, LogIndex, SiteId, Slot};
 
 /// What the ledger knows of one site.
 #[derive(Clone, Serialize, Deserialize)]
@@ -29,6 +29,8 @@ pub struct Member {
     pub contributions: Vector<(LogIndex, Option<Digest>)>,
     /// How far its audit trail had come when it last said so.
     pub trail: TrailMark,
+    /// Its acceptance of the latest epoch that it has recovered into.
+    pub endorsement: Option<Endorsement>,
 }
 
 impl Member {

@@ -72,6 +72,7 @@ impl State {
             slot,
             contributions: Vector::default(),
             trail: Default::default(),
+            endorsement: None,
         });
         SiteId(self.members.len() as u16)
     }
@@ -125,10 +126,11 @@ impl Application {
         };
         let site = state.site_of(key.as_bytes());
         match site {
+            Some(site) if !state.belongs(site) => Err(Denial::Removed(site)),
             _ if (governance.user_of(&self.ticket)).is_some_and(|user| Some(user) != site) => {
                 Err(Denial::Used)
             }
-            Some(site) if !state.belongs(site) || !is_newcomer(site) => Err(Denial::Used),
+            Some(site) if !is_newcomer(site) => Err(Denial::Used),
             Some(site) if gives_other_ids(site) => Err(Denial::AdmittedWithOtherIds(site)),
             Some(_) => Ok(admission),
             None if wall_ms >= invited.expires_ms => Err(Denial::Expired),
@@ -137,7 +139,7 @@ impl Application {
             None if governance.decisions().any(lacks_room) => Err(Denial::NoRoom),
             None if succession_has_changed => Err(Denial::SuccessionChanged),
             // A member whose roster is in doubt may know of a newcomer who has the next number.
-            None => match state.member_in_doubt() {
+            None => match state.members_in_doubt().next() {
                 Some(member) => Err(Denial::RosterInDoubt(member)),
                 None => Ok(admission),
             },

@@ -40,6 +40,15 @@ use crate::{
     SlotChange, TrainingPlans,
 };
 
+/// Why a leader listens to the members before it acts.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+enum Survey {
+    /// See [`Event::Survey`].
+    Cold,
+    /// See [`Event::Restored`].
+    Restored,
+}
+
 /// The fold of the ledger. A clone shares almost all of its memory.
 ///
 /// Hubs keep snapshots of it: a change to any field needs a new format number there.
@@ -72,6 +81,8 @@ pub struct State {
     epochs: Vector<(LogIndex, u32)>,
     /// During a halt, the sites that it still waits for.
     halt: Option<BTreeSet<SiteId>>,
+    /// The survey that a leader has begun, and that whoever leads must finish.
+    survey: Option<Survey>,
     tree: Tree,
     times_ms: Vector<u64>,
     /// Each log index at which [`Header::rosters`] changed, and to what.
@@ -107,6 +118,7 @@ impl State {
             fenced_watermark: 0,
             epochs: Vector::default(),
             halt: None,
+            survey: None,
             tree: Tree::default(),
             times_ms: Vector::default(),
             rosters_roots: Vector::default(),
@@ -234,7 +246,7 @@ impl State {
             }
             Event::Reconfigure { site, change } => self.reconfigure(*site, change),
             Event::Admit(admission) => _ = self.record(&Record::Admission(admission.clone())),
-            Event::Enact(ballot) => self.enact(ballot),
+            Event::Enact(ballot) => self.enact(log_index, ballot),
             Event::Halt { epoch } => self.halt(log_index, *epoch),
             Event::Reinstate(configuration) => self.reinstate(configuration),
             Event::Doubt { site } => self.erasures.doubt_roster(*site),
@@ -242,6 +254,13 @@ impl State {
             Event::Excuse { site } => self.excuse(*site),
             Event::Resume => self.resume(log_index),
             Event::MarkTrail { site, mark } => self.member_mut(*site).trail = *mark,
+            Event::Survey => self.survey = self.survey.or(Some(Survey::Cold)),
+            Event::Restored => self.survey = Some(Survey::Restored),
+            Event::Surveyed { unheard } => self.end_survey(unheard),
+            Event::Heard { site } => self.erasures.hear(log_index, *site),
+            Event::Endorse { site, endorsement } => {
+                self.member_mut(*site).endorsement = Some(*endorsement);
+            }
         }
     }
 

@@ -3,7 +3,7 @@
 use super::State;
 use super::member::Invited;
 use crate::governance::{Attachment, Ballot, Change, Governance, OpenProposal, Record};
-use crate::{ConfigChange, Digest, SiteId};
+use crate::{ConfigChange, Digest, LogIndex, SiteId};
 
 impl State {
     pub(super) fn reconfigure(&mut self, by: SiteId, change: &ConfigChange) {
@@ -21,11 +21,15 @@ impl State {
         }
     }
 
-    pub(super) fn enact(&mut self, ballot: &Ballot) {
+    pub(super) fn enact(&mut self, log_index: LogIndex, ballot: &Ballot) {
         let proposal = &ballot.proposal;
         let open = self.proposals.remove(&proposal.id(self.origin()));
         if !self.record(&Record::Decision(ballot.clone())) {
             return;
+        }
+        if let Change::Remove(site) = proposal.change {
+            // It may be gone for good, and nothing has shown a loss. The voters were told.
+            self.erasures.hear(log_index, site);
         }
         let attached = match (&proposal.change, open.map(|open| open.attachment)) {
             (_, Some(Attachment::Plan(plan))) => Some(plan),

@@ -4,20 +4,29 @@
 //! hub, so anyone may show it. The *requests* come from members, and the halt lasts until all have
 //! vouched or been excused. A *roster* can come only from its own site; until it has, that site may
 //! hold anyone, and no erasure completes.
+//!
+//! Only a site can show a loss, so every cold start begins with a *survey* of the members.
 
 use std::collections::BTreeSet;
 
-use super::State;
 use super::timeline::as_of;
+use super::{State, Survey};
 use crate::governance::Governance;
 use crate::systems::{Declaration, Meaning};
 use crate::{ConfigChange, Configuration, Event, LogIndex, SiteId, TrainingPlans};
 
 impl State {
+    pub(super) fn end_survey(&mut self, unheard: &[SiteId]) {
+        self.survey = None;
+        unheard.iter().for_each(|&site| self.erasures.miss(site));
+    }
+
     pub(super) fn halt(&mut self, log_index: LogIndex, epoch: u32) {
         assert!(epoch > self.epoch(), "an epoch never recurs in one history");
         self.epochs.push_back((log_index, epoch));
         self.halt = Some(BTreeSet::new());
+        // The halt takes over the wait for every member, and operators can excuse some from that.
+        self.survey = self.survey.and(Some(Survey::Cold));
         // A site that was removed before the lost entries enrolled nobody in them.
         let members: Vec<SiteId> = self
             .members()
@@ -131,16 +140,27 @@ impl State {
         !self.erasures.unknown_rosters().contains(&site)
     }
 
-    /// A member that has yet to vouch for its roster. A removed hospital does not count, because it
-    /// may be gone for good.
-    pub(crate) fn member_in_doubt(&self) -> Option<SiteId> {
-        let mut doubted = self.erasures.unknown_rosters().iter().copied();
-        doubted.find(|&site| self.belongs(site))
+    /// The members that may know more than the ledger: those not heard since a cold start, those
+    /// that a recovery waits for or left out, and founders that have never started. A removed
+    /// hospital does not count, because it may be gone for good.
+    pub fn members_in_doubt(&self) -> impl Iterator<Item = SiteId> {
+        let doubted = self.erasures.unknown_rosters().iter().copied();
+        doubted.filter(|&site| self.belongs(site))
     }
 
     /// Whether a member that a recovery went on without is still away.
     pub(crate) fn lacks_a_member(&self) -> bool {
-        self.epoch() > 0 && self.member_in_doubt().is_some()
+        self.epoch() > 0 && (self.members_in_doubt()).any(|site| !self.erasures.is_unheard(site))
+    }
+
+    /// Whether the members have yet to be listened to, after a cold start.
+    pub fn is_surveying(&self) -> bool {
+        self.survey.is_some()
+    }
+
+    /// Whether that survey must hear every member, because the ledger was taken from a copy.
+    pub fn is_restored(&self) -> bool {
+        self.survey == Some(Survey::Restored)
     }
 
     /// Zero, until the ledger is first found to have lost entries.

@@ -28,8 +28,8 @@ impl State {
         let erasures = &self.erasures;
         let (erasure, stage) = (erasures.get(pseudonym)?, erasures.stage(pseudonym)?);
         let (person, is_open) = (erasures.members(pseudonym), stage < Stage::Complete);
-        let unknown = erasures.unknown_rosters().iter().filter(|_| is_open);
-        let unknown: Vec<SiteId> = unknown.copied().collect();
+        let unknown = erasures.unknown_holders(pseudonym).filter(|_| is_open);
+        let unknown: Vec<SiteId> = unknown.collect();
         let holders = (person.clone()).flat_map(|&(member, _)| erasures.waiting_for(member));
         let waiting_for: Vec<SiteId> = holders.chain(unknown.clone()).sorted().dedup().collect();
         assert!(

@@ -109,8 +109,21 @@ fn a_bookmark_skips_nothing_when_its_erasure_opens_again_and_regains_its_place()
     let mut script = Script::new();
     script.call(HOLDER, Call::erase([ALIAS, UNHELD]));
     let (_, bookmark) = read(&script, Feed::Complete, None);
+    // Only a site whose roster is in doubt can turn out to hold the erased.
+    script.entries.push(Entry {
+        time_ms: script.now,
+        events: vec![Event::Doubt {
+            site: SiteId(HOLDER),
+        }],
+    });
+    let mut script = Script::started(2, &script.entries, false);
+    script.hello(HOLDER, 0, None);
+    script.hello(BYSTANDER, 0, None);
     script.restore(HOLDER, ALIAS);
     script.restore(HOLDER, UNHELD);
+    let excused = Vec::new();
+    script.call(HOLDER, Call::Vouch { excused });
+    script.offer(BYSTANDER, 0, "without");
     script.call(HOLDER, Call::erase([STRANGER]));
     script.retrain(HOLDER);
     script.purge(HOLDER, UNHELD);

@@ -375,6 +375,8 @@ fn a_new_leader_welcomes_large_rosters_a_write_apart_and_renews_the_leases_of_th
         script.hub.connect(site.into(), key(site).verifying_key());
         script.hub.receive(0, site.into(), ToHub::Hello(hello));
     }
+    script.write_once();
+    assert!(!script.hub.state().is_surveying());
     for turn in sites {
         script.said.clear();
         for site in sites {

@@ -51,16 +51,7 @@ impl Victim {
 
     fn welcome(&mut self, script: &Script, shown: Configuration) -> Option<Trouble> {
         self.site.greeted();
-        self.hear(ToSite::Welcome(Box::new(Welcome {
-            head: script.head(99),
-            proof: Vec::new(),
-            halted: false,
-            vouched: true,
-            lease_ms: LEASE_MS,
-            configuration: signed(shown),
-            last_erasure: 0,
-            roster: Vec::new(),
-        })))
+        self.hear(ToSite::Welcome(Box::new(welcome(script, shown))))
     }
 
     fn hear(&mut self, message: ToSite) -> Option<Trouble> {
@@ -73,6 +64,20 @@ impl Victim {
             }
         }
         self.site.trouble().cloned()
+    }
+}
+
+fn welcome(script: &Script, shown: Configuration) -> Welcome {
+    Welcome {
+        head: script.head(99),
+        proof: Vec::new(),
+        halted: false,
+        vouched: true,
+        lease_ms: LEASE_MS,
+        configuration: signed(shown),
+        last_erasure: 0,
+        roster: Vec::new(),
+        endorsement: None,
     }
 }
 
@@ -218,4 +223,68 @@ fn what_a_removed_hospital_approved_counts_only_if_the_sites_own_operator_says_s
     assert_eq!(victim.welcome(&script, shown.clone()), None);
     assert_eq!(victim.trains, Some(shown.plans));
     assert!(victim.site.membership().is_removed(SiteId(3)));
+}
+
+#[test]
+fn a_fork_needs_the_sites_own_endorsement_of_a_later_epoch() {
+    let lost = Script::new();
+    let (mut script, memory) = (Script::started(2, &[], false), lost.memory(VICTIM));
+    let before_the_halt = script.hub.state().head();
+    script.show(memory.clone());
+    let (after_the_halt, mut elsewhere) = (script.hub.state().head(), lost.hub.state().head());
+    elsewhere.epoch = 1;
+    let verdict = |head: tamsin_transparency::Head, signer| {
+        let signer: Signer = Box::new(key(signer));
+        let size = script.hub.state().last_index();
+        let proof = (script.hub.state().tree()).consistency(head.size.min(size), size);
+        let saved = Memory {
+            head: memory.head,
+            ..Memory::default()
+        };
+        let mut victim = Victim::start(&script, saved);
+        victim.site.greeted();
+        victim.hear(ToSite::Welcome(Box::new(Welcome {
+            endorsement: Some((Endorsement::sign(head, "test", &signer), proof)),
+            ..welcome(&script, truth(&script))
+        })))
+    };
+    assert_eq!(verdict(after_the_halt, VICTIM), None);
+    for (head, signer) in [
+        (after_the_halt, 99),
+        (before_the_halt, VICTIM),
+        (elsewhere, VICTIM),
+    ] {
+        assert_eq!(verdict(head, signer), Some(Trouble::Forked));
+    }
+}
+
+#[test]
+fn a_site_purges_the_patients_whom_the_ledger_will_not_take_back() {
+    let script = Script::founded(2);
+    let saved = Memory {
+        roster: [PATIENT].into(),
+        ..Memory::default()
+    };
+    let mut site = Victim::start(&script, saved).site;
+    let begin = |site: &mut Site| {
+        site.greeted();
+        let welcome = ToSite::Welcome(Box::new(welcome(&script, truth(&script))));
+        site.receive(0, welcome, &Empty);
+    };
+    begin(&mut site);
+    site.recalled(Vec::new());
+    let call = site
+        .take_outputs()
+        .into_iter()
+        .find_map(|output| match output {
+            Output::Send(ToHub::Call(id, Call::RestoreRoster { .. })) => Some(id),
+            _ => None,
+        });
+    let refusal = ToSite::Reply(call.unwrap(), Reply::Erased(vec![PATIENT]));
+    site.receive(0, refusal, &Empty);
+    begin(&mut site);
+    assert!(site.is_connected());
+    assert!(site.take_outputs().iter().any(
+        |output| matches!(output, Output::Erase { pseudonyms, .. } if *pseudonyms == [PATIENT])
+    ));
 }

@@ -79,10 +79,15 @@ fn a_founder_that_has_never_been_heard_may_hold_anyone() {
 
 #[test]
 fn a_complete_erasure_opens_again_when_a_holder_turns_up() {
-    let mut script = Script::founded(2);
+    // The holder's disk was empty when it vouched, and a backup of it is found later.
+    let (mut script, memory) = recovered_without_the_holder();
+    script.hello(HOLDER, 0, None);
+    vouch(&mut script, HOLDER, &[]);
     script.erase();
     assert_eq!(script.stage(), Stage::Complete);
+    script.show(memory);
     script.restore(HOLDER, PATIENT);
+    vouch(&mut script, HOLDER, &[]);
     assert_eq!(script.stage(), Stage::Fenced);
     assert_eq!(script.hub.overview(script.now, 0).backlog().complete, 0);
     script.attest(HOLDER);
@@ -94,6 +99,22 @@ fn a_complete_erasure_opens_again_when_a_holder_turns_up() {
         ),
         (Stage::Complete, 1)
     );
+}
+
+#[test]
+fn a_member_whose_roster_is_known_cannot_open_an_erasure_again() {
+    let (mut recovered, memory) = recovered_without_the_holder();
+    recovered.show(memory);
+    vouch(&mut recovered, HOLDER, &[]);
+    for mut script in [Script::founded(2), recovered] {
+        script.erase();
+        let reply = script.restore(BYSTANDER, PATIENT);
+        assert_eq!(reply, Some(Reply::Erased(vec![PATIENT])));
+        assert_eq!(script.stage(), Stage::Complete);
+        // A site that has lost only its notes can still put its patients back.
+        let reply = script.restore(BYSTANDER, Pseudonym([8; 16]));
+        assert_eq!(reply, Some(Reply::Done));
+    }
 }
 
 #[test]
@@ -197,18 +218,6 @@ fn the_requests_of_a_removed_hospital_pass_to_the_members() {
         _ => false,
     });
     assert_eq!(Vec::from_iter(heirs.map(|&(site, _)| site)), [HOLDER, 3]);
-}
-
-#[test]
-fn a_hub_that_knows_its_disk_for_a_copy_waits_for_the_sites_that_it_has_not_heard() {
-    let backup = Script::founded(2).entries;
-    for (restored, stage) in [(true, Stage::Fenced), (false, Stage::Complete)] {
-        let mut script = Script::started(2, &backup, restored);
-        script.hello(BYSTANDER, 0, None);
-        script.pass(LEASE_MS + 500, &[]);
-        script.erase();
-        assert_eq!(script.stage(), stage);
-    }
 }
 
 /// The requests that come with the welcome of a site that has seen the newest head.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
-use tamsin_client::shapes::{Network, Presence, Recovery};
+use tamsin_client::shapes::{Network, Presence, Recovery, RosterState, SiteOverview};
 use tamsin_client::{Client, Method, eventually, retry};
 use tamsin_protocol::{Digest, SiteId};
 
@@ -68,47 +68,62 @@ pub async fn run(args: Args) -> Result<()> {
         }
     }
     // A removed hospital need not take part, but only a recovered ledger can say which those are.
-    let mut waited = Ok(());
+    let (mut waited, mut overviews) = (Ok(()), None);
     for site in reached {
-        match eventually(site.name(), args.wait, || removed_once_recovered(site)).await {
-            Ok(removed) => {
-                unreached.retain(|(site, _)| !removed.iter().any(|name| name == site.name()))
-            }
+        match eventually(site.name(), args.wait, || sites_once_recovered(site)).await {
+            Ok(sites) => overviews = sites.or(overviews),
             Err(error) => {
                 waited = Err(error);
                 break;
             }
         }
     }
+    let removed = (overviews.iter().flatten()).filter(|it| it.state == Presence::Removed);
+    unreached.retain(|(site, _)| !removed.clone().any(|it| it.site == site.name()));
     if let Some((_, error)) = unreached.into_iter().next() {
         return Err(error);
     }
     waited.context(Exit::TryAgain(
         "the recovery still waits for a site or for the hubs".into(),
     ))?;
-    println!("The ledger is whole, and has every request that the sites remember.");
+    let verdict = overviews.as_deref().map(verdict);
+    println!(
+        "{}",
+        verdict
+            .as_deref()
+            .unwrap_or("This hospital has done its part.")
+    );
     Ok(())
 }
 
-/// The hospitals that have been removed, as far as `site` may know. It fails until `site` has
-/// recovered.
-async fn removed_once_recovered(site: &Client) -> Result<Vec<String>> {
+/// Another hospital may have left a site out, so this goes by the ledger and not by the arguments.
+fn verdict(sites: &[SiteOverview]) -> String {
+    let lacking = sites.iter().filter(|it| it.roster != RosterState::Known);
+    let lacking: Vec<&str> = lacking.map(|it| it.site.as_str()).collect();
+    if lacking.is_empty() {
+        return "The ledger is whole, and has every request that the sites remember.".into();
+    }
+    format!(
+        "The ledger goes on without {}. Requests that no other site remembers are missing, and no \
+         new erasure completes, until each has been started and has run `tamsin recover`.",
+        lacking.join(", ")
+    )
+}
+
+/// Every site, unless `site` has been removed and may not ask. It fails until `site` has recovered.
+async fn sites_once_recovered(site: &Client) -> Result<Option<Vec<SiteOverview>>> {
     // A halted ledger answers no question.
     let sites = match site.get::<Network>("/v1/network").await {
         Err(tamsin_client::Error::Refused { problem, .. })
             if problem.kind.ends_with(":removed") =>
         {
-            Vec::new()
+            None
         }
-        answered => answered?.sites,
+        answered => Some(answered?.sites),
     };
     ensure!(
         site.status().await?.leader.is_some(),
         "it is not in session with a hub"
     );
-    Ok(sites
-        .into_iter()
-        .filter(|site| site.state == Presence::Removed)
-        .map(|site| site.site)
-        .collect())
+    Ok(sites)
 }

@@ -2,6 +2,7 @@
 
 use anyhow::{Result, ensure};
 use tamsin_client::retry;
+use tamsin_client::shapes::{Network, RosterState};
 use tamsin_protocol::SiteId;
 
 use super::proposals::made;
@@ -38,11 +39,25 @@ pub async fn run(
         json,
     }: Args,
 ) -> Result<()> {
+    let site = target.site().await?;
+    let network = retry(PATIENCE, || site.get::<Network>("/v1/network")).await;
+    let sites = network.map_or(Vec::new(), |network| network.sites);
+    let leaving = sites.iter().find(|it| it.site == hospital.to_string());
+    match leaving.map(|it| it.roster) {
+        Some(RosterState::Unconfirmed) => eprintln!(
+            "{hospital} has not been heard since the hubs started, so its roster is unconfirmed. \
+             Remove it only if no hub's disk was rolled back: erasures will stop waiting for it."
+        ),
+        Some(RosterState::Unknown) => eprintln!(
+            "The roster of {hospital} is unknown. Even once it is removed, no erasure completes \
+             until it has given that back."
+        ),
+        Some(RosterState::Known) | None => {}
+    }
     ensure!(
         yes,
         "this removes {hospital} for good; add --yes if you mean it"
     );
-    let site = target.site().await?;
     made(retry(PATIENCE, || site.remove(hospital)).await?, json)?;
     if json {
         println!("{}", serde_json::json!({"removed": hospital.to_string()}));

@@ -6,7 +6,8 @@ use anyhow::Result;
 use futures_util::future::join_all;
 use serde_json::json;
 use tamsin_client::shapes::{
-    DEADLINE_MS, ErasurePage, Network, Outcome, Presence, SiteOverview, Status, hospital_label,
+    DEADLINE_MS, ErasurePage, Network, Outcome, Presence, RosterState, SiteOverview, Status,
+    hospital_label,
 };
 use tamsin_client::{Client, Error};
 
@@ -21,7 +22,7 @@ const AT_RISK_MS: u64 = DEADLINE_MS * 2 / 3;
 /// Say whether anything is late, and why
 ///
 /// Exits with 4 if an erasure is overdue, near its deadline or waiting for a hospital that is away,
-/// or if a site that was asked is in trouble, leaves members out or has drafts that wait for approval.
+/// if the ledger is unsure whom a hospital holds, or if a site that was asked is in trouble, leaves members out or has drafts that wait for approval.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -120,9 +121,15 @@ fn network_concerns(network: &Network) -> Vec<String> {
         state,
         silent_ms,
         erasures_owed,
+        roster,
         ..
     } in &network.sites
     {
+        let label = hospital_label(site, name.as_ref());
+        if let Some(doubt) = roster_concern(*roster) {
+            concerns.push(format!("No new erasure can complete: {label} {doubt}."));
+            continue;
+        }
         let why = match state {
             _ if *erasures_owed == 0 => continue,
             Presence::Away => {
@@ -135,9 +142,8 @@ fn network_concerns(network: &Network) -> Vec<String> {
             Presence::Online if age_ms > AT_RISK_MS => "is up. Ask for its own status".into(),
             Presence::Online => continue,
         };
-        let site = hospital_label(site, name.as_ref());
         concerns.push(format!(
-            "{} waiting for {site}, which {why}.",
+            "{} waiting for {label}, which {why}.",
             erasures(*erasures_owed)
         ));
     }
@@ -148,6 +154,20 @@ fn network_concerns(network: &Network) -> Vec<String> {
         ));
     }
     concerns
+}
+
+fn roster_concern(roster: RosterState) -> Option<&'static str> {
+    match roster {
+        RosterState::Known => None,
+        RosterState::Unconfirmed => Some(
+            "has not been heard since the hubs started. Start it, or remove it if it is gone for \
+             good",
+        ),
+        RosterState::Unknown => Some(
+            "has not given back its roster. It must run, and if its status says so, its operator \
+             must run `tamsin recover` there",
+        ),
+    }
 }
 
 fn site_concerns(status: &Status) -> Vec<String> {
@@ -305,6 +325,7 @@ mod tests {
                 share_serving: 0.0,
                 shards,
                 erasures_owed: 2,
+                roster: RosterState::Known,
             }];
             let as_of = Timestamp(hours * HOUR_MS);
             network_concerns(&Network {

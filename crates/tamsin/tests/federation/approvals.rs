@@ -229,7 +229,7 @@ async fn a_site_contests_what_the_others_decided_with_a_hospital_that_it_knows_a
         .try_for_each(|node| cluster.start(node))?;
     run("remove site-1 site-3 --yes").succeeds();
     cluster.kill_all();
-    cluster.restore("hub-1", &backup)?;
+    cluster.roll_back("hub-1", &backup)?;
     ["hub-1", "site-2", "site-3"]
         .iter()
         .try_for_each(|node| cluster.start(node))?;

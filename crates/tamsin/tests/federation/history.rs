@@ -151,6 +151,7 @@ impl Liar {
             configuration,
             last_erasure: 0,
             roster: Vec::new(),
+            endorsement: None,
         };
         outbox.send(ToSite::Welcome(Box::new(welcome))).await?;
         Ok(Session {

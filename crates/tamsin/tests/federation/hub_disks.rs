@@ -6,6 +6,7 @@ use std::os::unix::fs::FileExt;
 use anyhow::{Result, ensure};
 use tamsin_testbed::{PATIENCE, Spec, complete, erase, eventually};
 
+use crate::recovery::hubs_wait_for;
 use crate::support::Region;
 
 const HUBS: [&str; 3] = ["hub-1", "hub-2", "hub-3"];
@@ -96,4 +97,43 @@ async fn the_sites_expose_a_rollback_that_no_hub_in_reach_can_tell() -> Result<(
             .success()
     );
     complete(region.site(1), &ids).await.map(drop)
+}
+
+/// The first hub runs throughout, on a folder that is neither empty nor a copy.
+#[tokio::test]
+async fn a_ledger_that_is_founded_anew_from_one_survivor_waits_for_every_site() -> Result<()> {
+    let region = Region::launch(Spec {
+        hubs: 3,
+        ..Spec::new(2)
+    })
+    .await?;
+    for node in ["site-1", "site-2", "hub-2", "hub-3"] {
+        region.kill(node);
+    }
+    for hub in ["hub-2", "hub-3"] {
+        region.wipe(hub)?;
+        region.start(hub)?;
+    }
+    region.start("site-1")?;
+    hubs_wait_for(region.site(1), "site-2").await
+}
+
+#[tokio::test]
+async fn a_hub_that_caught_up_from_a_sound_majority_is_no_copy() -> Result<()> {
+    let region = Region::launch(Spec {
+        hubs: 3,
+        ..Spec::new(2)
+    })
+    .await?;
+    eventually("three hubs to vote", PATIENCE, || async {
+        ensure!(region.site(1).status().await?.hubs_voting == 3);
+        Ok(())
+    })
+    .await?;
+    region.kill_all();
+    // Of hubs that all start cold, the first is the first to claim the lead.
+    fs::remove_file(region.data("hub-1").join("stamp"))?;
+    HUBS.iter().try_for_each(|hub| region.start(hub))?;
+    region.start("site-1")?;
+    region.answers(region.site(1)).await.map(drop)
 }

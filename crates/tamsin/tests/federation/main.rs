@@ -28,6 +28,7 @@ mod hub_office;
 mod identifiers;
 mod interface;
 mod intruders;
+mod joining;
 mod keys;
 mod links;
 mod membership;

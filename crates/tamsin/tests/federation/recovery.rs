@@ -88,7 +88,7 @@ async fn erasures_wait_for_a_site_that_a_recovery_left_out() -> Result<()> {
 }
 
 #[tokio::test]
-async fn a_restored_hub_completes_nothing_while_the_only_site_that_knows_better_is_down()
+async fn a_hub_rolled_back_in_place_completes_nothing_while_the_site_that_knows_better_is_down()
 -> Result<()> {
     let region = Region::launch(Spec::new(2)).await?;
     region.kill_all();
@@ -99,12 +99,104 @@ async fn a_restored_hub_completes_nothing_while_the_only_site_that_knows_better_
     load(region.site(2), std::slice::from_ref(&stay)).await?;
     region.kill_all();
 
-    region.restore("hub-1", &backup)?;
+    region.roll_back("hub-1", &backup)?;
     ["hub-1", "site-1"]
         .into_iter()
         .try_for_each(|node| region.start(node))?;
     let ids = erase(region.site(1), &[stay.patient]).await?;
     waits_for(region.site(1), ids[0], "site-2").await
+}
+
+/// Waits until `site` names `absent` as what the hubs wait for. It must not serve before.
+pub async fn hubs_wait_for(site: &Client, absent: &str) -> Result<()> {
+    eventually("the hubs to name whom they await", PATIENCE, || async {
+        let status = site.status().await?;
+        assert!(!status.serving, "it serves from a ledger that may be old");
+        let named = format!("wait to hear from {absent};");
+        ensure!(status.trouble.is_some_and(|it| it.contains(&named)));
+        Ok(())
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_restored_hub_answers_nothing_while_the_only_site_that_knows_better_is_down() -> Result<()>
+{
+    let region = Region::launch(Spec::new(2)).await?;
+    let patients = &region.held_by(&[1])[..1];
+    region.kill_all();
+    let backup = region.backup("hub-1")?;
+    region.start("hub-1")?;
+    region.start("site-2")?;
+    let ids = erase(region.site(2), patients).await?;
+    fenced(region.site(2), ids[0]).await?;
+    region.kill_all();
+
+    region.restore("hub-1", &backup)?;
+    region.start("hub-1")?;
+    region.start("site-1")?;
+    hubs_wait_for(region.site(1), "site-2").await?;
+    let refusal = region.site(1).erasure(ids[0]).await.unwrap_err();
+    assert!(refusal.is_transient(), "{refusal}");
+
+    region.start("site-2")?;
+    tamsin(region.dir(), "recover .").succeeds();
+    complete(region.site(1), &ids).await.map(drop)
+}
+
+#[tokio::test]
+async fn voters_are_told_of_a_roster_that_is_unconfirmed_and_its_removal_ends_the_wait()
+-> Result<()> {
+    let region = Region::launch(Spec::new(3)).await?;
+    let patients = &region.held_by(&[1])[..1];
+    region.kill("site-3");
+    region.kill("hub-1");
+    region.start("hub-1")?;
+    let ids = erase(region.site(1), patients).await?;
+    waits_for(region.site(1), ids[0], "site-3").await?;
+
+    let run = |line| tamsin(region.dir(), line);
+    run("remove site-1 site-3 --yes").fails(3, "roster is unconfirmed");
+    let listed = run("proposals list site-2").succeeds();
+    assert!(listed.contains("roster is unconfirmed"), "{listed}");
+    run("remove site-2 site-3 --yes").succeeds();
+    complete(region.site(1), &ids).await.map(drop)
+}
+
+#[tokio::test]
+async fn every_hospital_is_told_whom_a_recovery_left_out() -> Result<()> {
+    let region = Region::launch(Spec::new(3)).await?;
+    let run = |line| tamsin(region.dir(), line);
+    region.kill("site-3");
+    lose_the_ledger(&region)?;
+    run("recover site-1 --without site-3 --wait 0s");
+    let said = run("recover site-2").succeeds();
+    assert!(said.contains("site-3") && !said.contains("whole"), "{said}");
+
+    // The site is up, and no erasure is open, but none could complete.
+    region.start("site-3")?;
+    region.answers(region.site(2)).await?;
+    run("status site-2").fails(4, "site-3 has not given back its roster");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_backup_from_before_a_recovery_catches_up_with_no_operator() -> Result<()> {
+    let region = Region::launch(Spec::new(2)).await?;
+    region.kill("site-2");
+    let backup = region.backup("site-2")?;
+    region.start("site-2")?;
+    lose_the_ledger(&region)?;
+    tamsin(region.dir(), "recover .").succeeds();
+    let patients = &region.held_by(&[2])[..2];
+    region.forget(&patients[..1]).await?;
+
+    region.kill("site-2");
+    region.restore("site-2", &backup)?;
+    region.start("site-2")?;
+    region.forget(&patients[1..]).await?;
+    assert_eq!(region.site(2).placements(patients).await?, [[], []]);
+    Ok(())
 }
 
 #[tokio::test]

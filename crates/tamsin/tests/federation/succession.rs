@@ -1,6 +1,7 @@
 //! An id keeps its meaning while hospitals leave, come back, and are given each other's numbers.
 
 use std::fs;
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
@@ -82,17 +83,24 @@ async fn a_successor_takes_over_the_ids_suppressions_links_and_form() -> Result<
     Ok(())
 }
 
-/// Only site 1 sees Riverside join as site-3. The hub is then restored from before that, while both
+/// The hub is not restarted, since it would admit nobody before it had heard the other sites again.
+async fn snapshot_and_go_on_with_first_site(cluster: &Cluster) -> Result<PathBuf> {
+    cluster.settle().await?;
+    (cluster.sites().iter()).for_each(|site| cluster.kill(site.name()));
+    cluster.pause("hub-1");
+    let snapshot = cluster.backup("hub-1")?;
+    cluster.resume("hub-1");
+    cluster.start("site-1").map(|()| snapshot)
+}
+
+/// Only site 1 sees Riverside join as site-3. The hub is then rolled back to before that, while both
 /// are away, and the others remove site 1 so that Lakeside can join.
 #[tokio::test]
 async fn two_hospitals_that_were_given_one_number_keep_their_patients_apart() -> Result<()> {
     let spec = Spec::new(2).with(["--ids=local", "--approvals=1"]);
     let cluster = Cluster::launch(TAMSIN, spec).await?;
     let (founder, run) = (cluster.site(2), |line: &str| tamsin(cluster.dir(), line));
-    cluster.kill_all();
-    let backup = cluster.backup("hub-1")?;
-    cluster.start("hub-1")?;
-    cluster.start("site-1")?;
+    let backup = snapshot_and_go_on_with_first_site(&cluster).await?;
     let riverside = admit(&cluster, "site-1", "--new").await?;
     load(&riverside, &["123,1,80", "124,1,90"]).await?;
     forget(cluster.site(1), "site-3|123").await?;
@@ -102,7 +110,7 @@ async fn two_hospitals_that_were_given_one_number_keep_their_patients_apart() ->
         cluster.dir().join("site-3"),
         cluster.dir().join("riverside"),
     )?;
-    cluster.restore("hub-1", &backup)?;
+    cluster.roll_back("hub-1", &backup)?;
     cluster.start("hub-1")?;
     cluster.start("site-2")?;
     run("invite site-2 --new --output ../file").succeeds();
@@ -133,17 +141,14 @@ async fn two_hospitals_that_were_given_one_number_keep_their_patients_apart() ->
 }
 
 /// The lost history went on after Riverside had joined as site-4: Quayside joined, and site 3 was
-/// removed. The restored one knows of none of that, and gives number 4 to Lakeside.
+/// removed. The surviving one knows of none of that, and gives number 4 to Lakeside.
 #[tokio::test]
 async fn all_that_followed_a_displaced_newcomer_is_recovered() -> Result<()> {
     let spec = Spec::new(3).with(["--ids=local", "--approvals=1"]);
     let cluster = Cluster::launch(TAMSIN, spec).await?;
     let (founder, run) = (cluster.site(2), |line: &str| tamsin(cluster.dir(), line));
     load(founder, &["1,1,80", "2,1,90"]).await?;
-    cluster.kill_all();
-    let backup = cluster.backup("hub-1")?;
-    cluster.start("hub-1")?;
-    cluster.start("site-1")?;
+    let backup = snapshot_and_go_on_with_first_site(&cluster).await?;
     let riverside = admit(&cluster, "site-1", "--new").await?;
     load(&riverside, &["1,1,80"]).await?;
     let quayside = admit(&cluster, "site-1", "--new").await?;
@@ -162,7 +167,7 @@ async fn all_that_followed_a_displaced_newcomer_is_recovered() -> Result<()> {
     for (number, name) in [("site-4", "riverside"), ("site-5", "quayside")] {
         fs::rename(cluster.dir().join(number), cluster.dir().join(name))?;
     }
-    cluster.restore("hub-1", &backup)?;
+    cluster.roll_back("hub-1", &backup)?;
     for node in ["hub-1", "site-2", "site-3"] {
         cluster.start(node)?;
     }

@@ -11,6 +11,10 @@ use tamsin_launcher::Ports;
 
 use super::Cluster;
 
+/// The name of the files by whose inodes a hub tells its folder from a copy. They are replaced,
+/// and never changed.
+const STAMP: &str = "stamp";
+
 impl Cluster {
     /// Where a node keeps all that it writes.
     pub fn data(&self, node: &str) -> PathBuf {
@@ -55,7 +59,8 @@ impl Cluster {
             let backup = tempfile::Builder::new()
                 .prefix("backup-")
                 .tempdir_in(self.scratch())?;
-            copy(&self.data(node), backup.path()).map(|()| backup.keep())
+            copy(&self.data(node), backup.path())?;
+            link_stamps(&self.data(node), backup.path()).map(|()| backup.keep())
         };
         // A thread stops only once its system call returns, so a node that was just paused can still
         // delete a file.
@@ -72,16 +77,18 @@ impl Cluster {
     }
 
     /// Like [`restore`](Self::restore), but as the rollback of a virtual disk is: each file that
-    /// was there all along is still the same file, so nothing shows that it is a copy.
+    /// was there all along is still the same file, and so is each stamp, so nothing shows that it
+    /// is a copy.
     pub fn roll_back(&self, node: &str, backup: &Path) -> Result<()> {
         ensure!(self.pid(node).is_none(), "{node} is running");
         let data = self.data(node);
         for file in files_below(&data) {
-            if !backup.join(file.strip_prefix(&data)?).exists() {
+            if file.ends_with(STAMP) || !backup.join(file.strip_prefix(&data)?).exists() {
                 fs::remove_file(file)?;
             }
         }
-        Ok(copy(backup, &data)?)
+        copy(backup, &data)?;
+        Ok(link_stamps(backup, &data)?)
     }
 
     /// Moves all that a stopped node has written to a disk of its own, with room for as much again
@@ -208,6 +215,18 @@ fn copy(from: &Path, to: &Path) -> io::Result<()> {
             copy(&source, &target)?
         } else {
             _ = fs::copy(source, target)?
+        }
+    }
+    Ok(())
+}
+
+/// Makes each stamp in `to` the very file that it is a copy of, unless that is on another disk.
+fn link_stamps(from: &Path, to: &Path) -> io::Result<()> {
+    for copied in files_below(to).iter().filter(|file| file.ends_with(STAMP)) {
+        let original = from.join(copied.strip_prefix(to).map_err(io::Error::other)?);
+        let link = copied.with_extension("link");
+        if fs::hard_link(original, &link).is_ok() {
+            fs::rename(link, copied)?;
         }
     }
     Ok(())

@@ -39,9 +39,10 @@ impl LeaderState {
         self.leases.follow(state, now);
         // A hub that was paused, or could not write and so could not greet, was not listening.
         let listened_ms = (now - std::mem::replace(&mut self.written_at, now)).min(GRACE_MS / 4);
-        self.survey_ms = self
-            .survey_ms
-            .map(|left_ms| left_ms.saturating_sub(listened_ms));
+        self.survey
+            .iter_mut()
+            .for_each(|it| it.listened(listened_ms));
+        self.announce_wait(state, outputs);
         if !written.events.is_empty() {
             // Pending erasures go first: they start the longest work.
             self.announce_erasures(written, outputs);
@@ -193,6 +194,10 @@ impl LeaderState {
             }
             Event::Enact(ballot) if matches!(ballot.proposal.change, Change::Switch(_)) => {
                 self.slots.call_for_offers(now)
+            }
+            Event::Surveyed { .. } => {
+                self.survey = None;
+                self.slots.call_for_offers(now);
             }
             // Sessions from either side of these know the wrong things.
             Event::Halt { .. } | Event::Reinstate(_) | Event::Resume => {

@@ -20,6 +20,7 @@ use super::roster_snapshot::{RosterSnapshot, RosterSnapshots};
 use super::session::Session;
 use super::settings::{GRACE_MS, Settings};
 use super::slots::Slots;
+use super::survey::Survey;
 use crate::{
     Application, Event, LogIndex, Millis, ReceiptKey, SignedConfiguration, SignedHead, Signer,
     SiteId, State, ToSite,
@@ -39,7 +40,7 @@ pub(super) struct LeaderState {
     sites: BTreeMap<LinkId, SiteId>,
     pub(super) ungreeted: Vec<LinkId>,
     applicants: BTreeMap<LinkId, (VerifyingKey, Application)>,
-    pub(super) evidence: RollbackEvidence,
+    evidence: RollbackEvidence,
     quotas: Quotas,
     receipt_key: ReceiptKey,
     welcomes: Welcomes,
@@ -49,10 +50,8 @@ pub(super) struct LeaderState {
     /// What to say once the write in flight succeeds.
     deferred: Vec<(LinkId, DeferredReply)>,
     built_at: Millis,
-    /// A hub that starts cold cannot tell whether the ledger was restored from an old copy. Until
-    /// it has listened for this much longer, or all sites have shown their heads, it acts on
-    /// nothing.
-    survey_ms: Option<Millis>,
+    /// Until it is over, the leader acts on nothing.
+    survey: Option<Survey>,
     written_at: Millis,
     head: Option<SignedHead>,
     configuration: Option<Arc<SignedConfiguration>>,
@@ -61,13 +60,7 @@ pub(super) struct LeaderState {
 }
 
 impl LeaderState {
-    pub(super) fn new(
-        state: &State,
-        now: Millis,
-        cold: bool,
-        links: Vec<LinkId>,
-        settings: &Settings,
-    ) -> Self {
+    pub(super) fn new(state: &State, now: Millis, links: Vec<LinkId>, settings: &Settings) -> Self {
         Self {
             sessions: BTreeMap::new(),
             sites: BTreeMap::new(),
@@ -82,7 +75,7 @@ impl LeaderState {
             roster_snapshots: RosterSnapshots::default(),
             deferred: Vec::new(),
             built_at: now,
-            survey_ms: cold.then_some(state.lease_ms().max(GRACE_MS)),
+            survey: Survey::of(state),
             written_at: now,
             head: None,
             configuration: None,
@@ -91,13 +84,18 @@ impl LeaderState {
         }
     }
 
-    pub(super) fn is_surveying(&self) -> bool {
-        self.survey_ms.is_some()
+    fn is_surveying(&self) -> bool {
+        self.survey.is_some()
+    }
+
+    /// Whether a survey still gives the sites time to find this leader.
+    fn is_listening(&self) -> bool {
+        self.survey.as_ref().is_some_and(|it| !it.is_overdue())
     }
 
     /// Whether it hears no site, though some seem to run: they hold leases, or reach another hub.
     pub(super) fn is_isolated(&self, state: &State, now: Millis, linked_elsewhere: u32) -> bool {
-        !self.is_surveying()
+        !self.is_listening()
             && !state.is_halted()
             && (linked_elsewhere > 0 || !state.incarnations().is_empty())
             && self.is_deserted(now, 2 * GRACE_MS)
@@ -136,36 +134,12 @@ impl LeaderState {
         }
     }
 
-    pub(super) fn tick(
-        &mut self,
-        state: &State,
-        outputs: &mut Vec<Output>,
-        now: Millis,
-        restored: bool,
-    ) {
+    pub(super) fn tick(&mut self, state: &State, outputs: &mut Vec<Output>, now: Millis) {
         // A long gap between ticks means that this process was paused, not that sites were silent.
         let deaf_ms = now.saturating_sub(std::mem::replace(&mut self.ticked_at, now));
         if deaf_ms >= GRACE_MS / 2 {
             self.slots.excuse(deaf_ms);
             self.heard_at += deaf_ms;
-        }
-        if let Some(left_ms) = self.survey_ms {
-            let members = state
-                .members()
-                .map(|(site, _)| site)
-                .filter(|&site| state.belongs(site));
-            let unheard: Vec<SiteId> = members
-                .filter(|site| !self.sessions.contains_key(site))
-                .collect();
-            if left_ms == 0 || unheard.is_empty() {
-                // They may be the only ones who know what the copy lacks.
-                unheard
-                    .into_iter()
-                    .filter(|_| restored)
-                    .for_each(|site| self.evidence.doubt(site));
-                self.survey_ms = None;
-                self.slots.call_for_offers(now);
-            }
         }
         // When all sites fall silent at once, the fault is more likely here, and withdrawing helps
         // nobody.
@@ -177,6 +151,24 @@ impl LeaderState {
             excluded
                 .into_iter()
                 .for_each(|site| self.dismiss(outputs, site));
+        }
+    }
+
+    /// Tells the sites whom a restored ledger still waits for, whenever that changes.
+    fn announce_wait(&mut self, state: &State, outputs: &mut Vec<Output>) {
+        let overdue = self.survey.as_ref().filter(|it| it.is_overdue());
+        let Some(survey) = overdue.filter(|_| state.is_restored()) else {
+            return;
+        };
+        let unheard = survey.unheard(state);
+        for session in self.sessions.values_mut() {
+            if session.told_awaited != unheard && !unheard.is_empty() {
+                session.told_awaited.clone_from(&unheard);
+                outputs.push(Output::Send(
+                    session.link,
+                    ToSite::Awaiting(unheard.clone()),
+                ));
+            }
         }
     }
 

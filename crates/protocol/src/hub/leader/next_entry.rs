@@ -10,7 +10,7 @@ use crate::hub::quota::Priority;
 use crate::hub::session::Session;
 use crate::sealing::Sampling;
 use crate::{
-    Call, Event, Incarnation, Millis, PatientLink, Pseudonym, Query, SiteId, State, Wanted,
+    Call, Denial, Event, Incarnation, Millis, PatientLink, Pseudonym, Query, SiteId, State, Wanted,
 };
 
 /// A leader writes at least this often, which is how other hubs know that it lives.
@@ -45,6 +45,9 @@ impl LeaderState {
         let events = self.evidence.take_events(state);
         if !events.is_empty() {
             return Some(events);
+        }
+        if let Some(conclusion) = self.survey.as_ref().and_then(|it| it.conclusion(state)) {
+            return Some(vec![conclusion]);
         }
         let mut entry = EntryBuilder::new(state, self.receipt_key, now, wall_ms);
         let trusted = self.is_trusted(state);
@@ -113,6 +116,15 @@ impl LeaderState {
                 && entry.state.admitted(admission).is_none()
             {
                 entry.events.push(Event::Admit(admission.clone()));
+                entry.sealed = true;
+            }
+            // A site that can never be started could never say that it holds nobody. Its applying
+            // says so, since a hospital applies only while it has no folder to run.
+            if let Err(Denial::AdmittedWithOtherIds(site) | Denial::Removed(site)) = verdict
+                && !entry.state.knows_roster(site)
+                && (entry.state.member(site)).is_some_and(|member| member.roster.is_empty())
+            {
+                entry.events.push(Event::Vouch { site });
                 entry.sealed = true;
             }
             self.deferred

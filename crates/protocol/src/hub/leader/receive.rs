@@ -43,6 +43,7 @@ impl LeaderState {
         }
         self.hear(state, now, site);
         if let ToHub::Hello(hello) = message {
+            self.survey.iter_mut().for_each(|it| it.hear(state, &hello));
             self.dismiss(outputs, site);
             self.slots.forget_attestations(site);
             self.sites.insert(link, site);

@@ -20,7 +20,10 @@ impl LeaderState {
             !state.belongs(site),
         );
         // A removed hospital serves nothing, so it needs no operator's consent to go on attesting.
-        if diverged && !hello.recovering && !removed {
+        // Nor does a site that has accepted a later epoch, and has since been restored from a backup.
+        let endorsement = (state.member(site).and_then(|member| member.endorsement))
+            .filter(|it| diverged && known.is_some_and(|known| known.epoch < it.head.epoch));
+        if diverged && !hello.recovering && !removed && endorsement.is_none() {
             outputs.push(Output::Send(link, ToSite::Diverged));
             return self.close(outputs, link);
         }
@@ -41,6 +44,8 @@ impl LeaderState {
             configuration,
             last_erasure: state.erasures().last_erasure(site),
             roster: state.listings(site),
+            endorsement: endorsement
+                .map(|it| (it, state.tree().consistency(it.head.size, head.head.size))),
         };
         let searched = if removed { 0 } else { state.news_since(known) };
         self.welcomes

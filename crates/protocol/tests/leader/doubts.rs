@@ -1,0 +1,141 @@
+//! A hub that cannot be sure that its ledger is whole.
+
+use tamsin_protocol::*;
+
+use crate::script::*;
+
+const ABSENT: u16 = 3;
+
+/// A hub has started on `entries`, and has listened for a whole lease to all sites but the third.
+fn started_without_a_site(entries: &[Entry], restored: bool) -> Script {
+    let mut script = Script::started(3, entries, restored);
+    script.hello(HOLDER, 0, None);
+    script.hello(BYSTANDER, 0, None);
+    script.pass(LEASE_MS + 500, &[]);
+    script
+}
+
+fn is_welcomed(script: &Script, site: u16) -> bool {
+    (script.said.iter()).any(|(to, said)| *to == site && matches!(said, ToSite::Welcome(_)))
+}
+
+fn vouch(script: &mut Script, site: u16, excused: &[u16]) {
+    let excused = excused.iter().copied().map(SiteId).collect();
+    script.call(site, Call::Vouch { excused });
+}
+
+#[test]
+fn a_hub_that_knows_itself_for_a_copy_answers_nobody_until_it_has_heard_every_member() {
+    let mut script = started_without_a_site(&Script::founded(3).entries, true);
+    script.pass(10 * LEASE_MS, &[]);
+    assert!(!is_welcomed(&script, HOLDER) && !is_welcomed(&script, BYSTANDER));
+
+    // Nothing was lost, so no operator is needed, and no certificate will speak of a recovery.
+    script.hello(ABSENT, 0, None);
+    script.erase();
+    assert_eq!(script.stage(), Stage::Complete);
+    assert_eq!(script.hub.state().epoch(), 0);
+}
+
+#[test]
+fn the_wait_of_a_copy_outlasts_the_hub_that_began_it() {
+    let copy = Script::started(3, &Script::founded(3).entries, true);
+    let script = started_without_a_site(&copy.entries, false);
+    assert!(!is_welcomed(&script, HOLDER));
+}
+
+#[test]
+fn an_operator_can_end_the_wait_of_a_copy_and_the_absent_site_then_holds_everyone() {
+    let mut script = started_without_a_site(&Script::founded(3).entries, true);
+    script.show(script.memory(HOLDER));
+    assert!(script.hub.state().is_halted());
+    vouch(&mut script, BYSTANDER, &[]);
+    vouch(&mut script, HOLDER, &[ABSENT]);
+    script.pass(LEASE_MS + 500, &[]);
+    script.hello(HOLDER, 0, None);
+    script.hello(BYSTANDER, 0, None);
+    script.erase();
+    script.decide(HOLDER, removal(ABSENT));
+    assert_eq!(script.stage(), Stage::Fenced);
+}
+
+#[test]
+fn a_first_start_is_no_copy() {
+    assert!(is_welcomed(&started_without_a_site(&[], true), HOLDER));
+}
+
+#[test]
+fn after_any_cold_start_a_site_that_is_not_heard_holds_everyone_until_it_is() {
+    let mut script = started_without_a_site(&Script::founded(3).entries, false);
+    script.erase();
+    script.pass(10 * LEASE_MS, &[HOLDER, BYSTANDER]);
+    let status = script.hub.state().status(PATIENT).unwrap();
+    assert_eq!(
+        (status.stage, status.purged_ms, status.waiting_for),
+        (Stage::Fenced, None, vec![SiteId(ABSENT)])
+    );
+    script.hello(ABSENT, 0, None);
+    assert_eq!(script.stage(), Stage::Complete);
+}
+
+#[test]
+fn a_site_that_was_not_heard_and_shows_a_loss_is_not_taken_for_heard() {
+    let mut lost = Script::founded(3);
+    let snapshot = lost.entries.clone();
+    lost.enrol(ABSENT, PATIENT);
+    let mut script = started_without_a_site(&snapshot, false);
+    script.erase();
+    script.show(lost.memory(ABSENT));
+    assert!(script.hub.state().is_halted());
+    assert_eq!(script.stage(), Stage::Fenced);
+}
+
+#[test]
+fn removing_a_hospital_that_died_before_a_restart_lets_erasures_complete_again() {
+    let mut before = Script::founded(3);
+    let its_own = Pseudonym([8; 16]);
+    before.enrol(ABSENT, its_own);
+    let mut script = started_without_a_site(&before.entries, false);
+    script.call(BYSTANDER, Call::erase([PATIENT, its_own]));
+    assert_eq!(script.stage(), Stage::Fenced);
+    script.decide(HOLDER, removal(ABSENT));
+    assert_eq!(script.stage(), Stage::Complete);
+
+    let mut script = started_without_a_site(&script.entries, true);
+    let later = Pseudonym([9; 16]);
+    script.call(BYSTANDER, Call::erase([later]));
+    let stage = |id| script.hub.state().status(id).unwrap().stage;
+    assert_eq!(stage(later), Stage::Complete);
+    assert!(stage(its_own) < Stage::Complete);
+}
+
+/// No lost entry can have enrolled a patient whom the surviving ones had erased.
+#[test]
+fn a_cold_start_holds_up_no_erasure_whose_holders_were_settled() {
+    let mut before = Script::founded(3);
+    before.enrol(HOLDER, PATIENT);
+    before.erase();
+    let mut script = started_without_a_site(&before.entries, false);
+    script.attest(HOLDER);
+    script.pass(3 * LEASE_MS, &[HOLDER, BYSTANDER]);
+    assert_eq!(script.stage(), Stage::Complete);
+}
+
+#[test]
+fn a_hub_that_saw_heartbeats_while_it_replayed_finishes_the_survey_of_the_last_leader() {
+    let founded = Script::founded(3).entries;
+    let surveying = Script::started(3, &founded, false).entries;
+    let mut script = Script {
+        hub: hub(2, 3, 3, false),
+        now: 0,
+        said: Vec::new(),
+        entries: surveying.clone(),
+    };
+    script.hub.observe(0, &founded, 0);
+    (1..20).for_each(|heartbeat| script.hub.observe(0, &[], heartbeat));
+    script.hub.observe(0, &surveying[founded.len()..], 20);
+    script.pass(3_000, &[]);
+    assert!(script.hub.is_leading());
+    script.hello(HOLDER, 0, None);
+    assert!(!is_welcomed(&script, HOLDER));
+}
