@@ -174,3 +174,18 @@ One page for each: how it showed, its cause, the fix and its test, and what the 
 - [One member could open every erasure again](member_reopens_every_erasure.md)
 - [A recovery without a site looked whole](recovery_without_a_site_looks_whole.md)
 - [A backup from before a recovery stopped every erasure](backup_from_before_a_recovery_stops_erasures.md)
+- [Two cancelled lists still erased a stranger](two_cancelled_lists_still_erase_stranger.md).
+- [A cancellation dropped another hospital's narrower link](cancel_drops_anothers_narrower_link.md).
+- [A restored link was not followed](restored_link_is_not_followed.md).
+- [A cancelled list came back](cancelled_list_comes_back.md).
+- [A slow clock revived a cancelled list](slow_clock_revives_cancelled_list.md).
+- [A later asker stood in for the first](later_asker_stands_in.md).
+- [The trail named a later asker](trail_names_later_asker.md).
+- [Her own link was approved at another hospital](own_link_approved_at_another_hospital.md).
+- [A recovery moved the times of a complete erasure](recovery_moves_completion.md).
+- [A recovery hid the oldest request](recovery_hides_oldest_request.md).
+- [An executed list could be cancelled](executed_list_can_be_cancelled.md).
+- [A recovery lost a notice of completion](recovery_loses_complete_notice.md).
+- [Links with a placeholder deposed every leader](placeholder_links_depose_every_leader.md).
+- [The clock orders two histories of one epoch](clock_orders_two_histories.md): open.
+- [Suspects about order and cause](suspects-order.md).

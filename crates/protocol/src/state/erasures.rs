@@ -46,8 +46,19 @@ pub struct Erasure {
     pub cleared: LogIndex,
     /// Every site has left the versions before that one.
     pub fenced: LogIndex,
+    /// Where that was first so. A holder that turns up later has the steps taken again for its proof.
+    pub first_fenced: LogIndex,
     /// Every identifier of the person is fenced, and every holder has attested.
     pub completed: LogIndex,
+}
+
+impl Erasure {
+    fn fence(&mut self, log_index: LogIndex) {
+        self.fenced = log_index;
+        if self.first_fenced == 0 {
+            self.first_fenced = log_index;
+        }
+    }
 }
 
 /// Orders erasures oldest first: when one was accepted, and its index. Indexes alone do not, since a
@@ -252,6 +263,7 @@ impl Erasures {
             accepted: log_index,
             cleared: 0,
             fenced: 0,
+            first_fenced: 0,
             completed: 0,
         };
         self.all.push_back((request.pseudonym, erasure));
@@ -299,7 +311,7 @@ impl Erasures {
                 .for_each(|&site| self.add_pending(log_index, site, index));
             if holders.is_empty() {
                 self.all[index].1.cleared = log_index;
-                self.all[index].1.fenced = log_index;
+                self.all[index].1.fence(log_index);
             }
         }
         self.complete_if_done(log_index, self.assigned..self.all.len());
@@ -341,7 +353,7 @@ impl Erasures {
             // One that has gained a holder since it was cleared comes by again.
             if self.tainted_slots.get(&index) == Some(&0) {
                 self.tainted_slots.remove(&index);
-                self.all[index].1.fenced = log_index;
+                self.all[index].1.fence(log_index);
                 fenced.push(index);
             }
         }

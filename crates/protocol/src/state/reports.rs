@@ -39,7 +39,7 @@ impl State {
 
         // Wall clocks jump, but an erasure's times should still read in order.
         let time_ms = |log_index| Some(self.time_ms(log_index)?.max(erasure.accepted_ms));
-        let fenced = person.clone().map(|(_, member)| member.fenced).max();
+        let fenced = person.clone().map(|(_, member)| member.first_fenced).max();
         let fenced_ms = fenced.filter(|_| stage >= Stage::Fenced).and_then(time_ms);
         let purges = (person.clone()).flat_map(|&(member, _)| erasures.purges(member));
         let purges: Option<Vec<_>> = purges.collect();

@@ -74,6 +74,21 @@ fn a_complete_erasure_does_not_come_to_wait_for_the_person_of_a_later_request() 
 }
 
 #[test]
+fn the_time_of_the_fence_stays_when_a_holder_turns_up() {
+    let mut script = Script::new();
+    script.call(HOLDER, Call::erase([UNHELD]));
+    let fenced_ms = script.status(UNHELD).unwrap().fenced_ms;
+    script.restore(HOLDER, UNHELD);
+    script.retrain(HOLDER);
+    script.purge(HOLDER, UNHELD);
+    let status = script.status(UNHELD).unwrap();
+    assert_eq!(
+        (status.stage, status.fenced_ms),
+        (Stage::Complete, fenced_ms)
+    );
+}
+
+#[test]
 fn a_young_request_does_not_hide_an_older_one_that_returns_after_it() {
     let mut script = later_history();
     script.call(HOLDER, Call::erase([ALIAS]));

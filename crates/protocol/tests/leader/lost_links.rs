@@ -84,6 +84,17 @@ fn a_restoration_from_a_lost_epoch_does_not_overrule_a_later_withdrawal() {
     assert!(!erases_the_alias(script));
 }
 
+/// See `journal/clock_orders_two_histories.md`.
+#[test]
+#[should_panic(expected = "erased across a withdrawal")]
+fn a_restoration_from_a_lost_history_whose_clock_was_ahead_does_not_overrule_a_withdrawal() {
+    let mut script = with_alias();
+    let lost = give_back(Restored, 0, script.now + 3_600_000);
+    script.call(BYSTANDER, withdraw(&PERSON));
+    script.call(HOLDER, lost);
+    assert!(!erases_the_alias(script), "erased across a withdrawal");
+}
+
 /// Either withdrawal may be the last word: the first if the clock went back, the second if the epoch
 /// did. Each restoration is after only one of them.
 #[test]

@@ -93,6 +93,23 @@ async fn who_asked_survives_a_kill_and_the_loss_of_either_disk() -> Result<()> {
 }
 
 #[tokio::test]
+async fn an_export_has_the_events_that_were_stamped_while_the_clock_was_ahead() -> Result<()> {
+    let cluster = with_settings(1, |settings| settings).await?;
+    cluster.kill("site-1");
+    let event = Event {
+        at: Timestamp(Timestamp::now().0 + 3_600_000),
+        ..Event::new(Action::SignedIn, "ann")
+    };
+    let office = tamsin_office::Office::open(&[cluster.data("site-1")], None)?;
+    office.record(event.clone()).await?;
+    drop(office);
+    cluster.start("site-1")?;
+    let trail = retry(PATIENCE, || cluster.site(1).audit_trail(Timestamp(0))).await?;
+    assert!(trail.contains(&event));
+    Ok(())
+}
+
+#[tokio::test]
 async fn an_acknowledged_reference_survives_a_kill_at_once() -> Result<()> {
     let cluster = Cluster::launch(TAMSIN, Spec::new(1)).await?;
     let site = cluster.site(1);

@@ -143,16 +143,29 @@ fn a_site_left_out_holds_everyone(history: &History, verdict: &mut Verdict) {
     }
 }
 
-/// A complete erasure was purged no later. The time is the same at every site, and changes only if
-/// the ledger is lost.
+/// How long the receipts for a completion may be on their way to the sites that keep them.
+const RECEIPTS_US: Micros = 3_000_000;
+
+/// A complete erasure was purged no later. The time is the same at every site. A lost ledger purges
+/// an open erasure again, but gives a complete one the time that it had.
 fn purges_are_dated(history: &History, verdict: &mut Verdict) {
-    let mut dates = HashMap::new();
+    let rollbacks = &history.knowledge.rollbacks;
+    let (mut dates, mut final_dates) = (HashMap::new(), HashMap::new());
     for &(site, span, id, standing) in &history.standings {
-        let is_in_order = standing.state != State::Complete
+        let is_complete = standing.state == State::Complete;
+        let is_in_order = !is_complete
             || (standing.purged_at.is_some() && standing.purged_at <= standing.completed_at);
-        let is_undisturbed = (history.knowledge.rollbacks.iter()).all(|it| span.1 < it.at);
-        let date = standing.purged_at.filter(|_| is_undisturbed);
-        let first = date.map(|date| *dates.entry(id).or_insert(date));
+        let recoveries = rollbacks.partition_point(|it| it.recovered <= span.0);
+        let next_loss = rollbacks.get(recoveries).map_or(NEVER, |it| it.at);
+        let date = standing.purged_at.filter(|_| span.1 < next_loss);
+        let mut first = date.map(|date| *dates.entry((id, recoveries)).or_insert(date));
+        if let Some(date) = date.filter(|_| is_complete) {
+            if let Some(&(_, kept)) = final_dates.get(&id).filter(|(at, _)| *at < recoveries) {
+                first = Some(kept);
+            } else if span.1 + RECEIPTS_US < next_loss {
+                final_dates.entry(id).or_insert((recoveries, date));
+            }
+        }
         verdict.check(Promise::PurgedAt, is_in_order && date == first, || {
             format!("site-{site} said {standing:?} of {id} in {span:?}; at first it was {first:?}")
         });

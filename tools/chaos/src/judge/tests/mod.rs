@@ -213,6 +213,11 @@ fn a_purge_that_is_early_false_or_misdated() {
         dated(80, "complete", Some(7)),
     ];
     check(&[], &late, &[Promise::PurgedAt]);
+    let at = 9_000_000;
+    let loss = json!({"rollback": {"backup": [0, 0], "at": at, "recovered": at + 1}});
+    let after = |purged_at| [loss.clone(), dated(at + 2, "complete", Some(purged_at))];
+    check(&[], &after(5), &[]);
+    check(&[], &after(4), &[Promise::PurgedAt]);
 }
 
 #[test]
