@@ -12,6 +12,9 @@ list closes the pair to new lists, as before.
 We did not put a list of lists in the link, because a receipt has a fixed size and old receipts must stay valid. A word is the old record, with one
 new state.
 
+Our first version kept a withdrawal for each row of one call that named the pair, so that one call could make a pair of any length. Equal withdrawals
+now count once.
+
 **The test.** `lists::a_pair_holds_until_every_list_that_names_it_is_cancelled` in `crates/protocol`, with the other tests of that file. The
 simulator's reference model (`links.rs`) now follows overlapping lists too.
 

@@ -236,10 +236,14 @@ impl<'a> EntryBuilder<'a> {
         let (mut attempt, mut reply) = (self.attempt(), LinkReply::default());
         let position = self.next_position();
         for link in links {
+            let pair = attempt.graph.pair(link.ends);
             let is_cancelled = state == LinkState::Cancelled;
+            if is_cancelled && pair.is_full() && pair.list_of(&link).is_none() {
+                continue;
+            }
             attempt.say(PatientLink {
                 state,
-                seconded: is_cancelled && attempt.graph.pair(link.ends).has_other_list(&link),
+                seconded: is_cancelled && pair.has_other_list(&link),
                 author,
                 position,
                 ..link

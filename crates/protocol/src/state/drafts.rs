@@ -48,8 +48,8 @@ impl State {
     /// Each list that stands on a waiting pair is a draft of its own.
     pub(super) fn refile_drafts(&mut self, before: &Pair, after: &Pair) {
         let waiting = |pair: &Pair| {
-            let links = pair.lists().filter(|&link| self.as_waiting(link).is_some());
-            links.collect_vec()
+            let waits = pair.summary().and_then(|link| self.as_waiting(link));
+            waits.map_or_else(Vec::new, |_| pair.lists().collect())
         };
         let (before, after) = (waiting(before), waiting(after));
         for &link in before.iter().filter(|link| !after.contains(link)) {

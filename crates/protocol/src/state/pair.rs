@@ -12,7 +12,8 @@ use crate::{PatientLink, Position};
 /// A pair takes no further list once it has this many words. A person who grows to the limit by one
 /// identifier at a time needs 63.
 const WORDS_MAX: usize = 96;
-/// A feed may restore its list every night. Of such repeats, the first ones and the last are kept.
+/// A feed may restore its list every night. Of such repeats, the first ones and the last are kept,
+/// and only two once the pair is full.
 const REPEATS_MAX: usize = 16;
 
 /// The words on one pair, the earliest first.
@@ -33,7 +34,7 @@ fn is_void(word: &PatientLink, other: &PatientLink) -> bool {
     match (word.state, other.state) {
         (Made | Restored, Withdrawn) => !is_before(other, word),
         (Made, Cancelled) => is_same_list(word, other),
-        (Withdrawn, Withdrawn) => is_before(word, other),
+        (Withdrawn, Withdrawn) => word.position.precedes(other.position),
         _ => false,
     }
 }
@@ -65,7 +66,7 @@ impl Pair {
         let repeats = words.iter().filter(|word| is_repeat(word));
         let repeats = repeats.map(|word| word.position).sorted().collect_vec();
         if let [.., next_to_last, _] = repeats[..]
-            && repeats.len() > REPEATS_MAX
+            && repeats.len() > if self.is_full() { 2 } else { REPEATS_MAX }
         {
             words.retain(|word| !is_repeat(word) || word.position != next_to_last);
         }
@@ -84,7 +85,7 @@ impl Pair {
 
     /// An erasure cannot be undone, while a link can be restored again. So a withdrawal or a
     /// cancellation prevails wherever the order is unclear.
-    fn stands(&self, word: &PatientLink) -> bool {
+    fn stands(&self, word: &PatientLink, retractions: &[PatientLink]) -> bool {
         let was_restored_after = |retraction: &PatientLink| {
             self.0.iter().any(|other| {
                 other.state == Restored
@@ -99,11 +100,16 @@ impl Pair {
             (_, Cancelled) => other.seconded || is_before(word, other) || was_restored_after(other),
             (_, Withdrawn) => was_restored_after(other),
         };
-        word.holds() && self.0.iter().all(survives)
+        word.holds() && retractions.iter().all(survives)
+    }
+
+    fn retractions(&self) -> Vec<PatientLink> {
+        Vec::from_iter(self.0.iter().copied().filter(|word| !word.holds()))
     }
 
     fn standing(&self) -> impl Iterator<Item = PatientLink> {
-        self.0.iter().copied().filter(|word| self.stands(word))
+        let (words, retractions) = (self.0.iter().copied(), self.retractions());
+        words.filter(move |word| self.stands(word, &retractions))
     }
 
     /// The first word that stands for each list.
@@ -113,8 +119,7 @@ impl Pair {
 
     /// The first word that stands for the list which `word` speaks of.
     pub(crate) fn list_of(&self, word: &PatientLink) -> Option<PatientLink> {
-        let mut words = self.0.iter().copied();
-        words.find(|other| is_same_list(other, word) && self.stands(other))
+        self.standing().find(|other| is_same_list(other, word))
     }
 
     /// Whether another list stands than the one that `word` speaks of.
@@ -124,10 +129,8 @@ impl Pair {
 
     /// The first word that stands, if possible one that was not late, or else the last withdrawal or cancellation.
     pub(crate) fn summary(&self) -> Option<PatientLink> {
-        let retractions = self.0.iter().copied().filter(|word| !word.holds());
-        let last_retraction = || retractions.max_by_key(|word| word.position);
         let first = self.standing().min_by_key(|word| word.late);
-        first.or_else(last_retraction)
+        first.or_else(|| self.retractions().pop())
     }
 
     /// Whether a list that stands had joined the two by `position`.

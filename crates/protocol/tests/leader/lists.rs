@@ -128,6 +128,15 @@ fn a_feed_may_restore_a_list_for_ever_but_not_name_one_pair_in_ever_new_lists() 
     assert!(matches!(reply, Some(Reply::LinkRefused(64.., _))));
 }
 
+#[test]
+fn a_pair_that_many_rows_withdraw_keeps_one_withdrawal() {
+    let mut script = with_alias();
+    let rows = Vec::from_iter((100..200).map(|byte| [PATIENT, ALIAS, Pseudonym([byte; 16])]));
+    linked(script.call(HOLDER, change(LinkAction::Withdraw, &rows)));
+    linked(script.call(HOLDER, change(LinkAction::Restore, &[[PATIENT, ALIAS]])));
+    assert!(script.erases_along(PATIENT, ALIAS));
+}
+
 /// Walking the placeholder's links for each row took minutes, and this takes under a second.
 #[test]
 fn rows_that_share_a_placeholder_are_refused_without_holding_up_the_leader() {
