@@ -189,3 +189,11 @@ One page for each: how it showed, its cause, the fix and its test, and what the 
 - [Links with a placeholder deposed every leader](placeholder_links_depose_every_leader.md).
 - [The clock orders two histories of one epoch](clock_orders_two_histories.md): open.
 - [Suspects about order and cause](suspects-order.md).
+- [A fenced request was lost with the ledger and one site's disk](fenced_request_dies_with_one_site.md)
+- [A second recovery lost an erasure that the first had brought back](second_recovery_loses_erasure.md)
+- [A restored hub erased a stranger, across a link that had been withdrawn](restored_hub_erases_stranger.md)
+- [An erasure was `fenced` while a linked identifier still served](fenced_while_linked_id_serves.md)
+- [An erasure was complete without a newcomer that held the patient](complete_without_newcomer.md)
+- [After a year of erasures, a removal or a recovery deposed every leader](a_year_of_erasures_deposes_every_leader.md)
+- [With many links, removing a hospital deposed every leader](removal_deposes_every_leader.md)
+- [With many links, one emptied site deposed every leader](welcome_deposes_every_leader.md)

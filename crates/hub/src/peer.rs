@@ -10,8 +10,8 @@ use crate::answers::Question;
 
 /// A site that asks for more replies than it reads is cut off at this many bytes of them.
 const UNSENT_BYTES_MAX: usize = 64 << 20;
-/// Receipts count for this share of their size, since one honest call can bring back a million.
-const RECEIPTS_DISCOUNT: usize = 4;
+/// A receipt counts for far less than its size, since one honest call can bring back a million.
+const RECEIPT_BYTES: usize = 20;
 /// A site's queries beyond this many bytes are answered at once, instead of being held.
 const HELD_BYTES_MAX: usize = 4 << 20;
 
@@ -20,8 +20,6 @@ pub(crate) struct Peer {
     /// For each message that may still be in the outbox, how many bytes it counts for.
     unsent: VecDeque<usize>,
     unsent_bytes: usize,
-    /// The receipts ahead of a welcome come once and must all arrive, so they do not count.
-    is_welcomed: bool,
     held: Vec<Question>,
 }
 
@@ -31,7 +29,6 @@ impl Peer {
             outbox,
             unsent: VecDeque::new(),
             unsent_bytes: 0,
-            is_welcomed: false,
             held: Vec::new(),
         }
     }
@@ -43,12 +40,9 @@ impl Peer {
             .unsent
             .drain(..self.unsent.len().saturating_sub(queued))
             .sum::<usize>();
-        self.is_welcomed |= matches!(message, ToSite::Welcome(_));
         let bytes = match &message {
-            ToSite::Reply(..) => encoded_bytes(&message),
-            ToSite::Receipts(receipts) if self.is_welcomed => {
-                size_of_val(&receipts[..]) / RECEIPTS_DISCOUNT
-            }
+            ToSite::Reply(..) | ToSite::Page(_) => encoded_bytes(&message),
+            ToSite::Receipts(receipts) => receipts.len() * RECEIPT_BYTES,
             _ => 0,
         };
         self.unsent.push_back(bytes);
@@ -92,16 +86,9 @@ mod tests {
     #[test]
     fn a_site_that_asks_for_receipts_and_does_not_read_them_is_cut_off() {
         let receipt = ReceiptKey([0; 32]).issue(ErasureRequest::new(Pseudonym::default(), 0), None);
-        let taken = |is_welcomed| {
-            let (outbox, _queue) = mpsc::channel(1_000);
-            let mut peer = Peer {
-                is_welcomed,
-                ..Peer::new(outbox)
-            };
-            let sent = (0..100).take_while(|_| peer.send(ToSite::Receipts(vec![receipt; 50_000])));
-            sent.count() * 50_000
-        };
-        assert!((3_000_000..4_000_000).contains(&taken(true)));
-        assert_eq!(taken(false), 5_000_000, "a welcome is never cut short");
+        let (outbox, _queue) = mpsc::channel(1_000);
+        let mut peer = Peer::new(outbox);
+        let sent = (0..100).take_while(|_| peer.send(ToSite::Receipts(vec![receipt; 50_000])));
+        assert!((3_000_000..4_000_000).contains(&(sent.count() * 50_000)));
     }
 }

@@ -145,6 +145,11 @@ pub enum Denial {
     AdmittedWithOtherIds(SiteId),
     #[error("an earlier attempt in this folder was admitted as {0}, which has been removed")]
     Removed(SiteId),
+    #[error(
+        "nobody is admitted while no hospital's site is running, since one must save the \
+         admission; have one start, and join again"
+    )]
+    NoWitness,
 }
 
 fn statement(origin: &str, key: &[u8; 32], name: &Option<HospitalName>) -> Vec<u8> {

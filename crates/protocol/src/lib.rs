@@ -8,6 +8,7 @@
 mod admission;
 mod budget;
 mod configuration;
+mod copies;
 mod encoding;
 mod entry;
 pub mod governance;
@@ -34,6 +35,7 @@ mod version;
 pub use admission::{Admission, Application, Denial, Invitation, Succession, Ticket};
 pub use budget::{Budget, Overrun};
 pub use configuration::{Configuration, SignedConfiguration};
+pub use copies::{Bookmark, CopyName, Page, RESTORED_MAX, Reach, SealedReceipt};
 pub use encoding::encoded_bytes;
 pub use entry::{
     ConfigChange, Departure, Entry, ErasureRequest, Event, Fact, Genesis, Header, Incarnation,
@@ -56,7 +58,7 @@ pub use names::{
 };
 pub use position::Position;
 pub use query::{Answer, Progress, Query, Wanted};
-pub use receipt::{KeyPrefix, Receipt, ReceiptKey, ReceiptTag, Subject};
+pub use receipt::{KeyPrefix, Receipt, ReceiptKey, ReceiptTag, Subject, Turn};
 pub use slot::{Coverage, Slot};
 pub use state::{Erasure, Erasures, Member, State};
 pub use statement::{

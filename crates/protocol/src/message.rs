@@ -9,10 +9,10 @@ use tamsin_transparency::Hash;
 use crate::sealing::{KeyCopy, Keyring, SealedContribution};
 use crate::trail::TrailMark;
 use crate::{
-    Admitted, Answer, Application, Attestation, Commitment, ConfigChange, Denial, Endorsement,
-    ErasureOrder, ErasureStatus, Incarnation, LinkChange, LinkRefusal, Linked, LogIndex, Millis,
-    Provenance, Pseudonym, Query, Receipt, RosterSignature, RosterStatus, Seal,
-    SignedConfiguration, SignedHead, SiteId, Version,
+    Admitted, Answer, Application, Attestation, Bookmark, Commitment, ConfigChange, Denial,
+    Endorsement, ErasureOrder, ErasureStatus, Incarnation, LinkChange, LinkRefusal, Linked,
+    LogIndex, Millis, Page, Provenance, Pseudonym, Query, Receipt, RosterSignature, RosterStatus,
+    Seal, SealedReceipt, SignedConfiguration, SignedHead, SiteId, Version,
 };
 
 /// Matches a reply to its call.
@@ -48,6 +48,8 @@ pub enum ToHub {
     Call(CallId, Call),
     /// In place of a hello, from a hospital that is not a site yet.
     Apply(Application),
+    /// The site has its copies on disk up to here, and asks for the next [`ToSite::Page`].
+    Kept(Option<Bookmark>),
 }
 
 impl ToHub {
@@ -72,6 +74,7 @@ impl ToHub {
             Self::Call(_, Call::Reconfigure(change)) => change.is_by(site, key, origin),
             // Only the ledger knows whose signature an application needs.
             Self::Apply(_) => true,
+            Self::Kept(_) => true,
             Self::Ping | Self::Ask { .. } | Self::Renew { .. } | Self::Keys(_) | Self::Call(..) => {
                 true
             }
@@ -126,6 +129,8 @@ pub enum Call {
     MarkTrail(TrailMark),
     /// Puts back requests and links that the ledger may have lost.
     RestoreRequests(Vec<Receipt>),
+    /// The same, from the site's sealed copies.
+    RestoreCopies(Vec<SealedReceipt>),
     /// Like [`Call::Enrol`], for patients whom the site has had already. The erasures among them
     /// wait for it anew. It may name the erased only while the ledger does not know the roster.
     RestoreRoster {
@@ -195,10 +200,11 @@ pub enum ToSite {
         log_index: LogIndex,
         requests: Vec<Receipt>,
     },
-    /// Requests and links for the site to keep: those that it has just sent; those of its patients;
-    /// those of a hospital that was just removed, which may be switched off for good; or, ahead of
-    /// a welcome, those that it may have missed or forgotten.
+    /// Requests and links for the site to keep: those that it has just sent, or the earlier
+    /// erasures in the persons of its patients.
     Receipts(Vec<Receipt>),
+    /// Answers [`ToHub::Kept`], once there is news.
+    Page(Box<Page>),
     /// The ledger has the site's word that it has retrained without these.
     Attested(Vec<Pseudonym>),
     /// Other hospitals' sender keys, as far as the next version needs new ones. A hospital that

@@ -8,7 +8,6 @@
 //! A receipt outlives its history of the ledger, and the next history may give the sender's number
 //! to another hospital. So a receipt also names the sender by key, and is renumbered when redeemed.
 
-use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::encode;
@@ -81,18 +80,27 @@ impl Receipt {
         }
     }
 
-    /// The order in which to give receipts back, in as many calls as it takes. The ledger may act
-    /// between two calls, so it must never see a link without its withdrawal, nor a request before
-    /// the links. Requests keep their order.
-    pub(crate) fn in_restoring_order(receipts: Vec<Self>) -> Vec<Self> {
-        let links = receipts
-            .iter()
-            .filter_map(|receipt| Some((receipt.link()?, receipt)))
-            .sorted_by_key(|(link, _)| link.holds());
-        let requests = receipts.iter().filter(|receipt| receipt.link().is_none());
-        let links = links.map(|(_, receipt)| receipt);
-        links.chain(requests).copied().collect()
+    /// When to give it back.
+    pub fn turn(&self) -> Turn {
+        match self.link() {
+            Some(link) if link.holds() => Turn::Links,
+            Some(_) => Turn::Withdrawals,
+            None => Turn::Requests,
+        }
     }
+}
+
+/// The order in which a site gives receipts back, in as many calls as it takes. The ledger may act
+/// between two calls, so it must never see a link without its withdrawal, nor a request before the
+/// links. Within a turn, receipts keep their order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Turn {
+    /// Links that were withdrawn.
+    Withdrawals,
+    /// Links that held.
+    Links,
+    /// Requests, and their completions.
+    Requests,
 }
 
 /// The key that all hubs share, and no site has.

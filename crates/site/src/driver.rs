@@ -12,7 +12,8 @@ use tamsin_learn::features::Features;
 use tamsin_node::{SiteConfig, clock};
 use tamsin_protocol::site::{Disk, Output, Site, Trouble};
 use tamsin_protocol::{
-    Budget, CallId, Digest, Holding, Layout, Pseudonym, ToHub, TrainingPlan, TrainingPlans,
+    Budget, CallId, Digest, Holding, Layout, Page, Pseudonym, SignedConfiguration, SignedHead,
+    ToHub, TrainingPlan, TrainingPlans, Turn,
 };
 use tamsin_unlearn::{Engine, Report};
 use tokio::sync::{mpsc, oneshot};
@@ -65,6 +66,7 @@ pub(crate) struct Driver {
     installed_spec: Digest,
     installed_budget: Budget,
     logged_trouble: Option<Trouble>,
+    unsaved_configuration: Option<Arc<SignedConfiguration>>,
 }
 
 impl Driver {
@@ -98,6 +100,7 @@ impl Driver {
             installed_spec: Digest::default(),
             installed_budget: Budget::NONE,
             logged_trouble: None,
+            unsaved_configuration: None,
         };
         let runtime = tokio::runtime::Handle::current();
         std::thread::Builder::new()
@@ -160,6 +163,7 @@ impl Driver {
                 self.rules.recalled(requests)
             }
             Input::Message(..) | Input::Disconnected(_) | Input::Recalled(..) => {}
+            Input::Kept(bookmark) => self.rules.kept(clock::now(), bookmark),
             Input::ClientRequest(request, waiter) => {
                 _ = self
                     .waiters
@@ -213,12 +217,12 @@ impl Driver {
                         then,
                     });
                 }
-                Output::Recall => self
-                    .leader
-                    .iter()
-                    .for_each(|&(link, _)| _ = self.log_tasks.send(LogTask::Recall(link))),
+                Output::Recall => self.recall(None),
+                Output::RecallCopies(turn, from) => self.recall(Some((turn, from))),
+                Output::Keep { head, page } => self.keep(head, page),
                 Output::Remember(signed) => {
-                    self.remember(recovery_log::CONFIGURATION, &signed);
+                    let is_saved = self.remember(recovery_log::CONFIGURATION, &signed);
+                    self.unsaved_configuration = (!is_saved).then(|| Arc::clone(&signed));
                     let declarations = signed.configuration.systems.clone();
                     let systems = Systems::of(&self.config, self.rules.governance(), declarations);
                     self.systems.store(Arc::new(systems));
@@ -227,7 +231,7 @@ impl Driver {
                         self.follow();
                     }
                 }
-                Output::RememberLosses(losses) => self.remember(recovery_log::LOSSES, &losses),
+                Output::RememberLosses(losses) => _ = self.remember(recovery_log::LOSSES, &losses),
                 Output::Follow(plans) => {
                     self.plans = Some(plans);
                     self.follow();
@@ -251,11 +255,30 @@ impl Driver {
     }
 
     /// This waits for the disk on the driver's thread, but only when an operator or a fault has
-    /// changed something.
-    fn remember(&self, name: &str, value: &impl serde::Serialize) {
-        if let Err(error) = recovery_log::write_whole(&self.config.data_dir, name, value) {
+    /// changed something. Returns whether the value is saved.
+    fn remember(&self, name: &str, value: &impl serde::Serialize) -> bool {
+        let saved = recovery_log::write_whole(&self.config.data_dir, name, value);
+        if let Err(error) = &saved {
             tracing::error!(%error, "cannot save the recovery log's {name}; \
                 restart the site to try again");
+        }
+        saved.is_ok()
+    }
+
+    fn recall(&self, copies: Option<(Turn, u64)>) {
+        if let Some((link, _)) = self.leader {
+            _ = self.log_tasks.send(LogTask::Recall(link, copies));
+        }
+    }
+
+    /// A hub takes a page that is kept as this site's word that it has saved every admission too.
+    fn keep(&mut self, head: SignedHead, page: Box<Page>) {
+        let unsaved = self.unsaved_configuration.take();
+        self.unsaved_configuration =
+            unsaved.filter(|signed| !self.remember(recovery_log::CONFIGURATION, signed));
+        match self.unsaved_configuration {
+            Some(_) => self.rules.kept(clock::now(), None),
+            None => _ = self.log_tasks.send(LogTask::Keep(Box::new(head), page)),
         }
     }
 

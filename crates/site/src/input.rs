@@ -1,7 +1,7 @@
 //! All that the rest of the site can tell the driver.
 
-use tamsin_protocol::site::{ClientRequest, Outcome, Site};
-use tamsin_protocol::{Layout, LogIndex, Receipt, ToHub, ToSite};
+use tamsin_protocol::site::{ClientRequest, Outcome, Recalled, Site};
+use tamsin_protocol::{Bookmark, Layout, LogIndex, ToHub, ToSite};
 use tamsin_unlearn::Report;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
@@ -18,8 +18,10 @@ pub(crate) enum Input {
     Message(LinkId, Box<ToSite>, OwnedSemaphorePermit),
     Disconnected(LinkId),
     ClientRequest(ClientRequest, Waiter),
-    /// The erasure requests in the recovery log, as read for the session on this link.
-    Recalled(LinkId, Vec<Receipt>),
+    /// Receipts or copies in the recovery log, as read for the session on this link.
+    Recalled(LinkId, Recalled),
+    /// A page of copies is durable up to here, or could not be saved.
+    Kept(Option<Bookmark>),
     Report(Report),
     /// The last prediction from the version at this log index has ended.
     Released(LogIndex),

@@ -8,6 +8,7 @@ mod audit;
 mod candidate;
 mod changeover;
 mod combining;
+mod copy_log;
 mod driver;
 mod error;
 mod extent;

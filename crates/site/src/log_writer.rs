@@ -3,8 +3,8 @@
 use std::io;
 use std::sync::mpsc::{self, Receiver, Sender};
 
-use tamsin_protocol::site::{Note, Outcome};
-use tamsin_protocol::{Reply, SignedHead};
+use tamsin_protocol::site::{Note, Outcome, Recalled};
+use tamsin_protocol::{Page, Reply, SignedHead, Turn};
 use tokio::sync::mpsc::UnboundedSender;
 
 use crate::input::{Input, LinkId, Waiter};
@@ -18,8 +18,10 @@ pub(crate) enum LogTask {
         /// A client's outcome, which is held back until this is durable.
         then: Option<(Waiter, Outcome)>,
     },
-    /// Reads back every erasure request, for the session on this link.
-    Recall(LinkId),
+    /// Saves the head durably, and then the page.
+    Keep(Box<SignedHead>, Box<Page>),
+    /// Reads back every receipt, or some copies of one turn, for the session on this link.
+    Recall(LinkId, Option<(Turn, u64)>),
 }
 
 pub(crate) fn start(
@@ -37,6 +39,7 @@ pub(crate) fn start(
 fn run(mut recovery_log: RecoveryLog, queue: &Receiver<LogTask>, inputs: &UnboundedSender<Input>) {
     while let Ok(first) = queue.recv() {
         let (mut newest, mut batch, mut waiters, mut recall) = (None, Vec::new(), Vec::new(), None);
+        let mut page = None;
         for task in [first].into_iter().chain(queue.try_iter()) {
             match task {
                 LogTask::Save { head, notes, then } => {
@@ -44,11 +47,12 @@ fn run(mut recovery_log: RecoveryLog, queue: &Receiver<LogTask>, inputs: &Unboun
                     batch.extend(notes);
                     waiters.extend(then);
                 }
-                LogTask::Recall(link) => recall = Some(link),
+                LogTask::Keep(head, next) => (newest, page) = (Some(*head), Some(*next)),
+                LogTask::Recall(link, copies) => recall = Some((link, copies)),
             }
         }
         let saved = newest.map_or(Ok(()), |head| {
-            recovery_log.save(head, &batch, !waiters.is_empty())
+            recovery_log.save(head, &batch, !waiters.is_empty() || page.is_some())
         });
         let failure = saved
             .err()
@@ -61,12 +65,22 @@ fn run(mut recovery_log: RecoveryLog, queue: &Receiver<LogTask>, inputs: &Unboun
                 Outcome::Reply(Reply::Unavailable(failure))
             }));
         }
-        if let Some(link) = recall {
+        if let Some(page) = page {
+            let bookmark = page.next;
+            let is_kept = failure.is_none()
+                && (recovery_log.copies.keep(page))
+                    .inspect_err(|error| tracing::error!(%error, "cannot save a page of copies"))
+                    .is_ok();
+            _ = inputs.send(Input::Kept(is_kept.then_some(bookmark)));
+        }
+        if let Some((link, copies)) = recall {
+            let recalled = match copies {
+                Some((turn, from)) => recovery_log.copies.recall(turn, from),
+                None => recovery_log.requests().map(Recalled::Receipts),
+            };
             // Going on without them would mean vouching for a ledger that may lack some.
-            let requests = recovery_log
-                .requests()
-                .expect("a site that cannot read its recovery log must stop");
-            _ = inputs.send(Input::Recalled(link, requests));
+            let recalled = recalled.expect("a site that cannot read its recovery log must stop");
+            _ = inputs.send(Input::Recalled(link, recalled));
         }
     }
 }

@@ -19,6 +19,7 @@ use tamsin_protocol::governance::Governance;
 use tamsin_protocol::site::{Memory, Note};
 use tamsin_protocol::{Pseudonym, Receipt, SignedConfiguration, SignedHead, encoded_bytes};
 
+use crate::copy_log::CopyLog;
 use crate::error::StartError;
 
 /// Under the site's data folder.
@@ -82,6 +83,7 @@ impl Record {
 }
 
 pub(crate) struct RecoveryLog {
+    pub(crate) copies: CopyLog,
     heads: File,
     notes: File,
     notes_path: PathBuf,
@@ -115,6 +117,7 @@ impl RecoveryLog {
         };
         let (heads_path, notes_path) = (dir.join("heads"), dir.join("notes"));
         let (heads, notes) = (open(&heads_path)?, open(&notes_path)?);
+        let (copies, bookmark) = CopyLog::open(dir)?;
         // What an earlier run wrote and did not sync is about to be relied on.
         heads.sync_all()?;
         notes.sync_all()?;
@@ -138,6 +141,7 @@ impl RecoveryLog {
             .filter(|slot| slot.unsynced.clone().step_by(NOTE_BYTES).all(is_intact));
         let head = whole.max_by_key(|slot| slot.sequence).map(|slot| slot.head);
         let recovery_log = Self {
+            copies,
             notes_end: notes.metadata()?.len().next_multiple_of(NOTE_BYTES as u64),
             unsynced: Vec::new(),
             written_bytes: 0,
@@ -149,6 +153,7 @@ impl RecoveryLog {
         };
         let mut memory = Memory {
             head,
+            bookmark,
             configuration: read_whole(dir, CONFIGURATION)?,
             losses: read_whole(dir, LOSSES)?.unwrap_or_default(),
             ..Memory::default()
@@ -170,9 +175,8 @@ impl RecoveryLog {
         }
     }
 
-    /// Writes, and if `durable` also waits for the disk. The hub sends again only the requests
-    /// after the saved head, so no head is written until those of every earlier call are, even of
-    /// one that failed.
+    /// Writes, and if `durable` also waits for the disk. No head is written until the notes of every
+    /// earlier call are, even of one that failed.
     pub(crate) fn save(
         &mut self,
         head: SignedHead,

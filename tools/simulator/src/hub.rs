@@ -1,12 +1,11 @@
 //! Drives a production [`Hub`] as its daemon does.
 
 use tamsin_protocol::hub::{Hub, LinkId, Output, QUOTA_BYTES_DEFAULT, Settings};
-use tamsin_protocol::{
-    Answer, Entry, LogIndex, Millis, Query, ReceiptKey, Reply, State, ToHub, ToSite,
-};
+use tamsin_protocol::{Answer, Entry, LogIndex, Millis, Query, Reply, State, ToHub, ToSite};
 
 use crate::env::{Env, Event, Node, Process};
 use crate::ledger::Request;
+use crate::recovery_log::RECEIPT_KEY;
 use crate::scenario::{blank_signer, site_key};
 
 const TICK_MS: Millis = 100;
@@ -52,7 +51,7 @@ impl HubProcess {
             genesis,
             signer: blank_signer(),
             restored: env.restored[usize::from(index) - 1],
-            receipt_key: ReceiptKey([1; 32]),
+            receipt_key: RECEIPT_KEY,
             quota_bytes: QUOTA_BYTES_DEFAULT,
         };
         env.soon(TICK_MS, Event::Hub(process, Input::Tick));

@@ -218,9 +218,8 @@ impl Oracle {
         (self.ledger, self.rolled_back, self.heard) = (State::new(genesis), true, false);
         self.in_ledger = Told::default();
         for entry in entries {
-            let fenced = self.in_ledger().fenced;
             for event in &entry.events {
-                let verdict = self.persons.follow(event, fenced);
+                let verdict = self.persons.follow(event);
                 self.require(verdict);
             }
             self.apply(entry);
@@ -234,12 +233,13 @@ impl Oracle {
             .iter()
             .for_each(|event| self.judge(event, counts));
         for event in &entry.events {
-            let verdict = self.persons.follow(event, before.fenced);
+            let verdict = self.persons.follow(event);
             self.require(verdict);
             if let Event::Erase { requests, .. } = event {
                 counts.linked += requests.iter().filter(|request| !request.asked).count() as u64;
             }
         }
+        let grown = self.persons.grown_by(entry, &self.ledger);
         self.apply(entry);
         let after = self.in_ledger();
         self.require(self.persons.check_together(after));
@@ -257,7 +257,10 @@ impl Oracle {
             let verdict = self.persons.check_drafts(&self.ledger);
             self.require(verdict);
         }
-        self.forbid(before.fenced - after.fenced, Violation::WrongStatus);
+        self.forbid(
+            (before.fenced - grown) - after.fenced,
+            Violation::WrongStatus,
+        );
         // An erasure that has gained a holder is open again. Only a rollback can have hidden one.
         let (reopened, doubted) = (
             before.complete - after.complete,
@@ -333,6 +336,8 @@ impl Oracle {
             } if requests.iter().all(|it| {
                 it.accepted_ms > 0 && (self.ever.accepted.has(it.pseudonym) || !it.asked)
             }) => {}
+            // The leader follows links that it has held back, whatever has become of the taker.
+            Event::Erase { requests, .. } if requests.iter().all(|it| !it.asked) => {}
             Event::Erase { site, .. }
             | Event::Confirm { site, .. }
             | Event::Reconfigure { site, .. }

@@ -13,8 +13,8 @@
 use std::collections::BTreeMap;
 
 use tamsin_protocol::{
-    ErasureOrder, ErasureRequest, Event, LinkChange, Linked, PatientLink, Position, Pseudonym,
-    SiteId, State, Tag,
+    Entry, ErasureOrder, ErasureRequest, Event, LinkChange, Linked, PatientLink, Position,
+    Pseudonym, SiteId, State, Tag,
 };
 
 use crate::chronology::Moment;
@@ -84,9 +84,6 @@ pub(crate) struct Persons {
     /// Every erasure in any history, and those in this one.
     causes: BTreeMap<(Pseudonym, RequestName), Cause>,
     erased: BTreeMap<Pseudonym, Erased>,
-    /// Those whose person a restored link enlarged after they were fenced. They stay fenced, and
-    /// only their completion waits for the new identifiers.
-    grown: Patients,
     /// Those who have waited in a draft only for want of a clear order.
     misordered: Patients,
     counts: Counts,
@@ -157,13 +154,11 @@ impl Persons {
         self.history += 1;
         self.links.roll_back();
         self.erased.clear();
-        self.grown = Patients::default();
     }
 
-    /// Takes in an event, of an entry before which `fenced` were fenced.
-    pub fn follow(&mut self, event: &Event, fenced: Patients) -> Verdict {
+    pub fn follow(&mut self, event: &Event) -> Verdict {
         match event {
-            Event::Link(links) => links.iter().try_for_each(|&link| self.link(link, fenced)),
+            Event::Link(links) => links.iter().try_for_each(|&link| self.link(link)),
             Event::Erase {
                 site,
                 requests,
@@ -175,14 +170,30 @@ impl Persons {
         }
     }
 
-    fn link(&mut self, link: PatientLink, fenced: Patients) -> Verdict {
-        let (now, before) = (self.now(), self.binding_ways());
-        self.links.write(link, self.all_erased(), now)?;
-        let after = self.binding_ways();
-        let new = after.iter().filter(|way| !before.contains(way));
-        let backwards = Vec::from_iter(after.iter().map(|&[from, to]| [to, from]));
-        self.grown |= closure(new.map(|&[from, _]| from).collect(), &backwards) & fenced;
-        Ok(())
+    fn link(&mut self, link: PatientLink) -> Verdict {
+        let now = self.now();
+        self.links.write(link, self.all_erased(), now)
+    }
+
+    /// The erased identifiers whose persons may grow by the links that `entry` brings back. Only
+    /// they may stop being fenced.
+    pub fn grown_by(&self, entry: &Entry, before: &State) -> Patients {
+        let links = entry.events.iter().flat_map(|event| match event {
+            Event::Link(links) => &links[..],
+            _ => &[],
+        });
+        let precedes_erasure = |link: &PatientLink, end| {
+            let erasure = before.erasures().get(end);
+            erasure.is_some_and(|erasure| link.is_followed_at(erasure.position))
+        };
+        let ends = links.flat_map(|link| link.ends.map(|end| (link, end)));
+        let ends = ends.filter(|&(link, end)| precedes_erasure(link, end));
+        let ends: Patients = ends.map(|(_, end)| end).collect();
+        let waits_for_one = |&id: &Pseudonym| {
+            let person = before.erasures().person(id).map(|(_, members)| members);
+            ends.has(id) || person.into_iter().flatten().any(|member| ends.has(member))
+        };
+        self.erased.keys().copied().filter(waits_for_one).collect()
     }
 
     fn erase(&mut self, site: SiteId, request: &ErasureRequest, restored: bool) -> Verdict {
@@ -289,7 +300,7 @@ impl Persons {
     /// Whoever must go with somebody at some stage must be at that stage too.
     pub fn check_together(&self, stages: Told) -> Verdict {
         let ways = self.binding_ways();
-        let unfenced = closure(stages.fenced - self.grown, &ways) - stages.fenced;
+        let unfenced = closure(stages.fenced, &ways) - stages.fenced;
         let incomplete = closure(stages.complete, &ways) - stages.complete;
         forbid(unfenced | incomplete, LinkViolation::LeftBehind)
     }

@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, VecDeque};
 
 use tamsin_protocol::hub::LinkId;
 use tamsin_protocol::site::{
-    ClientRequest, Disk as _, Note, Outcome, Output, Settings, Site, Trouble,
+    ClientRequest, Disk as _, Note, Outcome, Output, Recalled, Settings, Site, Trouble,
 };
 use tamsin_protocol::{
     Answer, Call, CallId, Digest, ErasureOrder, Holding, Incarnation, LinkRefusal, LogIndex,
-    Millis, PatientLink, Pseudonym, Query, Reply, RosterStatus, SignedHead, SiteId, Tag, ToHub,
-    ToSite, WaitingLink,
+    Millis, Page, PatientLink, Pseudonym, Query, Reply, RosterStatus, SignedHead, SiteId, Tag,
+    ToHub, ToSite, Turn, WaitingLink,
 };
 use tamsin_unlearn::Report;
 
@@ -36,6 +36,8 @@ pub(crate) enum Input {
     Accept(Digest),
     /// The recovery log has been read, for the session on this link.
     Recalled(LinkId),
+    /// Likewise for some copies.
+    RecalledCopies(LinkId, Turn, u64),
     /// The oldest save is durable.
     Saved,
     Load(Vec<(Pseudonym, Option<Holding>)>),
@@ -66,6 +68,7 @@ struct Save {
     head: SignedHead,
     notes: Vec<Note>,
     then: Option<(CallId, Outcome)>,
+    page: Option<Box<Page>>,
 }
 
 /// What a client waits for.
@@ -188,9 +191,14 @@ impl SiteProcess {
             Input::Recalled(link) if self.greeted_by == Some(link) => {
                 self.save(env, disk, self.saves.len());
                 self.recalled_links = disk.recovery_log.links();
-                self.site.recalled(disk.recovery_log.requests.clone());
+                let receipts = disk.recovery_log.requests.clone();
+                self.site.recalled(Recalled::Receipts(receipts));
             }
-            Input::Recalled(_) => {}
+            Input::RecalledCopies(link, turn, from) if self.greeted_by == Some(link) => {
+                let copies = disk.recovery_log.recall_copies(turn, from);
+                self.site.recalled(copies);
+            }
+            Input::Recalled(_) | Input::RecalledCopies(..) => {}
             Input::Saved => self.save(env, disk, 1),
             Input::Load(enrolled) => self.load(env, disk, enrolled),
             Input::Work(job) => self.engine.work(env, disk, job),
@@ -262,10 +270,21 @@ impl SiteProcess {
     /// Makes the oldest `count` saves durable.
     fn save(&mut self, env: &mut Env, disk: &mut Disk, count: usize) {
         for _ in 0..count {
-            let Some(Save { head, notes, then }) = self.saves.pop_front() else {
+            let Some(Save {
+                head,
+                notes,
+                then,
+                page,
+            }) = self.saves.pop_front()
+            else {
                 return;
             };
             disk.recovery_log.save(head, &notes);
+            if let Some(page) = page {
+                disk.recovery_log.keep(&page);
+                let now = env.clock(self.process.node);
+                self.site.kept(now, Some(page.next));
+            }
             then.into_iter()
                 .for_each(|(id, outcome)| self.finish(env, disk, id, outcome));
         }
@@ -382,8 +401,27 @@ impl SiteProcess {
                 .greeted_by
                 .iter()
                 .for_each(|&link| self.soon(env, brief_work_ms, Input::Recalled(link))),
+            Output::RecallCopies(turn, from) => {
+                if let Some(link) = self.greeted_by {
+                    self.soon(env, brief_work_ms, Input::RecalledCopies(link, turn, from));
+                }
+            }
+            Output::Keep { head, page } => {
+                self.saves.push_back(Save {
+                    head,
+                    notes: Vec::new(),
+                    then: None,
+                    page: Some(page),
+                });
+                self.soon(env, brief_work_ms, Input::Saved);
+            }
             Output::Save { head, notes, then } => {
-                self.saves.push_back(Save { head, notes, then });
+                self.saves.push_back(Save {
+                    head,
+                    notes,
+                    then,
+                    page: None,
+                });
                 self.soon(env, brief_work_ms, Input::Saved);
             }
             Output::Follow(plans) => self.engine.follow(env, disk, Some(plans)),

@@ -36,7 +36,12 @@ impl EntryBuilder<'_> {
                 Ok(reply) => return DeferredReply::Linked(id, reply),
                 Err(refusal) => Err(refusal),
             },
-            Call::RestoreRequests(receipts) => self.restore(quotas, site, receipts),
+            Call::RestoreRequests(receipts) => self.restore(site, receipts),
+            Call::RestoreCopies(copies) => {
+                let key = self.receipt_key;
+                let receipts = copies.iter().filter_map(|copy| key.unseal(copy));
+                self.restore(site, receipts.collect())
+            }
             Call::Enrol {
                 pseudonyms,
                 commitment,
@@ -91,13 +96,23 @@ impl EntryBuilder<'_> {
                 }
                 // It goes on erasing its patients, so its audit trail must go on showing that.
                 Call::Query(Query::Trail(_)) => true,
-                other => matches!(other, Call::RestoreRequests(_) | Call::Vouch { .. }),
+                other => matches!(
+                    other,
+                    Call::RestoreRequests(_) | Call::RestoreCopies(_) | Call::Vouch { .. }
+                ),
             };
             return allowed.then_some(()).ok_or(Reply::Removed);
+        }
+        let confirms = matches!(call, Call::Enrol { .. } | Call::Erase(_) | Call::Link(_));
+        if confirms && self.unwitnessed.contains(&site) {
+            let reason = "no other hospital has saved this one's admission yet, so a restored hub \
+                          could lose it; try again once another hospital's site is running";
+            return Err(Reply::Unavailable(reason.into()));
         }
         let restores = matches!(
             call,
             Call::RestoreRequests(_)
+                | Call::RestoreCopies(_)
                 | Call::RestoreRoster { .. }
                 | Call::Vouch { .. }
                 | Call::Endorse(_)
@@ -110,7 +125,7 @@ impl EntryBuilder<'_> {
         }
     }
 
-    fn restore(&mut self, quotas: &mut Quotas, site: SiteId, receipts: Vec<Receipt>) -> Outcome {
+    fn restore(&mut self, site: SiteId, receipts: Vec<Receipt>) -> Outcome {
         let (mut requests, mut links, mut completions) = (Vec::new(), Vec::new(), Vec::new());
         for receipt in receipts {
             match self
@@ -126,13 +141,13 @@ impl EntryBuilder<'_> {
                 None => {}
             }
         }
-        // Completions and links cost no quota: hubs issued them, and the ledger takes each only once.
+        // None of them costs quota: hubs issued them, and the ledger takes each only once.
         completions.retain(|completion| self.state.lacks_completion(completion));
         if !completions.is_empty() {
             self.events.push(Event::WereComplete(completions));
         }
         self.restore_links(links);
-        self.restore_requests(quotas, site, requests)
+        self.restore_requests(site, requests)
     }
 
     fn refuse_the_erased(&self, pseudonyms: &[Pseudonym]) -> Outcome {
@@ -232,6 +247,7 @@ impl Call {
             Self::Link(change) => change.links(),
             Self::Confirm(seals) => seals.len(),
             Self::RestoreRequests(requests) => requests.len(),
+            Self::RestoreCopies(copies) => copies.len(),
             Self::Vouch { excused } => excused.len(),
             Self::Query(_) | Self::Reconfigure(_) | Self::MarkTrail(_) | Self::Endorse(_) => 0,
         }

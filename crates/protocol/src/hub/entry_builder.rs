@@ -29,6 +29,8 @@ pub(super) struct LinkReply {
     pub(super) links: Vec<PatientLink>,
     pub(super) withdrawn: Vec<usize>,
     pub(super) still_linked: Vec<usize>,
+    /// Whether it withdrew them.
+    pub(super) withdraws: bool,
 }
 
 /// What a session is owed once the write in flight succeeds.
@@ -60,6 +62,8 @@ pub(super) struct EntryBuilder<'a> {
     /// How many identifiers its persons list.
     pub(super) listed: usize,
     pub(super) links: Graph<'a>,
+    /// The newcomers of whom no other member may know yet.
+    pub(super) unwitnessed: BTreeSet<SiteId>,
     pub(super) enrolling: BTreeSet<SiteId>,
     pub(super) vouching: BTreeSet<SiteId>,
     /// Set by an event that changes the rules, after which nothing more can be judged.
@@ -84,6 +88,7 @@ impl<'a> EntryBuilder<'a> {
             origins: BTreeMap::new(),
             listed: 0,
             links: state.links().graph(),
+            unwitnessed: BTreeSet::new(),
             enrolling: BTreeSet::new(),
             vouching: BTreeSet::new(),
             sealed: false,

@@ -5,12 +5,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use itertools::Itertools;
 
 use super::entry_builder::{EntryBuilder, Outcome, over_quota};
+use super::held_back::{HeldBack, may_follow_links};
 use super::quota::{Priority, Quotas};
 use crate::{ErasureOrder, ErasureRequest, Event, LinkRefusal, Origin, Pseudonym, Reply, SiteId};
 
 /// One entry erases about this many identifiers at most, and its persons list about as many, which
 /// keeps it well under its limit in bytes however many of them each request brings along.
 const IDENTIFIERS_MAX: usize = 300_000;
+/// One write follows the links of about this many identifiers whose persons are not written down.
+const RESOLVED_MAX: usize = 4_096;
 /// What a hub spends on each identifier that a person lists. A late link lists the earlier ones
 /// again.
 const LISTING_BYTES: usize = 32;
@@ -105,6 +108,16 @@ impl EntryBuilder<'_> {
         if let Some(row) = orders.iter().position(is_overtaken) {
             return Err(Reply::LinkRefused(row, LinkRefusal::Decided));
         }
+        let may_follow = may_follow_links(self.state);
+        // A review cannot be carried out later, because the ledger does not keep what was shown.
+        let rests_on_links =
+            |order: &ErasureOrder| order.identifiers() > 1 || order.approves.is_some();
+        if !may_follow && orders.iter().any(rests_on_links) {
+            let reason = "two or more hospitals have not been heard since the hubs started, and \
+                          may know that a link was withdrawn; ask again once they are back or \
+                          removed";
+            return Err(Reply::Unavailable(reason.into()));
+        }
         let position = self.next_position();
         let (mut batch, mut outcome) = (Batch::default(), Ok(()));
         for order in orders {
@@ -127,6 +140,11 @@ impl EntryBuilder<'_> {
                         erased_with: None,
                     };
                     batch.open(request, Some(origin));
+                    if !may_follow {
+                        // This leaves it to `resolve_persons`.
+                        batch.requests[index].linked = self.links.person(order.pseudonym).len() > 1;
+                        continue;
+                    }
                     let reviewed = order.reviewed.as_deref().unwrap_or_default();
                     let person = self.follow_links(&mut batch, order.pseudonym, reviewed);
                     if person.len() > 1 {
@@ -185,7 +203,6 @@ impl EntryBuilder<'_> {
     /// [`Self::resolve_persons`].
     pub(super) fn restore_requests(
         &mut self,
-        quotas: &mut Quotas,
         site: SiteId,
         requests: Vec<(ErasureRequest, Option<Origin>)>,
     ) -> Outcome {
@@ -204,26 +221,36 @@ impl EntryBuilder<'_> {
                 Some(_) => {}
             }
         }
-        self.commit(Some(quotas), site, batch, true)
+        self.commit(None, site, batch, true)
     }
 
-    /// Follows the links of the erasures to which a recovery has given back a request or a link.
-    /// This waits for the end of a halt, since any site may yet show that a link was withdrawn.
-    pub(super) fn resolve_persons(&mut self) {
-        let mut resolved = BTreeSet::new();
-        for (pseudonym, erasure) in self.state.erasures().unresolved() {
-            if resolved.len() >= IDENTIFIERS_MAX / 2 {
-                break;
-            } else if resolved.contains(&pseudonym) {
+    /// Follows the links of the erasures to which a recovery has given back a request or a link, and
+    /// of those that were [held back](super::held_back). This waits for the end of a halt, since
+    /// any site may yet show that a link was withdrawn.
+    pub(super) fn resolve_persons(&mut self, held_back: &mut HeldBack) {
+        let (erasures, may_follow) = (self.state.erasures(), may_follow_links(self.state));
+        let mut seen = BTreeSet::new();
+        let start = held_back.next.filter(|_| !may_follow).unwrap_or_default();
+        for (place, pseudonym, erasure) in erasures.unresolved_from(start) {
+            if seen.len() >= RESOLVED_MAX {
+                held_back.next = Some(place);
+                return;
+            } else if seen.contains(&pseudonym) {
                 continue;
             }
             let mut batch = Batch::default();
             let person = self.follow_links(&mut batch, pseudonym, &[]);
-            resolved.extend(person.iter().copied());
-            batch.add_person(person);
-            // No erasure waits for quota, and only links that were paid for lead here.
-            _ = self.commit(None, erasure.taken_at, batch, true);
+            seen.extend(person.iter().copied());
+            if may_follow || batch.requests.is_empty() {
+                batch.add_person(person);
+                // No erasure waits for quota, and only links that were paid for lead here.
+                _ = self.commit(None, erasure.taken_at, batch, self.state.epoch() > 0);
+            } else {
+                let taken = batch.requests.iter().map(|request| request.pseudonym);
+                held_back.add_holders(taken.flat_map(|id| erasures.waiting_for(id)));
+            }
         }
+        held_back.end_round();
     }
 
     fn commit(

@@ -234,6 +234,7 @@ impl<'a> EntryBuilder<'a> {
         priority: Priority,
     ) -> Result<LinkReply, Reply> {
         let (mut attempt, mut reply) = (self.attempt(), LinkReply::default());
+        reply.withdraws = true;
         let position = self.next_position();
         for link in links {
             let pair = attempt.graph.pair(link.ends);

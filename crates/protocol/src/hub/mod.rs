@@ -11,6 +11,7 @@
 mod calls;
 mod entry_builder;
 mod erasing;
+mod held_back;
 mod leader;
 mod leases;
 mod linking;

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use super::output::LinkId;
 use crate::sealing::KeyringTree;
 use crate::{
-    Attestation, Call, CallId, Claim, Hello, Incarnation, LogIndex, Millis, Pseudonym, SiteId,
-    State, encoded_bytes,
+    Attestation, Bookmark, Call, CallId, Claim, Hello, Incarnation, LogIndex, Millis, Pseudonym,
+    Reach, Reply, SiteId, State, encoded_bytes,
 };
 
 /// A site's calls are turned away once this many wait, or this many bytes of them.
@@ -33,6 +33,12 @@ pub(super) struct Session {
     pub(super) told: LogIndex,
     /// The last [`ToSite::Awaiting`](crate::ToSite::Awaiting) sent.
     pub(super) told_awaited: Vec<SiteId>,
+    /// How far the site has this history's copies on its disk.
+    pub(super) kept: Option<Bookmark>,
+    /// Whether it waits for the page that follows those.
+    pub(super) wants_page: bool,
+    /// When the pages so far would all have been sent, at an even pace.
+    pub(super) paced_until: Millis,
 }
 
 impl Session {
@@ -48,6 +54,9 @@ impl Session {
             attesting: BTreeSet::new(),
             told: 0,
             told_awaited: Vec::new(),
+            kept: None,
+            wants_page: false,
+            paced_until: 0,
         }
     }
 
@@ -67,6 +76,26 @@ impl Session {
                 .pseudonyms()
                 .all(|pseudonym| is_owed(pseudonym) && self.attesting.insert((claim, pseudonym)))
     }
+}
+
+/// What a confirmation is of.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Confirmed {
+    /// Requests, or links that hold. They are confirmed even if no other member can save them,
+    /// since an erasure must not wait for other hospitals.
+    Addition,
+    /// If it were lost, an erasure would cross the link and purge a stranger.
+    Withdrawal,
+}
+
+/// A reply that waits until a member other than `site` has saved all that the ledger had then.
+pub(super) struct Held {
+    pub(super) site: SiteId,
+    pub(super) confirmed: Confirmed,
+    pub(super) call: CallId,
+    pub(super) reply: Reply,
+    pub(super) since: Millis,
+    pub(super) reach: Reach,
 }
 
 /// One site's calls that wait for an entry, each with its size.

@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use super::held_back::HeldBack;
 use super::quota::{OVERHEAD_BYTES, Priority, Quotas};
 use super::relay::{Keyrings, Offer, Place, Relay};
 use super::settings::GRACE_MS;
@@ -68,6 +69,7 @@ pub(super) struct Slots {
     current: Option<Relay>,
     /// Whose attestation was written last. Sites take turns.
     last_attester: SiteId,
+    pub(super) held_back: HeldBack,
 }
 
 impl Slots {
@@ -91,6 +93,7 @@ impl Slots {
             next: None,
             current: None,
             last_attester: SiteId(0),
+            held_back: HeldBack::default(),
         }
     }
 
@@ -194,7 +197,7 @@ impl Slots {
             .members()
             .filter(|(_, member)| !member.removed)
             .count();
-        let mut choices = Vec::new();
+        let (mut choices, mut withheld) = (Vec::new(), Vec::new());
         // A cover does not name its model spec, and two specs can train the same members.
         let mut changed = (self.current.as_ref()).is_none_or(|relay| relay.version.spec != spec);
         let mut urgent = false;
@@ -212,6 +215,10 @@ impl Slots {
                     && (readers.iter()).all(|&it| it == site || offer.keyring.reaches(it))
             };
             let (offer, clean_through) = match self.judge(state, now, site, member, is_fit) {
+                Verdict::Include(offer) if self.held_back.is_at(site) => {
+                    withheld.push(site);
+                    (None, offer.applied)
+                }
                 Verdict::Include(offer) => (Some(offer), offer.applied),
                 Verdict::Withdraw => (None, state.erasures().last_erasure(site)),
                 Verdict::StayEmpty => (None, member.slot.clean_through),
@@ -241,6 +248,8 @@ impl Slots {
 
         let (next, mut excluded) = assemble(spec, choices);
 
+        // These offers are sound, and return once nothing is held back.
+        excluded.retain(|site| !withheld.contains(site));
         // An offer that is not included may have seen an erased patient, so it may not stay in
         // memory.
         excluded.retain(|&site| {

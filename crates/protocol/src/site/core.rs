@@ -32,6 +32,8 @@ pub(super) struct Core {
     pub(super) accepted: Option<Digest>,
     /// The head last handed to [`Output::Save`].
     pub(super) saved: Option<SignedHead>,
+    /// When the next page of copies may be asked for. Never, while one is being saved.
+    pub(super) next_page_at: Option<Millis>,
     pub(super) holdings: Holdings,
     /// Whether [`Memory::losses`] has every loss that `holdings` knows of.
     pub(super) losses_saved: bool,
@@ -127,7 +129,7 @@ impl Core {
     }
 
     /// What must be saved of `receipts`.
-    pub(super) fn keep(&mut self, receipts: Vec<Receipt>) -> Vec<Note> {
+    fn keep(&mut self, receipts: Vec<Receipt>) -> Vec<Note> {
         let is_new = |receipt: &Receipt| {
             (receipt.link_tag()).is_none_or(|tag| self.memory.links.insert(tag))
         };

@@ -6,7 +6,7 @@ use tamsin_transparency::{Hash, Head, verify_consistency};
 
 use super::core::Core;
 use super::interface::{Trouble, Verdict};
-use crate::{Endorsement, Receipt, SignedHead, Welcome};
+use crate::{Endorsement, SignedHead, Welcome};
 
 /// The ledger as one session shows it.
 pub(super) struct History {
@@ -38,11 +38,7 @@ fn is_endorsed(core: &Core, welcome: &Welcome) -> bool {
 
 impl History {
     /// Checks a welcome, and saves what it tells.
-    pub(super) fn open(
-        core: &mut Core,
-        welcome: &Welcome,
-        receipts: Vec<Receipt>,
-    ) -> Verdict<Self> {
+    pub(super) fn open(core: &mut Core, welcome: &Welcome) -> Verdict<Self> {
         let own = core.memory.head.map(|signed| signed.head);
         let consistent = extends(own, welcome.head, &welcome.proof);
         let endorsed = is_endorsed(core, welcome);
@@ -57,8 +53,7 @@ impl History {
             endorsed,
         };
         history.accept(core, welcome.head);
-        let mut notes = core.enrol(welcome.roster.iter().map(|&(pseudonym, _)| pseudonym));
-        notes.extend(core.keep(receipts));
+        let notes = core.enrol(welcome.roster.iter().map(|&(pseudonym, _)| pseudonym));
         core.save(notes);
         Ok(history)
     }

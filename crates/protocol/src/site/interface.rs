@@ -14,8 +14,8 @@ use crate::sealing::{Credentials, Identity, Members};
 use crate::trail::TrailMark;
 use crate::{
     CallId, ConfigChange, Digest, ErasureOrder, Holding, Incarnation, LinkChange, LogIndex, Millis,
-    Pseudonym, Query, Reply, Seal, SignedConfiguration, SignedHead, Signer, SiteId, ToHub,
-    TrainingPlans, Version,
+    Page, Pseudonym, Query, Receipt, Reply, Seal, SealedReceipt, SignedConfiguration, SignedHead,
+    Signer, SiteId, ToHub, TrainingPlans, Turn, Version,
 };
 
 /// What a site is told when it starts.
@@ -86,6 +86,14 @@ pub enum Outcome {
     Reply(Reply),
 }
 
+/// What the driver has read back.
+pub enum Recalled {
+    /// Answers [`Output::Recall`].
+    Receipts(Vec<Receipt>),
+    /// Answers [`Output::RecallCopies`], and says where the rest are, if there may be more.
+    Copies(Vec<SealedReceipt>, Option<u64>),
+}
+
 /// Something for the driver to do.
 #[derive(Debug)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
@@ -110,6 +118,12 @@ pub enum Output {
     /// Hands [`Site::recalled`] the receipts of every earlier [`Output::Save`], unless the link
     /// changes first.
     Recall,
+    /// Likewise for about [`RESTORED_MAX`](crate::RESTORED_MAX) of the copies of one turn, from this
+    /// place on. The first place is zero.
+    RecallCopies(Turn, u64),
+    /// Makes every earlier save durable, with this head, and then the page. [`Site::kept`] hears how
+    /// that went, even if the link has changed.
+    Keep { head: SignedHead, page: Box<Page> },
     /// Trains by these plans.
     Follow(TrainingPlans),
     /// Erases patients. Each batch is answered by [`Site::contributed`], and each pseudonym by

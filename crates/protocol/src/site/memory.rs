@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Pseudonym, Receipt, ReceiptTag, Seal, SignedConfiguration, SignedHead};
+use crate::{Bookmark, Pseudonym, Receipt, ReceiptTag, Seal, SignedConfiguration, SignedHead};
 
 /// All that exposes a ledger which has lost entries, and, with the saved requests, all that
 /// recovers it.
@@ -20,6 +20,8 @@ pub struct Memory {
     pub roster: BTreeSet<Pseudonym>,
     /// The links that it has receipts for. A master patient index may send them all every night.
     pub links: BTreeSet<ReceiptTag>,
+    /// How far its sealed copies go.
+    pub bookmark: Option<Bookmark>,
     /// What was confirmed of the patients whose records it lacks. Otherwise only the ledger would
     /// know.
     pub losses: Vec<(Pseudonym, Seal)>,

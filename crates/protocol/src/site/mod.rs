@@ -13,6 +13,7 @@ mod interface;
 mod memory;
 mod recovery;
 mod requests;
+mod restoring;
 mod samples;
 mod serving;
 mod session;
@@ -25,7 +26,7 @@ use self::exchange::Exchange;
 use self::history::History;
 use self::holdings::Holdings;
 use self::interface::Verdict;
-pub use self::interface::{ClientRequest, Disk, Outcome, Output, Settings, Trouble};
+pub use self::interface::{ClientRequest, Disk, Outcome, Output, Recalled, Settings, Trouble};
 pub use self::memory::{Memory, Note};
 use self::recovery::Recovery;
 use self::serving::Serving;
@@ -33,17 +34,18 @@ use self::session::Session;
 use crate::governance::{Governance, Membership};
 use crate::systems::Declarations;
 use crate::{
-    CallId, Contribution, Digest, Hello, Holding, LogIndex, Millis, Pseudonym, Purge, Receipt,
+    Bookmark, CallId, Contribution, Digest, Hello, Holding, LogIndex, Millis, Pseudonym, Purge,
     SignedHead, SiteId, ToHub, ToSite, TrainingPlans, Welcome,
 };
 
 /// How often a site asks for a lease, which is also how the hub knows that it lives.
 const ASK_MS: Millis = 200;
+/// How long after failing to save a page of copies a site asks for it again.
+const PAGE_RETRY_MS: Millis = 2_000;
 
 enum Link {
     Down,
-    /// With the receipts that have come ahead of the welcome.
-    Greeted(Vec<Receipt>),
+    Greeted,
     Recovering(Box<Recovery>),
     Open(Box<Session>),
 }
@@ -71,6 +73,7 @@ impl Site {
             settings,
             saved: memory.head,
             memory,
+            next_page_at: Some(0),
             holdings,
             losses_saved: true,
             serving: Serving::default(),
@@ -100,7 +103,7 @@ impl Site {
 
     /// A hub has said that it leads. The driver has closed the link to any hub that said so before.
     pub fn greeted(&mut self) {
-        self.link = Link::Greeted(Vec::new());
+        self.link = Link::Greeted;
         let core = &mut self.core;
         let hello = Hello {
             incarnation: core.settings.incarnation,
@@ -121,13 +124,12 @@ impl Site {
     pub fn receive(&mut self, now: Millis, message: ToSite, disk: &dyn Disk) {
         let verdict = match (&mut self.link, message) {
             (Link::Down, _) => return,
-            (Link::Greeted(receipts), ToSite::Receipts(more)) => return receipts.extend(more),
-            (Link::Greeted(receipts), ToSite::Welcome(welcome)) => self
+            (Link::Greeted, ToSite::Welcome(welcome)) => self
                 .core
-                .begin(*welcome, std::mem::take(receipts), disk)
+                .begin(*welcome, disk)
                 .map(|link| (self.link, self.asked_at) = (link, None)),
             (
-                Link::Greeted(_),
+                Link::Greeted,
                 ToSite::Renewal {
                     asked_at,
                     watermark,
@@ -136,14 +138,14 @@ impl Site {
                 let core = &mut self.core;
                 return (core.serving).renew(&mut core.outputs, now, asked_at, watermark);
             }
-            (Link::Greeted(_), ToSite::Awaiting(sites)) => {
+            (Link::Greeted, ToSite::Awaiting(sites)) => {
                 self.core.withdraw();
                 self.core.trouble = Some(Trouble::Awaiting(sites));
                 return;
             }
-            (Link::Greeted(_), ToSite::Diverged) => Err(Some(Trouble::Diverged)),
-            (Link::Greeted(_), ToSite::Renumbered(site)) => Err(Some(Trouble::Renumbered(site))),
-            (Link::Greeted(_), _) => Err(None),
+            (Link::Greeted, ToSite::Diverged) => Err(Some(Trouble::Diverged)),
+            (Link::Greeted, ToSite::Renumbered(site)) => Err(Some(Trouble::Renumbered(site))),
+            (Link::Greeted, _) => Err(None),
             (Link::Recovering(recovery), message) => recovery.receive(&mut self.core, message),
             (Link::Open(session), message) => session.receive(&mut self.core, now, message),
         };
@@ -160,14 +162,20 @@ impl Site {
         self.hang_up();
     }
 
-    /// Answers [`Output::Recall`].
-    pub fn recalled(&mut self, receipts: Vec<Receipt>) {
-        let requests = Receipt::in_restoring_order(receipts);
+    /// Answers [`Output::Recall`] or [`Output::RecallCopies`].
+    pub fn recalled(&mut self, recalled: Recalled) {
         match &mut self.link {
-            Link::Recovering(recovery) => recovery.recalled(&mut self.core, requests),
-            Link::Open(session) => session.restore(&mut self.core, requests),
-            Link::Down | Link::Greeted(_) => {}
+            Link::Recovering(recovery) => recovery.recalled(&mut self.core, recalled),
+            Link::Open(session) => session.recalled(&mut self.core, recalled),
+            Link::Down | Link::Greeted => {}
         }
+    }
+
+    /// Answers [`Output::Keep`] with the end of the page, or with nothing if it is not durable.
+    pub fn kept(&mut self, now: Millis, bookmark: Option<Bookmark>) {
+        let core = &mut self.core;
+        core.memory.bookmark = bookmark.or(core.memory.bookmark);
+        core.next_page_at = Some(bookmark.map_or(now + PAGE_RETRY_MS, |_| 0));
     }
 
     /// Starts a client request, which ends with [`Output::Finish`] or [`Output::Save`].
@@ -230,10 +238,10 @@ impl Site {
         let core = &mut self.core;
         core.expire_requests(now);
         core.save_losses(disk);
-        let may_renew = matches!(self.link, Link::Greeted(_)) && core.serving.is_leased(now);
+        let may_renew = matches!(self.link, Link::Greeted) && core.serving.is_leased(now);
         let asking = match &mut self.link {
             Link::Down => return,
-            Link::Greeted(_) | Link::Recovering(_) => None,
+            Link::Greeted | Link::Recovering(_) => None,
             Link::Open(session) if session.ends_at.is_some_and(|end| now >= end) => {
                 return self.hang_up();
             }
@@ -352,13 +360,8 @@ impl Site {
 
 impl Core {
     /// Begins the kind of session that a welcome calls for.
-    fn begin(
-        &mut self,
-        welcome: Welcome,
-        receipts: Vec<Receipt>,
-        disk: &dyn Disk,
-    ) -> Verdict<Link> {
-        let history = History::open(self, &welcome, receipts)?;
+    fn begin(&mut self, welcome: Welcome, disk: &dyn Disk) -> Verdict<Link> {
+        let history = History::open(self, &welcome)?;
         let on_disk = disk.holdings();
         let listed: BTreeSet<Pseudonym> = welcome
             .roster

@@ -8,16 +8,15 @@ use tamsin_transparency::Roster;
 
 use super::core::Core;
 use super::history::History;
-use super::interface::{Output, Trouble, Verdict};
+use super::interface::{Recalled, Trouble, Verdict};
+use super::restoring::Restoring;
 use crate::hub::CALL_PATIENTS_MAX;
-use crate::{
-    Call, CallId, Commitment, Endorsement, Pseudonym, Receipt, Reply, ToHub, ToSite, Welcome,
-};
+use crate::{Call, CallId, Commitment, Endorsement, Pseudonym, Reply, ToHub, ToSite, Welcome};
 
 enum Step {
-    /// Waiting for the saved requests.
-    Recalling,
-    /// Waiting for the reply to a call that restores something.
+    /// Giving back the saved requests and links.
+    Requests(Restoring),
+    /// Waiting for the reply to a call that restores something else.
     Restoring(CallId),
     Vouching(CallId),
     /// Waiting for the halt to end.
@@ -32,7 +31,6 @@ pub(super) struct Recovery {
     /// What is yet to be restored.
     endorsement: Option<Endorsement>,
     patients: Vec<Pseudonym>,
-    requests: Vec<Receipt>,
     step: Step,
 }
 
@@ -54,23 +52,28 @@ impl Recovery {
                 .map(|(pseudonym, _)| pseudonym.0)
                 .collect::<Vec<_>>(),
         );
-        let (halted, requests) = (welcome.halted, Vec::new());
-        core.outputs.push(Output::Recall);
+        let halted = welcome.halted;
+        let restoring = Restoring::begin(core, halted || !history.is_consistent());
         Self {
             endorsement: history.endorsement(core),
             history,
             halted,
             roster,
             patients: strays,
-            requests,
-            step: Step::Recalling,
+            step: Step::Requests(restoring),
         }
     }
 
-    pub(super) fn recalled(&mut self, core: &mut Core, requests: Vec<Receipt>) {
-        if matches!(self.step, Step::Recalling) {
-            self.requests = requests;
-            self.call_next(core);
+    pub(super) fn recalled(&mut self, core: &mut Core, recalled: Recalled) {
+        self.restore(core, |restoring, core| restoring.recalled(core, recalled));
+    }
+
+    fn restore(&mut self, core: &mut Core, step: impl FnOnce(&mut Restoring, &mut Core)) {
+        if let Step::Requests(restoring) = &mut self.step {
+            step(restoring, core);
+            if restoring.is_over() {
+                self.call_next(core);
+            }
         }
     }
 
@@ -80,6 +83,9 @@ impl Recovery {
             (ToSite::Configured(signed), _) => core.configure(signed)?,
             (ToSite::Erase { requests, .. } | ToSite::Receipts(requests), _) => {
                 core.save_receipts(requests)
+            }
+            (ToSite::Reply(id, Reply::Done), Step::Requests(restoring)) if restoring.awaits(id) => {
+                self.restore(core, Restoring::go_on)
             }
             (ToSite::Reply(id, Reply::Done), &Step::Restoring(call)) if id == call => {
                 self.call_next(core)
@@ -109,8 +115,6 @@ impl Recovery {
         self.step = Step::Restoring(id);
         let call = if let Some(endorsement) = self.endorsement.take() {
             Call::Endorse(endorsement)
-        } else if !self.requests.is_empty() {
-            Call::RestoreRequests(take_some(&mut self.requests))
         } else if !self.patients.is_empty() {
             let pseudonyms = take_some(&mut self.patients);
             self.roster.extend(
@@ -139,7 +143,6 @@ impl Recovery {
     }
 }
 
-/// Oldest first, so that requests keep their order.
-pub(super) fn take_some<T>(items: &mut Vec<T>) -> Vec<T> {
+fn take_some<T>(items: &mut Vec<T>) -> Vec<T> {
     items.drain(..items.len().min(CALL_PATIENTS_MAX)).collect()
 }

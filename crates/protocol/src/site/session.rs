@@ -8,8 +8,8 @@ use tamsin_transparency::{Hash, Head};
 use super::core::Core;
 use super::history::History;
 use super::holdings::CatchUp;
-use super::interface::{Disk, Output, Trouble, Verdict};
-use super::recovery::take_some;
+use super::interface::{Disk, Output, Recalled, Trouble, Verdict};
+use super::restoring::Restoring;
 use crate::hub::CALL_PATIENTS_MAX;
 use crate::sealing::Unopened;
 use crate::{
@@ -34,8 +34,9 @@ pub(super) struct Session {
     plans: TrainingPlans,
     removed: bool,
     halted: bool,
-    /// The call that is restoring requests, and those that it has left for the next.
-    restoring: Option<(CallId, Vec<Receipt>)>,
+    restoring: Option<Restoring>,
+    /// Whether it has asked for a page of copies, and not got it yet.
+    awaits_page: bool,
     /// Set once the hub has refused holdings that this session counts as confirmed, which only a
     /// new welcome can undo. Until then it takes no load, but goes on attesting.
     pub(super) ends_at: Option<Millis>,
@@ -85,6 +86,7 @@ impl Session {
             removed,
             halted,
             restoring: None,
+            awaits_page: false,
             ends_at: None,
             enrolment: None,
             requests_sent: 0,
@@ -109,8 +111,8 @@ impl Session {
             session.leave(core);
             // Without its operator it never adopts this history, so it cannot know what the ledger
             // has back.
-            core.outputs
-                .extend((!session.history.is_consistent()).then_some(Output::Recall));
+            let is_diverged = !session.history.is_consistent();
+            session.restoring = is_diverged.then(|| Restoring::begin(core, true));
         } else {
             for seals in catch_up.unconfirmed.chunks(CALL_PATIENTS_MAX) {
                 session.call(core, Call::Confirm(seals.to_vec()));
@@ -145,6 +147,12 @@ impl Session {
                 requests,
             } => self.erase(core, log_index, requests),
             ToSite::Receipts(requests) => core.save_receipts(requests),
+            ToSite::Page(_) if !self.awaits_page => return Err(None),
+            ToSite::Page(page) => {
+                (self.awaits_page, core.next_page_at) = (false, None);
+                let head = self.history.head;
+                core.outputs.push(Output::Keep { head, page });
+            }
             ToSite::Attested(pseudonyms) => {
                 pseudonyms
                     .iter()
@@ -183,9 +191,9 @@ impl Session {
                 }
             }
             ToSite::Reply(id, Reply::Done)
-                if let Some((_, rest)) = self.restoring.take_if(|(call, _)| *call == id) =>
+                if let Some(restoring) = self.restoring.as_mut().filter(|it| it.awaits(id)) =>
             {
-                self.restore(core, rest);
+                restoring.go_on(core);
             }
             ToSite::Reply(id, reply) => self.replied(core, now, id, reply),
             ToSite::Greeting
@@ -233,6 +241,7 @@ impl Session {
         if self.history.is_consistent() {
             self.answer_roster_snapshot(core);
             self.cosign(core);
+            self.ask_for_page(core, now);
         }
         Ok(core.caught_up)
     }
@@ -283,10 +292,16 @@ impl Session {
         self.history.head.head
     }
 
-    pub(super) fn restore(&mut self, core: &mut Core, mut requests: Vec<Receipt>) {
-        if !requests.is_empty() {
-            let call = self.call(core, Call::RestoreRequests(take_some(&mut requests)));
-            self.restoring = Some((call, requests));
+    fn ask_for_page(&mut self, core: &mut Core, now: Millis) {
+        if !self.awaits_page && !self.removed && core.next_page_at.is_some_and(|at| now >= at) {
+            self.awaits_page = true;
+            core.send(ToHub::Kept(core.memory.bookmark));
+        }
+    }
+
+    pub(super) fn recalled(&mut self, core: &mut Core, recalled: Recalled) {
+        if let Some(restoring) = &mut self.restoring {
+            restoring.recalled(core, recalled);
         }
     }
 

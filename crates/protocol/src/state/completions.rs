@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use itertools::Itertools;
 
 use super::State;
-use crate::{Completion, CompletionTimes, LogIndex, Pseudonym, SiteId};
+use crate::{Completion, CompletionTimes, Pseudonym, SiteId};
 
 impl State {
     pub(super) fn restore_completion(&mut self, completion: Completion) {
@@ -87,24 +87,9 @@ impl State {
         attested.chain(self.erasures.waiting_for(pseudonym))
     }
 
-    /// The completions from the entry at `log_index` on that `site` should keep.
-    pub(super) fn completions_for(&self, site: SiteId, log_index: LogIndex) -> Vec<Completion> {
-        let since = if self.may_inherit(log_index) {
-            0
-        } else {
-            log_index
-        };
-        let is_news = |&(pseudonym, completed): &(Pseudonym, LogIndex)| {
-            let is_orphan = self.taker(pseudonym).is_none();
-            is_orphan || (completed >= log_index && self.keepers(pseudonym).contains(&site))
-        };
-        let news = self.erasures.completed_since(since).filter(is_news);
-        self.completions(news.map(|(pseudonym, _)| pseudonym).collect())
-    }
-
     /// One for each holder of each complete identifier of these persons, or one without a holder.
     /// Identifiers that earlier requests erased are included, because [`Self::earlier_completion`]
-    /// needs their receipts too, and their own keepers may be gone by then.
+    /// needs their receipts too.
     pub(crate) fn completions(&self, erased: Vec<Pseudonym>) -> Vec<Completion> {
         let mut seen = BTreeSet::new();
         let persons = erased.into_iter().filter(|&pseudonym| {
@@ -135,22 +120,5 @@ impl State {
             }));
         }
         completions
-    }
-
-    /// Who keeps the completions of `pseudonym`: all who held the person, and the site that took the
-    /// request, or every site once that one is removed. So any one of them can bring the times back.
-    pub(crate) fn keepers(&self, pseudonym: Pseudonym) -> BTreeSet<SiteId> {
-        let Some(taker) = self.taker(pseudonym) else {
-            return self.members().map(|(site, _)| site).collect();
-        };
-        let person = self.erasures.members(pseudonym);
-        let holders = person.flat_map(|&(member, _)| self.holders_of(member));
-        holders.chain([taker]).collect()
-    }
-
-    /// The site that took the request, unless it has been removed.
-    fn taker(&self, pseudonym: Pseudonym) -> Option<SiteId> {
-        let taken_at = self.erasures.get(pseudonym)?.taken_at;
-        self.belongs(taken_at).then_some(taken_at)
     }
 }

@@ -8,7 +8,6 @@ use std::iter::repeat_n;
 use std::ops::RangeInclusive;
 
 use imbl::Vector;
-use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::paged::Map;
@@ -94,14 +93,15 @@ pub struct Erasures {
     open_linked: BTreeSet<usize>,
     /// The indexes of those that were asked for and are complete, in order of completion.
     completed: Vector<u32>,
-    /// Each log index at which an erasure, asked for or not, became complete, and its index.
-    completions: Vector<(LogIndex, u32)>,
+    /// The index of each erasure that became complete, asked for or not, oldest first.
+    completions: Vector<u32>,
     persons: Persons,
+    /// The position and index of each of [`Persons::unresolved`].
+    unresolved_in_order: BTreeSet<(Position, usize)>,
     /// The [`Origin::erased_with`] of those that have one.
     causes: Map<u32, Pseudonym>,
-    /// Those that a restored link has reached after they were fenced. That stays true of the
-    /// identifiers that they had, so only their completion waits for the new ones.
-    grown_since_fenced: BTreeSet<usize>,
+    /// The index of each request that was accepted or amended, oldest first.
+    changes: Vector<u32>,
     /// Who may hold whom, and what they last confirmed. A holder stays until it has retrained.
     holders: Map<(Pseudonym, SiteId), Option<Seal>>,
     /// Where each holder attested that. The erasure's index takes far less room than its pseudonym.
@@ -141,37 +141,30 @@ impl Erasures {
     }
 
     /// These identifiers have gained links, so those that are erased may have more to wait for.
-    /// Only those in `fenced` stay fenced meanwhile.
     pub(super) fn doubt_persons(
         &mut self,
         log_index: LogIndex,
         pseudonyms: impl Iterator<Item = Pseudonym>,
-        fenced: &BTreeSet<usize>,
     ) {
-        let doubted = self.waiting_for_any(pseudonyms);
-        self.grown_since_fenced.extend(doubted.intersection(fenced));
-        doubted.iter().for_each(|&index| self.persons.doubt(index));
+        let erased = pseudonyms.filter_map(|pseudonym| self.indexes.get(pseudonym));
+        let doubted = self.persons.dependents(erased.map(|index| index as usize));
+        doubted.iter().for_each(|&index| self.doubt_person(index));
         self.reopen(log_index, &doubted);
     }
 
-    /// The indexes of the fenced erasures that wait for any of these identifiers.
-    pub(super) fn fenced_with(
-        &self,
-        pseudonyms: impl Iterator<Item = Pseudonym>,
-    ) -> BTreeSet<usize> {
-        let mut indexes = self.waiting_for_any(pseudonyms);
-        indexes.retain(|&index| self.stage(self.all[index].0) >= Some(Stage::Fenced));
-        indexes
-    }
-
-    fn waiting_for_any(&self, pseudonyms: impl Iterator<Item = Pseudonym>) -> BTreeSet<usize> {
-        let erased = pseudonyms.filter_map(|pseudonym| self.indexes.get(pseudonym));
-        self.persons.dependents(erased.map(|index| index as usize))
+    fn doubt_person(&mut self, index: usize) {
+        self.persons.doubt(index);
+        let position = self.all[index].1.position;
+        self.unresolved_in_order.insert((position, index));
     }
 
     pub(super) fn resolve(&mut self, log_index: LogIndex, identifiers: &[Pseudonym]) {
         let members: Vec<usize> = identifiers.iter().map(|&id| self.index_of(id)).collect();
         self.persons.resolve(log_index, &members);
+        for &index in &members {
+            let position = self.all[index].1.position;
+            self.unresolved_in_order.remove(&(position, index));
+        }
         self.complete_if_done(log_index, members);
     }
 
@@ -245,6 +238,7 @@ impl Erasures {
         request: ErasureRequest,
     ) {
         if let Some(index) = self.indexes.get(request.pseudonym) {
+            self.changes.push_back(index);
             return self.accept_again(log_index, index as usize, request);
         }
         let index = self.all.len();
@@ -267,9 +261,10 @@ impl Erasures {
             completed: 0,
         };
         self.all.push_back((request.pseudonym, erasure));
+        self.changes.push_back(index as u32);
         self.set_open(log_index, index);
         if request.linked {
-            self.persons.doubt(index);
+            self.doubt_person(index);
         }
     }
 
@@ -395,7 +390,7 @@ impl Erasures {
                 self.open_set(index).remove(&index);
                 self.open_by_age.remove(&self.age(index));
                 self.all[index].1.completed = log_index;
-                self.completions.push_back((log_index, index as u32));
+                self.completions.push_back(index as u32);
                 self.completed
                     .extend(self.all[index].1.asked.then_some(index as u32));
             }
@@ -449,15 +444,19 @@ impl Erasures {
         &self.completed
     }
 
-    /// The identifiers whose erasures became complete at `log_index` or later, and where.
-    pub(crate) fn completed_since(
-        &self,
-        log_index: LogIndex,
-    ) -> impl Iterator<Item = (Pseudonym, LogIndex)> {
-        let newest_first = self.completions.iter().rev();
-        newest_first
-            .take_while(move |&&(completed, _)| completed >= log_index)
-            .map(|&(completed, index)| (self.all[index as usize].0, completed))
+    /// How many requests have been accepted or amended, and how many completions there have been.
+    pub(super) fn changes_counted(&self) -> (usize, usize) {
+        (self.changes.len(), self.completions.len())
+    }
+
+    /// The requests that were accepted or amended after the first `count`, as they stand now.
+    pub(super) fn changed_after(&self, count: usize) -> impl Iterator<Item = ErasureRequest> {
+        (count..self.changes.len()).map(|change| self.request(self.changes[change] as usize))
+    }
+
+    /// The identifiers of the completions after the first `count`.
+    pub(super) fn completed_after(&self, count: usize) -> impl Iterator<Item = Pseudonym> {
+        (count..self.completions.len()).map(|place| self.all[self.completions[place] as usize].0)
     }
 
     /// Those of [`Self::open_indexes`] that wait for `site`.
@@ -475,15 +474,6 @@ impl Erasures {
         let waiting = waiting.filter(|index| self.open.contains(index));
         let unknown = (first_unknown.into_iter()).flat_map(|&first| self.open.range(first..));
         Cow::Owned(waiting.chain(unknown.copied()).collect())
-    }
-
-    /// The erasures that name `site`, and that it has not attested.
-    pub(super) fn owed_by(&self, site: SiteId) -> impl Iterator<Item = (Pseudonym, Erasure)> {
-        self.pending
-            .get(&site)
-            .into_iter()
-            .flat_map(|pending| &pending.owed)
-            .map(|&index| self.all[index])
     }
 
     /// The sites that have not vouched for their rosters: since the founding, or since the ledger
@@ -505,18 +495,11 @@ impl Erasures {
         let index = self.indexes.get(pseudonym)? as usize;
         Some(if self.all[index].1.completed != 0 {
             Stage::Complete
-        } else if (self.members(pseudonym).all(is_fenced) && self.is_resolved(pseudonym))
-            || self.grown_since_fenced.contains(&index)
-        {
+        } else if self.members(pseudonym).all(is_fenced) && self.is_resolved(pseudonym) {
             Stage::Fenced
         } else {
             Stage::Accepted
         })
-    }
-
-    pub(super) fn has_grown_since_fenced(&self, pseudonym: Pseudonym) -> bool {
-        let index = self.indexes.get(pseudonym);
-        index.is_some_and(|index| self.grown_since_fenced.contains(&(index as usize)))
     }
 
     /// The identifiers that were erased together with `pseudonym`, itself among them, and where the
@@ -602,14 +585,15 @@ impl Erasures {
             .all(|index| index < self.assigned && !self.persons.unresolved().contains(&index))
     }
 
-    /// The erasures whose links the leader has yet to follow, in order of position. A person lists
-    /// earlier erasures too, and any of those that had no person yet would come to wait for it.
-    pub(crate) fn unresolved(&self) -> impl Iterator<Item = (Pseudonym, Erasure)> {
-        self.persons
-            .unresolved()
-            .iter()
-            .map(|&index| self.all[index])
-            .sorted_by_key(|(_, erasure)| erasure.position)
+    /// The erasures whose links the leader has yet to follow, by position and index, from `start` on.
+    /// A person lists earlier erasures too, and any of those that had no person yet would come to
+    /// wait for it.
+    pub(crate) fn unresolved_from(
+        &self,
+        start: (Position, usize),
+    ) -> impl Iterator<Item = ((Position, usize), Pseudonym, Erasure)> {
+        let places = self.unresolved_in_order.range(start..);
+        places.map(|&place| (place, self.all[place.1].0, self.all[place.1].1))
     }
 
     /// All of them, in order of acceptance.

@@ -114,6 +114,16 @@ impl Links {
         changes.map_while(move |&(changed, ends)| (changed >= log_index).then_some(ends))
     }
 
+    /// How often a link has been made, withdrawn or restored.
+    pub(super) fn changes_counted(&self) -> usize {
+        self.changes.len()
+    }
+
+    /// The pair of each change after the first `count`.
+    pub(super) fn changed_after(&self, count: usize) -> impl Iterator<Item = [Pseudonym; 2]> {
+        (count..self.changes.len()).map(|change| self.changes[change].1)
+    }
+
     pub(crate) fn graph(&self) -> Graph<'_> {
         Graph {
             written: self,

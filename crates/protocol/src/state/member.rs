@@ -21,8 +21,6 @@ pub struct Member {
     pub roster: Roster,
     /// Its signature on that roster, unless it has never enrolled anyone.
     pub commitment: Option<Commitment>,
-    /// Where the roster last grew.
-    pub enrolled_at: LogIndex,
     /// Its place in the newest version.
     pub slot: Slot,
     /// Each log index at which its slot changed, and the contribution in it from then on.

@@ -68,7 +68,6 @@ impl State {
             removed: false,
             roster,
             commitment: None,
-            enrolled_at: 0,
             slot,
             contributions: Vector::default(),
             trail: Default::default(),

@@ -3,6 +3,7 @@
 mod completions;
 mod drafts;
 mod erasures;
+mod history;
 mod links;
 mod member;
 mod membership;
@@ -21,6 +22,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 pub(crate) use erasures::Age;
 pub use erasures::{Erasure, Erasures};
+pub(crate) use history::PAGE_SUBJECTS;
 use imbl::{OrdMap, Vector};
 use links::Links;
 pub(crate) use links::{Graph, ends};
@@ -138,14 +140,6 @@ impl State {
         let log_index = self.last_index() + 1;
         // The root of all rosters is recomputed only when an event may have changed one.
         let mut rosters = self.header.map(|header| header.rosters);
-        // A link that comes back may not undo a `fenced` that a client could have been told. No
-        // client sees the steps within one entry.
-        let links = entry.events.iter().flat_map(|event| match event {
-            Event::Link(links) => &links[..],
-            _ => &[],
-        });
-        let ends = links.filter(|link| !link.late).flat_map(|link| link.ends);
-        let fenced = self.erasures.fenced_with(ends);
         for event in &entry.events {
             if matches!(
                 event,
@@ -153,7 +147,7 @@ impl State {
             ) {
                 rosters = None;
             }
-            self.apply_event(log_index, event, &fenced);
+            self.apply_event(log_index, event);
         }
         let facts = entry.facts();
         let fact_tree: Tree = facts.iter().map(Fact::leaf).collect();
@@ -182,7 +176,7 @@ impl State {
         }
     }
 
-    fn apply_event(&mut self, log_index: LogIndex, event: &Event, fenced: &BTreeSet<usize>) {
+    fn apply_event(&mut self, log_index: LogIndex, event: &Event) {
         match event {
             // The ledger's genesis overrules this hub's own settings.
             Event::Genesis(genesis) => *self = Self::new(genesis),
@@ -201,7 +195,7 @@ impl State {
                         .map(|pseudonym| pseudonym.0)
                         .collect::<Vec<_>>(),
                 );
-                (member.commitment, member.enrolled_at) = (Some(*commitment), log_index);
+                member.commitment = Some(*commitment);
                 self.erasures.enrol(log_index, *site, pseudonyms);
             }
             Event::Confirm { site, seals } => {
@@ -223,7 +217,7 @@ impl State {
             }
             Event::Attribute(origins) => self.erasures.attribute(origins),
             Event::Person(identifiers) => self.erasures.resolve(log_index, identifiers),
-            Event::Link(links) => self.link(log_index, links, fenced),
+            Event::Link(links) => self.link(log_index, links),
             Event::ShowDrafts { site, links } => {
                 for &ends in links {
                     for link in self.links.pair(ends).lists() {
@@ -289,7 +283,7 @@ impl State {
         }
     }
 
-    fn link(&mut self, log_index: LogIndex, links: &[PatientLink], fenced: &BTreeSet<usize>) {
+    fn link(&mut self, log_index: LogIndex, links: &[PatientLink]) {
         let mut overtaken = Vec::new();
         for &link in links {
             let before = self.links.pair(link.ends);
@@ -307,7 +301,7 @@ impl State {
             self.last_position = self.last_position.join(link.position);
         }
         self.erasures
-            .doubt_persons(log_index, overtaken.into_iter(), fenced);
+            .doubt_persons(log_index, overtaken.into_iter());
     }
 
     fn publish(&mut self, log_index: LogIndex, publication: &Publication) {

@@ -22,7 +22,8 @@ pub(super) struct Persons {
     /// earlier erasures too, and those keep their own person.
     listings: Map<(u32, u32), ()>,
     /// The erasures whose persons the leader has yet to write down. Ordinarily it does so in the
-    /// same entry; in a recovery, only once the sites have given back their links.
+    /// same entry; in a recovery, only once the sites have given back their links; and not while it
+    /// would take an identifier across a link that two absent members may know to be withdrawn.
     unresolved: BTreeSet<usize>,
 }
 

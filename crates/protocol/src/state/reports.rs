@@ -85,11 +85,7 @@ impl State {
             };
             let own = self.erasures.get(pseudonym)?;
             let steps = (own.accepted, own.accepted_ms, own.completed);
-            let alike = found.entry((
-                person,
-                steps,
-                self.erasures.has_grown_since_fenced(pseudonym),
-            ));
+            let alike = found.entry((person, steps));
             let status = alike.or_insert_with(|| self.status_with(pseudonym, &mut remainders));
             let status = status.clone()?;
             Some(ErasureStatus {

@@ -23,18 +23,6 @@ fn finish(script: &mut Script, holders: &[u16]) {
     assert_eq!(script.stage(), Stage::Complete);
 }
 
-fn receipts(script: &Script, keeper: u16) -> Vec<Receipt> {
-    let messages = script.said.iter().filter(|(site, _)| *site == keeper);
-    let receipts = messages.flat_map(|(_, message)| match message {
-        ToSite::Receipts(receipts)
-        | ToSite::Erase {
-            requests: receipts, ..
-        } => &receipts[..],
-        _ => &[],
-    });
-    receipts.copied().collect()
-}
-
 /// An empty ledger, which has been given these receipts and holders.
 fn recovered(lost: &Script, receipts: Vec<Receipt>, holders: &[u16]) -> Script {
     let mut script = Script::started(2, &[], false);
@@ -72,7 +60,7 @@ fn overdue_in_four_days(script: &Script) -> u64 {
 fn the_taker_or_the_holder_brings_back_the_times_of_a_complete_erasure() {
     let lost = completed();
     for keeper in BOTH {
-        let mut script = recovered(&lost, receipts(&lost, keeper), &[HOLDER]);
+        let mut script = recovered(&lost, lost.receipts(keeper), &[HOLDER]);
         assert_eq!(times(&script)[2], None, "a receipt completes nothing");
         assert_eq!(overdue_in_four_days(&script), 0);
         script.pass(2 * LEASE_MS, &BOTH);
@@ -92,13 +80,13 @@ fn a_site_that_was_away_gets_its_receipt_with_its_welcome() {
     script.said.clear();
     script.hello(BYSTANDER, 0, Some(head));
     let is_completion = |receipt: &Receipt| matches!(receipt.subject, Subject::Completion(_));
-    assert!(receipts(&script, BYSTANDER).iter().any(is_completion));
+    assert!(script.receipts(BYSTANDER).iter().any(is_completion));
 }
 
 #[test]
 fn the_earlier_times_do_not_stand_once_another_holder_turns_up() {
     let lost = completed();
-    let mut script = recovered(&lost, receipts(&lost, BYSTANDER), &BOTH);
+    let mut script = recovered(&lost, lost.receipts(BYSTANDER), &BOTH);
     assert_eq!(overdue_in_four_days(&script), 1);
     script.pass(10 * LEASE_MS, &BOTH);
     finish(&mut script, &BOTH);
@@ -108,7 +96,7 @@ fn the_earlier_times_do_not_stand_once_another_holder_turns_up() {
 #[test]
 fn a_holder_that_lost_its_disk_too_changes_neither_the_times_nor_the_outcome() {
     let lost = completed();
-    let script = recovered(&lost, receipts(&lost, BYSTANDER), &[]);
+    let script = recovered(&lost, lost.receipts(BYSTANDER), &[]);
     assert_eq!(times(&script), times(&lost));
     let outcome = script.hub.state().status(PATIENT).unwrap().outcome;
     assert_eq!(outcome, Some(Finding::Erased));
@@ -122,7 +110,7 @@ fn the_earlier_times_do_not_stand_once_the_erasure_gains_an_identifier() {
     let mut lost = Script::founded(2);
     lost.call(HOLDER, add(&[&[Pseudonym([1; 16]), Pseudonym([2; 16])]]));
     lost.erase();
-    let kept = [receipts(&other_history, HOLDER), receipts(&lost, BYSTANDER)];
+    let kept = [other_history.receipts(HOLDER), lost.receipts(BYSTANDER)];
     let mut script = recovered(&lost, kept.concat(), &[]);
     script.pass(LEASE_MS, &BOTH);
     assert_eq!(script.status(PATIENT).unwrap().identifiers, 2);
@@ -135,7 +123,7 @@ fn a_later_request_for_a_linked_identifier_does_not_move_the_first_ones_times() 
     let first = times(&lost);
     lost.call(BYSTANDER, add(&[&[PATIENT, UNHELD]]));
     lost.call(BYSTANDER, Call::erase([UNHELD]));
-    let mut script = recovered(&lost, receipts(&lost, BYSTANDER), &[HOLDER]);
+    let mut script = recovered(&lost, lost.receipts(BYSTANDER), &[HOLDER]);
     script.pass(3 * LEASE_MS, &BOTH);
     finish(&mut script, &[HOLDER]);
     assert_eq!(times(&script), first);
@@ -153,7 +141,7 @@ fn one_holder_brings_back_the_times_of_an_erasure_that_had_two() {
     }
     finish(&mut lost, &BOTH);
 
-    let script = recovered(&lost, receipts(&lost, HOLDER), &BOTH);
+    let script = recovered(&lost, lost.receipts(HOLDER), &BOTH);
     assert_eq!(overdue_in_four_days(&script), 0);
 }
 
@@ -167,7 +155,7 @@ fn a_late_links_erasure_keeps_its_times_without_the_keepers_of_the_earlier_reque
     lost.call(BYSTANDER, add(&[&[PATIENT, UNHELD]]));
     lost.call(BYSTANDER, Call::erase([UNHELD]));
 
-    let mut script = recovered(&lost, receipts(&lost, BYSTANDER), &[HOLDER]);
+    let mut script = recovered(&lost, lost.receipts(BYSTANDER), &[HOLDER]);
     script.pass(10 * LEASE_MS, &BOTH);
     finish(&mut script, &[HOLDER]);
     let completed_ms = |script: &Script| script.status(UNHELD).unwrap().completed_ms.unwrap();

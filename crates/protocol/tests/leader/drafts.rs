@@ -111,18 +111,20 @@ fn of_an_approval_and_a_cancellation_in_one_entry_only_the_first_takes_effect() 
         let mut calls = [approve(draft, &[]), cancel(draft)];
         calls.rotate_left(usize::from(!approves_first));
         script.said.clear();
-        for call in calls.clone() {
+        for (id, call) in (0..).zip(calls.clone()) {
             script
                 .hub
-                .receive(script.now, HOLDER.into(), ToHub::Call(0, call));
+                .receive(script.now, HOLDER.into(), ToHub::Call(id, call));
         }
-        script.write_once();
+        script.write_all();
         let refusal = Reply::LinkRefused(0, LinkRefusal::Decided);
         let replies = script.said.iter().filter_map(|said| match said {
-            (_, ToSite::Reply(_, reply)) => Some(*reply == refusal),
+            (_, ToSite::Reply(id, reply)) => Some((*id, *reply == refusal)),
             _ => None,
         });
-        assert_eq!(Vec::from_iter(replies), [false, true]);
+        let mut replies = Vec::from_iter(replies);
+        replies.sort();
+        assert_eq!(replies, [(0, false), (1, true)]);
         assert_eq!(script.status(ALIAS).is_some(), approves_first);
 
         let repeats = calls.map(|call| script.call(HOLDER, call) == Some(refusal.clone()));

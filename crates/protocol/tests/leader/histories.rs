@@ -49,15 +49,6 @@ fn recover(kept: &mut Script, lost: &Script) {
     }
 }
 
-fn receipts_of(script: &Script, site: u16) -> Vec<Receipt> {
-    let said = script.said.iter().filter(|(to, _)| *to == site);
-    let receipts = said.flat_map(|(_, message)| match message {
-        ToSite::Erase { requests, .. } | ToSite::Receipts(requests) => &requests[..],
-        _ => &[],
-    });
-    receipts.copied().collect()
-}
-
 #[test]
 fn erasures_wait_for_a_hospital_that_joined_after_the_displaced_one() {
     let (mut lost, mut kept) = rivals();
@@ -91,7 +82,7 @@ fn asker_in_the_holders_trail(is_admission_shown: bool) -> SiteId {
     if is_admission_shown {
         recover(&mut kept, &lost);
     }
-    kept.call(HOLDER, Call::RestoreRequests(receipts_of(&lost, HOLDER)));
+    kept.call(HOLDER, Call::RestoreRequests(lost.receipts(HOLDER)));
     let trail = |site| kept.hub.state().trail_page(SiteId(site), None).unwrap();
     assert_eq!(trail(4).items, [], "Lakeside asked for nothing");
     trail(HOLDER).items[0].asked_at

@@ -68,14 +68,6 @@ impl Script {
         };
         self.say(site, self.attestation(site, vec![purge]));
     }
-
-    pub fn receipts(&self, site: u16) -> Vec<Receipt> {
-        let receipts = self.said.iter().flat_map(|said| match said {
-            (to, ToSite::Receipts(receipts)) if *to == site => &receipts[..],
-            _ => &[],
-        });
-        receipts.copied().collect()
-    }
 }
 
 #[test]
@@ -202,9 +194,8 @@ fn a_link_that_comes_back_after_the_erasure_was_accepted_extends_it() {
     script.erase();
     script.retrain(HOLDER);
     script.attest(HOLDER);
-    // The holder of the other end has a copy too.
     script.call(BYSTANDER, Call::RestoreRequests(lost.receipts(BYSTANDER)));
-    assert_eq!(script.stage(), Stage::Fenced, "it is never accepted again");
+    assert_eq!(script.stage(), Stage::Accepted, "the alias still serves");
     assert_eq!(
         script.status(PATIENT).unwrap().waiting_for,
         [SiteId(BYSTANDER)]
@@ -232,18 +223,6 @@ fn an_old_copy_does_not_bring_back_a_link_that_was_withdrawn() {
         script.erase();
         assert_eq!(script.status(ALIAS), None);
     }
-}
-
-#[test]
-fn a_site_that_enrols_a_linked_patient_later_gets_a_copy_of_the_link() {
-    let mut script = Script::new();
-    script.call(HOLDER, add(&[&[PATIENT, ALIAS]]));
-    assert!(
-        script.receipts(BYSTANDER).is_empty(),
-        "it is none of its business yet"
-    );
-    script.enrol(BYSTANDER, ALIAS);
-    assert_eq!(script.receipts(BYSTANDER), script.receipts(HOLDER)[..1]);
 }
 
 #[test]
@@ -287,7 +266,7 @@ fn every_member_keeps_what_a_removed_hospital_gives_back() {
 }
 
 #[test]
-fn an_identifier_that_was_fenced_before_a_link_came_back_lends_that_to_no_other() {
+fn an_erasure_is_not_fenced_while_an_identifier_whose_link_came_back_still_serves() {
     let mut lost = with_alias();
     lost.call(HOLDER, add(&[&[UNHELD, ALIAS]]));
     let mut script = with_alias();
@@ -295,7 +274,7 @@ fn an_identifier_that_was_fenced_before_a_link_came_back_lends_that_to_no_other(
     script.call(BYSTANDER, Call::RestoreRequests(lost.receipts(BYSTANDER)));
     let statuses = script.hub.state().statuses(&[UNHELD, ALIAS]);
     let stages = Vec::from_iter(statuses.iter().flatten().map(|status| status.stage));
-    assert_eq!(stages, [Stage::Fenced, Stage::Accepted]);
+    assert_eq!(stages, [Stage::Accepted; 2]);
 }
 
 #[test]

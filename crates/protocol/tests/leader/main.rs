@@ -4,6 +4,7 @@
 mod approvals;
 mod causes;
 mod completions;
+mod copies;
 mod doubts;
 mod drafts;
 mod erasure;

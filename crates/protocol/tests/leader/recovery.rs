@@ -210,27 +210,25 @@ fn the_requests_of_a_removed_hospital_pass_to_the_members() {
     let away = script.head(99);
     let (id, _) = script.propose(3, removal(BYSTANDER));
     script.hub.disconnect(3);
-    script.said.clear();
     script.approve(HOLDER, id);
     script.hello(3, 0, Some(away));
-    let heirs = script.said.iter().filter(|(_, message)| match message {
-        ToSite::Receipts(receipts) => receipts[0].request().unwrap().pseudonym == PATIENT,
-        _ => false,
-    });
-    assert_eq!(Vec::from_iter(heirs.map(|&(site, _)| site)), [HOLDER, 3]);
+    for heir in [HOLDER, 3] {
+        assert_eq!(requests_kept(&script, heir), [PATIENT]);
+    }
 }
 
-/// The requests that come with the welcome of a site that has seen the newest head.
+fn requests_kept(script: &Script, site: u16) -> Vec<Pseudonym> {
+    let copies = script.copies(site).into_iter();
+    let requests = copies.filter_map(|copy| RECEIPT_KEY.unseal(&copy)?.request());
+    requests.map(|request| request.pseudonym).collect()
+}
+
+/// The requests that follow the welcome of a site that has seen the newest head, and saved no page.
 fn requests_in_welcome(script: &mut Script, site: u16) -> Vec<Pseudonym> {
     script.said.clear();
+    script.bookmarks.remove(&site);
     script.hello(site, 0, Some(script.head(99)));
-    let receipts = script.said.iter().flat_map(|said| match said {
-        (_, ToSite::Receipts(receipts)) => &receipts[..],
-        _ => &[],
-    });
-    receipts
-        .filter_map(|receipt| Some(receipt.request()?.pseudonym))
-        .collect()
+    requests_kept(script, site)
 }
 
 #[test]
@@ -271,7 +269,7 @@ fn members_inherit_the_requests_of_a_hospital_whose_removal_comes_back_late() {
     script.pass(LEASE_MS + 500, &[]);
     script.show(lost.memory(HOLDER));
     assert!(!script.hub.state().belongs(SiteId(BYSTANDER)));
-    assert_eq!(requests_in_welcome(&mut script, 3), [PATIENT]);
+    assert_eq!(requests_kept(&script, 3), [PATIENT]);
 }
 
 #[test]

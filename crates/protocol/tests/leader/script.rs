@@ -1,5 +1,6 @@
 //! A leader, and sites that say only what a test tells them to.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ed25519_dalek::{Signer, SigningKey};
@@ -127,6 +128,9 @@ pub struct Script {
     pub now: Millis,
     pub said: Vec<(u16, ToSite)>,
     pub entries: Vec<Entry>,
+    /// Sites save each page of copies as it comes, unless they are among the `stalled`.
+    pub bookmarks: BTreeMap<u16, Bookmark>,
+    pub stalled: BTreeSet<u16>,
 }
 
 impl Script {
@@ -146,6 +150,8 @@ impl Script {
             now: 0,
             said: Vec::new(),
             entries: entries.to_vec(),
+            bookmarks: BTreeMap::new(),
+            stalled: BTreeSet::new(),
         };
         script.hub.observe(0, entries, 0);
         script.write_all();
@@ -184,12 +190,54 @@ impl Script {
         let was_busy = write.is_some() || !outputs.is_empty();
         for output in outputs {
             match output {
-                Output::Send(link, message) => self.said.push((link as u16, message)),
+                Output::Send(link, message) => {
+                    self.keep(link as u16, &message);
+                    self.said.push((link as u16, message));
+                }
                 Output::Close(link) => self.hub.disconnect(link),
                 Output::Answer(..) => {}
             }
         }
         was_busy
+    }
+
+    /// Asks for the next page of copies, after a welcome or a page.
+    fn keep(&mut self, site: u16, message: &ToSite) {
+        match message {
+            ToSite::Welcome(welcome) if !welcome.halted => {}
+            ToSite::Page(page) if !self.stalled.contains(&site) => {
+                self.bookmarks.insert(site, page.next);
+            }
+            _ => return,
+        }
+        let kept = ToHub::Kept(self.bookmarks.get(&site).copied());
+        self.hub.receive(self.now, site.into(), kept);
+    }
+
+    /// The sealed copies that `site` was sent.
+    pub fn copies(&self, site: u16) -> Vec<SealedReceipt> {
+        let copies = self.said.iter().flat_map(|said| match said {
+            (to, ToSite::Page(page)) if *to == site => &page.copies[..],
+            _ => &[],
+        });
+        copies.cloned().collect()
+    }
+
+    /// The receipts that `site` was sent and can read.
+    pub fn readable(&self, site: u16) -> Vec<Receipt> {
+        let said = self.said.iter().filter(|(to, _)| *to == site);
+        let receipts = said.flat_map(|(_, message)| match message {
+            ToSite::Erase { requests, .. } | ToSite::Receipts(requests) => &requests[..],
+            _ => &[],
+        });
+        receipts.copied().collect()
+    }
+
+    /// All that `site` could give back, sealed or not.
+    pub fn receipts(&self, site: u16) -> Vec<Receipt> {
+        let copies = self.copies(site);
+        let unsealed = copies.iter().map(|copy| RECEIPT_KEY.unseal(copy).unwrap());
+        unsealed.chain(self.readable(site)).collect()
     }
 
     pub fn say(&mut self, site: u16, message: ToHub) {

@@ -51,7 +51,9 @@ pub async fn run(
     let directory = match tamsin_node::join(&dir, &invitation, host, port).await {
         Err(
             error @ (Error::Unreachable(_)
-            | Error::Denied(Denial::Unapproved | Denial::RosterInDoubt(_))),
+            | Error::Denied(
+                Denial::Unapproved | Denial::RosterInDoubt(_) | Denial::NoWitness,
+            )),
         ) => {
             return Err(Exit::TryAgain(error.to_string()).into());
         }

@@ -495,12 +495,17 @@ async fn a_recovery_keeps_the_order_of_links_and_requests() -> Result<()> {
     let cluster = hospitals(3, None).await?;
     let (site, absent) = (cluster.site(1), cluster.site(3));
     let feed = caller(&cluster, 1, "feed", Role::Load)?;
+    // Otherwise they would have copies of the link and the request.
+    cluster.kill("site-1");
+    cluster.kill("site-2");
     link(absent, &["A", "site-2|national-1"]).await?;
     complete(absent, &erase(absent, &ids(&["B"])).await?).await?;
     cluster.kill("site-3");
     cluster.kill("hub-1");
     cluster.wipe("hub-1")?;
-    cluster.start("hub-1")?;
+    for node in ["hub-1", "site-1", "site-2"] {
+        cluster.start(node)?;
+    }
     tamsin(cluster.dir(), "recover . --without site-3").succeeds();
 
     let request = erase(site, &ids(&["site-2|national-1"])).await?;

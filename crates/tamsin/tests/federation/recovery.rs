@@ -285,3 +285,30 @@ async fn a_recovery_leaves_the_times_of_a_complete_erasure_as_they_were() -> Res
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn a_request_outlives_the_ledger_and_the_site_that_took_it_at_a_site_that_cannot_read_it()
+-> Result<()> {
+    let region = Region::launch(Spec::new(3)).await?;
+    let patients = &region.held_by(&[2])[..1];
+    region.kill("site-2");
+    let ids = erase(region.site(1), patients).await?;
+    fenced(region.site(3), ids[0]).await?;
+    // A withdrawal is confirmed only once the bystander has saved the page that has it.
+    let wrong = [crate::links::ids(&["one", "other"])];
+    retry(PATIENCE, || region.site(1).withdraw_links(&wrong)).await?;
+    for file in ["notes", "copies"] {
+        let kept = fs::read(region.data("site-3").join("recovery-log").join(file))?;
+        assert!(!kept.windows(16).any(|bytes| bytes == ids[0].0));
+    }
+
+    region.kill("site-1");
+    region.wipe("site-1")?;
+    lose_the_ledger(&region)?;
+    region.start("site-1")?;
+    region.start("site-2")?;
+    tamsin(region.dir(), "recover .").succeeds();
+    complete(region.site(3), &ids).await?;
+    assert_eq!(region.site(2).placements(patients).await?, [[]]);
+    Ok(())
+}

@@ -286,7 +286,11 @@ impl Hospital {
             match output {
                 site::Output::Send(message) => sent.push(message),
                 site::Output::Hangup => self.rules.greeted(),
-                site::Output::Recall => self.rules.recalled(Vec::new()),
+                site::Output::Recall => self.rules.recalled(site::Recalled::Receipts(Vec::new())),
+                site::Output::RecallCopies(..) => self
+                    .rules
+                    .recalled(site::Recalled::Copies(Vec::new(), None)),
+                site::Output::Keep { page, .. } => self.rules.kept(self.now, Some(page.next)),
                 site::Output::Install { version, .. } => self.rules.released(version.log_index),
                 site::Output::Erase { batch, pseudonyms } => {
                     let shards = vec![ShardHead {

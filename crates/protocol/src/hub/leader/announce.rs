@@ -1,6 +1,5 @@
 //! What the leader tells the sites once a write has succeeded.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use itertools::Itertools;
@@ -11,11 +10,12 @@ use crate::hub::calls::CALL_PATIENTS_MAX;
 use crate::hub::entry_builder::{DeferredReply, LinkReply};
 use crate::hub::output::{LinkId, Output};
 use crate::hub::relay::Keyrings;
+use crate::hub::session::Confirmed;
 use crate::hub::settings::GRACE_MS;
 use crate::hub::slots::Slots;
 use crate::{
-    Claim, Denial, ErasureStatus, Event, Linked, PatientLink, Pseudonym, Reply,
-    SignedConfiguration, SignedHead, SiteId, State, Subject, ToSite,
+    Claim, Denial, ErasureStatus, Event, Linked, Pseudonym, Reply, SignedConfiguration, SignedHead,
+    SiteId, State, Subject, ToSite,
 };
 
 impl LeaderState {
@@ -46,7 +46,6 @@ impl LeaderState {
         if !written.events.is_empty() {
             // Pending erasures go first: they start the longest work.
             self.announce_erasures(written, outputs);
-            self.spread_copies(written, outputs);
         }
         if self
             .configuration
@@ -74,6 +73,8 @@ impl LeaderState {
         for (link, reply) in std::mem::take(&mut self.deferred) {
             self.send_deferred(written, outputs, link, reply);
         }
+        self.send_pages(state, outputs, now);
+        self.release(state, outputs, now);
     }
 
     fn announce_erasures(&mut self, written: &Written, outputs: &mut Vec<Output>) {
@@ -102,63 +103,11 @@ impl LeaderState {
         }
     }
 
-    /// Gives a copy of each link to the site that made it and to those that hold either end. All
-    /// get each withdrawal, and whatever a removed hospital has given back. Completions go to their
-    /// [keepers](State::keepers). A site's copies travel together, so that another's many small
-    /// calls cannot fill its outbox.
-    fn spread_copies(&mut self, written: &Written, outputs: &mut Vec<Output>) {
-        let state = written.state;
-        let everyone = || state.members().map(|(site, _)| site);
-        let mut copies = BTreeMap::<SiteId, Vec<Subject>>::new();
-        let mut give = |sites: BTreeSet<SiteId>, subjects: &[Subject]| {
-            for site in sites.into_iter().filter(|&site| state.belongs(site)) {
-                copies.entry(site).or_default().extend(subjects);
-            }
-        };
-        let keepers = |link: PatientLink| {
-            if !link.holds() || !state.belongs(link.author.site) {
-                return everyone().collect();
-            }
-            let holders = (link.ends.into_iter()).flat_map(|end| state.erasures().waiting_for(end));
-            holders.chain([link.author.site]).collect()
-        };
-        for event in written.events {
-            match event {
-                Event::Link(links) => {
-                    (links.iter()).for_each(|&link| give(keepers(link), &[Subject::Link(link)]));
-                }
-                Event::Erase { site, requests, .. } if !state.belongs(*site) => {
-                    let erased = requests.iter().map(|request| request.pseudonym);
-                    give(everyone().collect(), &state.subjects_for(erased));
-                }
-                _ => {}
-            }
-        }
-        let mut completed = BTreeMap::<BTreeSet<SiteId>, Vec<Pseudonym>>::new();
-        for (pseudonym, _) in state.erasures().completed_since(state.last_index()) {
-            let keepers = state.keepers(pseudonym);
-            completed.entry(keepers).or_default().push(pseudonym);
-        }
-        for (keepers, pseudonyms) in completed {
-            let completions = state.completions(pseudonyms).into_iter();
-            give(keepers, &completions.map(Subject::Completion).collect_vec());
-        }
-        for (site, copies) in copies {
-            self.tell_receipts(state, outputs, site, copies);
-        }
-    }
-
     fn announce_event(&mut self, written: &Written, outputs: &mut Vec<Output>, event: &Event) {
         let Written { state, now, .. } = *written;
         match event {
             Event::Join(incarnation) => self.leases.grant(*incarnation, now),
             Event::Lapse(incarnation) => self.leases.lapse(*incarnation),
-            Event::Enrol {
-                site, pseudonyms, ..
-            } => {
-                let links = state.links_of(pseudonyms.iter().copied());
-                self.tell_receipts(state, outputs, *site, links.map(Subject::Link).collect());
-            }
             Event::Publish(_) => {
                 let rekeyed = self.slots.published(state);
                 for (site, _) in state.members() {
@@ -181,15 +130,6 @@ impl LeaderState {
                 if claim == Claim::Retrained {
                     let message = ToSite::Attested(pseudonyms.collect());
                     self.tell(state, outputs, *site, message);
-                }
-            }
-            Event::Enact(ballot) if let Change::Remove(site) = &ballot.proposal.change => {
-                let receipts: Vec<ToSite> =
-                    self.receipts(state, state.subjects_from(*site)).collect();
-                for (heir, _) in state.members().filter(|&(heir, _)| state.belongs(heir)) {
-                    receipts
-                        .iter()
-                        .for_each(|message| self.tell(state, outputs, heir, message.clone()));
                 }
             }
             Event::Enact(ballot) if matches!(ballot.proposal.change, Change::Switch(_)) => {
@@ -278,33 +218,23 @@ impl LeaderState {
             DeferredReply::Statuses(id, pseudonyms) => {
                 let subjects = state.subjects_for(pseudonyms.iter().copied());
                 self.tell_receipts(state, outputs, site, subjects);
-                ToSite::Reply(id, Reply::Accepted(statuses(state, &pseudonyms)))
+                let reply = Reply::Accepted(statuses(state, &pseudonyms));
+                return self.confirm(written, site, Confirmed::Addition, id, reply);
             }
             DeferredReply::Linked(id, reply) => {
+                let confirmed = match reply.withdraws {
+                    true => Confirmed::Withdrawal,
+                    false => Confirmed::Addition,
+                };
                 let (subjects, linked) = conclude_linking(state, site, reply);
                 self.tell_receipts(state, outputs, site, subjects);
-                ToSite::Reply(id, Reply::Linked(linked))
+                return self.confirm(written, site, confirmed, id, Reply::Linked(linked));
             }
         };
         self.tell(state, outputs, site, message);
     }
 
     /// In as many messages as it takes.
-    pub(super) fn receipts<'a>(
-        &self,
-        state: &'a State,
-        subjects: Vec<Subject>,
-    ) -> impl Iterator<Item = ToSite> + use<'a> {
-        let (key, membership) = (self.receipt_key, state.governance().membership());
-        let mut receipts = subjects
-            .into_iter()
-            .map(move |subject| key.issue(subject, subject.sender_key(membership)));
-        std::iter::from_fn(move || {
-            let some: Vec<_> = receipts.by_ref().take(CALL_PATIENTS_MAX).collect();
-            (!some.is_empty()).then_some(ToSite::Receipts(some))
-        })
-    }
-
     fn tell_receipts(
         &mut self,
         state: &State,
@@ -312,8 +242,15 @@ impl LeaderState {
         site: SiteId,
         subjects: Vec<Subject>,
     ) {
-        self.receipts(state, subjects)
-            .for_each(|message| self.tell(state, outputs, site, message));
+        let (key, membership) = (self.receipt_key, state.governance().membership());
+        let issue = |subject: Subject| {
+            let sender = subject.sender_key(membership);
+            key.issue(subject, sender)
+        };
+        for some in &subjects.into_iter().chunks(CALL_PATIENTS_MAX) {
+            let receipts = ToSite::Receipts(some.map(issue).collect());
+            self.tell(state, outputs, site, receipts);
+        }
     }
 
     /// Sends the newest version, after the site's copies from those `keyrings` that it lacks.
@@ -396,7 +333,7 @@ fn conclude_linking(state: &State, site: SiteId, reply: LinkReply) -> (Vec<Subje
             let Some(erasure) = state.erasures().get(end) else {
                 continue;
             };
-            let is_own = erasure.asked && erasure.taken_at == site;
+            let is_own = erasure.asked && erasure.asked_at == site;
             if is_own && link.late && link.position.precedes(erasure.position) {
                 opened.push(end);
             }

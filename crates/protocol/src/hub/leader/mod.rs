@@ -2,6 +2,7 @@
 //! the `next_entry`, and once that is written, `announce` it and `welcome` the sites that wait.
 
 mod announce;
+mod copies;
 mod next_entry;
 mod receive;
 mod welcome;
@@ -17,7 +18,7 @@ use super::output::{LinkId, Output};
 use super::quota::{Quotas, Welcomes};
 use super::recovery::RollbackEvidence;
 use super::roster_snapshot::{RosterSnapshot, RosterSnapshots};
-use super::session::Session;
+use super::session::{Held, Session};
 use super::settings::{GRACE_MS, Settings};
 use super::slots::Slots;
 use super::survey::Survey;
@@ -49,6 +50,8 @@ pub(super) struct LeaderState {
     roster_snapshots: RosterSnapshots,
     /// What to say once the write in flight succeeds.
     deferred: Vec<(LinkId, DeferredReply)>,
+    /// Confirmations that wait for a second member's disk.
+    held: Vec<Held>,
     built_at: Millis,
     /// Until it is over, the leader acts on nothing.
     survey: Option<Survey>,
@@ -74,6 +77,7 @@ impl LeaderState {
             slots: Slots::new(state, now),
             roster_snapshots: RosterSnapshots::default(),
             deferred: Vec::new(),
+            held: Vec::new(),
             built_at: now,
             survey: Survey::of(state),
             written_at: now,
@@ -120,6 +124,7 @@ impl LeaderState {
         self.applicants.remove(&link);
         if let Some(site) = self.sites.remove(&link) {
             self.sessions.remove(&site);
+            self.held.retain(|held| held.site != site);
         }
     }
 
@@ -141,6 +146,7 @@ impl LeaderState {
             self.slots.excuse(deaf_ms);
             self.heard_at += deaf_ms;
         }
+        self.release(state, outputs, now);
         // When all sites fall silent at once, the fault is more likely here, and withdrawing helps
         // nobody.
         if self.is_trusted(state)

@@ -63,13 +63,16 @@ impl LeaderState {
             entry.events.extend(self.leases.fence(state, now));
             entry.take_share(|| self.slots.next_publishing());
             entry.take_share(|| self.slots.next_attestation());
-            entry.resolve_persons();
+            entry.resolve_persons(&mut self.slots.held_back);
             self.add_applications(&mut entry);
         }
+        entry.unwitnessed = self.unwitnessed(state);
         self.add_calls(&mut entry);
         // Leases ride on writes that happen anyway, so many sites cost no more writes than few.
-        if entry.events.is_empty() && self.deferred.is_empty() && now < self.built_at + HEARTBEAT_MS
-        {
+        let is_idle = entry.events.is_empty()
+            && self.deferred.is_empty()
+            && self.due_for_pages(state, now).is_empty();
+        if is_idle && now < self.built_at + HEARTBEAT_MS {
             return None;
         }
         if trusted {
@@ -111,7 +114,11 @@ impl LeaderState {
         while !entry.sealed
             && let Some((link, (key, application))) = self.applicants.pop_first()
         {
-            let verdict = application.judge(entry.state, key, entry.wall_ms);
+            let mut verdict = application.judge(entry.state, key, entry.wall_ms);
+            let is_new = entry.state.site_of(key.as_bytes()).is_none();
+            if is_new && !self.has_witness(entry.state) {
+                verdict = verdict.and(Err(Denial::NoWitness));
+            }
             if let Ok(admission) = &verdict
                 && entry.state.admitted(admission).is_none()
             {

@@ -86,6 +86,11 @@ impl LeaderState {
                 session.asked_at = Some(asked_at);
                 true
             }
+            ToHub::Kept(bookmark) => {
+                session.kept = bookmark.filter(|bookmark| state.has_bookmark(bookmark));
+                session.wants_page = true;
+                true
+            }
             ToHub::Keys(_) | ToHub::Offer { .. } if !state.belongs(site) => true,
             ToHub::Keys(keyring) => {
                 let possible = keyring.is_possible(state.members().count());

@@ -47,15 +47,7 @@ impl LeaderState {
             endorsement: endorsement
                 .map(|it| (it, state.tree().consistency(it.head.size, head.head.size))),
         };
-        let searched = if removed { 0 } else { state.news_since(known) };
-        self.welcomes
-            .charge(now, site, welcome.roster.len() + searched);
-        if !removed {
-            outputs.extend(
-                self.receipts(state, state.subjects_since(known, site))
-                    .map(|message| Output::Send(link, message)),
-            );
-        }
+        self.welcomes.charge(now, site, welcome.roster.len());
         outputs.push(Output::Send(link, ToSite::Welcome(Box::new(welcome))));
         let keyrings = self.slots.current().map(|relay| relay.keyrings.clone());
         self.tell_version(state, outputs, site, &keyrings.unwrap_or_default());

@@ -53,7 +53,7 @@ fn place(is_mirror: bool, path: &str) -> Place {
         ["contributed", _] => Place::Label,
         ["mirror-mount-point" | "webhook.json" | "webhook.new"]
         | ["retired", "v1" | "v1-draft"]
-        | ["recovery-log", "heads" | "notes"]
+        | ["recovery-log", "heads" | "notes" | "copies"]
         | ["recovery-log", "configuration" | "configuration.new"]
         | ["recovery-log", "losses" | "losses.new"] => Place::Bookkeeping,
         ["audits", name] if name.ends_with(".json") => Place::Bookkeeping,

@@ -1,0 +1,39 @@
+//! The linked identifiers that an erasure may not take yet.
+//!
+//! A withdrawal is confirmed once two members have saved it. While two members are unheard, the
+//! ledger may therefore lack one, and following a link could purge a stranger for good. The erasure
+//! then stays *accepted*, and the hospitals that hold its linked identifiers are left out of the
+//! model until it can go on.
+
+use std::collections::BTreeSet;
+
+use crate::{Position, SiteId, State};
+
+/// Whether the ledger has every withdrawal that was ever confirmed.
+pub(super) fn may_follow_links(state: &State) -> bool {
+    state.members_in_doubt().count() <= 1
+}
+
+/// What the leader has found by going round the unresolved erasures, a few with each write.
+#[derive(Default)]
+pub(super) struct HeldBack {
+    /// The position and index of the erasure with which the present round goes on.
+    pub(super) next: Option<(Position, usize)>,
+    found: BTreeSet<SiteId>,
+    found_last_round: BTreeSet<SiteId>,
+}
+
+impl HeldBack {
+    pub(super) fn add_holders(&mut self, holders: impl Iterator<Item = SiteId>) {
+        self.found.extend(holders);
+    }
+
+    pub(super) fn end_round(&mut self) {
+        (self.next, self.found_last_round) = (None, std::mem::take(&mut self.found));
+    }
+
+    /// Whether `site` holds an identifier that is held back.
+    pub(super) fn is_at(&self, site: SiteId) -> bool {
+        self.found.contains(&site) || self.found_last_round.contains(&site)
+    }
+}

@@ -1,0 +1,185 @@
+//! Sends every member the ledger's history in pages, and holds back each confirmation until a
+//! second member has saved what it confirms.
+//!
+//! A site asks for its next page by saying that the last is on its disk. So a slow site has one page
+//! in flight at most, and a new leader goes on where the last one stopped.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use itertools::Itertools;
+
+use super::{LeaderState, Written};
+use crate::copies::Reach;
+use crate::hub::output::Output;
+use crate::hub::session::{Confirmed, Held, Session};
+use crate::hub::settings::GRACE_MS;
+use crate::state::PAGE_SUBJECTS;
+use crate::{Bookmark, CallId, Millis, Page, Reply, SealedReceipt, SiteId, State, ToSite};
+
+/// One write is followed by no more pages once this many copies have been sealed for them.
+const WRITE_SUBJECTS_MAX: usize = 4 * PAGE_SUBJECTS;
+/// Each page costs a site a wait for its disk. So one that has caught up gets a page this often on
+/// average, after a burst that is worth [`BURST_MS`].
+const PACE_MS: Millis = 500;
+const BURST_MS: Millis = 16 * PACE_MS;
+/// How long a confirmation waits for members that are connected, if it can do without them.
+const PATIENCE_MS: Millis = 2_000;
+/// How long one waits that cannot. The site's own deadline is longer, so it hears the reason.
+const DEADLINE_MS: Millis = 5_000;
+
+impl LeaderState {
+    /// Replies to a call of `site`, once what the call did may be confirmed.
+    pub(super) fn confirm(
+        &mut self,
+        written: &Written,
+        site: SiteId,
+        confirmed: Confirmed,
+        call: CallId,
+        reply: Reply,
+    ) {
+        let mut reach = written.state.reach();
+        reach.completions = 0;
+        if confirmed == Confirmed::Withdrawal {
+            reach.requests = 0;
+        }
+        self.held.push(Held {
+            site,
+            confirmed,
+            call,
+            reply,
+            since: written.now,
+            reach,
+        });
+    }
+
+    /// Sends the replies that have nothing left to wait for.
+    pub(super) fn release(&mut self, state: &State, outputs: &mut Vec<Output>, now: Millis) {
+        for held in std::mem::take(&mut self.held) {
+            let is_saved = self.is_saved_elsewhere(state, held.site, |bookmark| {
+                bookmark.reach.covers(held.reach)
+            });
+            let may_be_saved = || self.keepers(state, now).any(|site| site != held.site);
+            let patience_ms = match held.confirmed {
+                Confirmed::Addition if may_be_saved() => PATIENCE_MS,
+                Confirmed::Addition => 0,
+                Confirmed::Withdrawal => DEADLINE_MS,
+            };
+            if !is_saved && now < held.since + patience_ms {
+                self.held.push(held);
+                continue;
+            }
+            let reason = "no other hospital has saved this withdrawal yet, so a restored hub could \
+                          lose it; send it again once another hospital's site is running";
+            let reply = match held.confirmed {
+                Confirmed::Withdrawal if !is_saved => Reply::Unavailable(reason.into()),
+                _ => held.reply,
+            };
+            self.tell(state, outputs, held.site, ToSite::Reply(held.call, reply));
+        }
+    }
+
+    /// Whether a member other than `site` has saved enough, or there is no other member.
+    fn is_saved_elsewhere(
+        &self,
+        state: &State,
+        site: SiteId,
+        is_enough: impl Fn(Bookmark) -> bool,
+    ) -> bool {
+        let others = state.members().map(|(other, _)| other);
+        let others = others.filter(|&other| other != site && state.belongs(other));
+        let mut others = others.peekable();
+        others.peek().is_none()
+            || others.any(|other| {
+                let kept = self.sessions.get(&other).and_then(|session| session.kept);
+                kept.is_some_and(&is_enough)
+            })
+    }
+
+    /// The newcomers whose admission no other member is known to have saved. A restored ledger
+    /// would not wait for them, so they may confirm nothing. One that has enrolled a patient has
+    /// passed this test before.
+    pub(super) fn unwitnessed(&self, state: &State) -> BTreeSet<SiteId> {
+        let has_admissions = |bookmark: Bookmark| bookmark.head.size >= state.configured_at();
+        let newcomers = state.governance().newcomers().map(|(site, _)| site);
+        newcomers
+            .filter(|&site| {
+                state
+                    .member(site)
+                    .is_some_and(|it| it.roster.is_empty() && !it.removed)
+            })
+            .filter(|&site| !self.is_saved_elsewhere(state, site, has_admissions))
+            .collect()
+    }
+
+    /// The members that are welcomed, and have been heard lately.
+    fn keepers(&self, state: &State, now: Millis) -> impl Iterator<Item = SiteId> {
+        let welcomed = self.sessions.iter().filter(|(_, it)| it.is_welcomed());
+        welcomed
+            .map(|(&site, _)| site)
+            .filter(move |&site| state.belongs(site) && self.slots.silence_ms(now, site) < GRACE_MS)
+    }
+
+    /// Whether a member is there to save a newcomer's admission.
+    pub(super) fn has_witness(&self, state: &State) -> bool {
+        let mut members = state.members().filter(|(_, member)| !member.removed);
+        members.next().is_none() || self.sessions.keys().any(|&site| state.belongs(site))
+    }
+
+    /// The members that should get a page now, and where each has come to. Those that are furthest
+    /// go first, since confirmations wait for them.
+    pub(super) fn due_for_pages(&self, state: &State, now: Millis) -> Vec<(Reach, SiteId)> {
+        // One of any two members is not the one that a confirmation is for.
+        let hurried = if self.held.is_empty() { 0 } else { 2 };
+        let hurried = self.keepers(state, now).take(hurried).collect_vec();
+        let end = state.reach();
+        let due = |(&site, session): (&SiteId, &Session)| {
+            let (size, reach) = (session.kept)
+                .map(|bookmark| (bookmark.head.size, bookmark.reach))
+                .unwrap_or_default();
+            let has_news = reach != end || size < state.configured_at();
+            let is_time = session.paced_until <= now + BURST_MS || hurried.contains(&site);
+            (session.wants_page && has_news && is_time && state.belongs(site))
+                .then_some((reach, site))
+        };
+        let due = self.sessions.iter().filter_map(due);
+        due.sorted_by(|one, other| other.0.cmp(&one.0)).collect()
+    }
+
+    pub(super) fn send_pages(&mut self, state: &State, outputs: &mut Vec<Output>, now: Millis) {
+        let (due, mut sealed) = (self.due_for_pages(state, now), 0);
+        for alike in due.chunk_by(|one, other| one.0 == other.0) {
+            if sealed >= WRITE_SUBJECTS_MAX {
+                break;
+            }
+            let (copies, reach) = self.seal_page(state, alike[0].0);
+            sealed += copies.len();
+            let (head, is_last) = (state.head(), reach == state.reach());
+            for &(_, site) in alike {
+                let session = self.sessions.get_mut(&site).expect("it is due");
+                session.wants_page = false;
+                if is_last {
+                    let paced_until = session.paced_until.max(now) + PACE_MS;
+                    session.paced_until = paced_until.min(now + BURST_MS + PACE_MS);
+                }
+                let page = Page {
+                    after: session.kept,
+                    next: Bookmark { head, reach },
+                    is_last,
+                    copies: Arc::clone(&copies),
+                };
+                self.tell(state, outputs, site, ToSite::Page(Box::new(page)));
+            }
+        }
+    }
+
+    fn seal_page(&self, state: &State, after: Reach) -> (Arc<Vec<SealedReceipt>>, Reach) {
+        let (key, membership) = (self.receipt_key, state.governance().membership());
+        let (subjects, reach) = state.page_after(after);
+        let copies = subjects.into_iter().map(|subject| {
+            let sender = subject.sender_key(membership);
+            key.seal(&key.issue(subject, sender))
+        });
+        (Arc::new(copies.collect()), reach)
+    }
+}

@@ -1,0 +1,62 @@
+//! The ledger's requests, links and completions, a bounded stretch at a time.
+
+use super::State;
+use crate::copies::Reach;
+use crate::{Bookmark, Subject};
+
+/// A page has about this many subjects, which are about 200 kB.
+pub(crate) const PAGE_SUBJECTS: usize = 2_048;
+
+impl State {
+    /// The end of the history.
+    pub(crate) fn reach(&self) -> Reach {
+        let (requests, completions) = self.erasures.changes_counted();
+        Reach {
+            links: self.links.changes_counted(),
+            requests,
+            completions,
+        }
+    }
+
+    /// Whether `bookmark` is a place in this history.
+    pub(crate) fn has_bookmark(&self, bookmark: &Bookmark) -> bool {
+        self.contains(&bookmark.head) && self.reach().covers(bookmark.reach)
+    }
+
+    /// What changed after `reach`, as it stands now, and how far that goes. Links come first and
+    /// completions last, so that whoever has a request also has the links that it followed.
+    pub(crate) fn page_after(&self, mut reach: Reach) -> (Vec<Subject>, Reach) {
+        let mut subjects = Vec::new();
+        for ends in self.links.changed_after(reach.links) {
+            if subjects.len() >= PAGE_SUBJECTS {
+                return (subjects, reach);
+            }
+            subjects.extend(self.links.words(ends).into_iter().map(Subject::Link));
+            reach.links += 1;
+        }
+
+        for request in self.erasures.changed_after(reach.requests) {
+            // A request stays on one page with the identifiers that it took along.
+            let limit = PAGE_SUBJECTS * if request.asked { 1 } else { 2 };
+            if subjects.len() >= limit {
+                return (subjects, reach);
+            }
+            subjects.push(self.subject_of(request));
+            reach.requests += 1;
+        }
+
+        let (mut completed, mut counted) = (Vec::new(), subjects.len());
+        for pseudonym in self.erasures.completed_after(reach.completions) {
+            if counted >= PAGE_SUBJECTS {
+                break;
+            }
+            // Each completion brings those of its whole person.
+            counted += self.erasures.members(pseudonym).count();
+            completed.push(pseudonym);
+            reach.completions += 1;
+        }
+        let completions = self.completions(completed);
+        subjects.extend(completions.into_iter().map(Subject::Completion));
+        (subjects, reach)
+    }
+}

@@ -1,0 +1,307 @@
+//! What is confirmed is kept by a second member, in pages that no history makes larger.
+
+use std::collections::BTreeSet;
+
+use tamsin_protocol::*;
+
+use crate::links::*;
+use crate::script::*;
+
+const PERSON: [Pseudonym; 2] = [PATIENT, ALIAS];
+
+fn vouch(script: &mut Script, site: u16, excused: &[u16]) {
+    let excused = excused.iter().copied().map(SiteId).collect();
+    script.call(site, Call::Vouch { excused });
+}
+
+/// The replies that `site` has had, which are then forgotten.
+fn replies(script: &mut Script, site: u16) -> Vec<Reply> {
+    let replies = script.said.extract_if(.., |(to, message)| {
+        *to == site && matches!(message, ToSite::Reply(..))
+    });
+    let reply = |(_, message)| match message {
+        ToSite::Reply(_, reply) => reply,
+        _ => unreachable!(),
+    };
+    replies.map(reply).collect()
+}
+
+/// An empty ledger that `heard` have recovered without the other sites, from the copies of `keeper`.
+fn recovered(lost: &Script, keeper: u16, heard: &[u16]) -> Script {
+    let sites = lost.hub.state().members().count() as u16;
+    let mut script = Script::started(sites, &[], true);
+    heard.iter().for_each(|&it| script.show(lost.memory(it)));
+    script.pass(LEASE_MS + 500, &[]);
+    heard.iter().for_each(|&it| script.show(lost.memory(it)));
+    script.call(keeper, Call::RestoreCopies(lost.copies(keeper)));
+    let away = Vec::from_iter((1..=sites).filter(|site| !heard.contains(site)));
+    heard.iter().for_each(|&it| vouch(&mut script, it, &away));
+    script.pass(LEASE_MS + 500, &[]);
+    assert!(!script.hub.state().is_halted());
+    heard.iter().for_each(|&it| script.hello(it, 0, None));
+    script
+}
+
+#[test]
+fn a_bystander_brings_back_a_request_and_a_link_that_it_cannot_read() {
+    let mut lost = Script::founded(3);
+    lost.call(1, add(&[&PERSON]));
+    lost.call(1, add(&[&[UNHELD, ALIAS]]));
+    lost.call(1, withdraw(&[UNHELD, ALIAS]));
+    lost.call(1, Call::erase([PATIENT]));
+
+    let heard = lost.said.iter().filter(|(to, _)| *to == 3);
+    let heard = heard.flat_map(|(_, message)| postcard::to_stdvec(message).unwrap());
+    let heard = Vec::from_iter(heard);
+    for Pseudonym(secret) in [PATIENT, ALIAS, UNHELD] {
+        assert!(!heard.windows(8).any(|bytes| bytes == &secret[..8]));
+    }
+    let stranger = ReceiptKey([2; 32]);
+    assert!(
+        lost.copies(3)
+            .iter()
+            .all(|it| stranger.unseal(it).is_none())
+    );
+
+    let script = recovered(&lost, 3, &[1, 2, 3]);
+    let status = script.status(PATIENT).unwrap();
+    assert_eq!(status.identifiers, 2);
+    assert_eq!(
+        status.completed_ms,
+        lost.status(PATIENT).unwrap().completed_ms
+    );
+    assert_eq!(script.status(UNHELD), None);
+}
+
+#[test]
+fn the_taker_gets_its_copy_again_whoever_gave_the_request_back() {
+    let mut lost = Script::new();
+    lost.erase();
+    let first = recovered(&lost, HOLDER, &[HOLDER, BYSTANDER]);
+    let second = recovered(&first, BYSTANDER, &[HOLDER, BYSTANDER]);
+    assert!(second.status(PATIENT).is_some());
+}
+
+#[test]
+fn a_bookmark_from_a_lost_history_counts_for_nothing() {
+    let mut lost = Script::founded(2);
+    lost.call(HOLDER, Call::erase([UNHELD]));
+    let mut script = Script::founded(2);
+    script.call(HOLDER, Call::erase([PATIENT, ALIAS]));
+    script.said.clear();
+    script.bookmarks = lost.bookmarks;
+    script.hello(BYSTANDER, 0, None);
+    assert_eq!(
+        script.copies(BYSTANDER).len(),
+        4,
+        "requests and completions"
+    );
+}
+
+#[test]
+fn a_withdrawal_is_confirmed_only_once_a_second_member_has_saved_it() {
+    for is_connected in [true, false] {
+        let mut script = with_alias();
+        script.call(HOLDER, add(&[&PERSON]));
+        match is_connected {
+            true => _ = script.stalled.insert(BYSTANDER),
+            false => script.hub.disconnect(BYSTANDER.into()),
+        }
+        script.said.clear();
+        script.call(HOLDER, withdraw(&PERSON));
+        script.pass(6_000, &[HOLDER, BYSTANDER]);
+        let said = replies(&mut script, HOLDER);
+        assert!(matches!(said[..], [Reply::Unavailable(_)]), "{said:?}");
+
+        assert_eq!(script.call(HOLDER, withdraw(&PERSON)), None);
+        script.stalled.clear();
+        script.hello(BYSTANDER, 0, None);
+        let said = replies(&mut script, HOLDER);
+        assert!(matches!(said[..], [Reply::Linked(_)]), "{said:?}");
+    }
+    linked(Script::founded(1).call(1, withdraw(&PERSON)));
+}
+
+#[test]
+fn a_request_waits_for_a_member_that_is_there_and_not_for_one_that_is_away() {
+    let mut script = Script::new();
+    script.stalled.insert(HOLDER);
+    script.said.clear();
+    assert_eq!(script.call(BYSTANDER, Call::erase([UNHELD])), None);
+    script.pass(2_100, &[HOLDER, BYSTANDER]);
+    let said = replies(&mut script, BYSTANDER);
+    assert!(matches!(said[..], [Reply::Accepted(_)]), "{said:?}");
+
+    script.hub.disconnect(HOLDER.into());
+    let reply = script.call(BYSTANDER, Call::erase([ALIAS]));
+    assert!(matches!(reply, Some(Reply::Accepted(_))));
+    script.stalled.clear();
+    script.hello(HOLDER, 0, None);
+    let kept = script.receipts(HOLDER);
+    assert!(
+        kept.iter()
+            .filter_map(Receipt::request)
+            .any(|it| it.pseudonym == ALIAS)
+    );
+}
+
+#[test]
+fn a_newcomer_confirms_nothing_until_a_member_has_saved_its_admission() {
+    let mut script = Script::founded(2);
+    let (ticket, key) = (Ticket(key(103)), key(3).verifying_key());
+    script.decide(1, ticket.invitation(None, Succession::New, [0; 32]));
+    let apply = |script: &mut Script| {
+        script.said.clear();
+        script.hub.connect(3, key);
+        script.say(3, ToHub::Apply(ticket.application("test", &key, None)));
+        script.said.iter().find_map(|(_, message)| match message {
+            ToSite::Decision(decision) => Some(decision.clone().map(|it| it.site)),
+            _ => None,
+        })
+    };
+    (1..=2).for_each(|link| script.hub.disconnect(link));
+    assert_eq!(apply(&mut script), Some(Err(Denial::NoWitness)));
+    assert_eq!(script.hub.state().members().count(), 2);
+
+    script.hello(1, 0, None);
+    script.stalled.insert(1);
+    assert_eq!(apply(&mut script), Some(Ok(SiteId(3))));
+    script.hello(3, 0, None);
+    for reply in [
+        script.enrol(3, PATIENT),
+        script.call(3, Call::erase([UNHELD])),
+    ] {
+        assert!(matches!(reply, Some(Reply::Unavailable(_))));
+    }
+    script.hello(2, 0, None);
+    assert_eq!(script.enrol(3, PATIENT), Some(Reply::Done));
+    (1..=2).for_each(|link| script.hub.disconnect(link));
+    assert_eq!(script.enrol(3, ALIAS), Some(Reply::Done));
+}
+
+#[test]
+fn a_link_that_a_bystander_kept_is_followed_while_its_sender_is_left_out() {
+    let mut lost = Script::founded(3);
+    lost.call(3, add(&[&PERSON]));
+    let mut script = recovered(&lost, 1, &[1, 2]);
+    script.erase();
+    assert_eq!(script.status(PATIENT).unwrap().identifiers, 2);
+}
+
+/// Sites 3 and 4 are left out, and site 1 holds the alias and serves.
+fn with_two_away(lost: &Script) -> Script {
+    let mut script = recovered(lost, 1, &[1, 2]);
+    script.enrol(1, ALIAS);
+    script.offer(1, 0, "with the alias");
+    script.offer(2, 0, "without");
+    script.pass(4_000, &[1, 2]);
+    assert!(script.is_included(1));
+    script
+}
+
+#[test]
+fn while_two_members_are_away_a_linked_identifier_stops_serving_and_is_not_purged() {
+    for was_withdrawn in [true, false] {
+        let mut lost = Script::founded(4);
+        lost.call(1, add(&[&PERSON]));
+        (1..=2).for_each(|link| lost.hub.disconnect(link));
+        if was_withdrawn {
+            linked(lost.call(3, withdraw(&PERSON)));
+        }
+        let mut script = with_two_away(&lost);
+        script.erase();
+        script.pass(3 * LEASE_MS, &[1, 2]);
+        assert_eq!(
+            (script.stage(), script.status(ALIAS)),
+            (Stage::Accepted, None)
+        );
+        assert!(!script.is_included(1) && script.is_included(2));
+
+        script.show(lost.memory(4));
+        script.call(4, Call::RestoreCopies(lost.copies(4)));
+        vouch(&mut script, 4, &[]);
+        script.pass(1_000, &[1, 2]);
+        assert_eq!(script.status(ALIAS).is_none(), was_withdrawn);
+        if was_withdrawn {
+            assert!(script.is_included(1));
+            assert_eq!(script.stage(), Stage::Fenced);
+        }
+    }
+}
+
+#[test]
+fn while_two_members_are_away_a_review_of_linked_identifiers_is_not_carried_out() {
+    let mut lost = Script::founded(4);
+    lost.call(1, add(&[&PERSON]));
+    let mut script = with_two_away(&lost);
+    let order = ErasureOrder {
+        reviewed: Some(vec![ALIAS]),
+        ..PATIENT.into()
+    };
+    let reply = script.call(2, Call::Erase(vec![order]));
+    assert!(matches!(reply, Some(Reply::Unavailable(_))));
+    assert_eq!(script.status(PATIENT), None);
+}
+
+fn numbered(number: u32) -> Pseudonym {
+    Pseudonym(u128::from(number).to_be_bytes())
+}
+
+/// The most receipts and distinct copies that any one write was followed by, until all is sent.
+fn largest_step(script: &mut Script) -> usize {
+    let (mut largest, mut before) = (0, script.said.len());
+    while script.write_once() {
+        let mut pages = BTreeSet::new();
+        let sizes = script.said[before..].iter().map(|(_, said)| match said {
+            ToSite::Receipts(receipts) => receipts.len(),
+            ToSite::Page(page) if pages.insert(page.next.reach) => page.copies.len(),
+            _ => 0,
+        });
+        largest = largest.max(sizes.sum());
+        before = script.said.len();
+    }
+    largest
+}
+
+#[test]
+fn neither_a_welcome_nor_a_removal_makes_the_leader_go_through_the_history_at_once() {
+    const EACH: u32 = 12_000;
+    let mut script = Script::founded(3);
+    script.call(3, Call::erase((0..EACH).map(numbered)));
+    let pairs = Vec::from_iter((1..=EACH).map(|n| [numbered(n << 16), numbered((n << 16) + 1)]));
+    script.call(3, change(LinkAction::Add, &pairs));
+    let (removal, _) = script.propose(1, removal(3));
+
+    script.said.clear();
+    let approval = governance::Approval::sign(removal, SiteId(2), &key(2));
+    let approve = Call::Reconfigure(ConfigChange::Approve(removal, approval));
+    script.hub.receive(script.now, 2, ToHub::Call(0, approve));
+    assert_eq!(largest_step(&mut script), 0, "the members have it all");
+    assert!(!script.hub.state().belongs(SiteId(3)));
+
+    script.bookmarks.clear();
+    script.hub.disconnect(2);
+    script.hub.connect(2, key(2).verifying_key());
+    let emptied = Hello {
+        head: None,
+        ..script.memory(2)
+    };
+    script.hub.receive(script.now, 2, ToHub::Hello(emptied));
+    assert!(largest_step(&mut script) <= 4_096);
+    let names = BTreeSet::from_iter(script.copies(2).iter().map(|copy| copy.name));
+    assert_eq!(names.len(), 3 * EACH as usize);
+}
+
+#[test]
+fn a_new_leader_goes_on_from_the_last_page_that_was_saved() {
+    let mut lost = Script::founded(2);
+    lost.stalled.insert(2);
+    lost.call(1, Call::erase((0..5_000).map(numbered)));
+    let (_, ToSite::Page(first)) = lost.said.iter().rfind(|(to, _)| *to == 2).unwrap() else {
+        panic!("a site that does not save its page is sent no other");
+    };
+    let mut script = Script::started(2, &lost.entries, false);
+    script.bookmarks.insert(2, first.next);
+    (1..=2).for_each(|site| script.hello(site, 0, None));
+    assert_eq!(first.copies.len() + script.copies(2).len(), 10_000);
+}

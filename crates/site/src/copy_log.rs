@@ -1,0 +1,210 @@
+//! The sealed copies that a site keeps of the whole ledger's requests and links.
+//!
+//! They have a file of their own, so that a long history or a flood of links never takes the room
+//! that the recovery log has set aside for the site's own requests. Each page is one checksummed
+//! frame. Damage costs only the frames hit, and a hub then sends those again.
+
+use std::collections::HashSet;
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use tamsin_protocol::site::Recalled;
+use tamsin_protocol::{Bookmark, CopyName, Page, RESTORED_MAX, Turn};
+
+/// The first byte of every frame's body.
+const FORMAT: u8 = 1;
+/// The length of the body, the same with its bits inverted, and the body's checksum.
+const HEADER_BYTES: usize = 16;
+/// Frames begin at multiples of this, which is how the next is found after damage.
+const ALIGNMENT_BYTES: u64 = 64;
+
+pub(crate) struct CopyLog {
+    file: File,
+    end: u64,
+    /// The names of all the copies, while a history is sent again from its start. After a recovery
+    /// most of it is here already.
+    names: Option<HashSet<CopyName>>,
+}
+
+impl CopyLog {
+    /// Also returns how far the copies go without a gap. The caller syncs the folder.
+    pub(crate) fn open(dir: &Path) -> io::Result<(Self, Option<Bookmark>)> {
+        let mut options = File::options();
+        options.read(true).write(true).create(true);
+        let file = options.open(dir.join("copies"))?;
+        // What an earlier run wrote and did not sync is about to be relied on.
+        file.sync_all()?;
+        let log = Self {
+            end: file.metadata()?.len().next_multiple_of(ALIGNMENT_BYTES),
+            file,
+            names: None,
+        };
+        let (mut bookmark, mut offset) = (None, 0);
+        // What cannot be read is fetched again, like what is damaged.
+        while let Ok(Some(page)) = log.next_page(&mut offset) {
+            if page.after.is_none() || page.after == bookmark {
+                bookmark = Some(page.next);
+            }
+        }
+        Ok((log, bookmark))
+    }
+
+    /// Adds the page, and waits for the disk.
+    pub(crate) fn keep(&mut self, mut page: Page) -> io::Result<()> {
+        if page.after.is_none() && self.end > 0 {
+            let (mut names, mut offset) = (HashSet::new(), 0);
+            while let Ok(Some(page)) = self.next_page(&mut offset) {
+                names.extend(page.copies.iter().map(|copy| copy.name));
+            }
+            self.names = Some(names);
+        }
+        if let Some(names) = &self.names {
+            Arc::make_mut(&mut page.copies).retain(|copy| !names.contains(&copy.name));
+        }
+        let body = postcard::to_stdvec(&(FORMAT, &page)).map_err(io::Error::other)?;
+        let length = u32::try_from(body.len()).map_err(io::Error::other)?;
+        let frame = [&header(length, &body)[..], &body].concat();
+        self.file.write_all_at(&frame, self.end)?;
+        self.file.sync_data()?;
+        self.end += (frame.len() as u64).next_multiple_of(ALIGNMENT_BYTES);
+        self.names.take_if(|_| page.is_last);
+        Ok(())
+    }
+
+    /// The copies of one turn in the next few pages.
+    pub(crate) fn recall(&self, turn: Turn, mut offset: u64) -> io::Result<Recalled> {
+        let mut copies = Vec::new();
+        while copies.len() < RESTORED_MAX
+            && let Some(page) = self.next_page(&mut offset)?
+        {
+            let all = Arc::unwrap_or_clone(page.copies).into_iter();
+            copies.extend(all.filter(|copy| copy.turn == turn));
+        }
+        let next = (offset < self.end).then_some(offset);
+        Ok(Recalled::Copies(copies, next))
+    }
+
+    /// The first intact page from `offset` on, which moves past it.
+    fn next_page(&self, offset: &mut u64) -> io::Result<Option<Page>> {
+        while *offset < self.end {
+            let Some(body) = self.body_at(*offset)? else {
+                *offset += ALIGNMENT_BYTES;
+                continue;
+            };
+            *offset += ((HEADER_BYTES + body.len()) as u64).next_multiple_of(ALIGNMENT_BYTES);
+            return match postcard::from_bytes(&body) {
+                Ok((FORMAT, page)) => Ok(Some(page)),
+                _ => Err(io::Error::other("a newer release wrote its copies")),
+            };
+        }
+        Ok(None)
+    }
+
+    fn body_at(&self, offset: u64) -> io::Result<Option<Vec<u8>>> {
+        let read = |bytes: &mut [u8], at| match self.file.read_exact_at(bytes, at) {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(false),
+            outcome => outcome.map(|()| true),
+        };
+        let mut found = [0; HEADER_BYTES];
+        let is_whole = read(&mut found, offset)?;
+        let [a, b, c, d, ..] = found;
+        let length = u32::from_le_bytes([a, b, c, d]);
+        let fits = offset + u64::from(length) <= self.end;
+        if !is_whole || !fits || found[4..8] != (!length).to_le_bytes() {
+            return Ok(None);
+        }
+        let mut body = vec![0; length as usize];
+        let is_whole = read(&mut body, offset + HEADER_BYTES as u64)?;
+        Ok((is_whole && header(length, &body) == found).then_some(body))
+    }
+}
+
+fn header(length: u32, body: &[u8]) -> [u8; HEADER_BYTES] {
+    let mut header = [0; HEADER_BYTES];
+    header[..4].copy_from_slice(&length.to_le_bytes());
+    header[4..8].copy_from_slice(&(!length).to_le_bytes());
+    header[8..].copy_from_slice(&blake3::hash(body).as_bytes()[..8]);
+    header
+}
+
+#[cfg(test)]
+mod tests {
+    use tamsin_protocol::{ErasureRequest, Pseudonym, Reach, ReceiptKey, SealedReceipt};
+
+    use super::*;
+
+    fn copy(number: usize) -> SealedReceipt {
+        let request = ErasureRequest::new(Pseudonym::default(), number as u64);
+        let key = ReceiptKey([0; 32]);
+        key.seal(&key.issue(request, None))
+    }
+
+    fn bookmark(requests: usize) -> Option<Bookmark> {
+        let reach = Reach {
+            requests,
+            ..Reach::default()
+        };
+        let head = Default::default();
+        (requests > 0).then_some(Bookmark { head, reach })
+    }
+
+    fn page(start: usize, end: usize) -> Page {
+        Page {
+            after: bookmark(start),
+            next: bookmark(end).unwrap(),
+            is_last: false,
+            copies: Arc::new((start..end).map(copy).collect()),
+        }
+    }
+
+    fn recall_all(log: &CopyLog) -> Vec<Vec<SealedReceipt>> {
+        let (mut calls, mut from) = (Vec::new(), Some(0));
+        while let Some(offset) = from {
+            let Ok(Recalled::Copies(copies, next)) = log.recall(Turn::Requests, offset) else {
+                panic!("the copies cannot be read");
+            };
+            calls.push(copies);
+            from = next;
+        }
+        calls
+    }
+
+    #[test]
+    fn damage_costs_only_the_page_hit_and_that_is_asked_for_again() {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut log, none) = CopyLog::open(dir.path()).unwrap();
+        assert_eq!(none, None);
+        log.keep(page(0, 2)).unwrap();
+        let second = log.end;
+        log.keep(page(2, 4)).unwrap();
+        log.keep(page(4, 6)).unwrap();
+        assert_eq!(CopyLog::open(dir.path()).unwrap().1, bookmark(6));
+
+        log.file.write_all_at(&[0xff; 40], second).unwrap();
+        let (mut log, before_the_gap) = CopyLog::open(dir.path()).unwrap();
+        assert_eq!(before_the_gap, bookmark(2));
+        assert_eq!(recall_all(&log).concat(), [0, 1, 4, 5].map(copy));
+        log.keep(page(2, 7)).unwrap();
+        assert_eq!(CopyLog::open(dir.path()).unwrap().1, bookmark(7));
+
+        log.file.set_len(log.end - ALIGNMENT_BYTES).unwrap();
+        assert_eq!(CopyLog::open(dir.path()).unwrap().1, bookmark(2));
+    }
+
+    #[test]
+    fn a_history_that_is_sent_again_is_kept_once_and_comes_back_in_bounded_calls() {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut log, _) = CopyLog::open(dir.path()).unwrap();
+        for pages in [10, 11] {
+            for start in (0..pages).map(|page| page * 1_000) {
+                log.keep(page(start, start + 1_000)).unwrap();
+            }
+        }
+        let calls = recall_all(&log);
+        assert!(calls.iter().all(|call| call.len() < RESTORED_MAX + 1_000));
+        assert_eq!(calls.concat(), Vec::from_iter((0..11_000).map(copy)));
+    }
+}

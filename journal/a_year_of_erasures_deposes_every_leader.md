@@ -1,0 +1,15 @@
+# After a year of erasures, a removal or a recovery deposed every leader
+
+**How it showed.** With 730,000 erasures in the ledger, removing a hospital, emptying a site or recovering the ledger stopped every prediction and erasure for good.
+
+**The cause.** A welcome carried all the receipts that the site might lack, and a removal sent all of that hospital's to every member. The leader worked them out in one step,
+which took longer than it may be silent. Its successor began the same work from nothing.
+
+**The fix.** Welcomes and removals carry no receipts. A site asks for the history a page at a time, by showing the bookmark of the last page on its disk, so a new leader goes on from there.
+A page has about 2,048 copies and is found by counting, without a search (`state/history.rs`). One write is followed by at most about 8,192 copies, whatever the number of sites.
+A site gives them back about 8,192 to a call, reading as it goes (`site/restoring.rs`), and one write resolves about 4,096 linked identifiers.
+
+**The tests.** `neither_a_welcome_nor_a_removal_makes_the_leader_go_through_the_history_at_once` and `a_new_leader_goes_on_from_the_last_page_that_was_saved`
+in `protocol/tests/leader/copies.rs`.
+
+**The cost.** A site that has lost its disk serves before it has all the copies again, and is no second member for a withdrawal until it has all the links.
