@@ -211,6 +211,23 @@ def test_lost_nodes_a_lost_head_and_a_lost_site_cost_time_only(stage, show, fede
     assert not stage.leaks()
 
 
+def test_a_frozen_nodes_run_is_gone_before_its_patients_erasure_is_complete(stage, show):
+    stage.ray.start_head()
+    stage.ray.start("a", cpus=1)
+    stage.move(show)
+    stage.hold()
+    show.begin()
+    (trainer,) = eventually(stage.held)
+    run = {trainer, parent_of(trainer)}
+    stage.ray.signal("a", signal.SIGSTOP)
+    stage.release()
+    # It is on the same machine, and so can sweep the other's run.
+    stage.ray.start("b", cpus=1)
+    show.complete(PATIENTS)
+    assert not run & stage.ray.processes("a")
+    assert show.status()["workers_away"] == []
+
+
 def test_nodes_with_other_hardware_or_libraries_get_no_records_and_the_audit_says_why(stage, show, tmp_path):
     old_numpy = tmp_path / "site-packages/numpy-1.0.dist-info"
     old_numpy.mkdir(parents=True)

@@ -26,6 +26,7 @@ const ACTIONS = {
   cancellation_overtaken: ["A cancellation did nothing, because another decision came first"],
   certificate_issued: ["Opened or took a certificate", true],
   exported: ["Exported"],
+  workers_written_off: ["Wrote off a machine's workers"],
   written_off: ["Gave up missing records"],
   stays_replaced: ["Replaced stored stays", true],
   proposed: ["Proposed a change to the federation"],

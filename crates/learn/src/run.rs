@@ -1,6 +1,7 @@
 //! A pass over one shard's slices, which are cumulative as in SISA: the step that takes in a slice
 //! may draw on every slice so far.
 
+use tamsin_protocol::Pseudonym;
 use tamsin_records::Row;
 
 use crate::{Error, Reversible, Seed, Stop};
@@ -15,6 +16,10 @@ pub trait Run: Send {
     /// Takes in the next slice, from the shard's first on. `stays` come in a canonical order and
     /// may be none.
     fn read(&mut self, stays: Vec<Vec<Row>>);
+
+    /// Says whom the next step draws on, through the slices or through its checkpoint. It changes no
+    /// bit, and is for a run that sends them to another process and must answer for that.
+    fn attribute(&mut self, _patients: &mut dyn Iterator<Item = Pseudonym>) {}
 
     /// The checkpoint after the slice that was read last, given the one before it. The work should
     /// be in proportion to that slice alone, so that slicing costs no more than not slicing.

@@ -16,6 +16,7 @@ use tamsin_protocol::{
     ToHub, TrainingPlan, TrainingPlans, Turn,
 };
 use tamsin_unlearn::{Engine, Report};
+use tamsin_worker::Custody;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
@@ -25,6 +26,7 @@ use crate::log_writer::{self, LogTask};
 use crate::recovery_log::{self, RecoveryLog};
 use crate::serving::{Installed, Installer, Serving};
 use crate::systems::Systems;
+use crate::withheld::Withheld;
 
 /// The rules hear of the passing of time at least this often.
 const TICK: Duration = Duration::from_millis(50);
@@ -62,6 +64,8 @@ pub(crate) struct Driver {
     layout: Option<Layout>,
     plans: Option<TrainingPlans>,
     learners: HashMap<Digest, Arc<dyn Learner>>,
+    custody: Arc<Custody>,
+    withheld: Withheld,
     /// Of the newest version.
     installed_spec: Digest,
     installed_budget: Budget,
@@ -97,6 +101,8 @@ impl Driver {
             layout: site.config.layout,
             plans: None,
             learners: HashMap::new(),
+            custody: Arc::clone(&site.custody),
+            withheld: Withheld::default(),
             installed_spec: Digest::default(),
             installed_budget: Budget::NONE,
             logged_trouble: None,
@@ -117,10 +123,18 @@ impl Driver {
                 self.handle(input);
                 self.carry_out();
             }
+            self.attest_retraining();
             self.rules.advance(clock::now(), &self.disk);
             self.carry_out();
             self.signal_if_settled();
             self.log_new_trouble();
+        }
+    }
+
+    fn attest_retraining(&mut self) {
+        let purges = self.withheld.release(|patient| self.custody.holds(patient));
+        if !purges.is_empty() {
+            self.rules.retrained(purges);
         }
     }
 
@@ -174,7 +188,7 @@ impl Driver {
                 contribution,
             }) => self.rules.contributed(batch, contribution),
             Input::Report(Report::Purged(purges)) => self.rules.purged(clock::now(), purges),
-            Input::Report(Report::Retrained(purges)) => self.rules.retrained(purges),
+            Input::Report(Report::Retrained(purges)) => self.withheld.add(purges),
             Input::Report(Report::Damaged(pseudonyms)) => self.rules.damaged(pseudonyms),
             Input::Released(log_index) => self.rules.released(log_index),
             Input::Layout(layout) => {
@@ -284,6 +298,8 @@ impl Driver {
 
     fn hang_up(&mut self) {
         self.leader = None;
+        // The next session asks the engine for them again.
+        self.withheld = Withheld::default();
         self.rules.disconnected();
     }
 
@@ -343,7 +359,10 @@ impl Driver {
             Some(learner) => Arc::clone(learner),
             None => Features::parse(&spec.features)
                 .and_then(|features| features.require_columns(&self.config.trust.terms.columns))
-                .and_then(|()| tamsin_worker::learner(&spec, Some(&self.config.folder)))
+                .and_then(|()| {
+                    let (folder, custody) = (&self.config.folder, Arc::clone(&self.custody));
+                    tamsin_worker::learner_in_custody(&spec, Some(folder), custody)
+                })
                 .inspect_err(
                     |error| tracing::error!(%error, "this site cannot build the federation's learner"),
                 )

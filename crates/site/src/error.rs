@@ -95,6 +95,9 @@ pub enum StartError {
     /// Its recovery log cannot be opened.
     #[error("cannot use {0}: {1}")]
     RecoveryLog(PathBuf, io::Error),
+    /// It cannot tell which workers may still have patients.
+    #[error("cannot read the notes in data/workers: {0}")]
+    Workers(io::Error),
     /// The system refused it a thread.
     #[error("cannot start a thread: {0}")]
     Thread(#[from] io::Error),

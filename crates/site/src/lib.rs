@@ -25,6 +25,7 @@ mod recovery_log;
 mod serving;
 mod status;
 mod systems;
+mod withheld;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU8;
@@ -57,6 +58,7 @@ use tamsin_protocol::{
     Reply, SiteId, Stage,
 };
 use tamsin_unlearn::Engine;
+use tamsin_worker::Custody;
 use tokio::sync::{mpsc, oneshot};
 
 /// What the rules are told in this `run` of the site's process.
@@ -78,6 +80,7 @@ pub fn rules_settings(config: &SiteConfig, run: u64) -> rules::Settings {
 pub struct Site {
     config: Arc<SiteConfig>,
     engine: Arc<Engine>,
+    custody: Arc<Custody>,
     serving: Arc<Serving>,
     /// Replaced by the driver whenever the configuration changes.
     systems: Arc<ArcSwap<Systems>>,
@@ -106,7 +109,9 @@ impl Site {
         let serving = Arc::new(Serving::new());
         let rules = rules::Site::new(settings, memory);
         let systems = Systems::of(&config, rules.governance(), rules.declarations());
+        let custody = Custody::open(&config.folder, &config.data_dir, config.mirror.as_deref());
         let site = Self {
+            custody: custody.map_err(StartError::Workers)?,
             systems: Arc::new(ArcSwap::from_pointee(systems)),
             config: Arc::new(config),
             engine: Arc::new(engine),
@@ -128,6 +133,11 @@ impl Site {
     /// The site's settings and keys.
     pub fn config(&self) -> &SiteConfig {
         &self.config
+    }
+
+    /// Which workers may still have which patients.
+    pub fn custody(&self) -> &Custody {
+        &self.custody
     }
 
     /// The site's records and checkpoints.

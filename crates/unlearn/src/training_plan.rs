@@ -139,6 +139,11 @@ impl ShardRun {
         self.newest.rows
     }
 
+    /// See [`Run::attribute`].
+    pub fn attribute(&mut self, mut patients: impl Iterator<Item = tamsin_protocol::Pseudonym>) {
+        self.run.attribute(&mut patients);
+    }
+
     /// The shard's state after the slice that was read last.
     pub fn train(&mut self, state: Vec<u8>, stop: &Stop) -> Result<Vec<u8>, Error> {
         let seed = self.seeds.to_reach(self.slices_read);

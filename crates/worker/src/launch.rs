@@ -93,6 +93,16 @@ impl Launch {
         Ok(by_label.remove(label).map(|launch| Self { ray, ..launch }))
     }
 
+    /// The site's ways to start all its learners.
+    pub(crate) fn all(site_folder: &Path) -> io::Result<Vec<Self>> {
+        let Launches { ray, by_label } = read(site_folder, FILE)?;
+        let at_site = |launch| Self {
+            ray: ray.clone(),
+            ..launch
+        };
+        Ok(by_label.into_values().map(at_site).collect())
+    }
+
     /// Makes this the site's way to start the learner of this label. Limits that the operator has
     /// set for that learner stay.
     pub(crate) fn save(&self, site_folder: &Path, label: String) -> io::Result<()> {

@@ -8,6 +8,7 @@ use tamsin_learn::{Combiner, Error, Learner, Run, Seed, Tally, ensemble};
 use tamsin_protocol::{Budget, Digest, ModelSpec, Part};
 
 use crate::checkpoint::Checkpoint;
+use crate::custody::Custody;
 use crate::home::AtHome;
 use crate::identity::Identity;
 use crate::pool::{Pool, Workers};
@@ -24,12 +25,12 @@ pub struct WorkerLearner {
 }
 
 impl WorkerLearner {
-    pub fn new(spec: &ModelSpec, workers: Workers) -> Result<Self, Error> {
+    pub fn new(spec: &ModelSpec, workers: Workers, custody: Arc<Custody>) -> Result<Self, Error> {
         let features = Arc::new(Features::parse(&spec.features)?);
         let wanted = Identity::in_spec(spec)?;
         let form = Form::new(&wanted, &features);
         let member_cost = wanted.sample.cost;
-        let pool = Pool::new(wanted, form.clone(), workers);
+        let pool = Pool::new(wanted, form.clone(), workers, custody);
         // On other hardware it is another learner, whose lineage starts from nothing.
         let bits = [&pool.pinned.hardware, &pool.pinned.digest].map(String::as_bytes);
         Ok(Self {

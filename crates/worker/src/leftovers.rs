@@ -1,9 +1,9 @@
-//! Ends the workers that a site's earlier processes left on this machine.
+//! Ends what workers have left on this machine: one lost run, or all of a site's earlier processes.
 //!
 //! A worker ends itself when its site hangs up, but a frozen wrapper never passes the hang-up on.
 //! So a site carries a *mark* in `RLIMIT_RSS`, which Linux does not enforce. All that the site starts
 //! inherits the mark, even through `setsid` or `env -i`, and python/src/tamsin/confinement.py puts 32
-//! bits of it in the number of each scratch folder.
+//! bits of it in the number of each scratch folder. A run's processes carry that number in `RLIMIT_LOCKS`.
 
 use std::fs::{self, Permissions};
 use std::io::{self, ErrorKind};
@@ -20,6 +20,11 @@ use rustix::process::{
 use tamsin_protocol::Digest;
 
 const PATIENCE: Duration = Duration::from_secs(60);
+/// The scheduler's thread may be waiting for this, and the sweeper tries again.
+const RUN_PATIENCE: Duration = Duration::from_millis(500);
+
+/// A limit's name in /proc, and the number that marks a process as its soft or its hard limit.
+type Mark = (&'static str, u64);
 
 /// Returns once the site's earlier workers and their scratch folders are gone, and marks this
 /// process in turn. The caller must know that no other process is running this site.
@@ -33,13 +38,9 @@ pub fn end_earlier_workers(folder: &Path, key: &[u8]) -> io::Result<()> {
     // No machine has this much memory, and Python can still read the number as a signed one.
     let mark = u64::from_be_bytes([0x20, a, b, c, d, e, f, g]);
 
-    let deadline = Instant::now() + PATIENCE;
-    while let Err(error) = kill_marked(mark).and_then(|()| remove_scratch(mark)) {
-        if Instant::now() > deadline {
-            return Err(error);
-        }
-        thread::sleep(Duration::from_millis(10));
-    }
+    // A folder's number is a set bit, the low 32 bits of its site's mark, and 29 random bits.
+    let is_sites = |number: u64| number >> 29 == (1 << 32) | (mark & 0xFFFF_FFFF);
+    sweep(("Max resident set", mark), is_sites, PATIENCE)?;
     let limit = Rlimit {
         current: Some(mark),
         maximum: Some(mark),
@@ -50,8 +51,41 @@ pub fn end_earlier_workers(folder: &Path, key: &[u8]) -> io::Result<()> {
     Ok(())
 }
 
+/// Returns once the processes and the scratch folder of the run of this number are gone.
+pub(crate) fn end_run(number: u64) -> io::Result<()> {
+    sweep(
+        ("Max file locks", number),
+        |other| other == number,
+        RUN_PATIENCE,
+    )
+}
+
+/// What `whereabouts` in python/src/tamsin/machine.py would give in this process.
+pub(crate) fn boot_and_space() -> io::Result<(String, String)> {
+    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
+    let (processes, memory) = (
+        fs::metadata("/proc/self/ns/pid")?.ino(),
+        fs::metadata("/dev/shm")?.dev(),
+    );
+    Ok((
+        boot.trim().into(),
+        format!("{processes}-{memory}-{}", geteuid().as_raw()),
+    ))
+}
+
+fn sweep(mark: Mark, is_its_folder: impl Fn(u64) -> bool, patience: Duration) -> io::Result<()> {
+    let deadline = Instant::now() + patience;
+    while let Err(error) = kill_marked(mark).and_then(|()| remove_scratch(&is_its_folder)) {
+        if Instant::now() > deadline {
+            return Err(error);
+        }
+        thread::sleep(Duration::from_millis(10));
+    }
+    Ok(())
+}
+
 /// Signals every process that has the mark. Fails if any of them still had memory.
-fn kill_marked(mark: u64) -> io::Result<()> {
+fn kill_marked(mark: Mark) -> io::Result<()> {
     let mut outcome = Ok(());
     for entry in fs::read_dir("/proc")? {
         let number = entry?.file_name().to_string_lossy().parse().ok();
@@ -78,14 +112,11 @@ fn kill_marked(mark: u64) -> io::Result<()> {
     outcome
 }
 
-fn is_marked(process: Pid, mark: u64) -> bool {
+fn is_marked(process: Pid, (name, number): Mark) -> bool {
     let limits = read(process, "limits");
-    let hard_limit = limits.lines().find_map(|line| {
-        line.strip_prefix("Max resident set")?
-            .split_whitespace()
-            .nth(1)
-    });
-    hard_limit.is_some_and(|limit| limit.parse() == Ok(mark))
+    let line = limits.lines().find_map(|line| line.strip_prefix(name));
+    let mut soft_and_hard = line.unwrap_or_default().split_whitespace().take(2);
+    soft_and_hard.any(|limit| limit.parse() == Ok(number))
 }
 
 /// Empty if the process has gone.
@@ -94,14 +125,21 @@ fn read(process: Pid, file: &str) -> String {
     String::from_utf8_lossy(&bytes.unwrap_or_default()).into_owned()
 }
 
-fn remove_scratch(mark: u64) -> io::Result<()> {
+fn remove_scratch(is_wanted: impl Fn(u64) -> bool) -> io::Result<()> {
     let entries = match fs::read_dir("/dev/shm") {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
         entries => entries?,
     };
     for entry in entries {
         let entry = entry?;
-        if !is_sites_scratch(&entry.file_name().to_string_lossy(), mark) {
+        let name = entry.file_name();
+        let number = name
+            .to_str()
+            .and_then(|name| name.strip_prefix("tamsin-scratch-"));
+        if !number
+            .and_then(|number| number.parse().ok())
+            .is_some_and(&is_wanted)
+        {
             continue;
         }
         // Any user can make a file of this name, and must not keep the site from starting.
@@ -112,13 +150,6 @@ fn remove_scratch(mark: u64) -> io::Result<()> {
         }
     }
     Ok(())
-}
-
-/// A folder's number is a set bit, the low 32 bits of its site's mark, and 29 random bits.
-fn is_sites_scratch(name: &str, mark: u64) -> bool {
-    name.strip_prefix("tamsin-scratch-")
-        .and_then(|number| number.parse::<u64>().ok())
-        .is_some_and(|number| number >> 29 == (1 << 32) | (mark & 0xFFFF_FFFF))
 }
 
 /// Lets even the folders that a learner has made unreadable be emptied. Follows no link.

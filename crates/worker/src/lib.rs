@@ -10,6 +10,7 @@ mod bounds;
 mod check;
 mod checkpoint;
 mod cluster;
+mod custody;
 mod directions;
 mod export;
 mod home;
@@ -30,6 +31,7 @@ mod session;
 mod slice;
 mod source;
 mod starting;
+mod whereabouts;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -39,6 +41,7 @@ use tamsin_learn::{Error, Learner};
 use tamsin_protocol::{Layout, ModelSpec};
 
 pub use self::check::{Checked, Finding, check};
+pub use self::custody::{Away, Custody};
 pub use self::identity::{Identity, LEARNER, SampleModel};
 pub use self::installation::Installation;
 pub use self::launch::{Launch, Ray};
@@ -61,9 +64,18 @@ pub fn usual_layout(spec: &ModelSpec) -> Result<Layout, Error> {
 ///
 /// `site_folder` holds the commands that start workers. A hub has none, and cannot train.
 pub fn learner(spec: &ModelSpec, site_folder: Option<&Path>) -> Result<Arc<dyn Learner>, Error> {
+    learner_in_custody(spec, site_folder, Arc::default())
+}
+
+/// The same for a running site, whose `custody` knows which workers may still have which patients.
+pub fn learner_in_custody(
+    spec: &ModelSpec,
+    site_folder: Option<&Path>,
+    custody: Arc<Custody>,
+) -> Result<Arc<dyn Learner>, Error> {
     if spec.learner == LEARNER {
         let workers = Workers::OfSite(site_folder.map(Path::to_owned));
-        tamsin_learn::with_base(spec, Arc::new(WorkerLearner::new(spec, workers)?))
+        tamsin_learn::with_base(spec, Arc::new(WorkerLearner::new(spec, workers, custody)?))
     } else {
         tamsin_learn::learner(spec)
     }
@@ -76,5 +88,8 @@ pub fn brought_learner(spec: &ModelSpec, launch: &Launch) -> Result<Arc<dyn Lear
     let brought = Installation::of(launch, &Arc::new(Features::parse(&spec.features)?))?;
     brought.require(&Identity::in_spec(spec)?)?;
     let workers = Workers::Brought(Box::new(launch.clone()), brought.pinned);
-    tamsin_learn::with_base(spec, Arc::new(WorkerLearner::new(spec, workers)?))
+    tamsin_learn::with_base(
+        spec,
+        Arc::new(WorkerLearner::new(spec, workers, Arc::default())?),
+    )
 }

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use rustix::net::sockopt::{Timeout, set_socket_timeout, socket_timeout};
+use rustix::net::{Shutdown, shutdown};
 use rustix::process::{Pid, Signal, kill_process};
 use tamsin_learn::{Error, Stop};
 
@@ -20,7 +21,7 @@ const FIELD_BYTES_MAX: u64 = 1 << 30;
 
 /// How long a program that has been hung up on gets to end by itself. A worker uses the time to
 /// remove its scratch folder.
-const GRACE: Duration = Duration::from_secs(1);
+pub const GRACE: Duration = Duration::from_secs(1);
 
 /// How often a wait for a worker looks whether it is still needed.
 pub const GLANCE: Duration = Duration::from_millis(20);
@@ -121,6 +122,7 @@ impl<T: Read + Write + Send> Stream for T {}
 /// flowing. If that happens between two messages, the link can still be used.
 pub struct Link {
     stream: BufReader<Box<dyn Stream>>,
+    socket: OwnedFd,
     /// How long a call may wait for a byte to pass.
     pub silence: Duration,
     /// Whether a message has passed only in part, so that no other can follow.
@@ -135,9 +137,16 @@ impl Link {
         set_socket_timeout(&socket, Timeout::Send, Some(GLANCE))?;
         Ok(Self {
             stream: BufReader::new(Box::new(stream)),
+            socket: socket.as_fd().try_clone_to_owned()?,
             silence,
             is_torn: false,
         })
+    }
+
+    /// Ends the other side's input. What it sends can still be received.
+    pub fn hang_up(&self) {
+        // This fails only if the other side has gone.
+        _ = shutdown(&self.socket, Shutdown::Write);
     }
 
     pub fn send(&mut self, fields: [&[u8]; 3], stop: &Stop) -> io::Result<()> {

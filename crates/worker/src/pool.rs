@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use tamsin_learn::{Error, Stop};
 
 use crate::cluster::Cluster;
+use crate::custody::Custody;
 use crate::identity::{Identity, SampleModel};
 use crate::installation::Installation;
 use crate::launch::Launch;
@@ -44,6 +45,7 @@ pub struct Pool {
     wanted: Identity,
     /// As it was when the pool was made, since it names the lineage.
     pub pinned: SampleModel,
+    pub custody: Arc<Custody>,
     sample: Arc<Sample>,
     workers: Workers,
     /// No more than there have been runs under way at once.
@@ -59,7 +61,7 @@ pub struct Pool {
 impl Pool {
     /// It is made even if the site's files cannot be read, since purges and the base need a learner
     /// but no worker. Each attempt to start one then says what is wrong.
-    pub fn new(wanted: Identity, form: Form, workers: Workers) -> Self {
+    pub fn new(wanted: Identity, form: Form, workers: Workers, custody: Arc<Custody>) -> Self {
         let sample = Sample::new(form);
         let pinned = match &workers {
             Workers::OfSite(folder) => Installation::find(folder.as_deref(), &wanted, &sample)
@@ -68,6 +70,7 @@ impl Pool {
         };
         Self {
             pinned,
+            custody,
             wanted,
             sample: Arc::new(sample),
             workers,

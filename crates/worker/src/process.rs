@@ -16,20 +16,26 @@
 //! worker exits when its input ends, even in the middle of a slice.
 //!
 //! While the site waits, [`Pulse`]s tell a slow worker from a hung one, and both from a lost node.
+//! They also say where each run is, so that it can be swept if its worker is lost.
 
+use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use humantime::format_duration;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tamsin_learn::{Error, Seed, Stop};
+use tamsin_protocol::Pseudonym;
 
 use crate::cluster::{LINGER, Placement};
+use crate::custody::{Charge, Custody};
 use crate::identity::Identity;
 use crate::launch::Launch;
-use crate::link::{Audience, Link, Process};
+use crate::link::{Audience, GRACE, Link, Process};
 use crate::slice::Slice;
+use crate::whereabouts::Whereabouts;
 
 const PROTOCOL: u32 = 6;
 
@@ -62,7 +68,7 @@ pub struct Greeting {
     pub processor: String,
 }
 
-/// A message that only shows life.
+/// A message that answers no request.
 #[derive(Deserialize)]
 #[serde(tag = "pulse", rename_all = "snake_case")]
 enum Pulse {
@@ -70,6 +76,10 @@ enum Pulse {
     Working,
     /// From the tunnel to a Ray node.
     Alive,
+    /// From the supervisor, before each trainer's greeting.
+    Run(Whereabouts),
+    /// From a supervisor that ends, once it has ended its trainer and removed its files.
+    Swept,
 }
 
 /// One step of a run.
@@ -123,6 +133,10 @@ pub struct Worker {
     /// Dropped before the keeper, so that the worker has been hung up on when that waits for it.
     link: Link,
     keeper: Keeper,
+    /// Present once the run may have records. It is dropped after the keeper, and sweeps what is left.
+    charge: Option<Charge>,
+    run: Option<Whereabouts>,
+    is_swept: bool,
     greeting: Option<Greeting>,
     timeout: Duration,
     slice_limit: Duration,
@@ -139,6 +153,9 @@ impl Worker {
         Self {
             link,
             keeper,
+            charge: None,
+            run: None,
+            is_swept: false,
             greeting: None,
             timeout: launch.timeout,
             slice_limit: launch.slice_limit,
@@ -177,6 +194,26 @@ impl Worker {
         (self.greeting.as_ref()).expect("a source hands out only workers that have started")
     }
 
+    /// Has `custody` answer for this run's having these patients. It comes before any of their records.
+    pub fn entrust(
+        &mut self,
+        custody: &Arc<Custody>,
+        patients: &BTreeSet<Pseudonym>,
+    ) -> Result<(), Error> {
+        if let Some(charge) = &mut self.charge {
+            return charge.add(patients);
+        }
+        let (address, cluster) = match &self.keeper {
+            Keeper::Local(_) => (None, None),
+            Keeper::Ray(placement) => (placement.address(), Some(placement.cluster())),
+        };
+        let run = self.run.take().and_then(|run| run.checked(address)).ok_or_else(|| {
+            let why = "the worker does not say where it runs; install this release's tamsin package for it";
+            Error::Training(why.into())
+        })?;
+        self.charge.insert(custody.take(run, cluster)).add(patients)
+    }
+
     /// Hands over the shard's next slice that has rows. After any error, here or below, the worker
     /// must be dropped.
     pub fn read(&mut self, slice: &Slice) -> Result<(), Error> {
@@ -203,14 +240,22 @@ impl Worker {
     pub fn forget(&mut self, patience: Duration) -> Result<(), Error> {
         let usual_silence = std::mem::replace(&mut self.link.silence, patience);
         let deadline = Instant::now() + patience;
-        self.greeting = None;
+        (self.greeting, self.run) = (None, None);
         self.send(&Request::Forget, &[], &[], "forgetting")?;
         // Pulses may come first, and so may the reply to a step that was stopped.
         while Instant::now() < deadline
             && let Ok([header, ..]) = self.link.receive(&self.stop)
         {
             if serde_json::from_slice(&header).is_ok_and(|reply: Reply| reply.forgotten) {
+                if let Keeper::Ray(placement) = &self.keeper {
+                    self.link.hang_up();
+                    let Ok(link) = placement.enter_again(patience) else {
+                        break;
+                    };
+                    self.link = link;
+                }
                 self.link.silence = usual_silence;
+                self.charge.take().into_iter().for_each(Charge::clear);
                 return Ok(());
             }
         }
@@ -314,6 +359,8 @@ impl Worker {
             match serde_json::from_slice(&header) {
                 Ok(Pulse::Working) => worked = Instant::now(),
                 Ok(Pulse::Alive) => {}
+                Ok(Pulse::Run(run)) => self.run = Some(run),
+                Ok(Pulse::Swept) => self.is_swept = true,
                 Err(_) => {
                     let header = serde_json::from_slice(&header)
                         .map_err(|_| self.explain(&ErrorKind::InvalidData.into(), doing))?;
@@ -351,6 +398,29 @@ impl Worker {
                 "the worker crashed while {doing}; `tamsin learner check` shows what it prints"
             ),
         })
+    }
+}
+
+impl Drop for Worker {
+    /// A supervisor in a container cannot be swept once it has ended, so its last word is awaited.
+    /// On Ray that word would not cover the tunnel.
+    fn drop(&mut self) {
+        if self.charge.as_ref().is_none_or(Charge::is_within_reach) {
+            return;
+        }
+        self.link.hang_up();
+        self.link.silence = GRACE;
+        let deadline = Instant::now() + GRACE;
+        while !self.is_swept
+            && Instant::now() < deadline
+            && let Ok([header, ..]) = self.link.receive(&Stop::default())
+        {
+            self.is_swept = matches!(serde_json::from_slice(&header), Ok(Pulse::Swept));
+        }
+        self.charge
+            .take_if(|_| self.is_swept)
+            .into_iter()
+            .for_each(Charge::clear);
     }
 }
 

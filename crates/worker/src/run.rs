@@ -1,9 +1,11 @@
 //! A pass over one shard, which keeps one worker to itself.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tamsin_learn::{Error, Run, Seed, Stop};
+use tamsin_protocol::Pseudonym;
 use tamsin_records::Row;
 
 use crate::checkpoint::Checkpoint;
@@ -30,6 +32,8 @@ pub struct WorkerRun {
     read: Vec<Slice>,
     /// How many of them the worker has.
     sent: usize,
+    /// All whom its slices and checkpoints have seen.
+    patients: BTreeSet<Pseudonym>,
     /// Taken from the pool only once there are rows to train.
     worker: Option<Lease>,
 }
@@ -44,6 +48,7 @@ impl WorkerRun {
             newest_rows: 0,
             read: Vec::new(),
             sent: 0,
+            patients: BTreeSet::new(),
             worker: None,
         }
     }
@@ -89,6 +94,7 @@ impl WorkerRun {
     }
 
     fn step(&mut self, worker: &mut Worker, step: Step) -> Result<Trained, Error> {
+        worker.entrust(&self.pool.custody, &self.patients)?;
         for slice in &self.read[self.sent..] {
             worker.read(slice)?;
         }
@@ -108,6 +114,10 @@ impl Run for WorkerRun {
         if slice.rows > 0 {
             self.read.push(slice);
         }
+    }
+
+    fn attribute(&mut self, patients: &mut dyn Iterator<Item = Pseudonym>) {
+        self.patients.extend(patients);
     }
 
     fn train(&mut self, checkpoint: Vec<u8>, seed: Seed, stop: &Stop) -> Result<Vec<u8>, Error> {

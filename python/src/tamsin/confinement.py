@@ -16,6 +16,7 @@ import sys
 import tempfile
 import time
 from pathlib import Path
+from typing import Any
 
 from tamsin import machine, seccomp
 
@@ -38,6 +39,9 @@ _PR_SET_NO_NEW_PRIVS = 38
 _RLIMIT_LOCKS = 10
 _MARKS = range(1 << 61, 1 << 62)
 _RUN_BITS = 29
+# Those that only carry a run's records have its number as their soft limit, since a hard one is for good.
+_SOFT, _HARD = 0, 1
+_SWEEP_SECONDS = 10
 
 
 class Scratch:
@@ -82,17 +86,43 @@ def _remove_abandoned() -> None:
             stack.callback(os.close, folder)
             fcntl.flock(folder, fcntl.LOCK_EX | fcntl.LOCK_NB)
             mark = path.name.removeprefix(_PREFIX)
-            while mark.isdecimal() and int(mark) in _MARKS and _kill_marked(int(mark)):
+            while mark.isdecimal() and int(mark) in _MARKS and _kill_marked(int(mark), [_HARD]):
                 time.sleep(0.01)
             _remove_tree(path)
 
 
-def _kill_marked(mark: int) -> bool:
-    """Whether any process that has this mark still had memory."""
+def join_run(mark: int) -> None:
+    """Has a `sweep` of that run end this process too."""
+    # This fails only where an operator has lowered the limit.
+    with contextlib.suppress(ValueError):
+        resource.setrlimit(_RLIMIT_LOCKS, (mark, resource.getrlimit(_RLIMIT_LOCKS)[_HARD]))
+
+
+def sweep(run: dict[str, Any]) -> bool:
+    """Ends a run that its site has lost, frozen or not. True only if nothing is left of it, wherever it was."""
+    here, mark = machine.whereabouts(), run["number"]
+    if run["boot"] != here["boot"]:
+        return bool(here["machine"]) and run["machine"] == here["machine"]
+    if run["space"] != here["space"] or mark not in _MARKS:
+        return False
+    deadline = time.monotonic() + _SWEEP_SECONDS
+    while _kill_marked(mark, [_SOFT, _HARD]):
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(0.01)
+    folder = _MEMORY / f"{_PREFIX}{mark}"
+    with contextlib.suppress(OSError):
+        _remove_tree(folder)
+    return not folder.exists()
+
+
+def _kill_marked(mark: int, kinds: list[int]) -> bool:
+    """Whether any process that has this mark in one of these kinds of limit still had memory."""
     found = False
     for process in Path("/proc").glob("[0-9]*"):
         with contextlib.suppress(OSError):
-            if resource.prlimit(int(process.name), _RLIMIT_LOCKS)[1] == mark:
+            limits = resource.prlimit(int(process.name), _RLIMIT_LOCKS)
+            if any(limits[kind] == mark for kind in kinds):
                 os.kill(int(process.name), signal.SIGKILL)
                 found |= b"VmRSS" in (process / "status").read_bytes()
     return found

@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import hashlib
 import os
 import platform
 import resource
@@ -20,6 +21,18 @@ def processor() -> str:
     flags = (facts.get("flags") or facts.get("Features", "")).split()
     widest = next((flag for flag in ("avx512f", "avx2", "sve", "asimd") if flag in flags), "")
     return " ".join(filter(None, [platform.machine(), maker, widest]))
+
+
+def whereabouts() -> dict[str, str]:
+    """Where this process runs. Processes of one `boot` and `space` can end each other and remove each other's files."""
+    host, machine_id = platform.node(), _read(Path("/etc/machine-id")).strip()
+    return {
+        "host": host,
+        # Clones share an id, and containers a name. Without both, a new boot might be another machine's.
+        "machine": hashlib.sha256(f"{machine_id} {host}".encode()).hexdigest()[:16] if machine_id else "",
+        "boot": Path("/proc/sys/kernel/random/boot_id").read_text().strip(),
+        "space": f"{os.stat('/proc/self/ns/pid').st_ino}-{os.stat('/dev/shm').st_dev}-{os.geteuid()}",
+    }
 
 
 def call(function: str, *arguments: int | bytes) -> int:

@@ -4,6 +4,7 @@ Ray is given the learner's source and public certificates, and nothing else. Wha
 crates/worker/src/cluster/mod.rs.
 """
 
+import contextlib
 import json
 import os
 import subprocess
@@ -15,6 +16,7 @@ from pathlib import Path
 from typing import Any, BinaryIO
 
 from tamsin import machine
+from tamsin.confinement import sweep
 from tamsin.fingerprint import code_of
 from tamsin.learner import Learner
 
@@ -22,8 +24,12 @@ NODE_ID = "ray.io/node-id"
 
 
 def place_workers(file: Path, kind: type[Learner], news: BinaryIO) -> None:
-    """Carries out the site's orders, until the site or the cluster is gone."""
-    placer = Placer(file, kind, json.loads(sys.stdin.readline()), news)
+    """Carries out the site's orders, until the site or the cluster is gone. An order to sweep here needs no cluster."""
+    first = json.loads(sys.stdin.readline())
+    placer = Placer(file, kind, first, news)
+    if first["do"] == "sweep_here":
+        placer.tell(swept=[run["number"] for run in first["runs"] if sweep(run)])
+        os._exit(0)
     try:
         placer.join()
         threading.Thread(target=placer.obey, daemon=True).start()
@@ -40,10 +46,11 @@ def place_workers(file: Path, kind: type[Learner], news: BinaryIO) -> None:
 class Placer:
     def __init__(self, file: Path, kind: type[Learner], joining: dict[str, Any], news: BinaryIO) -> None:
         self.file, self.kind, self.joining, self.news = file, kind, joining, news
-        self.settings: dict[str, Any] = joining["ray"]
+        self.settings: dict[str, Any] = joining.get("ray", {})
         self.labels: dict[str, str] = self.settings.get("labels", {})
         self.needs: dict[str, float] = {}
         self.hosts: dict[int, Any] = {}
+        self.sweeps: set[tuple[int, str]] = set()
         self.telling = threading.Lock()
 
     def join(self) -> None:
@@ -82,6 +89,8 @@ class Placer:
             for order in map(json.loads, sys.stdin):
                 if order["do"] == "place":
                     self.place(order["id"], order["avoid"])
+                elif order["do"] == "sweep":
+                    self.sweep(order["run"])
                 elif host := self.hosts.pop(order["id"], None):
                     ray.kill(host)
         except Exception as error:
@@ -113,6 +122,26 @@ class Placer:
             self.tell(placed={"id": number, "node": node, "outcome": {"Err": summary(error)}})
         finally:
             ray.kill(host)
+
+    def sweep(self, run: dict[str, Any]) -> None:
+        """Asks each node at the run's address, whatever its labels: the run's own node may be frozen or gone."""
+        import ray
+
+        for node in ray.nodes():
+            key = run["number"], node["NodeID"]
+            if node["Alive"] and node["NodeManagerAddress"] == run["host"] and key not in self.sweeps:
+                self.sweeps.add(key)
+                threading.Thread(target=self.sweep_on, args=(run, node["NodeID"]), daemon=True).start()
+
+    def sweep_on(self, run: dict[str, Any], node: str) -> None:
+        import ray
+
+        # The site asks again until some node has answered.
+        with contextlib.suppress(Exception):
+            task = ray.remote(sweep).options(num_cpus=0, max_retries=0, label_selector={NODE_ID: node})
+            if ray.get(task.remote(run)):
+                self.tell(swept=[run["number"]])
+        self.sweeps.discard((run["number"], node))
 
     def tell(self, **news: Any) -> None:
         with self.telling:

@@ -15,7 +15,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from tamsin import machine
-from tamsin.confinement import Scratch
+from tamsin.confinement import Scratch, join_run
 from tamsin.wire import Replies, receive
 
 GLANCE_SECONDS = 0.5
@@ -42,6 +42,15 @@ def fork_trainers(replies: Replies) -> Scratch:
         signal.signal(number, lambda *_: sys.exit())
     while True:
         scratch, tether = Scratch(), os.pipe()
+        # Records wait in the supervisor's input for the trainer to read them.
+        join_run(scratch.mark)
+        try:
+            replies.send({"pulse": "run", "number": scratch.mark} | machine.whereabouts())
+            # The trainer's greeting is owed from here on.
+            replies.owe()
+        except OSError:
+            scratch.remove()
+            os._exit(0)
         if (trainer := os.fork()) == 0:
             for number in _ENDING_SIGNALS:
                 signal.signal(number, signal.SIG_DFL)
@@ -54,12 +63,11 @@ def fork_trainers(replies: Replies) -> Scratch:
                 _end_descendants()
                 scratch.remove()
             if not is_run_over:
+                replies.send({"pulse": "swept"})
                 os._exit(0)
             for end in tether:
                 os.close(end)
-            # This answers `forget`. The next trainer's greeting is owed from here on.
             replies.send({"forgotten": True})
-            replies.owe()
         except BaseException:
             os._exit(0)
 

@@ -2,6 +2,9 @@
 
 This is a program of its own, so that no record is ever in the memory of a process that has Ray in it. It reads
 its instructions from standard input, prints where it waits, and ends with that input, the worker or the site.
+
+Records pass only through a *carrier*, which it forks for each run. The site connects anew after each run, and the next
+carrier answers only once the last has ended. So no process that has held a record outlives its run.
 """
 
 import asyncio
@@ -10,6 +13,7 @@ import json
 import os
 import socket
 import ssl
+import subprocess
 import sys
 import time
 from datetime import UTC, datetime
@@ -20,9 +24,14 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
 from tamsin import machine, wire
+from tamsin.confinement import join_run
+from tamsin.supervisor import RUN_IS_OVER
 
 # A fixed range, so that a firewall can name it. Ray's own workers listen from 10002 on.
 PORTS = range(9700, 10000)
+
+_RUN_BEGINS = b'{"pulse": "run"'
+_FORGOTTEN = wire.encode({"forgotten": True})
 
 
 def main() -> None:
@@ -31,7 +40,20 @@ def main() -> None:
     machine.keep_memory_private()
     listener = listen(orders["host"])
     print(json.dumps({"port": listener.getsockname()[1], "certificate": certificate}), flush=True)
-    asyncio.run(Tunnel(orders).run(listener, context))
+    # The worker ends itself when its input does. It has a process group of its own, so that it lives to
+    # remove its scratch folder even if Ray kills this one.
+    worker, its_end = socket.socketpair()
+    with its_end:
+        subprocess.Popen(orders["command"], stdin=its_end.fileno(), stdout=its_end.fileno(), process_group=0)
+    worker.setblocking(False)
+    status = RUN_IS_OVER
+    while status == RUN_IS_OVER:
+        if (carrier := os.fork()) == 0:
+            try:
+                asyncio.run(Carrier(worker, orders["linger_seconds"]).run(listener, context))
+            finally:
+                os._exit(1)
+        status = os.waitstatus_to_exitcode(os.waitpid(carrier, 0)[1])
 
 
 def tls_for(site_certificate: str) -> tuple[ssl.SSLContext, str]:
@@ -66,31 +88,24 @@ def listen(host: str) -> socket.socket:
     sys.exit(f"no port from {PORTS[0]} to {PORTS[-1]} is free")
 
 
-class Tunnel:
-    def __init__(self, orders: dict[str, Any]) -> None:
-        self.orders = orders
-        self.linger_seconds: int = orders["linger_seconds"]
+class Carrier:
+    def __init__(self, worker: socket.socket, linger_seconds: int) -> None:
+        self.worker, self.linger_seconds = worker, linger_seconds
         self.ended = asyncio.Event()
         self.site: asyncio.StreamWriter | None = None
-        self.is_working = False
+        self.is_working = self.is_run_over = False
         self.last_used = time.monotonic()
 
     async def run(self, listener: socket.socket, context: ssl.SSLContext) -> None:
         # Standard input ends when Ray takes the place back, or itself dies.
         asyncio.get_running_loop().add_reader(sys.stdin, self.ended.set)
-        # The worker ends itself when its input does. It has a process group of its own, so that it lives to
-        # remove its scratch folder even if Ray kills this one.
-        self.worker = await asyncio.create_subprocess_exec(
-            *self.orders["command"],
-            stdin=asyncio.subprocess.PIPE,
-            stdout=asyncio.subprocess.PIPE,
-            process_group=0,
+        self.server = await asyncio.start_server(
+            self.serve, sock=listener, ssl=context, limit=wire.CHUNK_BYTES
         )
-        await asyncio.start_server(self.serve, sock=listener, ssl=context, limit=wire.CHUNK_BYTES)
         watching = asyncio.create_task(self.watch())
         await self.ended.wait()
         watching.cancel()
-        os._exit(0)
+        os._exit(RUN_IS_OVER if self.is_run_over else 0)
 
     async def watch(self) -> None:
         """Shows the site that this node lives, until the site has left the worker idle for too long."""
@@ -104,31 +119,53 @@ class Tunnel:
         if self.site:
             return site.close()
         self.site = site
+        # The site's next connection is for the next carrier.
+        self.server.close()
         # A site that is cut off acknowledges no pulse, and the system then ends the connection.
         option = socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 1000 * self.linger_seconds
         site.get_extra_info("socket").setsockopt(*option)
-        both = map(asyncio.create_task, [self.carry_requests(requests), self.carry_replies(site)])
-        await asyncio.wait(both, return_when=asyncio.FIRST_COMPLETED)
+        # Reading never waits for the worker: the site would take that for a silent node.
+        chunks: asyncio.Queue[bytes] = asyncio.Queue()
+        work = [self.take_requests(requests, chunks), self.pass_requests(chunks), self.carry_replies(site)]
+        await asyncio.wait(map(asyncio.create_task, work), return_when=asyncio.FIRST_COMPLETED)
         self.ended.set()
 
-    async def carry_requests(self, requests: asyncio.StreamReader) -> None:
-        assert self.worker.stdin
-        # This never waits for the worker: the site would take that for a silent node.
+    async def take_requests(self, requests: asyncio.StreamReader, chunks: asyncio.Queue[bytes]) -> None:
         while chunk := await requests.read(wire.CHUNK_BYTES):
             self.last_used = time.monotonic()
-            self.worker.stdin.write(chunk)
+            chunks.put_nowait(chunk)
+
+    async def pass_requests(self, chunks: asyncio.Queue[bytes]) -> None:
+        while True:
+            await asyncio.get_running_loop().sock_sendall(self.worker, await chunks.get())
 
     async def carry_replies(self, site: asyncio.StreamWriter) -> None:
         """Passes on whole messages, so that a pulse never lands inside one."""
-        assert self.worker.stdout
-        while True:
+        while not self.is_run_over:
             fields = []
             for _ in range(3):
-                length = await self.worker.stdout.readexactly(wire.LENGTH.size)
-                fields += [length, await self.worker.stdout.readexactly(*wire.LENGTH.unpack(length))]
+                length = await self.read(wire.LENGTH.size)
+                fields += [length, await self.read(*wire.LENGTH.unpack(length))]
+            if fields[1].startswith(_RUN_BEGINS):
+                join_run(json.loads(fields[1])["number"])
             site.write(message := b"".join(fields))
+            self.is_run_over = message == _FORGOTTEN
             await site.drain()
             self.is_working, self.last_used = message == wire.WORKING, time.monotonic()
+        # The site hangs up once it has read that.
+        await self.ended.wait()
+
+    async def read(self, count: int) -> bytes:
+        """Exactly `count` bytes from the worker. What follows a run must be left for the next carrier."""
+        chunks = []
+        while count:
+            if not (
+                chunk := await asyncio.get_running_loop().sock_recv(self.worker, min(count, wire.CHUNK_BYTES))
+            ):
+                raise EOFError
+            chunks.append(chunk)
+            count -= len(chunk)
+        return b"".join(chunks)
 
 
 if __name__ == "__main__":

@@ -21,6 +21,7 @@ mod search;
 pub mod status;
 mod systems;
 mod trail;
+mod workers;
 
 use tamsin_node::access::Role::{Admin, Audit, Erase, Load, Predict};
 use utoipa_axum::router::OpenApiRouter;
@@ -62,7 +63,7 @@ pub fn lanes() -> Vec<(Lane, OpenApiRouter<App>)> {
         lane!(&[Erase, Audit], 256 =>
             proof::certificate, proof::printable, proof::head, proof::entry, proof::keys
         ),
-        lane!(&[Admin], 16 => recovery::consent, records::write_off),
+        lane!(&[Admin], 16 => recovery::consent, records::write_off, workers::write_off),
         lane!(&[Admin], 4 => model::propose, model::abandon, model::switch),
         lane!(&[Admin], 2 => predict::try_candidate),
         lane!(&[Admin], 16 => proposals::approve, proposals::withdraw),

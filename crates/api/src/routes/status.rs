@@ -81,7 +81,9 @@ async fn status_of(app: &App) -> Result<Status> {
     let status = app.site.status().await?;
     let engine = status.engine;
     let (site, names) = (app.site.config().id, app.site.names().await?);
+    let (workers_away, workers_trouble) = super::workers::away(app);
     Ok(Status {
+        workers_away,
         site: site.to_string(),
         name: names.get(&site).map(ToString::to_string),
         names: (names.iter())
@@ -107,7 +109,8 @@ async fn status_of(app: &App) -> Result<Status> {
             .map(|trouble| trouble.to_string())
             .or(engine.trouble)
             .or(app.office.trouble())
-            .or_else(|| Some(app.site.engine().ensure_room().err()?.to_string())),
+            .or_else(|| Some(app.site.engine().ensure_room().err()?.to_string()))
+            .or(workers_trouble),
         left_out: (status.left_out.into_iter())
             .map(|it| (it.site.to_string(), it.reason))
             .collect(),

@@ -490,8 +490,37 @@ pub struct Status {
     pub trouble: Option<String>,
     /// Hospitals of which this site leaves members out, its own included, each with the reason.
     pub left_out: std::collections::BTreeMap<String, String>,
+    /// The machines with workers that were lost before they had confirmed that they are clean.
+    /// Erasures of the patients whom they were sent are not complete meanwhile.
+    #[serde(default)]
+    pub workers_away: Vec<WorkersAway>,
     /// Drafts that wait for a person's approval here.
     pub drafts: u64,
+}
+
+/// A machine with workers that may still have patients.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct WorkersAway {
+    /// Its address on the Ray cluster, or else its name.
+    pub host: String,
+    /// How many patients they were sent. Null if the site cannot tell, so that every erasure waits.
+    pub patients: Option<u64>,
+}
+
+/// A machine that is gone for good, or has been switched off since its workers were lost.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+#[schema(examples(json!({"host": "10.0.0.7"})))]
+pub struct WorkersWriteOff {
+    /// As `workers_away` in the status has it.
+    pub host: String,
+}
+
+/// What writing off a machine did.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct WorkersWrittenOff {
+    /// How many workers no erasure waits for any more. Zero if none was away there.
+    pub workers: u64,
 }
 
 /// An operator's consent to going on with a ledger that was rolled back.

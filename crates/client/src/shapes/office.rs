@@ -186,6 +186,8 @@ pub enum Action {
     LinkedIdentifiersErased,
     /// The ledger has requests that this site took, and the trail has lost who asked.
     RequestRecovered,
+    /// Someone vouched that a machine is gone, whose workers had not confirmed that they are clean.
+    WorkersWrittenOff,
 }
 
 impl fmt::Display for Action {

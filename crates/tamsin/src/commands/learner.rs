@@ -4,10 +4,14 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use tamsin_client::retry;
+use tamsin_client::shapes::{WorkersWriteOff, WorkersWrittenOff};
 use tamsin_learn::features::{DEFAULT_FEATURES, Features};
 use tamsin_node::SiteConfig;
 use tamsin_synth::{Population, Settings};
 use tamsin_worker::{Checked, Identity, Installation, Launch, Ray};
+
+use crate::target::{PATIENCE, Target};
 
 /// Enough for a few hundred rows and some sepsis in each of the check's slices.
 const CHECK_STAYS: u32 = 120;
@@ -58,10 +62,35 @@ enum Action {
         #[arg(long, value_name = "FILE")]
         features: Option<PathBuf>,
     },
+    /// Vouch that a machine is gone, so that erasures stop waiting for its workers
+    ///
+    /// Do this only if the machine has been switched off or destroyed since its workers were lost. One
+    /// that is frozen, suspended or cut off may still have patients. The audit trail notes who did it.
+    WriteOff {
+        #[command(flatten)]
+        target: Target,
+        /// The machine, as `tamsin status` names it
+        host: String,
+    },
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn write_off(target: Target, host: String) -> Result<()> {
+    let (site, machine) = (target.site().await?, WorkersWriteOff { host });
+    let send = || site.post("/v1/workers/write-off", &machine);
+    let (WorkersWrittenOff { workers }, host) = (retry(PATIENCE, send).await?, &machine.host);
+    ensure!(
+        workers > 0,
+        "{} has no worker that is away on {host}",
+        site.name()
+    );
+    println!("Wrote off {workers} workers on {host}.");
+    Ok(())
 }
 
 pub fn run(args: Args) -> Result<()> {
     match args.action {
+        Action::WriteOff { target, host } => write_off(target, host),
         Action::Check {
             mut worker,
             features,

@@ -341,6 +341,7 @@ fn train_slice(
     let with_records = patients.iter().filter(|patient| patient.summary.rows > 0);
     seen.extend(with_records.map(|patient| patient.pseudonym));
     resources.count_trained(run.read(&patients));
+    run.attribute(seen.iter().copied());
     let state = run.train(Arc::unwrap_or_clone(state), stop)?;
     Ok(resources
         .checkpoint_store

@@ -10,7 +10,7 @@
 mod nodes;
 mod tunnel;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io::{self, BufRead, BufReader, Write};
 use std::net::Shutdown;
 use std::os::unix::net::UnixStream;
@@ -22,9 +22,10 @@ use serde::{Deserialize, Serialize};
 use tamsin_learn::Error;
 
 use self::nodes::Nodes;
-use self::tunnel::{Credentials, Entrance};
+use self::tunnel::{Credentials, Entrance, SILENCE};
 use crate::launch::{Launch, Ray};
 use crate::link::{Audience, Link, Process};
+use crate::whereabouts::Whereabouts;
 
 /// A worker that is given nothing to do for this long exits. So it holds neither records nor a GPU
 /// for a site that has no more use for it, whatever has become of that site.
@@ -35,6 +36,12 @@ const CROWDING: Duration = LINGER.saturating_add(Duration::from_secs(5));
 
 /// The placer reports every second, unless the head has stopped answering it.
 const HEAD_SILENCE: Duration = Duration::from_secs(15);
+
+/// How often a machine is asked again to sweep a run.
+const SWEEP_GAP: Duration = Duration::from_secs(2);
+
+/// How long a learner's command gets to start and to sweep its machine.
+const SWEEP_PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(Serialize)]
 #[serde(tag = "do", rename_all = "snake_case")]
@@ -52,6 +59,13 @@ enum Order<'a> {
     Release {
         id: u64,
     },
+    Sweep {
+        run: &'a Whereabouts,
+    },
+    /// In place of `Join`: sweep the placer's own machine, and end.
+    SweepHere {
+        runs: &'a [&'a Whereabouts],
+    },
 }
 
 #[derive(Deserialize)]
@@ -65,6 +79,8 @@ enum News {
         node: Option<String>,
         outcome: Result<Entrance, String>,
     },
+    /// Nothing is left of the runs of these numbers.
+    Swept(Vec<u64>),
     Failed(String),
 }
 
@@ -78,6 +94,11 @@ struct State {
     placements: u64,
     /// How many workers have been reached and are still held.
     workers: usize,
+    /// Whether the placer takes orders yet.
+    has_joined: bool,
+    /// When each run was last asked to be swept, and the runs that have been.
+    sweeping: HashMap<u64, Instant>,
+    swept: HashSet<u64>,
     /// Why the placer is of no more use.
     failure: Option<String>,
 }
@@ -123,7 +144,28 @@ impl Cluster {
 
     /// Whether it still works, and with these settings.
     pub fn serves(&self, launch: &Launch) -> bool {
-        self.launch == *launch && self.state().failure.is_none()
+        self.launch == *launch && self.works()
+    }
+
+    /// Whether its placer has not failed.
+    pub fn works(&self) -> bool {
+        self.state().failure.is_none()
+    }
+
+    /// Whether a node has found that nothing is left of `run`. Until then, each call may ask again.
+    pub fn sweep(&self, run: &Whereabouts) -> bool {
+        let mut state = self.state();
+        if state.swept.remove(&run.number) {
+            state.sweeping.remove(&run.number);
+            return true;
+        }
+        let last = state.sweeping.get(&run.number);
+        if state.has_joined && last.is_none_or(|last| last.elapsed() > SWEEP_GAP) {
+            state.sweeping.insert(run.number, Instant::now());
+            drop(state);
+            self.order(&Order::Sweep { run });
+        }
+        false
     }
 
     /// How many workers fit on the nodes that are fit to have them.
@@ -162,14 +204,13 @@ impl Cluster {
             answer,
             waiting_since: Instant::now(),
             node: None,
-            is_reached: false,
+            entrance: None,
         })
     }
 
     fn order(&self, order: &Order) {
-        let line = serde_json::to_string(order).expect("an order is plain data") + "\n";
         // If the placer has gone, the thread that listens to it finds out.
-        _ = lock(&self.orders).write_all(line.as_bytes());
+        _ = lock(&self.orders).write_all(line(order).as_bytes());
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -184,13 +225,42 @@ impl Drop for Cluster {
     }
 }
 
+/// Has the machine that a learner's command leads to sweep those of `runs` that are its own, without
+/// Ray. Returns the numbers of those of which nothing is left.
+pub fn sweep_through(launch: &Launch, runs: &[&Whereabouts]) -> Vec<u64> {
+    let ask = || {
+        let (_placer, socket) = Process::spawn(launch, &["--place"], Audience::Site).ok()?;
+        socket.set_read_timeout(Some(SWEEP_PATIENCE)).ok()?;
+        (&socket)
+            .write_all(line(&Order::SweepHere { runs }).as_bytes())
+            .ok()?;
+        let answer = BufReader::new(&socket).lines().next()?.ok()?;
+        serde_json::from_str(&answer).ok()
+    };
+    match ask() {
+        Some(News::Swept(numbers)) => numbers,
+        _ => Vec::new(),
+    }
+}
+
+fn line(order: &Order) -> String {
+    serde_json::to_string(order).expect("an order is plain data") + "\n"
+}
+
 /// Takes in the placer's news until it fails, and returns its reason.
 fn listen(news: UnixStream, state: &Mutex<State>) -> io::Result<String> {
     for line in BufReader::new(&news).lines() {
         match serde_json::from_str(&line?)? {
             News::Room(room) => {
                 news.set_read_timeout(Some(HEAD_SILENCE))?;
-                lock(state).nodes.update(room);
+                let mut state = lock(state);
+                state.has_joined = true;
+                state.nodes.update(room);
+            }
+            News::Swept(mut numbers) => {
+                let mut state = lock(state);
+                numbers.retain(|number| state.sweeping.contains_key(number));
+                state.swept.extend(numbers);
             }
             News::Placed { id, node, outcome } => {
                 if let Some((awaited, _)) = lock(state).awaited.remove(&id) {
@@ -210,7 +280,8 @@ pub struct Placement {
     answer: Receiver<Answer>,
     waiting_since: Instant,
     node: Option<String>,
-    is_reached: bool,
+    /// Present once the worker has been reached.
+    entrance: Option<Entrance>,
 }
 
 impl Placement {
@@ -226,12 +297,32 @@ impl Placement {
         };
         self.node = node;
         let entrance = outcome.map_err(Error::Training)?;
-        let link = self.cluster.credentials.enter(&entrance).map_err(|error| {
-            Error::Training(format!("cannot reach a worker at {entrance}: {error}"))
-        })?;
+        let link = self
+            .cluster
+            .credentials
+            .enter(&entrance, SILENCE)
+            .map_err(|error| {
+                Error::Training(format!("cannot reach a worker at {entrance}: {error}"))
+            })?;
         self.cluster.state().workers += 1;
-        self.is_reached = true;
+        self.entrance = Some(entrance);
         Ok(Some(link))
+    }
+
+    /// A link for the worker's next run. That it is answered shows that the process which carried
+    /// the last run has ended.
+    pub fn enter_again(&self, patience: Duration) -> io::Result<Link> {
+        let entrance = self.entrance.as_ref().ok_or(io::ErrorKind::NotConnected)?;
+        self.cluster.credentials.enter(entrance, patience)
+    }
+
+    /// The address of the worker's node, once it has been reached.
+    pub fn address(&self) -> Option<String> {
+        Some(self.entrance.as_ref()?.host.to_string())
+    }
+
+    pub fn cluster(&self) -> Arc<Cluster> {
+        Arc::clone(&self.cluster)
     }
 
     /// Keeps further workers off this one's node for a while. False if it never had one.
@@ -266,7 +357,7 @@ impl Drop for Placement {
     fn drop(&mut self) {
         let mut state = self.cluster.state();
         state.awaited.remove(&self.id);
-        state.workers -= usize::from(self.is_reached);
+        state.workers -= usize::from(self.entrance.is_some());
         drop(state);
         self.cluster.order(&Order::Release { id: self.id });
     }

@@ -18,12 +18,12 @@ use crate::link::Link;
 
 /// A tunnel sends a pulse every second, whatever its worker is doing. A node that is silent for
 /// this long is frozen, cut off or gone.
-const SILENCE: Duration = Duration::from_secs(15);
+pub const SILENCE: Duration = Duration::from_secs(15);
 
 /// Where a worker waits for its site.
 #[derive(Deserialize)]
 pub struct Entrance {
-    host: IpAddr,
+    pub host: IpAddr,
     port: u16,
     certificate: String,
 }
@@ -47,14 +47,16 @@ impl Credentials {
         self.0.cert.pem()
     }
 
-    pub fn enter(&self, entrance: &Entrance) -> io::Result<Link> {
+    /// Connects, if each step of that takes less than `patience`.
+    pub fn enter(&self, entrance: &Entrance, patience: Duration) -> io::Result<Link> {
         let mut tls = self.connection(entrance).map_err(io::Error::other)?;
         let address = SocketAddr::new(entrance.host, entrance.port);
-        let mut socket = TcpStream::connect_timeout(&address, SILENCE)?;
+        let mut socket = TcpStream::connect_timeout(&address, patience)?;
         socket.set_nodelay(true)?;
-        socket.set_read_timeout(Some(SILENCE))?;
-        socket.set_write_timeout(Some(SILENCE))?;
+        socket.set_read_timeout(Some(patience))?;
+        socket.set_write_timeout(Some(patience))?;
         tls.complete_io(&mut socket)?;
+        socket.set_read_timeout(Some(SILENCE))?;
         Link::new(socket.try_clone()?, StreamOwned::new(tls, socket))
     }
 

@@ -47,6 +47,8 @@ fn place(is_mirror: bool, path: &str) -> Place {
         ["office", name] if is_trail(name) => Place::Bookkeeping,
         ["office", folder] if is_set_aside(folder) => Place::Folder,
         ["office", _, name] if is_trail(name) => Place::Bookkeeping,
+        ["workers"] => Place::Folder,
+        ["workers", name] if tamsin_worker::Custody::is_note(name) => Place::Bookkeeping,
         _ if is_mirror => Place::Unknown,
         ["checkpoints" | "contributed" | "retired" | "recovery-log" | "audits"] => Place::Folder,
         ["checkpoints", _] => Place::Checkpoint,

@@ -1,0 +1,248 @@
+//! Which workers may still have which patients.
+//!
+//! A run is in a site's *custody* from before it is sent a record until it is known to be gone. That
+//! is when its supervisor says so, or when a sweep of its machine has ended its processes and removed
+//! its folder. A run whose worker was lost before that is *away*, like a holder that is down: the
+//! site attests no retraining for its patients until it is swept, or an operator writes it off.
+
+mod notes;
+mod sweeper;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use tamsin_learn::Error;
+use tamsin_protocol::Pseudonym;
+
+use self::notes::Notes;
+use self::sweeper::{Lost, Sweeper};
+use crate::cluster::Cluster;
+use crate::whereabouts::Whereabouts;
+
+/// How often the sweeper looks for work.
+const ROUND: Duration = Duration::from_millis(100);
+
+/// The runs that one site answers for. The default keeps no notes and has no sweeper, and is for a
+/// command that trains by itself.
+#[derive(Default)]
+pub struct Custody {
+    runs: Mutex<BTreeMap<u64, Run>>,
+    notes: Option<Notes>,
+}
+
+struct Run {
+    whereabouts: Whereabouts,
+    /// `None` if its note cannot be read, so that it may have anyone.
+    patients: Option<Arc<BTreeSet<Pseudonym>>>,
+    away_since: Option<Instant>,
+    /// The cluster that placed it, which is the quickest way to sweep it.
+    cluster: Option<Arc<Cluster>>,
+}
+
+/// A machine with workers that have not confirmed that they are clean.
+pub struct Away {
+    /// Its address on the Ray cluster, or else its name.
+    pub host: String,
+    /// How many patients they were sent, if that is known.
+    pub patients: Option<u64>,
+    /// Since the first of them was lost, or since the site started.
+    pub duration: Duration,
+}
+
+impl Custody {
+    /// Takes up what the site's earlier processes noted in `data` and `mirror`, and starts the
+    /// sweeper. That runs the commands in `site_folder`.
+    pub fn open(site_folder: &Path, data: &Path, mirror: Option<&Path>) -> io::Result<Arc<Self>> {
+        let notes = Notes::new(data, mirror);
+        if crate::Launch::all(site_folder).is_ok_and(|launches| !launches.is_empty()) {
+            notes.prepare();
+        }
+        let run = |(whereabouts, patients): (Whereabouts, Option<BTreeSet<Pseudonym>>)| Run {
+            whereabouts,
+            patients: patients.map(Arc::new),
+            away_since: Some(Instant::now()),
+            cluster: None,
+        };
+        let runs = notes.read()?.into_iter().map(run);
+        let custody = Arc::new(Self {
+            runs: Mutex::new(runs.map(|run| (run.whereabouts.number, run)).collect()),
+            notes: Some(notes),
+        });
+        let (kept, mut sweeper) = (
+            Arc::downgrade(&custody),
+            Sweeper::new(PathBuf::from(site_folder)),
+        );
+        let sweep = move || {
+            while let Some(custody) = kept.upgrade() {
+                for number in sweeper.sweep(&custody.lost()) {
+                    custody.release(number);
+                }
+                thread::sleep(ROUND);
+            }
+        };
+        thread::Builder::new()
+            .name("tamsin-sweep".into())
+            .spawn(sweep)?;
+        Ok(custody)
+    }
+
+    /// Whether a file in the folder `workers` has a note's name.
+    pub fn is_note(name: &str) -> bool {
+        Whereabouts::from_name(name).is_some()
+    }
+
+    /// Whether any worker may still have this patient.
+    pub fn holds(&self, patient: Pseudonym) -> bool {
+        let has = |run: &Run| {
+            run.patients
+                .as_ref()
+                .is_none_or(|sent| sent.contains(&patient))
+        };
+        self.runs().values().any(has)
+    }
+
+    /// The machines whose workers are away, in order of name.
+    pub fn away(&self) -> Vec<Away> {
+        let mut hosts: BTreeMap<String, Vec<_>> = BTreeMap::new();
+        for run in self.runs().values() {
+            if let Some(since) = run.away_since {
+                let runs = hosts.entry(run.whereabouts.host.clone()).or_default();
+                runs.push((since.elapsed(), run.patients.clone()));
+            }
+        }
+        let away = |(host, runs): (String, Vec<_>)| {
+            let (durations, sent): (Vec<Duration>, Vec<Option<Arc<BTreeSet<_>>>>) =
+                runs.into_iter().unzip();
+            let sent: Option<Vec<_>> = sent.into_iter().collect();
+            let count = |sent: Vec<Arc<BTreeSet<_>>>| {
+                BTreeSet::from_iter(sent.iter().flat_map(|set| set.iter())).len()
+            };
+            Away {
+                host,
+                patients: sent.map(|sent| count(sent) as u64),
+                duration: durations.into_iter().max().unwrap_or_default(),
+            }
+        };
+        hosts.into_iter().map(away).collect()
+    }
+
+    /// Takes an operator's word that the workers which are away on `host` are gone. Says how many
+    /// there were.
+    pub fn write_off(&self, host: &str) -> usize {
+        let mut lost = self.lost();
+        lost.retain(|lost| lost.whereabouts.host == host);
+        for lost in &lost {
+            self.release(lost.whereabouts.number);
+        }
+        lost.len()
+    }
+
+    /// Begins to answer for a run, which has been sent nothing yet.
+    pub(crate) fn take(
+        self: &Arc<Self>,
+        whereabouts: Whereabouts,
+        cluster: Option<Arc<Cluster>>,
+    ) -> Charge {
+        Charge {
+            custody: Arc::clone(self),
+            whereabouts,
+            cluster: cluster.filter(|_| self.notes.is_some()),
+            noted: None,
+            is_clean: false,
+        }
+    }
+
+    fn lost(&self) -> Vec<Lost> {
+        let runs = self.runs();
+        let lost = |run: &Run| Lost {
+            whereabouts: run.whereabouts.clone(),
+            cluster: run.cluster.clone(),
+        };
+        runs.values()
+            .filter(|run| run.away_since.is_some())
+            .map(lost)
+            .collect()
+    }
+
+    fn release(&self, number: u64) {
+        let run = self.runs().remove(&number);
+        if let Some((run, notes)) = run.zip(self.notes.as_ref()) {
+            notes.remove(&run.whereabouts);
+        }
+    }
+
+    fn runs(&self) -> MutexGuard<'_, BTreeMap<u64, Run>> {
+        self.runs
+            .lock()
+            .expect("nothing panics while it holds this")
+    }
+}
+
+/// One run in custody. If it is dropped without being [cleared](Self::clear), the run is swept or is away.
+pub(crate) struct Charge {
+    custody: Arc<Custody>,
+    whereabouts: Whereabouts,
+    cluster: Option<Arc<Cluster>>,
+    noted: Option<Arc<BTreeSet<Pseudonym>>>,
+    is_clean: bool,
+}
+
+impl Charge {
+    /// Must return before the run is sent anything of these patients.
+    pub fn add(&mut self, patients: &BTreeSet<Pseudonym>) -> Result<(), Error> {
+        let all = Arc::new(match &self.noted {
+            Some(noted) if noted.is_superset(patients) => return Ok(()),
+            Some(noted) => &**noted | patients,
+            None => patients.clone(),
+        });
+        let run = Run {
+            whereabouts: self.whereabouts.clone(),
+            patients: Some(Arc::clone(&all)),
+            away_since: None,
+            cluster: self.cluster.clone(),
+        };
+        self.custody.runs().insert(self.whereabouts.number, run);
+        // A site that starts ends all that it left on its own machine, so those runs need no note.
+        if let Some(notes) = self
+            .custody
+            .notes
+            .as_ref()
+            .filter(|_| !self.whereabouts.is_here())
+        {
+            notes.write(&self.whereabouts, &all).map_err(|error| {
+                Error::Training(format!("cannot note whom a worker is sent: {error}"))
+            })?;
+        }
+        self.noted = Some(all);
+        Ok(())
+    }
+
+    /// Whether the site or its Ray cluster can sweep the run without the learner's command.
+    pub fn is_within_reach(&self) -> bool {
+        self.whereabouts.on_ray || self.whereabouts.is_here()
+    }
+
+    /// Nothing is left of the run.
+    pub fn clear(mut self) {
+        self.is_clean = true;
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        let (number, host) = (self.whereabouts.number, &self.whereabouts.host);
+        if self.is_clean || self.noted.is_none() || self.whereabouts.sweep_if_here() {
+            self.custody.release(number);
+        } else if let Some(run) = self.custody.runs().get_mut(&number) {
+            tracing::info!(
+                host,
+                "a worker was lost before it had confirmed that it is clean"
+            );
+            run.away_since = Some(Instant::now());
+        }
+    }
+}

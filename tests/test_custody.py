@@ -1,0 +1,144 @@
+"""No erasure is complete while a worker may still have its patient."""
+
+import configparser
+import json
+import os
+import shutil
+import signal
+import sys
+from pathlib import Path
+
+import pytest
+from federation import ROOT, eventually, tamsin
+from puppetry import PATIENTS, Show, puppet
+from test_workers import hold, living, strings
+
+# As ssh or srun would, it starts the worker on the machine that the test has last described.
+ELSEWHERE = """
+import json, os, pathlib, tamsin.machine, tamsin.worker
+place = tamsin.machine.whereabouts() | json.loads(pathlib.Path(os.environ["STRINGS"], "machine").read_text())
+tamsin.machine.whereabouts = lambda: place
+tamsin.worker.main()
+"""
+
+
+def parent_of(process):
+    return int(Path(f"/proc/{process}/stat").read_text().rpartition(")")[2].split()[1])
+
+
+def test_a_killed_supervisors_run_is_swept_though_no_worker_follows_it(federation, tmp_path, strings):
+    # Any other worker on this machine would remove the folder, unless it is locked.
+    endless = """
+    import subprocess
+    if data.count == 5:
+        loner = subprocess.Popen(["flock", os.environ["TMPDIR"], "sleep", "120"], start_new_session=True)
+        run = f"run {os.getppid()} {loner.pid} {Path(os.environ['TMPDIR']).name}"
+        Path(os.environ["STRINGS"], run).touch()
+        while True:
+            pass
+    """
+    start = tmp_path / "start"
+    start.write_text(f"#!/bin/sh\nexec {sys.executable} -m tamsin.worker {puppet(tmp_path, endless)}\n")
+    start.chmod(0o755)
+    net = federation(1).start()
+    net.load("site-1", PATIENTS)
+    site = net.folder / "site-1"
+    tamsin("learner", "install", start, site)
+    tamsin("model", "propose", site, "--worker", start, "--shards", 1, "--slices", 5)
+    (run,) = eventually(lambda: list(strings.glob("run *")))
+    _, supervisor, loner, folder = run.name.split()
+
+    start.unlink()
+    os.kill(int(supervisor), signal.SIGKILL)
+    tamsin("model", "abandon", site)
+    tamsin("erase", site, *PATIENTS, "--timeout", "2m")
+    assert int(loner) not in living() and not Path("/dev/shm", folder).exists()
+
+
+class Elsewhere(Show):
+    """A site whose workers run on the machine `a`, and then on `b`."""
+
+    def __init__(self, federation, folder, strings):
+        super().__init__(federation, folder)
+        self.strings = strings
+        (folder / "elsewhere.py").write_text(ELSEWHERE)
+        self.edit("workers.toml", '"-m"', f'"{folder / "elsewhere.py"}"')
+        self.edit("workers.toml", '"tamsin.worker",', "")
+        self.go_to("a")
+        self.begin().settled_version()
+
+    def go_to(self, host, boot="1"):
+        (self.strings / "machine").write_text(json.dumps(dict(host=host, machine=host, boot=host + boot)))
+
+    def places(self, patients):
+        found = self.net.persist("site-1", "/v1/placements", json={"patient_ids": patients})["placements"]
+        return {patient: (place["shard"], place["slice"]) for patient, (place,) in zip(patients, found)}
+
+    def lose(self, whom):
+        """Kills the `whom` of a run on `a`, and asks to erase a patient whom that run was sent."""
+        places = self.places(PATIENTS)
+        first, sent, *_ = [patient for patient in PATIENTS if places[patient] == (0, 0)]
+        trainer = hold(self, self.strings, [first])
+        self.go_to("b")
+        os.kill(trainer if whom == "trainer" else parent_of(trainer), signal.SIGKILL)
+        (self.strings / "hold").unlink()
+        (self.erasure,) = self.net.erase("site-1", [sent])
+
+    def retrain(self, name):
+        """Returns once that shard has been retrained, for a newcomer whom the lost run was not sent."""
+        newcomers = [f"{name}-{number}" for number in range(80)]
+        self.net.load("site-1", newcomers)
+        self.complete([next(patient for patient, place in self.places(newcomers).items() if place[0] == 0)])
+
+    def progress(self):
+        return self.net.persist("site-1", f"/v1/erasures/{self.erasure}")
+
+
+@pytest.mark.parametrize("end", ["comes back", "has rebooted", "is written off"])
+def test_only_complete_waits_for_a_machine_that_is_away_and_only_for_its_patients(
+    federation, tmp_path, strings, end
+):
+    show = Elsewhere(federation, tmp_path, strings)
+    show.lose("supervisor")
+    if end == "is written off":
+        show.restart()
+    show.retrain("newcomer")
+    eventually(lambda: show.progress()["purged_at"])
+    assert (show.progress()["state"], show.progress()["waiting_for"]) == ("fenced", ["site-1"])
+    (away,) = show.status()["workers_away"]
+    assert away["host"] == "a" and 0 < away["patients"] < len(PATIENTS) / 2
+
+    if end == "is written off":
+        show.has_trouble("workers on a have not confirmed")
+        tamsin("learner", "write-off", show.site, "a")
+        assert "workers_written_off" in show.net.call("site-1", "/v1/audit-trail").text
+    else:
+        show.go_to("a", boot="1" if end == "comes back" else "2")
+    eventually(lambda: show.progress()["state"] == "complete")
+    show.restart()
+    assert show.status()["workers_away"] == []
+
+
+def test_a_supervisor_that_has_swept_its_crashed_trainer_is_not_away(federation, tmp_path, strings):
+    show = Elsewhere(federation, tmp_path, strings)
+    show.lose("trainer")
+    eventually(lambda: show.progress()["state"] == "complete")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without a mirror, the note is lost with data/")
+def test_a_site_that_loses_its_only_disk_still_knows_of_a_machine_that_is_away(federation, tmp_path, strings):
+    show = Elsewhere(federation, tmp_path, strings)
+    show.lose("supervisor")
+    eventually(lambda: show.status()["workers_away"])
+    show.net.kill("site-1")
+    shutil.rmtree(show.site / "data")
+    show.net.start("site-1")
+    assert show.status()["workers_away"]
+
+
+def test_the_systemd_unit_hides_neither_rays_sockets_nor_gpus():
+    unit = configparser.ConfigParser(strict=False, interpolation=None)
+    unit.read_string(text := (ROOT / "deploy/systemd/tamsin@.service").read_text())
+    assert not any(unit.getboolean("Service", name, fallback=False) for name in ("PrivateTmp", "PrivateDevices"))
+    assert "ReadWritePaths=/tmp" in text.splitlines()
+    assert {"AF_UNIX", "AF_NETLINK"} <= set(unit["Service"]["RestrictAddressFamilies"].split())
