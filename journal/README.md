@@ -197,3 +197,7 @@ One page for each: how it showed, its cause, the fix and its test, and what the 
 - [After a year of erasures, a removal or a recovery deposed every leader](a_year_of_erasures_deposes_every_leader.md)
 - [With many links, removing a hospital deposed every leader](removal_deposes_every_leader.md)
 - [With many links, one emptied site deposed every leader](welcome_deposes_every_leader.md)
+- [A Ray node's tunnel kept erased patients](ray_tunnel_keeps_erased.md): it outlived the runs that it had carried.
+- [A killed supervisor's run kept an erased patient](killed_supervisor_keeps_erased.md): nothing swept it unless another worker started.
+- [An erasure was complete while a frozen Ray node had the patient](frozen_ray_node_keeps_erased.md): the site forgot a worker that it had given up.
+- [The systemd unit hid Ray from its site](unit_hides_ray_and_erasures_stall.md): erasures stalled under the unit alone.

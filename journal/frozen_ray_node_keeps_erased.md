@@ -1,0 +1,19 @@
+# An erasure was complete while a frozen Ray node had the patient
+
+**How it showed.** A node froze in the middle of a run. The site trained on another, and the erasure was complete while the frozen worker still had the patient in memory and in its folder.
+
+**Cause.** The site gave a silent worker up after 15 seconds, and kept no note of what it had sent there.
+
+**Fix.** Each run is in the site's custody (`crates/worker/src/custody/`) from before its first record until it is known to be gone, with the pseudonyms that its slices and its checkpoint have seen.
+The site withholds its attestation of retraining for those patients, and nothing else. A run on another machine is noted on disk first, so this holds across a restart.
+A lost run is swept by any Ray node at its address, or through the learner's command if that leads elsewhere. A machine that has rebooted is clean. The status names the machine meanwhile, and an admin can write it off, which the audit trail notes.
+Ray's own word that a node is dead was rejected as proof, since it says the same of a frozen one.
+
+**Test.** `test_a_frozen_nodes_run_is_gone_before_its_patients_erasure_is_complete` in `tests/test_ray.py`, and `test_only_complete_waits_for_a_machine_that_is_away_and_only_for_its_patients` in `tests/test_custody.py`.
+
+**Cost.** Availability: a machine or a container that never returns keeps its patients' erasures from `complete` until an operator writes it off. Other lost workers on Ray delay them by a sweep.
+Each step on another machine waits for a small file to be synced. The status has a new field, the trail a new action, and `data/` a new folder.
+
+**What is left.** A site without a mirror loses its notes with `data/`, and then does not wait. `test_a_site_that_loses_its_only_disk_still_knows_of_a_machine_that_is_away` is expected to fail for that.
+A node may write nowhere else, and Ray's list of dead nodes is lost with its head, so the notes would have to go into the ledger. That has not been tried.
+No erasure waits for `tamsin audit` or its workers. Nor is a wrapper that copies a worker's input, such as `ssh`, ended between two runs.
