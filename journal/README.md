@@ -201,3 +201,7 @@ One page for each: how it showed, its cause, the fix and its test, and what the 
 - [A killed supervisor's run kept an erased patient](killed_supervisor_keeps_erased.md): nothing swept it unless another worker started.
 - [An erasure was complete while a frozen Ray node had the patient](frozen_ray_node_keeps_erased.md): the site forgot a worker that it had given up.
 - [The systemd unit hid Ray from its site](unit_hides_ray_and_erasures_stall.md): erasures stalled under the unit alone.
+- [Versions crowded out leases on a narrow link](versions_crowd_out_leases.md): one version at a time, sized to what the links have just carried.
+- [A new leader sent the whole model again](new_leader_resends_the_model.md): sites say which parts they have, and leases are renewed ahead of the welcome.
+- [A hub's memory grew with every load](hub_growth.md): what grows with each entry lies in a file.
+- [An old hub backup beat the recovered ledger](hub_backup_from_lost_ledger.md): a ledger is founded from the last epoch first, and by length second.

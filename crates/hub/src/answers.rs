@@ -137,7 +137,7 @@ fn manifest(
         .member(site)
         .into_iter()
         .flat_map(|member| member.contributions.iter());
-    let Some(&(log_index, _)) = history.rfind(|(_, included)| *included == Some(name)) else {
+    let Some((log_index, _)) = history.rfind(|(_, included)| *included == Some(name)) else {
         return Ok(None);
     };
     let read = |log_index| Ok::<_, crate::Error>(Entry::from_bytes(&ledger.archived(log_index)?)?);

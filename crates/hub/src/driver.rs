@@ -7,9 +7,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tamsin_ledger::{Backend, Ledger};
+use tamsin_node::wire::Exchange;
 use tamsin_node::{HubConfig, clock};
 use tamsin_protocol::hub::{Hub, LinkId, Output, Settings, Write};
 use tamsin_protocol::{Genesis, LogIndex, Query, State, ToSite};
+use tamsin_transparency::Shelf;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -21,6 +23,7 @@ use crate::input::{INPUTS_MAX, Input};
 use crate::peer::Peer;
 use crate::prover::ProofQueue;
 use crate::pulse::Pulse;
+use crate::shelf::FileShelf;
 use crate::snapshots::{self, SnapshotWriter};
 use crate::{Error, ledger_io};
 
@@ -35,10 +38,13 @@ pub(crate) struct Driver {
     ledger: Arc<dyn Ledger>,
     inputs: mpsc::Sender<Input>,
     peers: HashMap<LinkId, Peer>,
+    /// For each of the peers, whether its link is still sending a version.
+    exchanges: HashMap<LinkId, Exchange>,
     reports: Reports,
     bulletin: Bulletin,
     proofs: ProofQueue,
     snapshot_writer: SnapshotWriter,
+    shelf: Arc<dyn Shelf>,
     data_dir: PathBuf,
     /// Stamps that folder, from when a restart need no longer take it for a copy.
     stamping: JoinSet<()>,
@@ -82,7 +88,9 @@ impl Driver {
         };
         let ledger = ledger_io::open(config.ledger.clone()).await?;
         let snapshot = snapshots::path(&config.data_dir);
-        let restoring = ledger_io::restore(Arc::clone(&ledger), snapshot.clone());
+        let shelf: Arc<dyn Shelf> = Arc::new(FileShelf::new(config.data_dir.clone()));
+        let restoring =
+            ledger_io::restore(Arc::clone(&ledger), snapshot.clone(), Arc::clone(&shelf));
         let driver = Self {
             snapshot_writer: SnapshotWriter::new(snapshot, Arc::clone(&ledger)),
             rules: Hub::new(settings, state, clock::now()),
@@ -93,8 +101,10 @@ impl Driver {
                 inputs.clone(),
             )?,
             ledger,
+            shelf,
             inputs: inputs.clone(),
             peers: HashMap::new(),
+            exchanges: HashMap::new(),
             reports: Reports::default(),
             bulletin: bulletin.clone(),
             data_dir: config.data_dir.clone(),
@@ -134,7 +144,8 @@ impl Driver {
             self.rules.state().last_index(),
         );
         match input {
-            Input::Connected(link, key, outbox) => {
+            Input::Connected(link, key, outbox, exchange) => {
+                self.exchanges.insert(link, exchange);
                 self.peers.insert(link, Peer::new(outbox));
                 self.rules.connect(link, *key);
             }
@@ -171,6 +182,7 @@ impl Driver {
             Input::Failed(error) => return Err(error),
         }
         if self.rules.state().last_index() > log_index {
+            self.rules.shelve(&self.shelf);
             self.snapshot_writer.applied_since(start);
         }
         Ok(())
@@ -202,8 +214,15 @@ impl Driver {
         }
     }
 
+    /// Whether most links are still sending a version. A few slow ones must not hold up the rest.
+    fn is_relaying(&self) -> bool {
+        let links = || (self.exchanges.values()).filter_map(Exchange::is_sending_parts);
+        2 * links().filter(|&is_sending| is_sending).count() > links().count()
+    }
+
     fn advance(&mut self) {
         self.compare_links();
+        self.rules.set_relaying(self.is_relaying());
         if self.caught_up
             && !self.reading
             && !self.has_just_applied
@@ -278,6 +297,9 @@ impl Driver {
     }
 
     fn send(&mut self, link: LinkId, message: ToSite) {
+        if let (ToSite::Version { .. }, Some(exchange)) = (&message, self.exchanges.get(&link)) {
+            exchange.set_sending_parts(true);
+        }
         if self
             .peers
             .get_mut(&link)
@@ -289,6 +311,7 @@ impl Driver {
 
     fn close(&mut self, link: LinkId) {
         self.peers.remove(&link);
+        self.exchanges.remove(&link);
         self.rules.disconnect(link);
     }
 

@@ -6,10 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tamsin_ledger::{Error, Ledger, Outcome, Settings};
+use tamsin_ledger::{Dialect, Error, Ledger, Outcome, Settings};
 use tamsin_node::clock;
 use tamsin_protocol::hub::Write;
 use tamsin_protocol::{Entry, Event, LogIndex, State};
+use tamsin_transparency::{Shelf, shelving_while_reading};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
@@ -29,15 +30,29 @@ pub(crate) async fn open(settings: Settings) -> Result<Arc<dyn Ledger>, Error> {
         let (time_ms, events) = (clock::wall_ms(), vec![Event::Restored]);
         Bytes::from(Entry { time_ms, events }.to_bytes())
     };
-    tamsin_ledger::open_marking(settings, Some(mark)).await
+    let dialect = Dialect {
+        mark,
+        epoch_begun_by,
+    };
+    tamsin_ledger::open_marking(settings, Some(dialect)).await
+}
+
+fn epoch_begun_by(entry: &[u8]) -> Option<u32> {
+    let events = Entry::from_bytes(entry).ok()?.events.into_iter();
+    let epochs = events.filter_map(|event| match event {
+        Event::Halt { epoch } => Some(epoch),
+        _ => None,
+    });
+    epochs.max()
 }
 
 /// The state in the hub's snapshot, if the ledger has the very entries that it was made from.
 pub(crate) async fn restore(
     ledger: Arc<dyn Ledger>,
     path: PathBuf,
+    shelf: Arc<dyn Shelf>,
 ) -> Result<Option<State>, crate::Error> {
-    let loaded = spawn_blocking(move || Snapshot::load(&path))
+    let loaded = spawn_blocking(move || shelving_while_reading(&shelf, || Snapshot::load(&path)))
         .await
         .expect("a panic ends the process");
     let Some(Snapshot { state, fingerprint }) = loaded else {

@@ -16,6 +16,7 @@ mod peer;
 mod prover;
 mod pulse;
 mod samples;
+mod shelf;
 mod snapshots;
 
 use std::sync::Arc;

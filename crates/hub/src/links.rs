@@ -10,7 +10,7 @@ use ed25519_dalek::VerifyingKey;
 use tamsin_node::Trust;
 use tamsin_node::crowd::{Crowd, Place};
 use tamsin_node::link::{FrameReader, FrameWriter, Listener};
-use tamsin_node::wire::{self, Inbox};
+use tamsin_node::wire::{self, Exchange, Inbox};
 use tamsin_protocol::hub::{self as rules, LinkId};
 use tamsin_protocol::{SiteId, ToHub, encoded_bytes};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
@@ -43,6 +43,7 @@ struct Link {
     trust: Arc<Trust>,
     inputs: mpsc::Sender<Input>,
     window: Arc<Semaphore>,
+    exchange: Exchange,
 }
 
 /// Room for links: each site's own, and one that all strangers share.
@@ -78,6 +79,7 @@ pub(crate) async fn accept_all(
             trust: Arc::clone(&trust),
             inputs: inputs.clone(),
             window: Arc::new(Semaphore::new(WINDOW_BYTES)),
+            exchange: Exchange::default(),
         };
         tokio::spawn(link.serve(reader, writer, Arc::clone(&places)));
     }
@@ -92,10 +94,8 @@ impl Link {
         };
 
         let (outbox, queue) = mpsc::channel(wire::OUTBOX_MESSAGES);
-        _ = self
-            .inputs
-            .send(Input::Connected(self.id, Box::new(key), outbox))
-            .await;
+        let connected = Input::Connected(self.id, Box::new(key), outbox, self.exchange.clone());
+        _ = self.inputs.send(connected).await;
         let receiving = async {
             match site {
                 Some(site) => self.receive_all(site, reader).await,
@@ -103,7 +103,7 @@ impl Link {
             }
         };
         let ended = tokio::select! {
-            ended = wire::send_all(writer, queue) => ended,
+            ended = wire::send_all_in(&self.exchange, writer, queue) => ended,
             ended = places.enter(site).hold(receiving) => {
                 ended.unwrap_or(Err(io::ErrorKind::TimedOut.into()))
             }
@@ -121,7 +121,11 @@ impl Link {
     /// or the ledger has lost. The newcomer is cut off, and dials again.
     async fn receive_one(&self, reader: FrameReader) -> io::Result<()> {
         let mut inbox = Inbox::within(reader, STRANGER_BYTES_MAX, 0);
-        let message = inbox.receive().await?;
+        let mut message = inbox.receive().await?;
+        if let ToHub::Renew { .. } = message {
+            // A newcomer whose lease is still running sends this ahead of its hello.
+            message = inbox.receive().await?;
+        }
         let is_application = match &message {
             ToHub::Apply(_) => true,
             ToHub::Hello(hello) if hello.is_authentic(&self.trust.hubs, &self.trust.origin) => {
@@ -151,7 +155,8 @@ impl Link {
     }
 
     async fn receive_all(&self, site: SiteId, reader: FrameReader) -> io::Result<()> {
-        let mut inbox = Inbox::within(reader, ENVELOPE_BYTES_MAX, wire::BYTES_MAX);
+        let mut inbox =
+            Inbox::within(reader, ENVELOPE_BYTES_MAX, wire::BYTES_MAX).sharing(&self.exchange);
         loop {
             let mut told_at = None;
             let progress = || {

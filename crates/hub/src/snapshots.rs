@@ -273,7 +273,10 @@ mod tests {
 
         for (first, last, used) in [(1, 8, true), (1, 4, false), (2, 9, false)] {
             let (ledger, _) = history(dir.path(), first, last).await;
-            let restored = ledger_io::restore(ledger, path(dir.path())).await.unwrap();
+            let shelf = Arc::new(crate::shelf::FileShelf::new(dir.path().into()));
+            let restored = ledger_io::restore(ledger, path(dir.path()), shelf)
+                .await
+                .unwrap();
             let seen = |state: &State| (state.head(), state.status(Pseudonym([3; 16])));
             assert_eq!(restored.as_ref().map(seen), used.then(|| seen(&state)));
         }

@@ -102,18 +102,27 @@ pub async fn open(settings: Settings) -> Result<Arc<dyn Ledger>, Error> {
 /// Makes an entry which says that the log may have lost entries just before it.
 pub type Mark = fn() -> Bytes;
 
-/// Like [`open`], and the ledger appends `mark` whenever it is founded anew from the archives, or
+/// All that a ledger needs to know of what its entries mean.
+#[derive(Clone, Copy)]
+pub struct Dialect {
+    /// See [`open_marking`].
+    pub mark: Mark,
+    /// The epoch that an entry begins, if any. Each recovery from a loss begins a higher one.
+    pub epoch_begun_by: fn(&[u8]) -> Option<u32>,
+}
+
+/// Like [`open`], and the ledger appends a mark whenever it is founded anew from the archives, or
 /// finds that an archive had entries which it lacks. As an entry, that news is durable, reaches
 /// every hub, and overtakes a writer that has noticed nothing.
 pub async fn open_marking(
     settings: Settings,
-    mark: Option<Mark>,
+    dialect: Option<Dialect>,
 ) -> Result<Arc<dyn Ledger>, Error> {
     let Settings { dir, backend } = settings;
     Ok(match backend {
         Backend::Embedded => Arc::new(Embedded::open(dir).await?),
-        Backend::Member(member) => Arc::new(Etcd::with_member(dir, member, mark).await?),
-        Backend::External(external) => Arc::new(Etcd::external(dir, external, mark).await?),
+        Backend::Member(member) => Arc::new(Etcd::with_member(dir, member, dialect).await?),
+        Backend::External(external) => Arc::new(Etcd::external(dir, external, dialect).await?),
     })
 }
 

@@ -3,8 +3,12 @@
 //! A message is a few *blobs*: an envelope, then those parts of its version or contribution that
 //! the last such message did not have. A blob is a frame with its length and then frames with its
 //! bytes. An empty frame is a keepalive. A link is dead only when no byte at all arrives on it.
+//!
+//! A site's first blob may instead name the parts that it has kept from its link to an earlier
+//! leader. They then count as the last message's.
 
 mod bounded;
+mod exchange;
 
 use std::collections::HashMap;
 use std::io;
@@ -19,9 +23,12 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
 
 use crate::link::{FrameReader, FrameWriter};
+pub use exchange::Exchange;
 
 /// The first byte of every envelope.
 const FORMAT: u8 = 5;
+/// The first byte of a blob that names kept parts, whose digests follow.
+const KEPT: u8 = 0;
 const FRAME_BYTES: usize = 256 << 10;
 /// The most bytes of one envelope, and of one message's parts.
 pub const BYTES_MAX: usize = 512 << 20;
@@ -113,6 +120,15 @@ fn invalid(problem: impl Into<String>) -> io::Error {
 
 /// Sends all that is put in `outbox`, until it is closed or the link breaks.
 pub async fn send_all<M: Message>(
+    frames: FrameWriter,
+    outbox: mpsc::Receiver<M>,
+) -> io::Result<()> {
+    send_all_in(&Exchange::default(), frames, outbox).await
+}
+
+/// The same, on a link whose [`Inbox`] shares `exchange`.
+pub async fn send_all_in<M: Message>(
+    exchange: &Exchange,
     mut frames: FrameWriter,
     mut outbox: mpsc::Receiver<M>,
 ) -> io::Result<()> {
@@ -124,7 +140,21 @@ pub async fn send_all<M: Message>(
             Ok(_) => {}
             Err(_) => frames.feed(&[]).await?,
         }
+        if let Some(digests) = exchange.take_kept_here() {
+            let digests = digests.iter().flat_map(|digest| digest.0);
+            send_blob(
+                &mut frames,
+                &Vec::from_iter([KEPT].into_iter().chain(digests)),
+            )
+            .await?;
+        }
+        if let Some(digests) = exchange.take_kept_by_peer() {
+            peer_has = digests.into_iter().zip(0..).collect();
+        }
         let newest = batch.iter().rposition(|message| message.parts().is_some());
+        if newest.is_some() {
+            exchange.set_sending_parts(true);
+        }
         for (index, message) in batch.drain(..).enumerate() {
             let parts = match message.parts() {
                 Some(_) if Some(index) != newest => continue,
@@ -145,6 +175,9 @@ pub async fn send_all<M: Message>(
             }
         }
         frames.flush().await?;
+        if newest.is_some() {
+            exchange.set_sending_parts(false);
+        }
     }
 }
 
@@ -183,6 +216,8 @@ pub struct Inbox {
     envelope_bytes_max: usize,
     parts_bytes_max: usize,
     swelling_max: usize,
+    exchange: Exchange,
+    is_first_blob: bool,
 }
 
 impl Inbox {
@@ -209,7 +244,22 @@ impl Inbox {
             envelope_bytes_max,
             parts_bytes_max,
             swelling_max: SWELLING_MAX,
+            exchange: Exchange::default(),
+            is_first_blob: true,
         }
+    }
+
+    /// Has it work together with the sender that was given `exchange`.
+    pub fn sharing(mut self, exchange: &Exchange) -> Self {
+        self.exchange = exchange.clone();
+        self
+    }
+
+    /// Spares the peer sending these parts. Call it before anything is sent or any part received.
+    pub fn keep(&mut self, parts: &[Part]) {
+        self.last_parts = parts.to_vec();
+        let digests = parts.iter().map(Part::digest).collect();
+        self.exchange.set_kept_here(digests);
     }
 
     /// The next message. It fails when the link closes, breaks or falls silent.
@@ -224,7 +274,14 @@ impl Inbox {
         mut progress: impl FnMut(),
     ) -> io::Result<M> {
         let mut room = self.envelope_bytes_max;
-        let envelope = self.blob(&mut room, &mut progress).await?;
+        let mut envelope = self.blob(&mut room, &mut progress).await?;
+        if std::mem::take(&mut self.is_first_blob)
+            && let [KEPT, digests @ ..] = &envelope[..]
+        {
+            let digests = digests.as_chunks().0.iter().copied().map(Digest);
+            self.exchange.set_kept_by_peer(digests.collect());
+            envelope = self.blob(&mut room, &mut progress).await?;
+        }
         let parsed_bytes_max =
             (envelope.len().saturating_mul(self.swelling_max)).min(2 * self.envelope_bytes_max);
         let (mut message, stretches) =

@@ -28,8 +28,8 @@ pub enum ToHub {
     Ping,
     /// Asks for a lease, at this time on the site's clock.
     Ask { asked_at: Millis },
-    /// Before a welcome, asks that a lease which is still running go on, at this time on the site's
-    /// clock.
+    /// Before a welcome, and once even before the hello, asks that a lease which is still running
+    /// go on, at this time on the site's clock.
     Renew { asked_at: Millis },
     /// The copies of the key under which the site seals its next offers.
     Keys(Arc<Keyring>),

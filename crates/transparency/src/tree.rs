@@ -3,20 +3,24 @@
 //! `tlog_tiles` makes and checks the proofs. This module stores the hashes, and adds the empty
 //! tree.
 
+use std::fmt;
+use std::sync::Arc;
+
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tlog_tiles::HashReader;
 
 use crate::hash::{Hash, node_hash};
+use crate::spool::{Shelf, Spool, read_list};
 
-/// A log's tree, in memory: 64 bytes a leaf, any root or proof in logarithmic time, and cheap to
-/// clone.
+/// A log's tree: 64 bytes a leaf, in memory or on a shelf, any root or proof in logarithmic time,
+/// and cheap to clone.
 ///
 /// Asking about a size that the tree has not reached is the caller's bug, and panics.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Default)]
 pub struct Tree {
     len: u64,
     /// The roots of all full subtrees, in the order in which they filled up.
-    hashes: imbl::Vector<Hash>,
+    hashes: Spool<Hash>,
 }
 
 /// The way from a leaf up to a root, for trees whose size nobody signs. An inclusion proof would
@@ -45,13 +49,20 @@ impl Tree {
     /// Appends a leaf, given its [`leaf_hash`](crate::leaf_hash).
     pub fn push(&mut self, leaf: Hash) {
         let filled = tlog_tiles::stored_hashes_for_record_hash(self.len, leaf.into(), self);
-        self.hashes.extend(
-            filled
-                .expect("reading hashes never fails")
-                .into_iter()
-                .map(Hash::from),
-        );
+        for hash in filled.expect("reading hashes never fails") {
+            self.hashes.push(hash.into());
+        }
         self.len += 1;
+    }
+
+    /// See [`Spool::shelve`].
+    pub fn shelve(&mut self, shelf: &Arc<dyn Shelf>) {
+        self.hashes.shelve(shelf);
+    }
+
+    fn stored(&self, index: u64) -> Hash {
+        let hash = self.hashes.get(index as usize);
+        hash.expect("the tree has reached that size")
     }
 
     /// How many leaves.
@@ -110,7 +121,7 @@ impl HashReader for Tree {
     fn read_hashes(&self, indexes: &[u64]) -> Result<Vec<tlog_tiles::Hash>, tlog_tiles::Error> {
         Ok(indexes
             .iter()
-            .map(|&index| self.hashes[index as usize].into())
+            .map(|&index| self.stored(index).into())
             .collect())
     }
 }
@@ -155,16 +166,30 @@ impl FromIterator<Hash> for Tree {
     }
 }
 
+impl PartialEq for Tree {
+    fn eq(&self, other: &Self) -> bool {
+        (self.len, self.root()) == (other.len, other.root())
+    }
+}
+
+impl Eq for Tree {}
+
+impl fmt::Debug for Tree {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "Tree({}, {:?})", self.len, self.root())
+    }
+}
+
 impl Serialize for Tree {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let leaf = |index| self.hashes[tlog_tiles::stored_hash_index(0, index as u64) as usize];
+        let leaf = |index| self.stored(tlog_tiles::stored_hash_index(0, index as u64));
         serializer.collect_seq((0..self.len as usize).map(leaf))
     }
 }
 
 impl<'de> Deserialize<'de> for Tree {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Vec::<Hash>::deserialize(deserializer).map(Self::from_iter)
+        read_list(deserializer, Self::push, Self::shelve)
     }
 }
 

@@ -89,7 +89,7 @@ impl CatchUp {
 
     /// Answers the peers that want entries from this hub, and says whether there are any.
     pub async fn serve(&mut self, replica: &Replica, survey: &Survey) -> Result<bool, Error> {
-        // Before the ledger is founded nothing can be verified, and the longest archive is the
+        // Before the ledger is founded nothing can be verified, and the best archive is the
         // truth.
         let length = if survey.head.is_some() {
             replica.view().verified
@@ -148,15 +148,9 @@ impl CatchUp {
             },
         }
         let after = replica.archive.tip();
-        let longest = survey
-            .statuses
-            .values()
-            .map(|(status, _)| status.tip)
-            .max()
-            .filter(|_| survey.head.is_none());
-        let has_more = |status: &HubStatus| {
-            longest.map_or(status.safe > after.length, |longest| status.tip == longest)
-        };
+        let best = survey.best_archive().filter(|_| survey.head.is_none());
+        let has_more =
+            |status: &HubStatus| best.map_or(status.safe > after.length, |best| status.tip == best);
         let peers: Vec<u8> = peers(replica, survey, has_more).collect();
         self.attempts += 1;
         self.asking = self.silences.checked_rem(peers.len()).map(|turn| {

@@ -9,26 +9,27 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 
 use super::Replica;
-use super::store::Swap;
+use super::store::{Epoch, Swap};
 use crate::archive::{Tip, sync};
 use crate::error::At;
-use crate::{Error, Mark, blocking};
+use crate::{Dialect, Error, blocking};
 
 pub(super) struct Losses {
-    mark: Option<Mark>,
+    dialect: Option<Dialect>,
     /// This file exists from before a cut until the log has a mark for it.
     unmarked: PathBuf,
 }
 
 impl Losses {
-    pub fn new(ledger_dir: &Path, mark: Option<Mark>) -> Self {
+    pub fn new(ledger_dir: &Path, dialect: Option<Dialect>) -> Self {
         let unmarked = ledger_dir.join("unmarked-cut");
-        Self { mark, unmarked }
+        Self { dialect, unmarked }
     }
 
     /// The entry with which a ledger that is founded at `tip` goes on. A first start has none.
     pub fn mark_after(&self, tip: Tip) -> Option<Bytes> {
-        self.mark.filter(|_| tip.length > 0).map(|mark| mark())
+        let dialect = self.dialect.filter(|_| tip.length > 0)?;
+        Some((dialect.mark)())
     }
 
     /// Saves that the archive is about to be cut.
@@ -55,4 +56,27 @@ pub(super) async fn mark_cut(replica: &Replica, tip: Tip) -> Result<(), Error> {
         }
     }
     fs::remove_file(path).at(path)
+}
+
+/// Reads the whole archive, to find the last epoch that it has.
+pub(super) async fn archived_epoch(replica: &Replica) -> Result<Epoch, Error> {
+    let Some(dialect) = replica.losses.dialect else {
+        return Ok(Epoch::Known(0));
+    };
+    let found = replica.on_disk(move |archive| {
+        let (length, mut read, mut epoch) = (archive.tip().length, 0, 0);
+        while read < length {
+            let page = archive.page(read + 1, length)?;
+            read += page.len() as u64;
+            let begun = page
+                .iter()
+                .filter_map(|entry| (dialect.epoch_begun_by)(entry));
+            epoch = begun.fold(epoch, u32::max);
+        }
+        Ok(epoch)
+    });
+    match found.await {
+        Err(Error::Damaged { .. }) => Ok(Epoch::Unreadable),
+        found => found.map(Epoch::Known),
+    }
 }

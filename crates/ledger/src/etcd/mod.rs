@@ -25,7 +25,7 @@ use tokio::task::JoinSet;
 use crate::archive::{Archive, Role, Tip};
 use crate::scrub::Scrub;
 use crate::{
-    Address, Error, External, Fingerprint, Integrity, Ledger, Mark, Member, Outcome, Page, Tls,
+    Address, Dialect, Error, External, Fingerprint, Integrity, Ledger, Member, Outcome, Page, Tls,
     blocking, check_size, locked,
 };
 use client::Client;
@@ -85,9 +85,9 @@ impl Etcd {
     pub(crate) async fn with_member(
         dir: PathBuf,
         member: Member,
-        mark: Option<Mark>,
+        dialect: Option<Dialect>,
     ) -> Result<Self, Error> {
-        let losses = Losses::new(&dir, mark);
+        let losses = Losses::new(&dir, dialect);
         let (hub, hubs, pem) = (member.hub, member.members.len() as u8, member.tls.read()?);
         let client = Client::new(member.members.iter().map(Address::client_url), Some(&pem))?;
         let archive = open_archive(dir.clone(), hub, hubs).await?;
@@ -107,9 +107,9 @@ impl Etcd {
     pub(crate) async fn external(
         dir: PathBuf,
         external: External,
-        mark: Option<Mark>,
+        dialect: Option<Dialect>,
     ) -> Result<Self, Error> {
-        let losses = Losses::new(&dir, mark);
+        let losses = Losses::new(&dir, dialect);
         let External {
             hub,
             hubs,

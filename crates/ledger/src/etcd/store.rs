@@ -59,6 +59,15 @@ pub(super) struct HubStatus {
     pub stranded_below: Option<Tip>,
     /// See [`Ledger::report_sites_linked`](crate::Ledger::report_sites_linked).
     pub sites_linked: u32,
+    /// That of its archive. It is looked up only while etcd has no head.
+    pub epoch: Option<Epoch>,
+}
+
+/// The last epoch in an archive.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Epoch {
+    Known(u32),
+    Unreadable,
 }
 
 /// A request for entries that etcd no longer has.
@@ -103,6 +112,22 @@ pub(super) struct Survey {
     pub statuses: BTreeMap<u8, (HubStatus, i64)>,
     pub relay: Option<Relay>,
     pub revision: i64,
+}
+
+impl Survey {
+    /// The archive to found a ledger from, once every hub here has looked up its epoch: the longest
+    /// of the last epoch. A longer one of an earlier epoch is from a history that a recovery ended.
+    pub fn best_archive(&self) -> Option<Tip> {
+        let statuses = || self.statuses.values().map(|(status, _)| status);
+        let epochs: Vec<Epoch> = statuses().map(|it| it.epoch).collect::<Option<_>>()?;
+        // An archive that is damaged may be of any epoch, and must not lose to a part of itself.
+        let rank = |epoch| match epoch {
+            Epoch::Known(epoch) if !epochs.contains(&Epoch::Unreadable) => epoch,
+            _ => 0,
+        };
+        let ranked = (statuses().zip(&epochs)).map(|(status, &epoch)| (rank(epoch), status.tip));
+        ranked.max().map(|(_, tip)| tip)
+    }
 }
 
 /// How a compare-and-swap of the head ended.

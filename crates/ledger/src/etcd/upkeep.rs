@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use super::Replica;
 use super::catch_up::CatchUp;
-use super::loss::mark_cut;
-use super::store::{HubStatus, Survey};
+use super::loss::{archived_epoch, mark_cut};
+use super::store::{Epoch, HubStatus, Survey};
 use crate::archive::{Archive, Tip};
 use crate::{Error, majority};
 
@@ -30,6 +30,8 @@ struct Upkeep {
     synced: Tip,
     /// Whether the archive reached the head in the last round.
     at_head: bool,
+    /// That of the archive, as it was when etcd was found without a head.
+    epoch: Option<Epoch>,
     heard: BTreeMap<u8, Heard>,
     served_at: Option<Instant>,
     trimmed_at: Instant,
@@ -51,6 +53,7 @@ pub(super) async fn run(replica: Arc<Replica>) {
         catch_up: CatchUp::default(),
         synced: Tip::default(),
         at_head: false,
+        epoch: None,
         heard: BTreeMap::new(),
         served_at: None,
         trimmed_at: Instant::now(),
@@ -95,6 +98,7 @@ impl Upkeep {
         }
         match survey.head {
             Some(head) => {
+                self.epoch = None;
                 self.at_head = self
                     .catch_up
                     .step(replica, status.tip, head.tip, &mut survey)
@@ -131,6 +135,7 @@ impl Upkeep {
             request: self.catch_up.request(),
             stranded_below: self.catch_up.stranded_below(),
             sites_linked: report.map_or(0, |(sites, _)| sites),
+            epoch: self.epoch,
         })
     }
 
@@ -152,35 +157,36 @@ impl Upkeep {
         self.replica.store.dissolve(head).await
     }
 
-    /// Starts the ledger in an etcd that has none, from the longest of *all* the hubs' archives. At
+    /// Starts the ledger in an etcd that has none, from the best of *all* the hubs' archives. At
     /// the first start they are all empty; after a loss of etcd, an absent hub might be the one
     /// with the most.
     async fn found(&mut self, before: Tip, mut survey: Survey) -> Result<(), Error> {
         let replica = &*self.replica.clone();
         let statuses: Vec<HubStatus> = self.statuses(&survey).flatten().collect();
-        let longest = statuses
-            .iter()
-            .map(|status| status.tip)
-            .max()
-            .unwrap_or(before)
-            .max(before);
+        if self.epoch.is_none() {
+            self.at_head = false;
+            self.epoch = Some(archived_epoch(replica).await?);
+        }
         if statuses.len() < replica.hubs.into() {
             let (here, hubs) = (statuses.len(), replica.hubs);
             return Err(Error::Unavailable(format!(
                 "founding it takes all {hubs} hubs, and {here} are here"
             )));
         }
+        let Some(best) = survey.best_archive() else {
+            return Ok(());
+        };
         self.at_head = self
             .catch_up
-            .step(replica, before, longest, &mut survey)
+            .step(replica, before, best, &mut survey)
             .await?;
         if statuses
             .iter()
-            .all(|status| status.voting && status.tip == longest)
+            .all(|status| status.voting && status.tip == best)
         {
-            tracing::info!(length = longest.length, "founding the ledger in etcd");
-            let mark = replica.losses.mark_after(longest);
-            replica.store.found(longest, mark).await?;
+            tracing::info!(length = best.length, "founding the ledger in etcd");
+            let mark = replica.losses.mark_after(best);
+            replica.store.found(best, mark).await?;
             self.at_head = false;
         }
         Ok(())

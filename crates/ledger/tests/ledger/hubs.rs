@@ -10,7 +10,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use rustix::process::{Pid, Signal, kill_process};
-use tamsin_ledger::{Address, Backend, Error, External, Ledger, Member, Outcome, Settings, Tls};
+use tamsin_ledger::{
+    Address, Backend, Dialect, Error, External, Ledger, Member, Outcome, Settings, Tls,
+};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -19,6 +21,8 @@ use tokio::sync::Semaphore;
 const PATIENCE: Duration = Duration::from_secs(90);
 
 pub struct Hubs {
+    /// What hubs are given from their next start.
+    pub dialect: Option<Dialect>,
     ledgers: Vec<Option<Arc<dyn Ledger>>>,
     backends: Vec<Backend>,
     external: Option<Child>,
@@ -81,6 +85,7 @@ impl Hubs {
             .map(|hub| backend(hub, dir.path(), &ports.numbers))
             .collect();
         Self {
+            dialect: None,
             ledgers: vec![None; count.into()],
             backends,
             external: None,
@@ -151,7 +156,8 @@ impl Hubs {
     }
 
     pub async fn start(&mut self, hub: usize) {
-        self.ledgers[hub] = Some(tamsin_ledger::open(self.settings(hub)).await.unwrap());
+        let opening = tamsin_ledger::open_marking(self.settings(hub), self.dialect);
+        self.ledgers[hub] = Some(opening.await.unwrap());
     }
 
     /// Starts the hubs that are down, and waits until every hub sees every hub voting.

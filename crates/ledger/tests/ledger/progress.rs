@@ -4,6 +4,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 
+use tamsin_ledger::Dialect;
 use tokio::sync::Semaphore;
 
 use crate::hubs::{Hubs, answered, back_up, grow, large_entry, restore, until};
@@ -90,4 +91,35 @@ async fn emptied_hubs_wait_for_an_absent_one_that_may_have_the_entries() {
     crate::hubs::stays_unavailable(&hubs, 0, 0).await;
     hubs.start_all().await;
     hubs.expect_everywhere(&log).await;
+}
+
+#[tokio::test]
+async fn a_long_archive_from_before_a_recovery_loses_to_a_short_one_from_after_it() {
+    let mut hubs = Hubs::with_external(3).await;
+    hubs.dialect = Some(Dialect {
+        mark: || "restored".into(),
+        epoch_begun_by: |entry| entry.starts_with(b"halt").then_some(1),
+    });
+    let lose_etcd = async |hubs: &mut Hubs| {
+        hubs.stop_all().await;
+        hubs.stop_external();
+        fs::remove_dir_all(hubs.external_folder()).unwrap();
+        hubs.start_external();
+    };
+    grow(&hubs, 0, &mut Vec::new(), "ended", 20).await;
+    lose_etcd(&mut hubs).await;
+    back_up(&hubs.folder(0));
+    (hubs.all()).for_each(|hub| fs::remove_dir_all(hubs.folder(hub)).unwrap());
+    hubs.start_all().await;
+    let mut log = Vec::new();
+    grow(&hubs, 1, &mut log, "halt", 1).await;
+    grow(&hubs, 1, &mut log, "recovered", 5).await;
+
+    lose_etcd(&mut hubs).await;
+    restore(&hubs.folder(0));
+    hubs.start_all().await;
+    for hub in hubs.all() {
+        let page = answered(async || hubs.get(hub).read(1).await).await;
+        assert!(page.entries.starts_with(&log), "{page:?}");
+    }
 }

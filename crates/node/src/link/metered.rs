@@ -10,6 +10,10 @@ use std::task::{Context, Poll};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
+/// The kernel takes no more while this much is unsent. So a stale version waits where it can still
+/// be skipped, and the sender learns how fast the line is.
+const UNSENT_BYTES_MAX: u32 = 16 << 10;
+
 pub(super) struct Metered {
     socket: TcpStream,
     bytes_received: Arc<AtomicU64>,
@@ -18,6 +22,7 @@ pub(super) struct Metered {
 impl Metered {
     pub(super) fn new(socket: TcpStream) -> io::Result<Self> {
         socket.set_nodelay(true)?;
+        socket2::SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
         Ok(Self {
             socket,
             bytes_received: Arc::default(),

@@ -4,8 +4,9 @@ use std::time::{Duration, Instant};
 
 use ed25519_dalek::SigningKey;
 use tamsin_node::link::{self, FrameReader, Listener};
-use tamsin_node::wire::{self, Inbox};
-use tamsin_protocol::{Call, LinkAction, LinkChange, Pseudonym, Tag, ToHub};
+use tamsin_node::wire::{self, Exchange, Inbox};
+use tamsin_protocol::sealing::SealedContribution;
+use tamsin_protocol::{Call, LinkAction, LinkChange, Manifest, Part, Pseudonym, Tag, ToHub};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
@@ -67,4 +68,43 @@ async fn a_message_that_would_swell_in_memory_is_refused_and_the_largest_honest_
     let honest = erasure_of(tamsin_protocol::hub::CALL_PATIENTS_MAX);
     assert!(is_taken(honest.clone(), 16 << 20).await);
     assert!(!is_taken(honest, 1 << 20).await, "it fits only unparsed");
+}
+
+#[tokio::test]
+async fn parts_that_were_kept_from_an_earlier_link_do_not_cross_a_new_one() {
+    let key = SigningKey::from_bytes(&[1; 32]);
+    let mut listener = Listener::bind(([127, 0, 0, 1], 0).into(), &key)
+        .await
+        .unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let dialling = link::connect(&key, &address, key.verifying_key());
+    let (dialled, (_, reader, writer)) = tokio::join!(dialling, listener.accept());
+    let end = |(reader, writer)| {
+        let (exchange, (outbox, queue)) = (Exchange::default(), mpsc::channel::<ToHub>(8));
+        let inbox = Inbox::new(reader).sharing(&exchange);
+        tokio::spawn(async move { wire::send_all_in(&exchange, writer, queue).await });
+        (inbox, outbox)
+    };
+    let (mut keeper, mut sender) = (end(dialled.unwrap()), end((reader, writer)));
+
+    let part = |byte| Part::new(vec![byte; 100]);
+    let kept = [part(1), part(2), part(3)];
+    keeper.0.keep(&kept);
+    keeper.1.send(ToHub::Ping).await.unwrap();
+    assert_eq!(sender.0.receive::<ToHub>().await.unwrap(), ToHub::Ping);
+    let offer = ToHub::Offer {
+        applied: 0,
+        contribution: std::sync::Arc::new(SealedContribution {
+            manifest: Manifest::default(),
+            keyring: tamsin_protocol::sealing::Keyring(Default::default()).root(),
+            member_keys: Vec::new(),
+            signature: [0; 64].into(),
+            members: vec![part(3), part(4), part(1)],
+        }),
+    };
+    sender.1.send(offer.clone()).await.unwrap();
+    let received: ToHub = keeper.0.receive().await.unwrap();
+    assert_eq!(received, offer);
+    let parts = wire::Message::parts(&received).unwrap();
+    assert_eq!(parts[0].bytes().as_ptr(), kept[2].bytes().as_ptr());
 }

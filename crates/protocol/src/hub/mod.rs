@@ -16,6 +16,7 @@ mod leader;
 mod leases;
 mod linking;
 mod output;
+mod pace;
 mod quota;
 mod reach;
 mod reconfiguring;
@@ -40,6 +41,7 @@ pub use reconfiguring::PROPOSALS_A_SITE_MAX;
 pub use roster_snapshot::{RosterSnapshot, SiteRoster};
 use settings::GRACE_MS;
 pub use settings::Settings;
+use tamsin_transparency::Shelf;
 
 use crate::overview::Overview;
 use crate::{Entry, Event, LogIndex, Millis, SiteId, State, ToHub};
@@ -102,6 +104,11 @@ impl Hub {
         &self.state
     }
 
+    /// See [`State::shelve`].
+    pub fn shelve(&mut self, shelf: &Arc<dyn Shelf>) {
+        self.state.shelve(shelf);
+    }
+
     /// Whether this hub believes that it leads.
     pub fn is_leading(&self) -> bool {
         matches!(self.role, Role::Leading(_))
@@ -154,6 +161,14 @@ impl Hub {
     /// Notes how many hubs are up, caught up and voting.
     pub fn set_hubs_voting(&mut self, hubs_voting: u32) {
         self.hubs_voting = hubs_voting;
+    }
+
+    /// Notes whether the links are still busy with the last version. Call it before each
+    /// [`Hub::next_write`].
+    pub fn set_relaying(&mut self, is_relaying: bool) {
+        if let Role::Leading(leader) = &mut self.role {
+            leader.slots.pace.is_relaying = is_relaying;
+        }
     }
 
     /// How many members reach this hub. A leader also counts those that it has just heard, since it
@@ -235,7 +250,8 @@ impl Hub {
     /// More of a long message has arrived, which is as good a sign of life as the pings behind it.
     pub fn arriving(&mut self, now: Millis, link: LinkId) {
         if let Role::Leading(leader) = &mut self.role
-            && let Some(site) = leader.site_at(link)
+            && let Some(key) = self.links.get(&link)
+            && let Some(site) = self.state.site_of(key.as_bytes())
         {
             leader.hear(&self.state, now, site);
         }

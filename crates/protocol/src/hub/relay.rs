@@ -1,6 +1,6 @@
 //! What a hub keeps of contributions: sealed bytes, which it lines up and passes on.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use crate::model::version_name;
@@ -36,6 +36,17 @@ impl Offer {
                 keyring,
             }
         })
+    }
+
+    /// How many of its bytes the sites lack, if they have the site's offer `before`.
+    pub(super) fn bytes_since(&self, before: Option<&Self>) -> u64 {
+        let known: BTreeSet<Digest> = (before.iter())
+            .flat_map(|before| &before.contribution.members)
+            .map(Part::digest)
+            .collect();
+        let parts = self.contribution.members.iter().chain([&self.cover]);
+        let new = parts.filter(|part| !known.contains(&part.digest()));
+        new.map(|part| part.bytes().len() as u64).sum()
     }
 
     /// What a hub can see of its members' cost. The room for a base is not charged.

@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use super::held_back::HeldBack;
+use super::pace::Pace;
 use super::quota::{OVERHEAD_BYTES, Priority, Quotas};
 use super::relay::{Keyrings, Offer, Place, Relay};
 use super::settings::GRACE_MS;
@@ -25,7 +26,9 @@ const CALL_MS: Millis = 3 * GRACE_MS;
 struct SiteProgress {
     heard_at: Millis,
     offer: Option<Offer>,
-    /// A newer offer, whose manifest the site's quota has yet to pay for.
+    /// A newer offer that waits for room on the links, and since when the site has had one.
+    queued: Option<(Offer, Millis)>,
+    /// A still newer offer, whose manifest the site's quota has yet to pay for.
     unpaid: Option<Offer>,
     /// When it joined, if that was under this leader.
     admitted_at: Option<Millis>,
@@ -67,6 +70,7 @@ pub(super) struct Slots {
     planned_at: Millis,
     next: Option<Next>,
     current: Option<Relay>,
+    pub(super) pace: Pace,
     /// Whose attestation was written last. Sites take turns.
     last_attester: SiteId,
     pub(super) held_back: HeldBack,
@@ -92,6 +96,7 @@ impl Slots {
             planned_at: 0,
             next: None,
             current: None,
+            pace: Pace::new(),
             last_attester: SiteId(0),
             held_back: HeldBack::default(),
         }
@@ -176,6 +181,31 @@ impl Slots {
                 .unpaid
                 .take_if(|offer| quotas.spend(now, site, bytes(offer), Priority::Ordinary))
             {
+                let since = progress.queued.take().map_or(now, |(_, since)| since);
+                progress.queued = Some((offer, since));
+            }
+        }
+    }
+
+    /// Takes as many queued offers as the links have room for, the longest waiting first. One that
+    /// no version can be made without is taken regardless.
+    fn take_queued(&mut self, state: &State, is_fit: impl Fn(SiteId, &Offer) -> bool) {
+        let mut queue: Vec<_> = (self.sites.iter_mut())
+            .filter_map(|(&site, progress)| Some((progress.queued.as_ref()?.1, site, progress)))
+            .collect();
+        queue.sort_by_key(|&(since, site, _)| (since, site));
+        let mut has_room = true;
+        for (_, site, progress) in queue {
+            let has_slot = (state.member(site)).is_some_and(|it| it.slot.contribution.is_some());
+            let before = progress.offer.as_ref();
+            let is_needed = has_slot && before.is_none_or(|before| !is_fit(site, before));
+            let taken = progress.queued.take_if(|(offer, _)| {
+                is_needed || {
+                    has_room = has_room && self.pace.take(offer.bytes_since(before));
+                    has_room
+                }
+            });
+            if let Some((offer, _)) = taken {
                 progress.offer = Some(offer);
             }
         }
@@ -188,6 +218,7 @@ impl Slots {
         quotas: &mut Quotas,
         now: Millis,
     ) -> Option<Vec<SiteId>> {
+        self.pace.measure(now, state.lease_ms());
         if self.next.is_some() {
             return None;
         }
@@ -197,11 +228,7 @@ impl Slots {
             .members()
             .filter(|(_, member)| !member.removed)
             .count();
-        let (mut choices, mut withheld) = (Vec::new(), Vec::new());
-        // A cover does not name its model spec, and two specs can train the same members.
-        let mut changed = (self.current.as_ref()).is_none_or(|relay| relay.version.spec != spec);
-        let mut urgent = false;
-        for (site, member) in state.members() {
+        let is_fit = |site, offer: &Offer| {
             // A hospital's share shrinks when another joins, once it has had time to hear of that.
             let sharers = if readers.contains(&site) {
                 readers.len()
@@ -209,11 +236,17 @@ impl Slots {
                 present
             };
             let budget = state.plans().serving.budget.among(sharers);
-            let is_fit = |offer: &Offer| {
-                offer.contribution.manifest.spec == spec
-                    && budget.spend(offer.cost()).is_ok()
-                    && (readers.iter()).all(|&it| it == site || offer.keyring.reaches(it))
-            };
+            offer.contribution.manifest.spec == spec
+                && budget.spend(offer.cost()).is_ok()
+                && (readers.iter()).all(|&it| it == site || offer.keyring.reaches(it))
+        };
+        self.take_queued(state, is_fit);
+        let (mut choices, mut withheld) = (Vec::new(), Vec::new());
+        // A cover does not name its model spec, and two specs can train the same members.
+        let mut changed = (self.current.as_ref()).is_none_or(|relay| relay.version.spec != spec);
+        let mut urgent = false;
+        for (site, member) in state.members() {
+            let is_fit = |offer: &Offer| is_fit(site, offer);
             let (offer, clean_through) = match self.judge(state, now, site, member, is_fit) {
                 Verdict::Include(offer) if self.held_back.is_at(site) => {
                     withheld.push(site);
@@ -233,19 +266,22 @@ impl Slots {
             choices.push((site, member, offer, clean_through));
         }
         if !changed && !urgent {
-            self.sites
-                .values_mut()
+            // What was taken is in no version, so it takes no room.
+            self.pace.forget_taken();
+            self.unqueued()
                 .for_each(|progress| progress.released.append(&mut progress.attestations));
             return None;
         }
-        urgent |= self
-            .sites
-            .values()
-            .any(|progress| !progress.attestations.is_empty());
+        urgent |= (self.sites.values()).any(|progress| {
+            // An offer that waits for room should not wait for the clock as well.
+            progress.queued.is_some() || !progress.attestations.is_empty()
+        });
         if !urgent && now < self.planned_at + REFRESH_MS {
             return None;
         }
 
+        let cleared = choices.iter().map(|&(site, .., through)| (site, through));
+        let cleared: BTreeMap<SiteId, LogIndex> = cleared.collect();
         let (next, mut excluded) = assemble(spec, choices);
 
         // These offers are sound, and return once nothing is held back.
@@ -258,14 +294,22 @@ impl Slots {
             let tainted = progress
                 .unpaid
                 .take_if(|offer| offer.applied < clean_through);
-            progress.offer.take().or(tainted).is_some() && progress.unpaid.is_none()
+            // A queued offer is as good as an included one, until its slot is cleared past it.
+            let overtaken = (progress.queued).take_if(|(offer, _)| offer.applied < cleared[&site]);
+            let is_dropped = progress.offer.take().or(tainted).is_some() || overtaken.is_some();
+            is_dropped && progress.unpaid.is_none() && progress.queued.is_none()
         });
-        self.sites
-            .values_mut()
+        self.unqueued()
             .for_each(|progress| progress.publishing.append(&mut progress.attestations));
         self.next = Some(next);
         self.planned_at = now;
         Some(excluded)
+    }
+
+    /// The sites whose attestations follow no offer that is still queued.
+    fn unqueued(&mut self) -> impl Iterator<Item = &mut SiteProgress> {
+        let sites = self.sites.values_mut();
+        sites.filter(|progress| progress.queued.is_none())
     }
 
     /// The hospitals that must be able to open an offer. Otherwise one site could keep another from
@@ -296,6 +340,9 @@ impl Slots {
             .as_ref()
             .filter(|offer| offer.applied >= slot.clean_through && is_fit(offer));
         let clean_through = offer.map_or(slot.clean_through, |offer| offer.applied);
+        // Time spent in the hub's queue is not held against the site.
+        let queued = progress.queued.as_ref();
+        let clean_through = clean_through.max(queued.map_or(0, |(offer, _)| offer.applied));
         let oldest_pending = progress
             .pending
             .iter()
@@ -313,10 +360,15 @@ impl Slots {
         if gone || holds_up_ms.is_some_and(|waited_ms| silent || waited_ms >= patience_ms) {
             return Verdict::Withdraw;
         }
+        // A new leader's welcomes, and the answers to them, all cross its links at once.
+        let call_ms = match self.current {
+            Some(_) => CALL_MS,
+            None => (2 * state.lease_ms()).clamp(CALL_MS, PATIENCE_MS),
+        };
         match (offer, slot.contribution) {
             (Some(offer), _) => Verdict::Include(offer),
             (None, None) => Verdict::StayEmpty,
-            (None, Some(_)) if silent || now >= self.called_at + CALL_MS => Verdict::Withdraw,
+            (None, Some(_)) if silent || now >= self.called_at + call_ms => Verdict::Withdraw,
             (None, Some(_)) => Verdict::Wait,
         }
     }
@@ -354,7 +406,8 @@ impl Slots {
     }
 
     /// The publication is in the ledger. Returns the keyrings that are new in it.
-    pub(super) fn published(&mut self, state: &State) -> Keyrings {
+    pub(super) fn published(&mut self, state: &State, now: Millis) -> Keyrings {
+        self.pace.published(now);
         for (site, member) in state.members() {
             self.progress(site)
                 .pending

@@ -55,6 +55,8 @@ pub struct Site {
     core: Core,
     link: Link,
     asked_at: Option<Millis>,
+    /// The time of the last [`Site::advance`].
+    advanced_at: Millis,
 }
 
 impl Site {
@@ -93,6 +95,7 @@ impl Site {
             core,
             link: Link::Down,
             asked_at: None,
+            advanced_at: 0,
         }
     }
 
@@ -105,6 +108,11 @@ impl Site {
     pub fn greeted(&mut self) {
         self.link = Link::Greeted;
         let core = &mut self.core;
+        // This goes first, so that the hub can answer it ahead of the welcome.
+        let asked_at = self.advanced_at;
+        if core.serving.is_leased(asked_at) {
+            core.send(ToHub::Renew { asked_at });
+        }
         let hello = Hello {
             incarnation: core.settings.incarnation,
             head: core.memory.head,
@@ -235,6 +243,7 @@ impl Site {
 
     /// Does all that has become possible. Call it after every batch of input, and as time passes.
     pub fn advance(&mut self, now: Millis, disk: &dyn Disk) {
+        self.advanced_at = now;
         let core = &mut self.core;
         core.expire_requests(now);
         core.save_losses(disk);

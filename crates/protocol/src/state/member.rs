@@ -1,9 +1,8 @@
 //! One site, as the ledger knows it.
 
 use ed25519_dalek::VerifyingKey;
-use imbl::Vector;
 use serde::{Deserialize, Serialize};
-use tamsin_transparency::Roster;
+use tamsin_transparency::{Roster, Spool};
 
 use super::timeline::as_of;
 use crate::trail::TrailMark;
@@ -24,7 +23,7 @@ pub struct Member {
     /// Its place in the newest version.
     pub slot: Slot,
     /// Each log index at which its slot changed, and the contribution in it from then on.
-    pub contributions: Vector<(LogIndex, Option<Digest>)>,
+    pub contributions: Spool<(LogIndex, Option<Digest>)>,
     /// How far its audit trail had come when it last said so.
     pub trail: TrailMark,
     /// Its acceptance of the latest epoch that it has recovered into.

@@ -1,8 +1,7 @@
 //! Who is a site, and who may become one.
 
 use ed25519_dalek::VerifyingKey;
-use imbl::Vector;
-use tamsin_transparency::Roster;
+use tamsin_transparency::{Roster, Spool};
 
 use super::{Member, State};
 use crate::governance::{Ballot, Change, OpenProposal, Record};
@@ -69,7 +68,7 @@ impl State {
             roster,
             commitment: None,
             slot,
-            contributions: Vector::default(),
+            contributions: Spool::default(),
             trail: Default::default(),
             endorsement: None,
         });

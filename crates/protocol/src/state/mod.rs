@@ -17,13 +17,15 @@ mod recovery;
 mod reports;
 mod timeline;
 mod trail;
+mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 pub(crate) use erasures::Age;
 pub use erasures::{Erasure, Erasures};
 pub(crate) use history::PAGE_SUBJECTS;
-use imbl::{OrdMap, Vector};
+use imbl::OrdMap;
 use links::Links;
 pub(crate) use links::{Graph, ends};
 use member::Invited;
@@ -31,8 +33,9 @@ pub use member::Member;
 use paged::Map;
 pub(crate) use pair::Pair;
 use serde::{Deserialize, Serialize};
-use tamsin_transparency::{Branch, Hash, Head, Tree};
+use tamsin_transparency::{Branch, Hash, Head, Shelf, Spool, Tree};
 use timeline::as_of;
+use versions::Versions;
 
 use crate::governance::{Governance, OpenProposal, Record};
 use crate::systems::Declarations;
@@ -76,19 +79,19 @@ pub struct State {
     drafts: Map<(SiteId, Position, [Pseudonym; 2]), ()>,
     /// No link or request is ahead of this.
     last_position: Position,
-    versions: Map<Digest, LogIndex>,
+    versions: Versions,
     watermark: LogIndex,
     fenced_watermark: LogIndex,
     /// Each log index at which an epoch began, and its number.
-    epochs: Vector<(LogIndex, u32)>,
+    epochs: Spool<(LogIndex, u32)>,
     /// During a halt, the sites that it still waits for.
     halt: Option<BTreeSet<SiteId>>,
     /// The survey that a leader has begun, and that whoever leads must finish.
     survey: Option<Survey>,
     tree: Tree,
-    times_ms: Vector<u64>,
+    times_ms: Spool<u64>,
     /// Each log index at which [`Header::rosters`] changed, and to what.
-    rosters_roots: Vector<(LogIndex, Hash)>,
+    rosters_roots: Spool<(LogIndex, Hash)>,
     header: Option<Header>,
     /// The entry that published the newest version, and the way to its name among the facts.
     publication: Option<(Header, Branch)>,
@@ -115,15 +118,15 @@ impl State {
             links: Links::default(),
             drafts: Map::default(),
             last_position: Position::default(),
-            versions: Map::default(),
+            versions: Versions::default(),
             watermark: 0,
             fenced_watermark: 0,
-            epochs: Vector::default(),
+            epochs: Spool::default(),
             halt: None,
             survey: None,
             tree: Tree::default(),
-            times_ms: Vector::default(),
-            rosters_roots: Vector::default(),
+            times_ms: Spool::default(),
+            rosters_roots: Spool::default(),
             header: None,
             publication: None,
         };
@@ -159,9 +162,9 @@ impl State {
             epoch: self.epoch(),
         };
         self.tree.push(header.leaf());
-        self.times_ms.push_back(entry.time_ms);
+        self.times_ms.push(entry.time_ms);
         if rosters.is_none() {
-            self.rosters_roots.push_back((log_index, header.rosters));
+            self.rosters_roots.push((log_index, header.rosters));
         }
         self.header = Some(header);
         if let Some(place) = (facts.iter()).position(|fact| matches!(fact, Fact::Version { .. })) {
@@ -173,6 +176,17 @@ impl State {
             .any(|event| self.is_reconfigured_by(event))
         {
             self.configured = self.head();
+        }
+    }
+
+    /// Moves out of memory what grows with every entry, whether or not anybody is erased.
+    pub fn shelve(&mut self, shelf: &Arc<dyn Shelf>) {
+        self.tree.shelve(shelf);
+        self.times_ms.shelve(shelf);
+        self.rosters_roots.shelve(shelf);
+        self.versions.shelve(shelf);
+        for member in &mut self.members {
+            member.contributions.shelve(shelf);
         }
     }
 
@@ -308,9 +322,7 @@ impl State {
         self.versions.insert(publication.name, log_index);
         for &SlotChange { site, slot, .. } in &publication.changes {
             let member = self.member_mut(site);
-            member
-                .contributions
-                .push_back((log_index, slot.contribution));
+            member.contributions.push((log_index, slot.contribution));
             let before = std::mem::replace(&mut member.slot, slot);
             if slot.clean_through > before.clean_through {
                 self.watermark = log_index;
@@ -408,9 +420,7 @@ impl State {
 
     /// The wall time of the entry at `log_index`; nothing for log index zero.
     pub fn time_ms(&self, log_index: LogIndex) -> Option<u64> {
-        self.times_ms
-            .get(log_index.checked_sub(1)? as usize)
-            .copied()
+        self.times_ms.get(log_index.checked_sub(1)? as usize)
     }
 
     /// Shows that the ledger, as it is now, has the newest version.

@@ -23,7 +23,7 @@ impl State {
 
     pub(super) fn halt(&mut self, log_index: LogIndex, epoch: u32) {
         assert!(epoch > self.epoch(), "an epoch never recurs in one history");
-        self.epochs.push_back((log_index, epoch));
+        self.epochs.push((log_index, epoch));
         self.halt = Some(BTreeSet::new());
         // The halt takes over the wait for every member, and operators can excuse some from that.
         self.survey = self.survey.and(Some(Survey::Cold));

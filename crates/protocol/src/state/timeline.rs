@@ -1,18 +1,24 @@
 //! A value that changes over the log, kept as the list of its changes.
 
-use std::cmp::Ordering;
-
-use imbl::Vector;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tamsin_transparency::Spool;
 
 use crate::LogIndex;
 
 /// The last change at or before `log_index`, in a history that is in order.
-pub(super) fn as_of<T: Copy>(
-    history: &Vector<(LogIndex, T)>,
+pub(super) fn as_of<T: Copy + Serialize + DeserializeOwned>(
+    history: &Spool<(LogIndex, T)>,
     log_index: LogIndex,
 ) -> Option<(LogIndex, T)> {
-    // No change compares as equal, so the search ends after the last of several at one index.
-    let (Ok(passed) | Err(passed)) =
-        history.binary_search_by(|(changed, _)| changed.cmp(&log_index).then(Ordering::Less));
-    history.get(passed.checked_sub(1)?).copied()
+    let (mut passed, mut ahead) = (0, history.len());
+    while passed < ahead {
+        let middle = passed.midpoint(ahead);
+        if history.get(middle)?.0 <= log_index {
+            passed = middle + 1;
+        } else {
+            ahead = middle;
+        }
+    }
+    history.get(passed.checked_sub(1)?)
 }

@@ -390,7 +390,7 @@ fn a_new_leader_welcomes_large_rosters_a_write_apart_and_renews_the_leases_of_th
         };
         assert_eq!(told(|it| matches!(it, ToSite::Welcome(_))), [turn]);
         let renewed = told(|it| matches!(it, ToSite::Renewal { .. }));
-        assert_eq!(renewed, sites[turn.into()..]);
+        assert_eq!(renewed, sites[usize::from(turn) - 1..]);
         script.now += 400;
     }
 }

@@ -17,6 +17,7 @@ mod lists;
 mod losses;
 mod lost_links;
 mod lying_hub;
+mod pace;
 mod purges;
 mod reach;
 mod recovery;

@@ -109,7 +109,7 @@ impl LeaderState {
             Event::Join(incarnation) => self.leases.grant(*incarnation, now),
             Event::Lapse(incarnation) => self.leases.lapse(*incarnation),
             Event::Publish(_) => {
-                let rekeyed = self.slots.published(state);
+                let rekeyed = self.slots.published(state, now);
                 for (site, _) in state.members() {
                     self.tell_version(state, outputs, site, &rekeyed);
                 }

@@ -40,6 +40,8 @@ pub(super) struct LeaderState {
     sessions: BTreeMap<SiteId, Session>,
     sites: BTreeMap<LinkId, SiteId>,
     pub(super) ungreeted: Vec<LinkId>,
+    /// Renewals that were asked for ahead of a hello.
+    early_renewals: BTreeMap<LinkId, Millis>,
     applicants: BTreeMap<LinkId, (VerifyingKey, Application)>,
     evidence: RollbackEvidence,
     quotas: Quotas,
@@ -68,6 +70,7 @@ impl LeaderState {
             sessions: BTreeMap::new(),
             sites: BTreeMap::new(),
             ungreeted: links,
+            early_renewals: BTreeMap::new(),
             applicants: BTreeMap::new(),
             evidence: RollbackEvidence::new(now),
             quotas: Quotas::new(settings.quota_bytes),
@@ -122,6 +125,7 @@ impl LeaderState {
 
     pub(super) fn forget(&mut self, link: LinkId) {
         self.applicants.remove(&link);
+        self.early_renewals.remove(&link);
         if let Some(site) = self.sites.remove(&link) {
             self.sessions.remove(&site);
             self.held.retain(|held| held.site != site);

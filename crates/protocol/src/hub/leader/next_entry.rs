@@ -97,6 +97,9 @@ impl LeaderState {
         for (&site, session) in due {
             if listed < WELCOME_PATIENTS_MAX {
                 listed += state.member(site).map_or(0, |member| member.roster.len());
+                // No grant can overtake the welcome, which may be long on its way.
+                let renewal = take_renewal(state, session).filter(|_| !state.is_halted());
+                self.deferred.extend(renewal.map(|it| (session.link, it)));
                 let welcome = session.hello.take().map(DeferredReply::Welcome);
                 self.deferred.extend(welcome.map(|it| (session.link, it)));
             } else {
@@ -169,16 +172,9 @@ impl LeaderState {
     /// While one site is down, a survey lasts a whole lease, and a queue for welcomes may last
     /// longer. Those who wait must not lose their leases.
     fn add_renewals(&mut self, state: &State) {
-        for (&site, session) in &mut self.sessions {
-            let head = session.hello.as_ref().and_then(|hello| hello.head);
-            if let Some(asked_at) = session.renewing_at.take()
-                && head.is_some_and(|signed| state.contains(&signed.head))
-                && state.belongs(site)
-                && state.incarnations().contains(&session.incarnation)
-            {
-                let renewal = DeferredReply::Renewal(session.incarnation, asked_at);
-                self.deferred.push((session.link, renewal));
-            }
+        for session in self.sessions.values_mut() {
+            let renewal = take_renewal(state, session);
+            self.deferred.extend(renewal.map(|it| (session.link, it)));
         }
     }
 
@@ -208,6 +204,16 @@ impl LeaderState {
         }
         entry.events.extend(expired.into_iter().map(Event::Lapse));
     }
+}
+
+/// The renewal that a site has asked for, if it may have one.
+fn take_renewal(state: &State, session: &mut Session) -> Option<DeferredReply> {
+    let asked_at = session.renewing_at.take()?;
+    let signed = session.hello.as_ref()?.head?;
+    let may_renew = state.contains(&signed.head)
+        && state.belongs(session.incarnation.site)
+        && state.incarnations().contains(&session.incarnation);
+    may_renew.then_some(DeferredReply::Renewal(session.incarnation, asked_at))
 }
 
 /// A call may cost more than its own bytes: serving it holds the leader as long as writing about

@@ -28,6 +28,10 @@ impl LeaderState {
                 self.applicants.insert(link, (*key, application.clone()));
                 return;
             }
+            (&ToHub::Renew { asked_at }, None) if !self.early_renewals.contains_key(&link) => {
+                self.early_renewals.insert(link, asked_at);
+                return;
+            }
             (ToHub::Hello(_), Some(_)) | (_, None) => return self.close(outputs, link),
             (_, Some(site)) => site,
         };
@@ -47,7 +51,9 @@ impl LeaderState {
             self.dismiss(outputs, site);
             self.slots.forget_attestations(site);
             self.sites.insert(link, site);
-            self.sessions.insert(site, Session::new(link, hello));
+            let mut session = Session::new(link, hello);
+            session.renewing_at = self.early_renewals.remove(&link);
+            self.sessions.insert(site, session);
         } else if !self.receive_in_session(state, outputs, now, site, message) {
             self.close(outputs, link);
         }

@@ -1,0 +1,22 @@
+# Versions crowded out leases on a narrow link
+
+**How it showed.** With no fault, and a hub that sends what stands for 50 Mbit/s to 40 hospitals, a storm had three predictions in four
+refused at a lease of 5 s.
+
+**Cause.** A grant waits on a link behind the version that it covers. A version could bring any number of new bytes, and stale ones queued
+in the kernel.
+
+**Fix.** The kernel now holds 16 KiB unsent at most. While most links are still sending a version, the leader takes no offer into the next.
+It then takes the offers that have waited longest, up to what the links can carry in a fifth of a lease (`protocol/src/hub/pace.rs`). That
+allowance starts at 64 KiB, at most doubles with each version, and is forgotten after a lease without use. A holder whose clean offer waits
+in this queue keeps its slot, and its attestation waits with the offer. Leases and fences work as before.
+
+**Tests.** `pace::each_version_crosses_narrow_links_well_within_a_lease_and_every_offer_gets_its_turn`, and
+`pace::a_holder_whose_offer_waits_for_room_keeps_its_slot_and_its_erasure_waits_too`.
+
+**Cost.** A burst of large offers takes a few more versions, also on a fast network. On narrow links a fence waits for its holder's turn,
+which can be longer than the ten seconds after which a holder used to be withdrawn. An offer is never split, so a single one that cannot
+reach all sites within about half a lease still costs refusals, as does a link that is much narrower than most.
+
+**What failed.** At first the allowance was remembered for good. What it had learned on a fast link then let one version take four seconds
+on a link that had become narrow.
