@@ -205,3 +205,7 @@ One page for each: how it showed, its cause, the fix and its test, and what the 
 - [A new leader sent the whole model again](new_leader_resends_the_model.md): sites say which parts they have, and leases are renewed ahead of the welcome.
 - [A hub's memory grew with every load](hub_growth.md): what grows with each entry lies in a file.
 - [An old hub backup beat the recovered ledger](hub_backup_from_lost_ledger.md): a ledger is founded from the last epoch first, and by length second.
+- [A removed hospital could not follow a switch of model](removed_hospital_cannot_follow_switch.md)
+- [A restart threw trained shards away](restart_forgets_trained_shards.md)
+- [`records_missing` stayed true after a full resend](records_missing_never_clears.md)
+- [Suspects: a site's disks](suspects-disks.md)

@@ -346,3 +346,22 @@ with pulsing(replies):
         pass
 """
     subprocess.run([sys.executable, "-c", script], check=True, timeout=PATIENCE_SECONDS)
+
+
+def test_a_removed_hospital_attests_without_the_learner_that_the_others_switch_to(federation, tmp_path):
+    net = federation(2, "--lease", "1s").start()
+    for site in net.sites:
+        net.load(site, PATIENTS)
+    member = net.folder / "site-1"
+    tamsin("remove", member, "site-2", "--yes")
+    learner = f"{sys.executable} -m tamsin.worker {puppet(tmp_path)}"
+    tamsin("learner", "install", learner, member)
+    tamsin("model", "propose", member, "--worker", learner, "--shards", 1, "--slices", 2)
+    eventually(lambda: not net.persist("site-1", "/v1/model")["waiting_for"])
+    tamsin("model", "switch", member)
+
+    for patient in PATIENTS[:2]:
+        (erasure,) = net.erase("site-1", [patient])
+        eventually(lambda: net.persist("site-1", f"/v1/erasures/{erasure}")["state"] == "complete")
+        net.kill("site-2")
+        net.start("site-2")

@@ -204,6 +204,13 @@ impl LocalFederation {
         Ok(())
     }
 
+    /// As [`Self::start`], but every write to the node's log fails as on a full disk.
+    pub fn start_with_full_log(&self, node: &str) -> Result<()> {
+        let process = self.spawn_logging_to(node, Path::new("/dev/full"))?;
+        self.running().insert(node.into(), process);
+        Ok(())
+    }
+
     /// Starts a node that may refuse to run, and kills it when `trial` is over. If it ends by
     /// itself before then, returns what it said.
     pub async fn try_out(
@@ -225,12 +232,13 @@ impl LocalFederation {
     }
 
     fn spawn(&self, node: &str) -> Result<Process> {
+        self.spawn_logging_to(node, &self.log_path(node))
+    }
+
+    fn spawn_logging_to(&self, node: &str, log: &Path) -> Result<Process> {
         ensure!(self.pid(node).is_none(), "{node} is already running");
         self.await_ports(node)?;
-        let log = File::options()
-            .create(true)
-            .append(true)
-            .open(self.log_path(node))?;
+        let log = File::options().create(true).append(true).open(log)?;
         let mut command = self.command();
         command
             .arg("run")

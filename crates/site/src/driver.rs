@@ -12,8 +12,8 @@ use tamsin_learn::features::Features;
 use tamsin_node::{SiteConfig, clock};
 use tamsin_protocol::site::{Disk, Output, Site, Trouble};
 use tamsin_protocol::{
-    Budget, CallId, Digest, Holding, Layout, Page, Pseudonym, SignedConfiguration, SignedHead,
-    ToHub, TrainingPlan, TrainingPlans, Turn,
+    Budget, CallId, Digest, Holding, Layout, ModelSpec, Page, Pseudonym, SignedConfiguration,
+    SignedHead, ToHub, TrainingPlan, TrainingPlans, Turn,
 };
 use tamsin_unlearn::{Engine, Report};
 use tamsin_worker::Custody;
@@ -304,9 +304,16 @@ impl Driver {
     }
 
     fn follow(&mut self) {
-        let Some(TrainingPlans { serving, candidate }) = self.plans.clone() else {
+        let Some(TrainingPlans {
+            mut serving,
+            mut candidate,
+        }) = self.plans.clone()
+        else {
             return;
         };
+        if self.rules.is_removed() {
+            (serving, candidate) = (stand_in_for(serving), None);
+        }
         if let Some(serving) = self.prepare(serving) {
             let candidate = candidate.and_then(|candidate| self.prepare(candidate));
             self.disk.engine.follow(serving, candidate);
@@ -376,5 +383,23 @@ impl Driver {
             learner,
             layout: self.layout.unwrap_or(layout),
         })
+    }
+}
+
+/// What a removed hospital trains. Nothing of its serves, and no switch asks what it can run, so it
+/// drops every other learner's checkpoints and keeps to the one that each site has built in.
+fn stand_in_for(plan: TrainingPlan) -> TrainingPlan {
+    if plan.spec.learner == ModelSpec::BASE_LEARNER {
+        return plan;
+    }
+    let built_in = || ModelSpec {
+        features: plan.spec.features.clone(),
+        ..tamsin_learn::default_spec(ModelSpec::BASE_LEARNER, plan.spec.seed)
+            .expect("the base's learner is built in")
+    };
+    TrainingPlan {
+        spec: plan.spec.base_spec().unwrap_or_else(built_in),
+        layout: Layout::BASE,
+        budget: plan.budget,
     }
 }

@@ -24,6 +24,9 @@ pub enum Error {
          \"A site's disk has bad blocks\" in the runbooks"
     )]
     Unreadable(PathBuf),
+    /// Offsets in a segment have 32 bits.
+    #[error("one patient's records would take more than 4 GiB")]
+    TooLarge,
     /// Another process has the folder.
     #[error("{} is in use by another process; stop that one first", .0.display())]
     Locked(PathBuf),

@@ -77,6 +77,7 @@ impl Store {
             writer: Mutex::new(scan.writer),
             next_sequence: AtomicU64::new(scan.last_sequence + 1),
             writer_has_work: AtomicBool::new(true),
+            has_leftovers: AtomicBool::new(false),
             uses_consent: AtomicBool::new(has_consent),
         };
         for rivals in rivals.chunks(JOINED_AT_ONCE) {

@@ -24,6 +24,8 @@ pub struct Store {
     pub(crate) next_sequence: AtomicU64,
     /// Whether the writer may have deferred work or a wasteful segment.
     pub(crate) writer_has_work: AtomicBool,
+    /// Whether an append has failed, and its frames may still be in a file.
+    pub(crate) has_leftovers: AtomicBool,
     /// Whether an operator has given up unreadable records, and that is to end with the next purge.
     pub(crate) uses_consent: AtomicBool,
 }
@@ -134,9 +136,10 @@ impl Store {
         drop(index);
         self.folders
             .ensure_room(frames.iter().map(|frame| frame.length_bytes() as u64).sum())?;
-        let extents = writer
-            .append(&self.folders, &frames)
-            .inspect_err(|_| self.writer_has_work.store(true, Ordering::SeqCst))?;
+        let extents = writer.append(&self.folders, &frames).inspect_err(|_| {
+            self.writer_has_work.store(true, Ordering::SeqCst);
+            self.has_leftovers.store(true, Ordering::SeqCst);
+        })?;
         let entry = |(frame, extent): (&Frame, Extent)| {
             (
                 frame.pseudonym,
@@ -147,6 +150,17 @@ impl Store {
             )
         };
         Ok(commit(frames.iter().zip(extents).map(entry).collect()))
+    }
+
+    /// Durably undoes failed appends. Until then their frames would win after a crash, even over a
+    /// later load that found nothing to change.
+    pub fn clear_leftovers(&self) -> Result<(), Error> {
+        if self.has_leftovers.load(Ordering::SeqCst) {
+            let mut writer = self.writer.lock();
+            writer.clear_leftovers(&self.folders)?;
+            self.has_leftovers.store(false, Ordering::SeqCst);
+        }
+        Ok(())
     }
 
     /// Wipes `erased` and every other dead frame. On success, the files durably hold only what the

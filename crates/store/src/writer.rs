@@ -62,6 +62,12 @@ impl Writer {
             });
             frame.write(&folders.secret, &mut bytes);
         }
+        if start + bytes.len() as u64 > u64::from(u32::MAX) {
+            if start == 0 {
+                self.segments.remove(&id);
+            }
+            return Err(Error::TooLarge);
+        }
         let written = folders
             .files(id)
             .try_for_each(|file| {
@@ -110,13 +116,8 @@ impl Writer {
         self.to_remove.insert(segment);
     }
 
-    /// Carries out all the deferred work. None of it needs free space. `ensure_expendable` is asked
-    /// before an unreadable block is overwritten whole.
-    pub fn flush(
-        &mut self,
-        folders: &Folders,
-        ensure_expendable: impl Fn(&Path, SegmentId, Range<u64>) -> Result<(), Error>,
-    ) -> Result<(), Error> {
+    /// Carries out the deferred removals and truncations, which undo failed appends.
+    pub fn clear_leftovers(&mut self, folders: &Folders) -> Result<(), Error> {
         let disk = &folders.disk;
         if !self.to_remove.is_empty() {
             self.to_remove
@@ -134,6 +135,18 @@ impl Writer {
             disk.sync(next.key())?;
             next.remove();
         }
+        Ok(())
+    }
+
+    /// Carries out all the deferred work. None of it needs free space. `ensure_expendable` is asked
+    /// before an unreadable block is overwritten whole.
+    pub fn flush(
+        &mut self,
+        folders: &Folders,
+        ensure_expendable: impl Fn(&Path, SegmentId, Range<u64>) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        self.clear_leftovers(folders)?;
+        let disk = &folders.disk;
         while let Some(next) = self.to_wipe.first_entry() {
             // An old copy of a segment may be shorter than its twin, or missing.
             let length = folders.length(next.key())?;

@@ -245,6 +245,7 @@ fn write(
     merged: &[Merged],
     loaded: &mut StoredLoad,
 ) -> Result<(), Error> {
+    resources.store.clear_leftovers()?;
     let changed = || merged.iter().filter(|merged| merged.needs_writing);
     if changed().next().is_some() {
         let befores: BTreeMap<Pseudonym, &Before> = changed()

@@ -81,6 +81,8 @@ impl Content {
 #[derive(Clone, Copy)]
 pub(crate) struct Ancestry {
     pub name: Digest,
+    /// The name of the chain's root.
+    pub origin: Digest,
     pub slices: u32,
     pub rows: u64,
     /// The sum of the fingerprints of all that the last step could draw on.
@@ -88,6 +90,17 @@ pub(crate) struct Ancestry {
 }
 
 impl Ancestry {
+    /// A point of this chain, as a file's name gives it. The records that it drew on may be gone, so
+    /// only a run that reads them afresh may build on it.
+    pub fn outdated(self, name: Digest, slices: u32, rows: u64) -> Self {
+        Self {
+            name,
+            slices,
+            rows,
+            ..self
+        }
+    }
+
     /// The point after one more slice, if the earlier ones are as they were.
     pub fn then(self, slice: &Content) -> Self {
         self.step(self.fingerprints.wrapping_add(slice.fingerprints), slice)
@@ -102,6 +115,7 @@ impl Ancestry {
         ];
         Self {
             name: Digest::of("tamsin checkpoint 2", &fields),
+            origin: self.origin,
             slices: self.slices + 1,
             rows: self.rows + slice.rows,
             fingerprints,
@@ -266,8 +280,10 @@ impl TrainingPlan {
             shape.as_flattened(),
             &self.seeds(site, shard).to_reach(0),
         ];
+        let name = Digest::of("tamsin lineage 1", &fields);
         Ancestry {
-            name: Digest::of("tamsin lineage 1", &fields),
+            name,
+            origin: name,
             slices: 0,
             rows: 0,
             fingerprints: 0,

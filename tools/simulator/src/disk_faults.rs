@@ -76,6 +76,27 @@ impl World<'_> {
         }
     }
 
+    /// Some blocks of a running site's records go bad, and the scrub meets them at once. They heal at
+    /// `until`, or when the site starts again.
+    pub(crate) fn fail_reads(&mut self, site: usize, until: Millis) {
+        let process = self.env.process(Node::Site(site));
+        let Some((process, running)) = process.zip(self.sites[site].as_mut()) else {
+            return;
+        };
+        let files = &self.disks[site].files.0;
+        for path in ["/data/records", "/mirror/records"]
+            .iter()
+            .flat_map(|it| files.paths(it))
+        {
+            let block = self.env.dice.pick(&[0, 0, 1, 2]);
+            files.state().bad_blocks.insert((path, block));
+        }
+        running.engine.scrubs_due += 2;
+        self.env
+            .at(self.env.now, Event::Site(process, Input::Scrub));
+        self.env.at(until, Event::Site(process, Input::Heal));
+    }
+
     /// The site's operator picks another layout, or returns to the federation's.
     pub(crate) fn reshard(&mut self, site: usize) {
         let layout = self

@@ -57,6 +57,7 @@ impl Engine {
         };
         let files = &disk.files.0;
         files.fail_after(0, 0);
+        files.state().bad_blocks.clear();
         files.number_from(process.run << 12);
         Self {
             process,
@@ -137,9 +138,10 @@ impl Engine {
     /// Reads all records.
     pub fn scrub(&mut self) {
         self.scrubs_due -= 1;
-        // A round reads one segment, and there are no more segments than patients.
+        // A round reads one segment, and there are no more segments than patients. Each round
+        // also tries those who were unreadable, who may be all.
         let (mut scrub, mut rounds) = (Scrub::default(), 0);
-        while rounds < self.scheduler.holdings().len() {
+        while rounds < self.scheduler.holdings().len().max(1) {
             rounds = if self.wake().scrub(&mut scrub).is_ok() {
                 rounds + 1
             } else {

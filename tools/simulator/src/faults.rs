@@ -37,6 +37,8 @@ pub enum Fault {
     FillDisk,
     /// A bit flips in a site's records or checkpoints.
     Rot,
+    /// Some blocks of a site's records cannot be read for a while, and are then as they were.
+    FailReads,
     /// A site changes its layout.
     Reshard,
     /// The hubs die, and come back with a shorter ledger.
@@ -134,6 +136,7 @@ impl World<'_> {
             Fault::FailDisk => self.fail_disk(site),
             Fault::FillDisk => self.fill_disk(site, until),
             Fault::Rot => self.rot(site, until),
+            Fault::FailReads => self.fail_reads(site, until),
             Fault::Reshard => self.reshard(site),
             Fault::RollBackLedger => self.roll_back_ledger(until),
             Fault::JumpWallClock => {

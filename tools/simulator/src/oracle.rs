@@ -40,6 +40,8 @@ pub enum Violation {
     FalseAlarm,
     #[error("{0} lacks the confirmed records of {1:?}, and does not say so")]
     SilentLoss(SiteId, Patients),
+    #[error("{0} has destroyed the records of {1:?}, though its disk lost nothing")]
+    DestroyedRecords(SiteId, Patients),
     #[error("the erasure of {1:?} is complete without {0}, which held them")]
     HolderOmitted(SiteId, Patients),
     #[error("a recovery lost a change of membership or of model that a site knew of")]

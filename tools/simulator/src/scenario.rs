@@ -247,3 +247,16 @@ pub(crate) fn blank_signer() -> Signer {
     }
     Box::new(Blank)
 }
+
+impl Scenario {
+    /// Whether no fault takes anything from a site's disk, or has the site give up its patients.
+    pub(crate) fn keeps_every_byte(&self) -> bool {
+        let is_harmless = |fault: &Fault| {
+            matches!(
+                fault,
+                Fault::FailReads | Fault::FailDisk | Fault::CrashSite | Fault::LosePower
+            )
+        };
+        self.faults.iter().all(is_harmless)
+    }
+}

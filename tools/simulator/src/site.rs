@@ -44,6 +44,8 @@ pub(crate) enum Input {
     /// The next stage of one of the engine's jobs happens.
     Work(u64),
     Scrub,
+    /// The disk's bad blocks can be read again, and the scrub comes by.
+    Heal,
     /// The site notices that its layout has changed.
     Reshard,
     /// The engine's oldest report arrives.
@@ -203,6 +205,10 @@ impl SiteProcess {
             Input::Load(enrolled) => self.load(env, disk, enrolled),
             Input::Work(job) => self.engine.work(env, disk, job),
             Input::Scrub => self.engine.scrub(),
+            Input::Heal => {
+                disk.files.0.state().bad_blocks.clear();
+                self.engine.scrub();
+            }
             Input::Reshard => self.engine.follow(env, disk, None),
             Input::Reported => self.hear(env, 1),
             Input::Released(log_index) => {

@@ -240,6 +240,9 @@ impl<'t> World<'t> {
             let admits = |process: &mut SiteProcess| {
                 (is_stranger && !process.site.is_connected()) || process.site.records_missing()
             };
+            if !lost.is_empty() && self.env.scenario.keeps_every_byte() {
+                return Err(Violation::DestroyedRecords(site_id(site), lost));
+            }
             if !lost.is_empty() && !process.as_mut().is_some_and(admits) {
                 return Err(Violation::SilentLoss(site_id(site), lost));
             }

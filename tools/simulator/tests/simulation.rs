@@ -63,6 +63,20 @@ fn ten_thousand_seeds_keep_every_promise() {
 }
 
 #[test]
+fn passing_read_errors_cost_no_record_and_break_no_promise() {
+    for seed in 0..300 {
+        let scenario = Scenario {
+            faults: vec![Fault::FailReads, Fault::FailDisk, Fault::CrashSite],
+            always_serving: false,
+            ..Scenario::of(seed)
+        };
+        if let Err(failure) = run(scenario, None) {
+            panic!("{failure}");
+        }
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let trace = |seed| {
         let mut lines = Vec::new();

@@ -2,13 +2,19 @@
 //!
 //! It is the XOR of the rows' keyed hashes. To find it among more rows, those are cut into pieces
 //! that are each wholly inside the set or wholly outside, and Gaussian elimination says whether
-//! some of the pieces add up to it. A wrong guess at the cuts can only fail to find it.
+//! some of the pieces add up to it. A wrong guess at the cuts can only fail to find it. Late rows
+//! inside a piece are looked for by adding some single rows to the pieces, in several tries.
+
+use std::ops::Range;
 
 use itertools::{EitherOrBoth, Itertools};
 use serde::{Deserialize, Serialize};
 
 /// Some of this many terms add up to a given 128 bits by chance once in 2^40 times.
 const TERMS_MAX: usize = 88;
+/// How many tries look for late rows, and the terms of each. Together they err as seldom.
+const TRIES: u64 = 256;
+const TERMS_A_TRY: usize = TERMS_MAX - TRIES.ilog2() as usize;
 /// With more runs of consecutive hours than this, only whole stays mark their edges, lest the
 /// filter fill up.
 const RUNS_MAX: usize = 6;
@@ -78,23 +84,88 @@ impl Checksum {
             &|a, b| a.stay == b.stay,
             &|_, _| true,
         ];
-        let pieces = finest_first
-            .into_iter()
-            .map(|is_one_piece| rows.chunk_by(is_one_piece).collect_vec())
-            .find(|pieces| pieces.len() + corrections.len() <= TERMS_MAX)
-            .expect("the last way makes one piece, and corrections are few");
-        let terms = pieces
-            .iter()
-            .map(|piece| sum(piece))
-            .chain(corrections.iter().copied());
-        solve(terms, self.sum).is_some_and(|chosen| {
-            let chosen = pieces
-                .iter()
-                .enumerate()
-                .filter(|(index, _)| chosen >> index & 1 == 1);
-            chosen.map(|(_, piece)| piece.len()).sum::<usize>() == self.rows as usize
+        let cut = |terms_max: usize| {
+            let mut ways = finest_first.iter().map(|it| pieces_of(rows, it));
+            ways.find(|pieces| pieces.len() + corrections.len() <= terms_max)
+                .expect("the last way makes one piece, and corrections are few")
+        };
+        let pieces = cut(TERMS_MAX);
+        if self.is_made_of(rows, &pieces, &[], corrections) {
+            return true;
+        } else if pieces.len() == rows.len() || rows.len() <= self.rows as usize {
+            return false;
+        }
+        let pieces = cut(TERMS_A_TRY / 2);
+        let count = TERMS_A_TRY - pieces.len() - corrections.len();
+        (0..TRIES).any(|attempt| {
+            self.is_made_of(rows, &pieces, &singles(rows, count, attempt), corrections)
         })
     }
+
+    /// Whether the set is some of the `pieces` of `rows`, with some `singles` added or taken away.
+    fn is_made_of(
+        &self,
+        rows: &[RowHash],
+        pieces: &[Piece],
+        singles: &[usize],
+        corrections: &[u128],
+    ) -> bool {
+        let terms = (pieces.iter().map(|piece| piece.sum))
+            .chain(singles.iter().map(|&row| rows[row].hash))
+            .chain(corrections.iter().copied());
+        solve(terms, self.sum).is_some_and(|chosen| {
+            let ranges = (pieces.iter().map(|piece| piece.rows.clone()))
+                .chain(singles.iter().map(|&row| row..row + 1));
+            let mut is_inside = vec![false; rows.len()];
+            for (_, range) in ranges
+                .enumerate()
+                .filter(|(term, _)| chosen >> term & 1 == 1)
+            {
+                is_inside[range].iter_mut().for_each(|row| *row = !*row);
+            }
+            is_inside.iter().filter(|&&row| row).count() == self.rows as usize
+        })
+    }
+}
+
+/// Neighbouring rows, and their sum.
+struct Piece {
+    rows: Range<usize>,
+    sum: u128,
+}
+
+fn pieces_of(rows: &[RowHash], is_one_piece: IsOnePiece) -> Vec<Piece> {
+    let mut end = 0;
+    let piece = |chunk: &[RowHash]| {
+        end += chunk.len();
+        Piece {
+            rows: end - chunk.len()..end,
+            sum: sum(chunk),
+        }
+    };
+    rows.chunk_by(is_one_piece).map(piece).collect()
+}
+
+/// Up to `count` rows that may be late. The first tries go through them all in order, and the rest
+/// draw lots.
+fn singles(rows: &[RowHash], count: usize, attempt: u64) -> Vec<usize> {
+    let start = attempt as usize * count;
+    if start < rows.len() {
+        return (start..rows.len().min(start + count)).collect();
+    }
+    let mut lots = blake3::Hasher::new()
+        .update(&attempt.to_le_bytes())
+        .finalize_xof();
+    let mut drawn = Vec::new();
+    while drawn.len() < count.min(rows.len()) {
+        let mut lot = [0; 4];
+        lots.fill(&mut lot);
+        let row = u32::from_le_bytes(lot) as usize % rows.len();
+        if !drawn.contains(&row) {
+            drawn.push(row);
+        }
+    }
+    drawn
 }
 
 impl RowHash {

@@ -318,3 +318,34 @@ fn a_seal_has_one_size_however_long_the_stay() {
         assert_eq!(postcard::to_stdvec(&seal).unwrap().len(), 51);
     }
 }
+
+/// Whether a loss is still reported after a full resend that also has the `late` hours.
+fn is_missing_after_resend(hours: u32, late: impl IntoIterator<Item = u32>) -> bool {
+    let lost = stay(0, (1..=hours).filter(|hour| hour % 12 != 0), 0);
+    let mut export = lost.clone();
+    export.extend(stay(0, late, 0));
+    World::after([Step::Load(lost), Step::Wipe, Step::Load(export)]).is_missing()
+}
+
+#[test]
+fn long_stays_are_recognised_although_late_rows_have_filled_some_gaps() {
+    assert!(!is_missing_after_resend(120, [24]));
+    assert!(!is_missing_after_resend(120, [24, 60, 108, 121, 122]));
+    assert!(!is_missing_after_resend(2000, [1200]));
+}
+
+#[test]
+fn late_rows_do_not_pass_for_a_lost_one() {
+    let lost = stay(0, (1..=120).filter(|hour| hour % 12 != 0), 0);
+    let mut export = stay(0, 1..=120, 0);
+    export.remove(&(0, 50));
+    assert!(World::after([Step::Load(lost), Step::Wipe, Step::Load(export)]).is_missing());
+}
+
+/// A known issue: see `journal/records_missing_never_clears.md`.
+#[test]
+#[should_panic(expected = "every row is back")]
+fn a_long_stay_is_recognised_although_late_rows_have_filled_all_gaps() {
+    let late = (12..=600).step_by(12);
+    assert!(!is_missing_after_resend(600, late), "every row is back");
+}

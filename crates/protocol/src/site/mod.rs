@@ -316,6 +316,11 @@ impl Site {
         self.core.governance.membership()
     }
 
+    /// Whether the other hospitals have removed this one.
+    pub fn is_removed(&self) -> bool {
+        self.core.is_removed()
+    }
+
     /// The verified training plans, once a hub has been heard.
     pub fn plans(&self) -> Option<&TrainingPlans> {
         let signed = self.core.memory.configuration.as_ref()?;

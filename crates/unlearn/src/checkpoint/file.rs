@@ -16,6 +16,7 @@ use tamsin_protocol::Digest;
 use tamsin_store::{Disk, Error, Secret, salvage};
 
 use super::label::Label;
+use crate::training_plan::Ancestry;
 
 const FORMAT: &str = "v3";
 const LENGTH_BYTES: usize = size_of::<u32>();
@@ -95,18 +96,33 @@ pub(crate) fn state_in(file: &[u8]) -> &[u8] {
         .map_or(file, |(_, state)| state)
 }
 
-/// The checkpoint's name and digest, and the file's serial number.
-pub(super) fn parse_file_name(text: &str) -> Option<(Digest, Digest, u64)> {
-    let [FORMAT, name, digest, serial] = text.split('-').collect::<Vec<_>>()[..] else {
-        return None;
-    };
-    Some((
-        name.parse().ok()?,
-        digest.parse().ok()?,
-        serial.parse().ok()?,
-    ))
+/// What the name of a checkpoint's file says.
+pub(super) struct FileName {
+    pub name: Digest,
+    pub digest: Digest,
+    pub serial: u64,
+    /// The root of its chain, and how many rows it has seen. Older files do not say.
+    pub descent: Option<(Digest, u64)>,
 }
 
-pub(super) fn file_name(name: Digest, digest: Digest, serial: u64) -> String {
-    format!("{FORMAT}-{name}-{digest}-{serial}")
+pub(super) fn parse_file_name(text: &str) -> Option<FileName> {
+    let parts = Vec::from_iter(text.split('-'));
+    let [FORMAT, name, digest, serial, ref rest @ ..] = parts[..] else {
+        return None;
+    };
+    Some(FileName {
+        name: name.parse().ok()?,
+        digest: digest.parse().ok()?,
+        serial: serial.parse().ok()?,
+        descent: match rest {
+            [] => None,
+            [origin, rows] => Some((origin.parse().ok()?, rows.parse().ok()?)),
+            _ => return None,
+        },
+    })
+}
+
+pub(super) fn file_name(ancestry: Ancestry, digest: Digest, serial: u64) -> String {
+    let (name, origin, rows) = (ancestry.name, ancestry.origin, ancestry.rows);
+    format!("{FORMAT}-{name}-{digest}-{serial}-{origin}-{rows}")
 }

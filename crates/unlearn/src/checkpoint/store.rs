@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use tamsin_protocol::{Digest, Layout, Pseudonym, ShardHead};
-use tamsin_store::{Disk, Error, Secret};
+use tamsin_store::{Disk, Error, Index, Secret};
 
 use super::file;
 use super::label::{Label, Patients};
@@ -79,6 +79,8 @@ impl Drop for FileHandle {
 #[derive(Default)]
 pub(crate) struct Recovered {
     by_name: BTreeMap<Digest, Arc<FileHandle>>,
+    /// By the root of their chain, their slices and their serial number: their names and rows.
+    by_place: BTreeMap<(Digest, u32, u64), (Digest, u64)>,
     /// The layouts that they were trained under.
     pub layouts: Vec<Layout>,
 }
@@ -91,6 +93,22 @@ impl Recovered {
             label: stored.file.label.clone()?,
             body: Body::Disk(stored),
         })
+    }
+
+    /// The newest checkpoint after this many slices of the chain from `origin`, whatever records it
+    /// was trained on, provided that it saw only patients who are in `index`.
+    pub fn claim_outdated(
+        &mut self,
+        origin: Ancestry,
+        slices: u32,
+        index: &Index,
+    ) -> Option<Checkpoint> {
+        let place = (origin.name, slices, 0)..=(origin.name, slices, u64::MAX);
+        let (_, &(name, rows)) = self.by_place.range(place).next_back()?;
+        let checkpoint = self.claim(origin.outdated(name, slices, rows))?;
+        let is_held = |pseudonym: &Pseudonym| index.entries.contains_key(pseudonym);
+        let is_clean = checkpoint.label.seen.iter().all(is_held);
+        is_clean.then_some(checkpoint)
     }
 }
 
@@ -172,18 +190,22 @@ impl CheckpointStore {
             inventory.admit(&stored.file);
             inventory.new_labels.extend(label.clone());
             let parsed = file::parse_file_name(&file_name);
-            let after = parsed.map_or(0, |(.., serial)| serial.saturating_add(1));
+            let after = parsed.as_ref().map_or(0, |it| it.serial.saturating_add(1));
             inventory.next_serial = inventory.next_serial.max(after);
             drop(inventory);
             // A file with a name of another format is of no use.
-            let Some(((name, digest, _), label)) = parsed.zip(label) else {
+            let Some((parsed, label)) = parsed.zip(label) else {
                 continue;
             };
             // So is a file that a power cut has left with the blocks of another.
-            if digest != label.head.checkpoint {
+            if parsed.digest != label.head.checkpoint {
                 continue;
             }
-            recovered.by_name.insert(name, stored);
+            recovered.by_name.insert(parsed.name, stored);
+            if let Some((origin, rows)) = parsed.descent {
+                let place = (origin, label.head.slices, parsed.serial);
+                recovered.by_place.insert(place, (parsed.name, rows));
+            }
             if !recovered.layouts.contains(&label.layout) {
                 recovered.layouts.push(label.layout);
             }
@@ -243,7 +265,7 @@ impl CheckpointStore {
         } = checkpoint.clone();
         let path = self
             .folder
-            .join(file::file_name(ancestry.name, checkpoint.digest(), serial));
+            .join(file::file_name(ancestry, checkpoint.digest(), serial));
         let bytes = file::encode(&self.secret, &state, &label);
         let stored = self.handle(path, bytes.len() as u64, Some(label.clone()));
         // Either an erasure comes first and nothing is written, or it finds the file in use, and

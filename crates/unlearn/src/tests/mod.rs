@@ -16,6 +16,7 @@ mod mirror;
 mod purge;
 mod records;
 mod replay;
+mod restart;
 mod retirement;
 mod rig;
 mod stepped;

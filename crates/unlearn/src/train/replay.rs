@@ -54,25 +54,33 @@ pub(crate) struct Replay {
 impl Replay {
     pub fn new(resources: Arc<Resources>, plan: TrainingPlan, recovered: &mut Recovered) -> Self {
         let resume = |shard| {
-            let mut ancestry = plan.origin(resources.site, shard);
+            let (origin, index) = (
+                plan.origin(resources.site, shard),
+                resources.store.index.read(),
+            );
+            let mut ancestry = origin;
             let claim = |content: &Content| {
                 ancestry = ancestry.then(content);
                 recovered.claim(ancestry)
             };
-            let slots: Vec<_> = plan
-                .contents(&resources.store.index.read(), shard)
-                .iter()
-                .map_while(claim)
-                .collect();
-            Shard {
+            let mut slots = Vec::from_iter(plan.contents(&index, shard).iter().map_while(claim));
+            // Those that loads have outdated serve until a run overwrites them, as they did before.
+            let current = slots.len() as u32;
+            let later = current + 1..=plan.layout.slices;
+            slots.extend(later.map_while(|it| recovered.claim_outdated(origin, it, &index)));
+            let shard = Shard {
                 slots,
                 ..Shard::default()
-            }
+            };
+            (shard, current)
         };
-        let shards: Vec<Shard> = (0..plan.layout.shards).map(resume).collect();
-        let replay_queue = ReplayQueue::new(plan.layout, |shard| {
+        let (shards, current): (Vec<_>, Vec<_>) = (0..plan.layout.shards).map(resume).unzip();
+        let mut replay_queue = ReplayQueue::new(plan.layout, |shard| {
             shards[shard as usize].slots.len() as u32
         });
+        for (shard, slice) in (0..).zip(current) {
+            replay_queue.change(Placement { shard, slice });
+        }
         Self {
             resources,
             plan,

@@ -96,6 +96,14 @@ fn damaged_files_and_disks_break_no_promise() {
 }
 
 #[test]
+fn a_missing_disk_and_a_full_log_break_no_promise() {
+    keeps_every_promise(
+        "unmount-disk,fill-log",
+        "--hubs 1 --learner ridge --seed 12",
+    );
+}
+
+#[test]
 fn changes_of_model_and_membership_break_no_promise() {
     assert_tested(
         &keeps_every_promise(CHANGES, "--hubs 1 --learner mlp --seed 4"),

@@ -119,10 +119,15 @@ impl Cluster {
     pub fn leave_small_disk(&self, node: &str, disk: SmallDisk) -> Result<()> {
         let backup = self.backup(node)?;
         drop(disk);
-        // As the runbook says for a disk that is gone for good. A node that never ran has no note.
-        _ = fs::remove_file(self.dir().join(node).join("mounts.json"));
+        self.forget_mounts(node);
         self.restore(node, &backup)?;
         Ok(fs::remove_dir_all(backup)?)
+    }
+
+    /// Does what the runbook says for a node that is to do without a mount.
+    pub fn forget_mounts(&self, node: &str) {
+        // A node that never ran with one has no note.
+        _ = fs::remove_file(self.dir().join(node).join("mounts.json"));
     }
 
     /// A copy of this federation as `init` made it, with the same keys, on ports of its own.

@@ -64,6 +64,10 @@ pub enum Fault {
     DamageHub,
     /// A site's disk is full. Skipped without the right to mount one
     FillDisk,
+    /// A site is started without its disk mounted. Skipped without the right to mount one
+    UnmountDisk,
+    /// A site runs with a log that cannot be written
+    FillLog,
     /// Every hub comes back with no data, and the ledger is recovered
     WipeLedger,
     /// Every hub comes back with an older copy of its data, and the ledger is recovered
@@ -155,6 +159,8 @@ impl Operator<'_> {
             Fault::RecomputeWithoutHolder | Fault::RecomputeMidReplay => self.recompute().await,
             Fault::TooFewApprove => self.fall_short().await,
             Fault::FillDisk => self.fill_disk().await,
+            Fault::UnmountDisk => self.unmount_disk().await,
+            Fault::FillLog => self.fill_log().await,
             Fault::WipeLedger => self.lose_ledger(Loss::Everything, None).await,
             Fault::RestoreLedger => {
                 let loss = self.back_up_ledger().await?;

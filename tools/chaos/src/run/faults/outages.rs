@@ -157,4 +157,50 @@ impl Operator<'_> {
         cluster.leave_small_disk(node, disk)?;
         cluster.start(node)
     }
+
+    /// The site must refuse to start, since it would attest erasures that its disk has not seen.
+    pub(super) async fn unmount_disk(&mut self) -> Result<()> {
+        self.until_sound().await?;
+        let (cluster, site) = (self.cluster, self.any_of(&self.clients.members()));
+        let node = &name(site);
+        cluster.kill(node);
+        let (began, disk) = (self.recorder.now(), cluster.small_disk(node)?);
+        self.record_outage(began, vec![site], Disk::Intact);
+        cluster.start(node)?;
+        let Some(disk) = disk else {
+            (self.say)("      skipped: only root may mount the disk that it would unmount");
+            return Ok(());
+        };
+        self.until_sound().await?;
+        cluster.kill(node);
+        let (began, backup) = (self.recorder.now(), cluster.backup(node)?);
+        drop(disk);
+        cluster.wipe(node)?;
+        let patience = tokio::time::sleep(self.settings.patience);
+        let refusal = cluster.try_out(node, patience).await?;
+        anyhow::ensure!(
+            refusal.is_some_and(|said| said.contains("not mounted")),
+            "{node} did not refuse to start without its disk"
+        );
+        cluster.forget_mounts(node);
+        cluster.restore(node, &backup)?;
+        fs::remove_dir_all(backup)?;
+        self.record_outage(began, vec![site], Disk::Intact);
+        cluster.start(node)
+    }
+
+    /// The site must go on taking erasures, each of which it tries to log.
+    pub(super) async fn fill_log(&mut self) -> Result<()> {
+        self.until_sound().await?;
+        let (cluster, site) = (self.cluster, self.any_of(&self.clients.members()));
+        let node = &name(site);
+        cluster.kill(node);
+        self.record_outage(self.recorder.now(), vec![site], Disk::Intact);
+        cluster.start_with_full_log(node)?;
+        self.until_sound().await?;
+        self.erase(site, State::Complete).await?;
+        cluster.kill(node);
+        self.record_outage(self.recorder.now(), vec![site], Disk::Intact);
+        cluster.start(node)
+    }
 }
