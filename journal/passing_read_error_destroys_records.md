@@ -10,7 +10,8 @@ a load of part of the patient is refused, compaction keeps its segment, a purge 
 and a site does not start while it cannot read bytes that the mirror lacks too. A copy of the audit trail that was set aside as damaged is read again at each start.
 
 **Test.** `tests::unreadable` in `crates/unlearn` has one for each of the five. The older test of a block that stays bad now gives the operator's consent where there is no mirror,
-and then demands all that it did before.
+and then demands all that it did before. The simulator's `FailReads` mixes such faults with crashes and failing calls.
+Its seed 48 showed that the scrub did not report a try that had failed for another reason, which it now does.
 
 **Cost.** Availability, at a site with no mirror and a block that stays bad. It refuses to start, its purges can wait, and loads that have part of an affected patient get 503, until
 an operator sends the records again or makes the file `give-up-unreadable`. Before, it gave those records up by itself. No format changed.

@@ -13,9 +13,14 @@ pub struct Scrub {
 
 impl Store {
     /// Reads the next segment's records from the device, and says how many bytes they take. It does
-    /// not take the writer's lock, so no purge waits for it.
+    /// not take the writer's lock, so no purge waits for it. It also tries again the frames that
+    /// were unreadable.
     pub fn scrub(&self, scrub: &mut Scrub) -> Result<u64, Error> {
-        self.retry_unreadable();
+        let retried = self.retry_unreadable();
+        retried.and(self.scrub_next_segment(scrub))
+    }
+
+    fn scrub_next_segment(&self, scrub: &mut Scrub) -> Result<u64, Error> {
         let index = self.index.read();
         let segments = || index.entries.values().map(|entry| entry.extent.segment);
         let next = segments()

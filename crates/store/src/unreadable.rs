@@ -33,33 +33,40 @@ impl Store {
             let index = self.index.read();
             if let Some(&entry) = index.unreadable.get(&pseudonym) {
                 drop(index);
-                return Ok(self.retry(pseudonym, entry));
+                return self.retry(pseudonym, entry);
             } else if index.intact(pseudonym).is_none() {
                 return Ok(Held::Nothing);
             }
         }
     }
 
-    pub(crate) fn retry_unreadable(&self) {
+    /// Tries every unreadable frame, and fails if some try told nothing about its frame.
+    pub(crate) fn retry_unreadable(&self) -> Result<(), Error> {
         let unreadable = self.index.read().unreadable.clone();
+        let mut outcome = Ok(());
         for (pseudonym, entry) in unreadable {
-            self.retry(pseudonym, entry);
+            outcome = outcome.and(self.retry(pseudonym, entry).map(drop));
         }
+        outcome
     }
 
     /// Reads an unreadable frame once more, and notes if it has turned out intact or damaged.
-    fn retry(&self, pseudonym: Pseudonym, entry: Entry) -> Held {
-        let mut held = Held::Nothing;
+    fn retry(&self, pseudonym: Pseudonym, entry: Entry) -> Result<Held, Error> {
+        let mut outcome = Ok(Held::Nothing);
         for file in self.folders.files(entry.extent.segment) {
             match self.read_copy(&file, entry) {
                 Ok(Some(frame)) => {
-                    held = Held::Intact(frame);
+                    outcome = Ok(Held::Intact(frame));
                     break;
                 }
-                Ok(None) if self.ensure_present().is_ok() => {}
-                _ => held = Held::Unreadable(file),
+                Ok(None) => outcome = self.ensure_present().and(outcome),
+                Err(error) if error.is_from_device() => {
+                    outcome = outcome.and(Ok(Held::Unreadable(file)));
+                }
+                Err(error) => outcome = Err(error),
             }
         }
+        let held = outcome?;
         let mut index = self.index.write();
         if index.unreadable.get(&pseudonym) == Some(&entry) {
             match held {
@@ -68,7 +75,7 @@ impl Store {
                 Held::Unreadable(_) => {}
             }
         }
-        held
+        Ok(held)
     }
 
     /// One try at one copy of a frame.
