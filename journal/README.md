@@ -209,3 +209,4 @@ One page for each: how it showed, its cause, the fix and its test, and what the 
 - [A restart threw trained shards away](restart_forgets_trained_shards.md)
 - [`records_missing` stayed true after a full resend](records_missing_never_clears.md)
 - [Suspects: a site's disks](suspects-disks.md)
+- [Suspects among risks, scores and proofs](suspects-risks.md).

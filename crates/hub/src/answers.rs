@@ -127,17 +127,22 @@ impl Question {
     }
 }
 
+/// Of one of the asker's own contributions, or of a removed hospital's, which may be switched off.
 fn manifest(
     state: &State,
     ledger: &dyn Ledger,
-    site: SiteId,
+    asker: SiteId,
     name: Digest,
 ) -> Result<Option<Answer>, crate::Error> {
-    let mut history = state
-        .member(site)
-        .into_iter()
-        .flat_map(|member| member.contributions.iter());
-    let Some((log_index, _)) = history.rfind(|(_, included)| *included == Some(name)) else {
+    let mut makers = state
+        .members()
+        .filter(|(site, member)| *site == asker || member.removed);
+    let found = makers.find_map(|(site, member)| {
+        let mut history = member.contributions.iter();
+        let (log_index, _) = history.rfind(|(_, included)| *included == Some(name))?;
+        Some((site, log_index))
+    });
+    let Some((site, log_index)) = found else {
         return Ok(None);
     };
     let read = |log_index| Ok::<_, crate::Error>(Entry::from_bytes(&ledger.archived(log_index)?)?);

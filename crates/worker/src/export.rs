@@ -14,6 +14,9 @@ const LOG_ODDS_TOLERANCE: f32 = 4e-4;
 /// A sigmoid that is approximated is off by less than this near 0 and 1.
 const ROUNDING: f32 = 1e-6;
 
+/// A risk below this counts as 0. Trees that have seen no septic hour give 1e-15 to every patient.
+const RISK_MIN: f32 = 1e-12;
+
 /// The second half of the probe is the last four hours of each of these many made-up stays.
 const STAYS: u8 = 16;
 const STAY_ROWS: usize = 4;
@@ -104,13 +107,14 @@ impl<'a> Export<'a> {
     pub fn require_telling(&self, outputs: &[f32]) -> Result<(), String> {
         let own_risks = self.own_risks.iter().copied().map(f32::from_le_bytes);
         let is_telling = |&(served, own): &(&f32, f32)| {
-            (1e-30..1.0 - 20.0 * ROUNDING).contains(&own) && (served - own).abs() <= own / 20.0
+            (RISK_MIN..1.0 - 20.0 * ROUNDING).contains(&own) && (served - own).abs() <= own / 20.0
         };
         match outputs.iter().zip(own_risks).filter(is_telling).count() {
             TELLING_ROWS_MIN.. => Ok(()),
             _ => Err(
                 "it gives a risk of 0 or 1 for nearly all of the probe, so its export cannot be \
-                 checked. Is an input that never varied in training divided by its spread?"
+                 checked. Was it trained on no septic hour, or is an input that never varied in \
+                 training divided by its spread?"
                     .into(),
             ),
         }

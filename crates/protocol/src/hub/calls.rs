@@ -96,6 +96,8 @@ impl EntryBuilder<'_> {
                 }
                 // It goes on erasing its patients, so its audit trail must go on showing that.
                 Call::Query(Query::Trail(_)) => true,
+                // The versions that it had a part in must stay traceable.
+                Call::Query(Query::Contribution(_)) => true,
                 other => matches!(
                     other,
                     Call::RestoreRequests(_) | Call::RestoreCopies(_) | Call::Vouch { .. }

@@ -210,7 +210,8 @@ async fn a_removed_hospital_stops_serving_and_its_erasures_wait_for_it() -> Resu
     let (staying, leaving, stays) = (cluster.site(1), cluster.site(2), stays(20));
     load(staying, &stays[..10]).await?;
     load(leaving, &stays[10..]).await?;
-    cluster.settle().await?;
+    let served = staying.version(cluster.settle().await?).await?.sites[1].contribution;
+    let checkpoints = leaving.contribution(served).await?;
 
     tamsin(cluster.dir(), "remove site-1 site-2").fails(1, "--yes");
     tamsin(cluster.dir(), "remove site-1 site-1 --yes").fails(1, "by another");
@@ -222,6 +223,11 @@ async fn a_removed_hospital_stops_serving_and_its_erasures_wait_for_it() -> Resu
     })
     .await?;
     tamsin(cluster.dir(), "remove site-2 site-1 --yes").fails(1, "was removed");
+    // What it once contributed can still be traced, even if it is switched off.
+    for site in [leaving, staying] {
+        let traced = retry(PATIENCE, || site.contribution(served)).await?;
+        assert_eq!(traced, checkpoints);
+    }
 
     cluster.kill("site-2");
     let patients = [stays[10].patient.clone(), stays[0].patient.clone()];

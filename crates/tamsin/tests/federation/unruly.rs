@@ -62,6 +62,9 @@ async fn risks_of_0_and_1_do_not_vouch_for_an_export_but_very_low_ones_do() -> R
     assert!(wrong.contains("its export gives a risk of"), "{wrong}");
     let mute = left_out("always-zero").await?;
     assert!(mute.contains("its export cannot be checked"), "{mute}");
+    // What LightGBM makes of a hospital that has no septic patient.
+    let blind = left_out("none-septic").await?;
+    assert!(blind.contains("no septic hour"), "{blind}");
     assert_eq!(left_out("very-low").await?, "");
     Ok(())
 }

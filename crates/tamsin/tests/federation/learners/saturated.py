@@ -31,7 +31,7 @@ class Saturated(tamsin.Learner):
 
     def terms(self):
         """The bias, and the weight of the input's distance from its usual value."""
-        real = {"standardised": (-3, 1e6), "always-zero": (-200, 0), "very-low": (-20, 0)}
+        real = {"standardised": (-3, 1e6), "always-zero": (-200, 0), "very-low": (-20, 0), "none-septic": (-37.5, 0)}
         return real[FLAW] if self.is_real else (-3, 0)
 
     def predict(self, inputs):
