@@ -210,3 +210,7 @@ One page for each: how it showed, its cause, the fix and its test, and what the 
 - [`records_missing` stayed true after a full resend](records_missing_never_clears.md)
 - [Suspects: a site's disks](suspects-disks.md)
 - [Suspects among risks, scores and proofs](suspects-risks.md).
+- [Hubs that were rolled back in place can serve a fenced patient](rollback_in_place_serves_fenced_patient.md) (open)
+- [A version that only lost entries named cannot be traced](lost_version_cannot_be_traced.md) (open)
+- [Records that are lost together with the ledger are not missed](records_lost_with_the_ledger_are_not_missed.md) (open)
+- [Suspects: hubs in doubt, consent and joining](suspects-hubs-in-doubt.md)

@@ -5,7 +5,7 @@ was `complete` and `not_found`, with a valid certificate.
 
 **Cause.** Only a hub that knew itself for a copy doubted the sites that it had not heard. A snapshot keeps inodes, so the hub did not know. A test demanded this answer.
 
-**Fix.** Every cold start writes `Survey`, and ends it with the list of the members that were not heard. Each holds everyone until it says hello or is removed.
+**Fix.** Every cold start writes `Survey`, and ends it with the list of the members that were not heard. Each holds everyone until it shows a head that the ledger has, vouches for its roster, or is removed.
 The others serve and fence meanwhile. An erasure whose holders were settled before the start does not wait, because no lost entry can have enrolled its patient.
 Since the survey is in the ledger, a hub that takes over in the midst of one begins it again.
 

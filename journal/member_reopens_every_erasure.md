@@ -5,7 +5,7 @@
 **Cause.** The hub took that call from any member at any time.
 
 **Fix.** The call may name erased patients only while the ledger does not know that member's roster: at the founding, after a halt, or after the member has shown a
-head from a lost history. Otherwise it is answered like an enrolment. A site that is refused in this way purges those patients before it serves.
+head from a lost history. A member that a cold start has not heard may name those erased since, which wait for it anyway. Otherwise it is answered like an enrolment. A site that is refused in this way purges those patients before it serves.
 
 **Tests.** `recovery::a_member_whose_roster_is_known_*` in `crates/protocol/tests/leader`. The test of a holder that turns up late relied on the hole; its holder now shows a lost head.
 

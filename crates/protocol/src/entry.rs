@@ -22,7 +22,8 @@ const FORMAT: u8 = 5;
 /// One write to the ledger: all that the leading hub decided since its last.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Entry {
-    /// The hub's wall clock, since 1970. It is shown to people, and no decision depends on it.
+    /// The hub's wall clock, since 1970. It is shown to people, and decides only when
+    /// invitations expire.
     pub time_ms: u64,
     /// What happened, in order.
     pub events: Vec<Event>,

@@ -59,7 +59,9 @@ impl World<'_> {
         if alarmed && !oracle.rolled_back {
             oracle.violation = Some(Violation::FalseAlarm);
         }
-        let impatient = restless && oracle.ledger.is_halted() && dice.one_in(6);
+        let is_awaiting = matches!(process.site.trouble(), Some(Trouble::Awaiting(_)));
+        let is_waiting = oracle.ledger.is_halted() || (is_awaiting && oracle.rolled_back);
+        let impatient = restless && is_waiting && dice.one_in(6);
         if (impatient || (alarmed && dice.one_in(2))) && !process.site.is_recovering() {
             let others = (0..self.sites.len()).filter(|&other| impatient && other != site);
             let without: Vec<usize> = others

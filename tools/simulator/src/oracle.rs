@@ -131,8 +131,6 @@ pub(crate) struct Oracle {
     pub ever: Told,
     /// What clients have been told.
     pub told: Told,
-    /// Erasures that have stopped showing as purged at some time, because a roster was doubted.
-    withheld: Patients,
     /// Requests that were acknowledged, and so must complete.
     pub acknowledged: Patients,
     /// By site: loads that were acknowledged.
@@ -160,6 +158,8 @@ pub(crate) struct Oracle {
     pub rolled_back: bool,
     /// A site that knows of a rollback which the ledger has yet to learn all of. Faults spare it.
     pub witness: Option<usize>,
+    /// Whether the hubs know that they have a copy, and a member has yet to show what it lacks.
+    pub is_unexposed_copy: bool,
     /// Whether the ledger has halted since the last rollback.
     pub heard: bool,
     pub violation: Option<Violation>,
@@ -175,7 +175,6 @@ impl Oracle {
             promised: Told::default(),
             ever: Told::default(),
             told: Told::default(),
-            withheld: Patients::default(),
             acknowledged: Patients::default(),
             confirmed: vec![Patients::default(); scenario.sites],
             accountable: vec![Patients::default(); scenario.sites],
@@ -183,6 +182,7 @@ impl Oracle {
             restored: vec![Patients::default(); scenario.sites],
             forgotten: vec![Default::default(); scenario.sites],
             missed: vec![Default::default(); scenario.sites],
+            is_unexposed_copy: false,
             heard: false,
             removed: vec![false; scenario.sites],
             given_up: vec![false; scenario.sites],
@@ -269,14 +269,7 @@ impl Oracle {
             before.purged - after.purged,
         );
         if !self.rolled_back {
-            // A hub that starts on an empty disk doubts the rosters of the sites that it cannot
-            // hear. `purged_at` is then withheld, and what it said must stay true. It is back as
-            // soon as they are known.
-            self.withheld |= doubted;
-            self.forbid(reopened, Violation::Reopened);
-            if self.ledger.erasures().unknown_rosters().is_empty() {
-                self.forbid(self.promised.purged - after.purged, Violation::Reopened);
-            }
+            self.forbid(reopened | doubted, Violation::Reopened);
         } else {
             self.promised.purged -= doubted;
         }
@@ -361,6 +354,11 @@ impl Oracle {
                 counts.joint_decisions += u64::from(ballot.approvals.len() > 1);
                 if let Change::Remove(site) = &ballot.proposal.change {
                     self.removed[index(site)] = true;
+                    // The voters were told, and answer for it if the hubs did lose entries.
+                    if self.rolled_back && self.ledger.erasures().is_unheard(*site) {
+                        let (forgotten, site) = (&mut self.forgotten, index(site));
+                        forgotten[site] = forgotten[site].map(|it| it | self.enrolled[site]);
+                    }
                 }
             }
             Event::Excuse { .. } => counts.excuses += 1,
@@ -432,11 +430,8 @@ impl Oracle {
         statuses: impl Iterator<Item = &'a ErasureStatus> + Clone,
         mut before: Told,
     ) {
-        let answer = Told::of(statuses.clone());
-        let doubting = (statuses.filter(|it| !it.unknown.is_empty())).map(|it| it.pseudonym);
+        let answer = Told::of(statuses);
         before.keep(pseudonyms.iter().copied().collect());
-        // Only an open erasure that names whom it has yet to hear may have lost its `purged_at`.
-        before.purged -= self.withheld & doubting.collect();
         self.forbid(answer.beyond(self.ever), Violation::WrongStatus);
         // A recovered request takes its steps again.
         if !self.rolled_back {

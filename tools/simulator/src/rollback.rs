@@ -5,12 +5,17 @@
 
 use tamsin_protocol::governance::Record;
 use tamsin_protocol::site::Disk as _;
-use tamsin_protocol::{Millis, RosterStatus, SiteId};
+use tamsin_protocol::{Millis, RosterStatus, SignedHead, SiteId, State};
 
 use crate::Patients;
 use crate::env::{Env, Node};
 use crate::oracle::site_id;
 use crate::world::World;
+
+/// Whether a head shows a loss of which the ledger does not know.
+fn is_news(ledger: &State, signed: &SignedHead) -> bool {
+    !ledger.contains(&signed.head) && signed.head.epoch >= ledger.epoch()
+}
 
 impl World<'_> {
     pub(crate) fn swap_disk(&mut self, site: usize, until: Millis) {
@@ -34,9 +39,9 @@ impl World<'_> {
 
     /// Nobody can notice a rollback while all who know better are out of reach. So if a site that
     /// has saved a later head is healthy, it is kept so until the ledger halts, and every promise
-    /// must hold throughout. If none is, the ledger's own promises must, and the rest once it is
-    /// recovered. Even then nothing may complete early, unless the disks went back in place, so
-    /// that no hub can tell.
+    /// must hold throughout. So must they if the hubs know their disks for copies, whoever is down.
+    /// Only if the disks went back in place, with no such witness, may sites serve from the old
+    /// state. Even then nothing may complete early.
     pub(crate) fn roll_back_ledger(&mut self, until: Millis) {
         let length = self.ledger.entries().len();
         let length = length - self.env.dice.span(length as u64) as usize;
@@ -64,14 +69,10 @@ impl World<'_> {
                 forgotten[claim] |= missed[claim] & made;
             }
         }
-        if witness.is_none() {
+        // An empty ledger is taken for a first start.
+        oracle.is_unexposed_copy = witness.is_none() && !in_place && length > 0;
+        if witness.is_none() && !oracle.is_unexposed_copy {
             oracle.promised = oracle.in_ledger();
-            for site in (0..self.sites.len())
-                .filter(|&site| in_place && oracle.ledger.knows_roster(site_id(site)))
-            {
-                oracle.forgotten[site] =
-                    oracle.forgotten[site].map(|it| it | oracle.enrolled[site]);
-            }
         }
         self.release_lost_promises();
         (0..self.sites.len()).for_each(|site| self.release_lost_records(site));
@@ -119,10 +120,7 @@ impl World<'_> {
             self.disks[site].recovery_log.memory.head,
             process.and_then(|process| process.site.head()),
         ];
-        let is_news = |head: &tamsin_protocol::SignedHead| {
-            !ledger.contains(&head.head) && head.head.epoch >= ledger.epoch()
-        };
-        heads.iter().all(|head| head.as_ref().is_some_and(is_news))
+        (heads.iter()).all(|head| head.is_some_and(|head| is_news(ledger, &head)))
             && ledger.belongs(site_id(site))
             && !self.env.oracle.removed[site]
             && self.env.machine(Node::Site(site)).paused_until <= *now
@@ -135,6 +133,17 @@ impl World<'_> {
     /// halt wait for a removed hospital.
     pub(crate) fn release_lost_promises(&mut self) {
         let oracle = &mut self.env.oracle;
+        if oracle.is_unexposed_copy {
+            let ledger = &oracle.ledger;
+            let is_exposable = self.disks.iter().enumerate().any(|(site, disk)| {
+                let head = disk.recovery_log.memory.head;
+                ledger.belongs(site_id(site)) && head.is_some_and(|head| is_news(ledger, &head))
+            });
+            oracle.is_unexposed_copy = is_exposable && !oracle.heard;
+            if !is_exposable && !oracle.heard {
+                oracle.promised = oracle.in_ledger();
+            }
+        }
         let (ledger, mut remembered) = (&oracle.ledger, oracle.in_ledger().accepted);
         let mut at_hand = remembered;
         let (promised, kept) = (oracle.promised, oracle.in_ledger());
@@ -142,7 +151,7 @@ impl World<'_> {
             promised.purged - kept.purged,
             promised.complete - kept.complete,
         ];
-        let recovering = oracle.witness.is_some() || ledger.is_halted();
+        let recovering = oracle.witness.is_some() || oracle.is_unexposed_copy || ledger.is_halted();
         let is_known = |id: SiteId| {
             let mut members = (0..self.disks.len()).filter(|&site| ledger.belongs(site_id(site)));
             let admits = |site: usize| {
@@ -153,17 +162,14 @@ impl World<'_> {
                     .count();
                 usize::from(id.0) <= self.env.scenario.founders + admissions
             };
-            ledger.member(id).is_some()
-                || members.any(|site| {
-                    admits(site)
-                        && (oracle.witness == Some(site) || !ledger.knows_roster(site_id(site)))
-                })
+            ledger.member(id).is_some() || members.any(admits)
         };
         for (site, disk) in self.disks.iter().enumerate() {
             let id = site_id(site);
             let left_out = oracle.given_up[site] && !ledger.awaited().any(|awaited| awaited == id);
             remembered |= disk.recovery_log.requested();
-            let is_away = oracle.removed[site] || (left_out && oracle.witness.is_none());
+            let is_away = oracle.removed[site]
+                || (left_out && oracle.witness.is_none() && !oracle.is_unexposed_copy);
             if recovering && is_known(id) && !is_away {
                 at_hand |= disk.recovery_log.requested();
             }

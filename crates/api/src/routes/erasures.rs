@@ -123,10 +123,30 @@ pub fn receipt(status: &ErasureStatus) -> Receipt {
 )]
 pub async fn erasure(State(app): State<App>, Named(id): Named<Pseudonym>) -> Result<Json<Erasure>> {
     let status = app.site.lookup(vec![id]).await?.pop().flatten();
+    if status.is_none() {
+        require_every_member_heard(&app).await?;
+    }
     Ok(Json(shown(
         &app.office,
         &status.ok_or(Refusal::Unknown("erasure"))?,
     )))
+}
+
+/// Call this before saying that no erasure has an id. If the hubs' disks went back, a hospital that
+/// has not been heard since they started may have acknowledged it.
+pub async fn require_every_member_heard(app: &App) -> Result<()> {
+    let sites = match app.site.ask(Query::Network).await? {
+        Answer::Network(network) => network.sites,
+        other => return Err(other.into()),
+    };
+    let Some(unheard) = sites.iter().find(|it| it.unheard && !it.removed) else {
+        return Ok(());
+    };
+    let reason = format!(
+        "the ledger has no such erasure, but cannot be sure of that until it has heard from {}",
+        unheard.site
+    );
+    Err(tamsin_site::Error::unavailable(reason).into())
 }
 
 /// Follow many erasures
@@ -140,11 +160,12 @@ pub async fn lookup(
 ) -> Result<Response> {
     limit_ids(ids.len())?;
     let pseudonyms: Vec<Option<Pseudonym>> = ids.iter().map(|id| id.parse().ok()).collect();
-    let mut found = app
-        .site
-        .lookup(pseudonyms.iter().flatten().copied().collect())
-        .await?
-        .into_iter();
+    let named = pseudonyms.iter().flatten().copied().collect();
+    let found = app.site.lookup(named).await?;
+    if found.contains(&None) {
+        require_every_member_heard(&app).await?;
+    }
+    let mut found = found.into_iter();
     let erasures = move || {
         let statuses = pseudonyms
             .iter()

@@ -74,7 +74,11 @@ async fn issue(
     id: Pseudonym,
     write: impl FnOnce(&Signed<Certificate>, &Explanation) -> String + Send + 'static,
 ) -> Result<String> {
-    let evidence = app.site.proof(Wanted::Certificate(id)).await?;
+    let evidence = app.site.proof(Wanted::Certificate(id)).await;
+    if let Err(tamsin_site::Error::NotFound) = evidence {
+        super::erasures::require_every_member_heard(&app).await?;
+    }
+    let evidence = evidence?;
     let site = app.site.clone();
     let work = move || {
         site.certify(id, evidence)

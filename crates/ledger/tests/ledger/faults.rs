@@ -197,6 +197,33 @@ async fn a_rollback_under_a_running_hub_is_reported() {
 }
 
 #[tokio::test]
+async fn an_etcd_that_went_back_or_was_lost_while_the_hubs_were_stopped_gets_a_mark() {
+    let mark = || bytes::Bytes::from_static(b"mark");
+    let (mut hubs, mut log) = (Hubs::with_external(1).await, Vec::new());
+    grow(&hubs, 0, &mut log, "kept", 5).await;
+    hubs.stop_external();
+    back_up(&hubs.external_folder());
+    hubs.start_external();
+    grow(&hubs, 0, &mut log.clone(), "lost", 5).await;
+    hubs.dialect = Some(tamsin_ledger::Dialect {
+        mark,
+        epoch_begun_by: |_| None,
+    });
+    for is_emptied in [false, true] {
+        hubs.stop(0).await;
+        hubs.stop_external();
+        match is_emptied {
+            false => restore(&hubs.external_folder()),
+            true => fs::remove_dir_all(hubs.external_folder()).unwrap(),
+        }
+        hubs.start_external();
+        hubs.start(0).await;
+        log.push(mark());
+        hubs.expect(0, &log).await;
+    }
+}
+
+#[tokio::test]
 async fn a_damaged_entry_is_fetched_again() {
     let (hubs, mut log) = (Hubs::with_external(3).await, Vec::new());
     grow(&hubs, 0, &mut log, "entry", 20).await;

@@ -115,6 +115,16 @@ fn an_invitation_ends_with_its_time_or_its_issuer() {
 }
 
 #[test]
+fn an_invitation_stays_expired_when_the_clock_is_set_back() {
+    let (mut state, ticket) = invited();
+    state.apply(&Entry {
+        time_ms: EXPIRES_MS,
+        events: vec![Event::Lead { hub: 1, run: 0 }],
+    });
+    assert_eq!(judge(&state, &ticket, 2, 0), Err(Denial::Expired));
+}
+
+#[test]
 fn a_second_ticket_cannot_change_whose_ids_an_admitted_key_has() {
     let (mut state, first) = invited();
     let admission = judge(&state, &first, 2, 0).unwrap();

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use itertools::Itertools;
+
 use super::entry_builder::{DeferredReply, EntryBuilder, Outcome, over_quota};
 use super::quota::{Priority, Quotas};
 use crate::{
@@ -53,8 +55,9 @@ impl EntryBuilder<'_> {
                 commitment,
             } => {
                 // Or any member could open every erasure again, by claiming to hold its patient.
-                let is_known = self.state.knows_roster(site);
-                (self.refuse_the_erased(if is_known { &pseudonyms } else { &[] })).and_then(|()| {
+                let is_settled = |&id: &Pseudonym| !self.state.erasures().may_turn_up(site, id);
+                let settled = pseudonyms.iter().copied().filter(is_settled).collect_vec();
+                (self.refuse_the_erased(&settled)).and_then(|()| {
                     self.enrol(quotas, site, pseudonyms, commitment, Priority::Vital)
                 })
             }

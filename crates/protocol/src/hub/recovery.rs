@@ -17,7 +17,7 @@ pub(super) struct RollbackEvidence {
     lost_epoch: Option<u32>,
     configurations: VecDeque<Arc<SignedConfiguration>>,
     doubted: BTreeSet<SiteId>,
-    /// Sites that have said hello. For one that a survey missed, that may end the doubt.
+    /// Sites that have shown a head. For one that a survey missed, that may end the doubt.
     heard: BTreeSet<SiteId>,
     /// No lease was granted after this, if the ledger is halted.
     halted_at: Millis,
@@ -60,7 +60,8 @@ impl RollbackEvidence {
         let counts = |&site: &SiteId| state.belongs(site) || state.erasures().is_unheard(site);
         self.doubted
             .extend(site.filter(|site| head.is_some() && counts(site)));
-        self.heard.extend(site);
+        // A site that remembers nothing shows nothing. It must vouch for what is on its disks.
+        self.heard.extend(site.filter(|_| hello.head.is_some()));
     }
 
     /// The next events that the evidence calls for. They change the rules, so they need an entry of

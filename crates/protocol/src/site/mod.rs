@@ -376,6 +376,10 @@ impl Core {
     /// Begins the kind of session that a welcome calls for.
     fn begin(&mut self, welcome: Welcome, disk: &dyn Disk) -> Verdict<Link> {
         let history = History::open(self, &welcome)?;
+        if !welcome.vouched && (welcome.halted || !history.is_consistent()) {
+            // Another history may take them back.
+            self.erased_strays.clear();
+        }
         let on_disk = disk.holdings();
         let listed: BTreeSet<Pseudonym> = welcome
             .roster
@@ -388,8 +392,8 @@ impl Core {
             .chain(&self.memory.roster)
             .copied()
             .collect();
-        let (erased, strays): (Vec<Pseudonym>, Vec<_>) = (known.difference(&listed))
-            .partition(|stray| welcome.vouched && self.erased_strays.contains(stray));
+        let (erased, strays): (Vec<Pseudonym>, Vec<_>) =
+            (known.difference(&listed)).partition(|stray| self.erased_strays.contains(stray));
         let (site, secret) = (self.settings.incarnation.site, self.settings.secret);
         let (holdings, mut catch_up) =
             Holdings::reconcile(site, secret, &welcome.roster, on_disk, &self.memory.losses);

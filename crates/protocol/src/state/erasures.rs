@@ -418,6 +418,14 @@ impl Erasures {
         newest.into_iter().flat_map(|index| self.unknown_at(index))
     }
 
+    /// Whether `site` may hold `pseudonym` though its roster lacks it.
+    pub(crate) fn may_turn_up(&self, site: SiteId, pseudonym: Pseudonym) -> bool {
+        let index = self.indexes.get(pseudonym);
+        let index = index.map_or(self.all.len(), |index| index as usize);
+        self.unknown_rosters.contains(&site)
+            && self.unheard.get(&site).is_none_or(|&first| first <= index)
+    }
+
     /// Whether the roster of `site` is unknown only because a survey has not heard it.
     pub fn is_unheard(&self, site: SiteId) -> bool {
         self.unheard.contains_key(&site)

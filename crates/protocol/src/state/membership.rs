@@ -38,6 +38,14 @@ impl State {
         })
     }
 
+    /// An invitation that has expired by any hub's clock stays so, whatever clocks show later.
+    pub(super) fn expire_invitations(&mut self, wall_ms: u64) {
+        let invitations = self.invitations.values_mut();
+        for invited in invitations.filter(|invited| invited.expires_ms <= wall_ms) {
+            invited.expires_ms = 0;
+        }
+    }
+
     /// Takes in a record, and returns whether it was sound and new.
     pub(super) fn record(&mut self, record: &Record) -> bool {
         let is_added = self.governance.add(record).is_ok();

@@ -152,6 +152,7 @@ impl State {
             }
             self.apply_event(log_index, event);
         }
+        self.expire_invitations(entry.time_ms);
         let facts = entry.facts();
         let fact_tree: Tree = facts.iter().map(Fact::leaf).collect();
         let header = Header {

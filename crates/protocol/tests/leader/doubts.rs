@@ -66,7 +66,8 @@ fn a_first_start_is_no_copy() {
 
 #[test]
 fn after_any_cold_start_a_site_that_is_not_heard_holds_everyone_until_it_is() {
-    let mut script = started_without_a_site(&Script::founded(3).entries, false);
+    let before = Script::founded(3);
+    let mut script = started_without_a_site(&before.entries, false);
     script.erase();
     script.pass(10 * LEASE_MS, &[HOLDER, BYSTANDER]);
     let status = script.hub.state().status(PATIENT).unwrap();
@@ -74,8 +75,28 @@ fn after_any_cold_start_a_site_that_is_not_heard_holds_everyone_until_it_is() {
         (status.stage, status.purged_ms, status.waiting_for),
         (Stage::Fenced, None, vec![SiteId(ABSENT)])
     );
-    script.hello(ABSENT, 0, None);
+    script.hello(ABSENT, 0, Some(before.head(99)));
     assert_eq!(script.stage(), Stage::Complete);
+}
+
+/// Its mirror may have records that the lost entries enrolled.
+#[test]
+fn a_site_that_was_not_heard_and_has_lost_its_memory_must_say_whom_it_holds() {
+    let (mut before, earlier) = (Script::founded(3), Pseudonym([8; 16]));
+    before.call(BYSTANDER, Call::erase([earlier]));
+    let mut script = started_without_a_site(&before.entries, false);
+    script.erase();
+    script.hello(ABSENT, 0, None);
+    assert_eq!(script.stage(), Stage::Fenced);
+    let refusal = Reply::Erased(vec![earlier]);
+    assert_eq!(script.restore(ABSENT, earlier), Some(refusal));
+    assert_eq!(script.restore(ABSENT, PATIENT), Some(Reply::Done));
+    vouch(&mut script, ABSENT, &[]);
+    let status = script.hub.state().status(PATIENT).unwrap();
+    assert_eq!(
+        (status.waiting_for, status.unknown),
+        (vec![SiteId(ABSENT)], vec![])
+    );
 }
 
 #[test]
@@ -140,4 +161,49 @@ fn a_hub_that_saw_heartbeats_while_it_replayed_finishes_the_survey_of_the_last_l
     assert!(script.hub.is_leading());
     script.hello(HOLDER, 0, None);
     assert!(!is_welcomed(&script, HOLDER));
+}
+
+#[test]
+#[should_panic(expected = "a site is leased a version that saw a fenced patient")]
+fn a_hub_that_was_rolled_back_in_place_serves_no_fenced_patient() {
+    let mut lost = Script::new();
+    let snapshot = lost.entries.clone();
+    lost.hub.disconnect(HOLDER.into());
+    lost.erase();
+    lost.pass(2 * LEASE_MS, &[BYSTANDER]);
+    assert_eq!(lost.stage(), Stage::Fenced);
+
+    let mut script = Script::started(2, &snapshot, false);
+    script.hello(HOLDER, 0, None);
+    script.pass(LEASE_MS + 500, &[]);
+    script.offer(HOLDER, 0, "with the patient");
+    script.pass(2 * LEASE_MS, &[HOLDER]);
+    let is_leased = (script.said.iter()).any(|(_, said)| matches!(said, ToSite::Grant { .. }));
+    assert!(
+        !(is_leased && script.is_included(HOLDER)),
+        "a site is leased a version that saw a fenced patient"
+    );
+}
+
+#[test]
+#[should_panic(expected = "a version that was served cannot be traced")]
+fn a_version_that_only_lost_entries_named_can_be_traced() {
+    let lost = Script::new();
+    let served = lost.said.iter().rev().find_map(|(_, said)| match said {
+        ToSite::Version { version, .. } => Some(version.name),
+        _ => None,
+    });
+    let mut script = Script::started(2, &[], false);
+    for site in [HOLDER, BYSTANDER] {
+        script.show(lost.memory(site));
+    }
+    for site in [HOLDER, BYSTANDER] {
+        vouch(&mut script, site, &[]);
+    }
+    script.pass(LEASE_MS, &[]);
+    assert!(!script.hub.state().is_halted());
+    assert!(
+        script.hub.state().version(served.unwrap()).is_some(),
+        "a version that was served cannot be traced"
+    );
 }

@@ -97,6 +97,7 @@ async fn a_hub_rolled_back_in_place_completes_nothing_while_the_site_that_knows_
         .into_iter()
         .try_for_each(|node| region.start(node))?;
     load(region.site(2), std::slice::from_ref(&stay)).await?;
+    let lost = erase(region.site(2), &[region.population.arrival(1).1.patient]).await?;
     region.kill_all();
 
     region.roll_back("hub-1", &backup)?;
@@ -104,7 +105,17 @@ async fn a_hub_rolled_back_in_place_completes_nothing_while_the_site_that_knows_
         .into_iter()
         .try_for_each(|node| region.start(node))?;
     let ids = erase(region.site(1), &[stay.patient]).await?;
-    waits_for(region.site(1), ids[0], "site-2").await
+    waits_for(region.site(1), ids[0], "site-2").await?;
+    // Nor does it deny a request that the absent site may have acknowledged.
+    let refusals = [
+        region.site(1).erasure(lost[0]).await.err(),
+        region.site(1).lookup(&lost).await.err(),
+        region.site(1).certificate(lost[0]).await.err(),
+    ];
+    for refusal in refusals {
+        assert_eq!(refusal.and_then(|it| it.status()), Some(503));
+    }
+    Ok(())
 }
 
 /// Waits until `site` names `absent` as what the hubs wait for. It must not serve before.
@@ -142,6 +153,22 @@ async fn a_restored_hub_answers_nothing_while_the_only_site_that_knows_better_is
     region.start("site-2")?;
     tamsin(region.dir(), "recover .").succeeds();
     complete(region.site(1), &ids).await.map(drop)
+}
+
+#[tokio::test]
+async fn the_command_that_a_restored_hub_advises_ends_its_wait() -> Result<()> {
+    let region = Region::launch(Spec::new(2)).await?;
+    region.kill_all();
+    region.restore("hub-1", &region.backup("hub-1")?)?;
+    region.start("hub-1")?;
+    region.start("site-1")?;
+    hubs_wait_for(region.site(1), "site-2").await?;
+    tamsin(region.dir(), "recover site-1 --without site-2").succeeds();
+    region.answers(region.site(1)).await?;
+
+    // It saw nothing that was lost, so it needs no operator.
+    region.start("site-2")?;
+    region.forget(&region.held_by(&[2])[..1]).await
 }
 
 #[tokio::test]
@@ -310,5 +337,43 @@ async fn a_request_outlives_the_ledger_and_the_site_that_took_it_at_a_site_that_
     tamsin(region.dir(), "recover .").succeeds();
     complete(region.site(3), &ids).await?;
     assert_eq!(region.site(2).placements(patients).await?, [[]]);
+    Ok(())
+}
+
+async fn lose_the_ledger_and_the_second_site(region: &Region) -> Result<()> {
+    region.kill("site-2");
+    region.wipe("site-2")?;
+    lose_the_ledger(region)?;
+    region.start("site-2")?;
+    tamsin(region.dir(), "recover .").succeeds();
+    Ok(())
+}
+
+#[tokio::test]
+#[should_panic(expected = "the site does not say that it lacks records")]
+async fn a_site_that_lost_its_disk_together_with_the_ledger_says_so() {
+    let says_so = async || -> Result<bool> {
+        let region = Region::launch(Spec::new(2)).await?;
+        lose_the_ledger_and_the_second_site(&region).await?;
+        region.answers(region.site(2)).await?;
+        Ok(region.site(2).status().await?.records_missing)
+    };
+    assert!(
+        says_so().await.unwrap(),
+        "the site does not say that it lacks records"
+    );
+}
+
+#[tokio::test]
+async fn an_outcome_outlives_the_ledger_and_the_only_site_that_held_and_asked() -> Result<()> {
+    let region = Region::launch(Spec::new(2)).await?;
+    let ids = erase(region.site(2), &region.held_by(&[2])[..1]).await?;
+    let before = complete(region.site(2), &ids).await?;
+    // The first site has had its copies by the time that it has erased a patient of its own.
+    region.forget(&region.held_by(&[1])[..1]).await?;
+    region.settle().await?;
+    lose_the_ledger_and_the_second_site(&region).await?;
+    let after = complete(region.site(1), &ids).await?;
+    assert_eq!(after[0].outcome, before[0].outcome);
     Ok(())
 }

@@ -120,6 +120,15 @@ fn recoveries_break_no_promise() {
 }
 
 #[test]
+fn losses_that_the_hubs_or_the_sites_cannot_see_break_no_promise() {
+    let faults = "roll-back-ledger,restore-ledger-unseen";
+    assert_tested(
+        &keeps_every_promise(faults, "--hubs 1 --learner ridge --seed 12"),
+        "never-early",
+    );
+}
+
+#[test]
 fn the_model_and_the_membership_survive_a_recovery() {
     let verdict = keeps_every_promise(CHANGES_THEN_RECOVERIES, "--hubs 1 --learner ridge --seed 6");
     assert_tested(&verdict, "in-force");

@@ -76,6 +76,10 @@ pub enum Fault {
     RecoverWithoutSite,
     /// Either of those, and nodes are killed in the midst of the recovery
     CrashDuringRecovery,
+    /// Every hub's disk is rolled back in place, and the ledger is recovered without a site
+    RollBackLedger,
+    /// Every hub comes back with an older copy while the only site that knows better is down
+    RestoreLedgerUnseen,
     /// A new hospital joins
     Join,
     /// A hospital is removed, and keeps running
@@ -166,7 +170,15 @@ impl Operator<'_> {
                 let loss = self.back_up_ledger().await?;
                 self.lose_ledger(loss, None).await
             }
-            Fault::RecoverWithoutSite => self.recover_without_site().await,
+            Fault::RecoverWithoutSite => {
+                let loss = self.any_loss().await?;
+                self.recover_without_site(loss).await
+            }
+            Fault::RollBackLedger => {
+                let loss = self.back_up_ledger().await?;
+                self.recover_without_site(loss).await
+            }
+            Fault::RestoreLedgerUnseen => self.restore_ledger_unseen().await,
             Fault::CrashDuringRecovery => {
                 let loss = self.any_loss().await?;
                 self.lose_ledger(loss, None).await

@@ -64,8 +64,7 @@ impl Operator<'_> {
         self.lose_ledger(loss, None).await
     }
 
-    pub(super) async fn recover_without_site(&mut self) -> Result<()> {
-        let loss = self.any_loss().await?;
+    pub(super) async fn recover_without_site(&mut self, loss: Loss) -> Result<()> {
         let members = self.clients.members();
         let absent = (members.len() > 1).then(|| self.any_of(&members[1..]));
         self.lose_ledger(loss, absent).await
@@ -89,19 +88,7 @@ impl Operator<'_> {
             .chain(&hubs)
             .for_each(|node| cluster.kill(node));
         let began = self.recorder.now();
-        let backup = match loss {
-            Loss::Everything => hubs
-                .iter()
-                .try_for_each(|hub| cluster.wipe(hub))
-                .map(|()| Span(0, 0))?,
-            Loss::Since(span, backups) => {
-                for (hub, backup) in hubs.iter().zip(backups) {
-                    cluster.restore(hub, &backup)?;
-                    fs::remove_dir_all(backup)?;
-                }
-                span
-            }
-        };
+        let backup = self.replace_hubs_disks(loss)?;
         self.linger(0.05, 1.5).await;
         let without = absent.map(|site| (site, Span(NEVER, NEVER)));
         let mut rollback = Rollback {
@@ -110,7 +97,10 @@ impl Operator<'_> {
             recovered: NEVER,
             without,
         };
-        let outcome = self.recover(&mut rollback).await;
+        let outcome = match hubs.iter().try_for_each(|hub| cluster.start(hub)) {
+            Ok(()) => self.recover(&mut rollback).await,
+            failure => failure,
+        };
         let ended = rollback
             .without
             .map_or(rollback.recovered, |(_, back)| back.0)
@@ -122,37 +112,90 @@ impl Operator<'_> {
             down,
             disk: Disk::Intact,
         }));
-        self.recorder.write(&Event::Rollback(rollback));
+        self.record_rollback(rollback);
+        outcome
+    }
 
+    /// Returns when the backups were taken.
+    fn replace_hubs_disks(&self, loss: Loss) -> Result<Span> {
+        let (cluster, hubs) = (self.cluster, self.hubs());
+        let Loss::Since(span, backups) = loss else {
+            hubs.iter().try_for_each(|hub| cluster.wipe(hub))?;
+            return Ok(Span(0, 0));
+        };
+        for (hub, backup) in hubs.iter().zip(backups) {
+            match self.fault {
+                Fault::RollBackLedger => cluster.roll_back(hub, &backup)?,
+                _ => cluster.restore(hub, &backup)?,
+            }
+            fs::remove_dir_all(backup)?;
+        }
+        Ok(span)
+    }
+
+    /// Only the operator's own site sees the entries that are lost, and it is the last to come back.
+    /// No operator leaves it out, so the judge excuses nothing meanwhile.
+    pub(super) async fn restore_ledger_unseen(&mut self) -> Result<()> {
+        let (cluster, hubs) = (self.cluster, self.hubs());
+        self.until_sound().await?;
+        final_checks::trace(self.clients).await;
+        let others = self.clients.members().split_off(1);
+        let Some(&holder) = others.first() else {
+            return Ok(());
+        };
+        others.iter().for_each(|&site| cluster.kill(&name(site)));
+        let others_down_at = self.recorder.now();
+        let loss = self.back_up_ledger().await?;
+        self.erase(holder, State::Fenced).await?;
+
+        cluster.kill(&name(HOME));
+        hubs.iter().for_each(|hub| cluster.kill(hub));
+        let home_down_at = self.recorder.now();
+        let mut rollback = Rollback {
+            backup: self.replace_hubs_disks(loss)?,
+            at: self.recorder.now(),
+            recovered: NEVER,
+            without: None,
+        };
+        self.record_outage(others_down_at, others.clone(), Disk::Intact);
+        let outcome = async {
+            hubs.iter().try_for_each(|hub| cluster.start(hub))?;
+            (others.iter()).try_for_each(|&site| cluster.start(&name(site)))?;
+            // A removed hospital that keeps running may show the loss first.
+            self.until_asked_to_recover(holder).await?;
+            self.linger(1.0, 2.0).await;
+            self.record_outage(home_down_at, vec![HOME], Disk::Intact);
+            cluster.start(&name(HOME))?;
+            self.recover(&mut rollback).await
+        };
+        let outcome = outcome.await;
+        self.record_rollback(rollback);
+        outcome
+    }
+
+    fn record_rollback(&self, rollback: Rollback) {
+        self.recorder.write(&Event::Rollback(rollback));
         let memory = &mut *lock(&self.clients.memory);
         memory.returned.extend(memory.left_out.take());
         memory
             .open
             .extend(memory.erased.iter().map(|erased| erased.id));
-        outcome
     }
 
-    /// Starts the hubs, and fills in the rollback's times as the recovery goes.
+    async fn until_asked_to_recover(&self, site: Site) -> Result<()> {
+        let what = format!("site-{site} to ask for `tamsin recover`");
+        eventually(what, self.settings.patience, || async {
+            let status = self.recorder.site(site).status().await?;
+            let trouble = status.trouble.as_deref().unwrap_or_default();
+            ensure!(trouble.contains("tamsin recover"), "{status:?}");
+            Ok(())
+        })
+        .await
+    }
+
+    /// Fills in the rollback's times as the recovery goes.
     async fn recover(&mut self, rollback: &mut Rollback) -> Result<()> {
-        self.hubs()
-            .iter()
-            .try_for_each(|hub| self.cluster.start(hub))?;
-        eventually(
-            "site-1 to ask for `tamsin recover`",
-            self.settings.patience,
-            || async {
-                let status = self.recorder.site(HOME).status().await?;
-                ensure!(
-                    status
-                        .trouble
-                        .as_ref()
-                        .is_some_and(|trouble| trouble.contains("tamsin recover")),
-                    "{status:?}"
-                );
-                Ok(())
-            },
-        )
-        .await?;
+        self.until_asked_to_recover(HOME).await?;
         self.linger(0.05, 1.0).await;
         if self.fault == Fault::CrashDuringRecovery {
             self.recover_in_part_and_crash().await?;
