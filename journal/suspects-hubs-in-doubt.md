@@ -18,5 +18,7 @@
 - With no healthy witness it let go of all promises about the lost entries. If the hubs know that they are copies, it now keeps them while any member's disk can show the loss.
 - It forgot a newcomer unless the witness, or a site already in doubt, knew of it. Now any member's disk counts.
 - It let `purged_at` go away with no rollback at all. It no longer does.
+- Without the excuses, seeds 7,310,000 to 7,359,999 pass. But ordinary seeds seldom enter the window: with either wait taken out, 1,500 of them still passed. So
+  `rollbacks_whose_witnesses_stay_down_*` aims at it. It catches each of those two faults within 90 seeds, and 7,200 further seeds of it passed.
 - `roll-back-hub` used to leave a disk that looked like a copy. It is now a true rollback in place. `roll-back-ledger` does that to every hub and recovers without a site, and
   `restore-ledger-unseen` restores every hub while the only site that saw the lost entries is down.

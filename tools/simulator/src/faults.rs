@@ -47,6 +47,9 @@ pub enum Fault {
     JumpWallClock,
     /// A minority of hubs dies, the leader among them, and etcd holds an election.
     LoseMinority,
+    /// The ledger goes back to what one site last saw, and those that know better stay down for
+    /// longer than the hubs listen.
+    RollBackUnseen,
 }
 
 impl Fault {
@@ -139,6 +142,7 @@ impl World<'_> {
             Fault::FailReads => self.fail_reads(site, until),
             Fault::Reshard => self.reshard(site),
             Fault::RollBackLedger => self.roll_back_ledger(until),
+            Fault::RollBackUnseen => return self.roll_back_unseen(until),
             Fault::JumpWallClock => {
                 let offset_ms = self.env.dice.within(0..=1 << 40);
                 self.env.oracle.persons.clock_went_back |= offset_ms < self.env.wall_offset_ms;

@@ -45,6 +45,29 @@ impl World<'_> {
     pub(crate) fn roll_back_ledger(&mut self, until: Millis) {
         let length = self.ledger.entries().len();
         let length = length - self.env.dice.span(length as u64) as usize;
+        self.roll_back_to(length, until);
+    }
+
+    /// Returns how long those who know better stay down.
+    pub(crate) fn roll_back_unseen(&mut self, until: Millis) -> Millis {
+        let seen = |site: usize| {
+            let head = match &self.sites[site] {
+                Some(process) => process.site.head(),
+                None => self.disks[site].recovery_log.memory.head,
+            };
+            head.map_or(0, |signed| signed.head.size as usize)
+        };
+        let seen: Vec<usize> = (0..self.admitted).map(seen).collect();
+        let length = (seen.iter().copied()).fold(self.ledger.entries().len(), usize::min);
+        let back_at = until + 3 * self.env.scenario.lease_ms + 3_000;
+        for site in (0..self.admitted).filter(|&site| seen[site] > length) {
+            self.crash(Node::Site(site), back_at);
+        }
+        self.roll_back_to(length, until);
+        back_at - self.env.now
+    }
+
+    fn roll_back_to(&mut self, length: usize, until: Millis) {
         self.ledger.roll_back(&mut self.env, length);
         let genesis = self.env.scenario.genesis();
         self.env.oracle.roll_back(&genesis, self.ledger.entries());

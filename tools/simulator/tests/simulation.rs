@@ -104,3 +104,18 @@ fn clocks_that_drift_more_than_is_allowed_for_are_caught_serving_the_fenced() {
     });
     assert!(caught);
 }
+
+/// The other seeds seldom keep every witness of a rollback away for long enough.
+#[test]
+fn rollbacks_whose_witnesses_stay_down_keep_every_promise() {
+    for seed in 0..600 {
+        let scenario = Scenario {
+            faults: vec![Fault::CrashSite, Fault::CrashSite, Fault::RollBackUnseen],
+            always_serving: false,
+            ..Scenario::of(seed)
+        };
+        if let Err(failure) = run(scenario, None) {
+            panic!("{failure}");
+        }
+    }
+}
