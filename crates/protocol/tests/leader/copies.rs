@@ -253,7 +253,10 @@ fn largest_step(script: &mut Script) -> usize {
     while script.write_once() {
         let mut pages = BTreeSet::new();
         let sizes = script.said[before..].iter().map(|(_, said)| match said {
-            ToSite::Receipts(receipts) => receipts.len(),
+            ToSite::Receipts(receipts)
+            | ToSite::Erase {
+                requests: receipts, ..
+            } => receipts.len(),
             ToSite::Page(page) if pages.insert(page.next.reach) => page.copies.len(),
             _ => 0,
         });
@@ -304,4 +307,30 @@ fn a_new_leader_goes_on_from_the_last_page_that_was_saved() {
     script.bookmarks.insert(2, first.next);
     (1..=2).for_each(|site| script.hello(site, 0, None));
     assert_eq!(first.copies.len() + script.copies(2).len(), 10_000);
+}
+
+#[test]
+fn the_end_of_a_halt_does_not_send_a_holder_all_its_restored_requests_at_once() {
+    let patients = Vec::from_iter((0..5_000).map(numbered));
+    let mut lost = Script::founded(2);
+    lost.call(2, Call::erase(patients.clone()));
+    let mut script = Script::started(2, &[], true);
+    (1..=2).for_each(|site| script.show(lost.memory(site)));
+    script.call(2, Call::RestoreCopies(lost.copies(2)));
+    let commitment = script.commitment(1, &patients);
+    let pseudonyms = patients.clone();
+    script.call(
+        1,
+        Call::RestoreRoster {
+            pseudonyms,
+            commitment,
+        },
+    );
+    (1..=2).for_each(|site| vouch(&mut script, site, &[]));
+    assert!(script.hub.state().is_halted());
+
+    script.now += LEASE_MS;
+    assert_eq!(largest_step(&mut script), 0);
+    let owed = script.hub.state().listings(SiteId(1));
+    assert!(owed.iter().all(|&(_, status)| status == RosterStatus::Owed));
 }

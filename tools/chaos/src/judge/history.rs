@@ -92,28 +92,12 @@ impl<'a> History<'a> {
         history.outages.sort_by_key(|outage| outage.span.0);
         history.changes.sort_by_key(|(span, _)| span.0);
         history.requested = history.people.spread(&history.asked);
-        history.holders_keep_requests();
         for &(site, span, exchange) in &history.calls {
             if let Some(patient) = history.may_have_stored(span, exchange) {
                 history.recipients.entry(patient).or_default().insert(site);
             }
         }
         history
-    }
-
-    /// A holder has heard of a request by the time that it is complete. One that is removed puts
-    /// nothing back.
-    fn holders_keep_requests(&mut self) {
-        for (&patient, &id) in &self.ids {
-            let since = self.knowledge.first(id, State::Complete);
-            let holders: Vec<_> = self
-                .certain_holders(patient)
-                .filter(|&site| !self.is_removed(site, NEVER))
-                .collect();
-            holders
-                .into_iter()
-                .for_each(|site| self.knowledge.kept_by(id, site, since));
-        }
     }
 
     fn learn(&mut self, site: Site, span: Span, exchange: &'a Exchange) {
@@ -128,7 +112,6 @@ impl<'a> History<'a> {
                 let Reply::Ok(receipts) = reply else { return };
                 for (&patient, receipt) in patients.iter().zip(receipts) {
                     self.ids.entry(patient).or_insert(receipt.id);
-                    self.knowledge.kept_by(receipt.id, site, span.0);
                     self.see(Sighting {
                         site,
                         span,
@@ -257,21 +240,15 @@ impl<'a> History<'a> {
 
     /// The patient, first, and every id that their erasure certainly covers.
     pub(super) fn person(&self, patient: Patient) -> Vec<Patient> {
-        let (requested, tries) = (self.requested(patient), self.requests.get(&patient));
-        self.people.reach(patient, |link| {
-            link.confirmations().any(|(confirmed, site)| {
-                let is_lost = |&span: &Span| self.knowledge.is_left_out(site, confirmed, span);
-                confirmed.1 < requested && !tries.into_iter().flatten().any(is_lost)
-            })
-        })
+        let requested = self.requested(patient);
+        self.linked_throughout(patient, Span(requested, NEVER))
     }
 
     /// The patient, and every id that is certainly linked to them throughout `span`.
     pub(super) fn linked_throughout(&self, patient: Patient, span: Span) -> Vec<Patient> {
         self.people.reach(patient, |link| {
-            link.confirmations().any(|(confirmed, site)| {
-                confirmed.1 < span.0 && !self.knowledge.is_left_out(site, confirmed, span)
-            })
+            link.confirmations()
+                .any(|(confirmed, _)| confirmed.1 < span.0)
         })
     }
 

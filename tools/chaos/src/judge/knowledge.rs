@@ -30,8 +30,6 @@ pub(super) struct Knowledge<'a> {
     /// When a reply first showed the erasure in the state or beyond it, for each number of earlier
     /// rollbacks.
     reached: HashMap<(Pseudonym, Milestone), Vec<Micros>>,
-    /// The sites that are known to keep a copy of each request, and since when.
-    keepers: HashMap<Pseudonym, Vec<(Site, Micros)>>,
 }
 
 impl<'a> Knowledge<'a> {
@@ -41,10 +39,6 @@ impl<'a> Knowledge<'a> {
             rollbacks,
             ..Self::default()
         }
-    }
-
-    pub(super) fn kept_by(&mut self, id: Pseudonym, site: Site, since: Micros) {
-        self.keepers.entry(id).or_default().push((site, since));
     }
 
     pub(super) fn learn(&mut self, id: Pseudonym, state: impl Into<Milestone>, span: Span) {
@@ -70,50 +64,9 @@ impl<'a> Knowledge<'a> {
     }
 
     /// Whether what `state` promises must be true throughout `span`. A rollback excuses nothing,
-    /// unless the recovery left out the only site with a copy of the request. That site brings the
-    /// request back, to start afresh.
+    /// even if the recovery left out the site that took the request.
     pub(super) fn binds(&self, id: Pseudonym, state: impl Into<Milestone>, span: Span) -> bool {
-        let state = state.into();
-        self.is_known(id, state, span, |rollback| {
-            let Some((absent, back)) = rollback.without else {
-                return false;
-            };
-            let mut keepers = self
-                .keepers
-                .get(&id)
-                .into_iter()
-                .flatten()
-                .filter(|(_, at)| *at < rollback.at);
-            keepers.all(|(site, _)| *site == absent)
-                && (state != State::Accepted.into() || span.0 < back.1)
-        })
-    }
-
-    /// When the request's only keeper came back, if a recovery had left that site out and the
-    /// ledger may therefore have lacked the request for some of `span`.
-    pub(super) fn return_of_keeper(&self, id: Pseudonym, span: Span) -> Option<Micros> {
-        let keepers = self.keepers.get(&id)?;
-        let came_back = self.rollbacks.iter().find_map(|rollback| {
-            let (absent, back) = rollback.without?;
-            let earlier = keepers.iter().filter(|(_, since)| *since < rollback.at);
-            let mut sites = earlier.map(|&(site, _)| site).peekable();
-            let is_only_keeper = sites.peek().is_some() && sites.all(|site| site == absent);
-            let is_lost = rollback.backup.0 <= self.first(id, State::Accepted);
-            let overlaps = rollback.at < span.1 && span.0 < back.1;
-            (is_only_keeper && is_lost && overlaps).then_some(back.1)
-        });
-        came_back.filter(|_| !self.binds(id, State::Accepted, span))
-    }
-
-    /// Whether what only `site` was told in `told` may be unknown for some of `span`, because a
-    /// recovery went on without it.
-    pub(super) fn is_left_out(&self, site: Site, told: Span, span: Span) -> bool {
-        self.rollbacks.iter().any(|rollback| {
-            let is_lost = rollback.backup.0 <= told.1 && told.0 < rollback.at;
-            rollback.without.is_some_and(|(absent, back)| {
-                absent == site && is_lost && rollback.at < span.1 && span.0 < back.1
-            })
-        })
+        self.first(id, state) < span.0
     }
 
     /// Whether a reply within `span` must show `state` or a later one. What a rollback lost takes
@@ -121,18 +74,12 @@ impl<'a> Knowledge<'a> {
     pub(super) fn must_show(&self, id: Pseudonym, state: State, span: Span) -> bool {
         match state {
             State::Accepted => self.binds(id, state, span),
-            _ => self.is_known(id, state.into(), span, |_| true),
+            _ => self.is_known(id, state.into(), span),
         }
     }
 
     /// Whether it was told before `span`, and not undone since by a rollback that lost it.
-    fn is_known(
-        &self,
-        id: Pseudonym,
-        state: Milestone,
-        span: Span,
-        undoes: impl Fn(&Rollback) -> bool,
-    ) -> bool {
+    fn is_known(&self, id: Pseudonym, state: Milestone, span: Span) -> bool {
         let mut times = self
             .reached
             .get(&(id, state))
@@ -143,7 +90,7 @@ impl<'a> Knowledge<'a> {
             let mut later = self.rollbacks[earlier..]
                 .iter()
                 .filter(|rollback| rollback.at < span.1);
-            since < span.0 && !later.any(|rollback| since >= rollback.backup.0 && undoes(rollback))
+            since < span.0 && !later.any(|rollback| since >= rollback.backup.0)
         })
     }
 }

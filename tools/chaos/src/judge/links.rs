@@ -58,50 +58,7 @@ pub(super) fn erased_through_a_link(
     // A late link that is no draft opens a request, which has its own pace.
     let linked = history.linked_throughout(patient, span);
     let is_due = state == State::Accepted || history.is_after_healing(span);
-    let reaches =
-        |other| linked.contains(&other) && !waits_in_a_draft(history, [other, patient], span);
-    (is_due && erased.any(reaches)).then_some(Promise::LateLink)
-}
-
-/// Whether `other` rightly waits for the privacy office in `span`, although the link's reply named
-/// no draft. A request that returns with a left-out site follows no link that was made meanwhile.
-/// The first list of drafts at the link's sender after that return must show such a link, or
-/// nothing is excused. The wait ends when `other` is asked for, and before the final checks.
-fn waits_in_a_draft(history: &History, [erased, other]: [Patient; 2], span: Span) -> bool {
-    let (id, tries) = (history.ids[&erased], history.people.tries([erased, other]));
-    let return_of_keeper = |&(call, _): &(Span, _)| history.knowledge.return_of_keeper(id, call);
-    let Some(came_back) = tries.iter().filter_map(return_of_keeper).max() else {
-        return false;
-    };
-    let Some((confirmed, sender)) = tries.iter().find_map(|&(call, site)| Some((call, site?)))
-    else {
-        return false;
-    };
-    let lists = history.calls.iter().filter_map(|&(site, call, exchange)| {
-        let Exchange::Drafts(Reply::Ok(erasures)) = exchange else {
-            return None;
-        };
-        // Every member lists the drafts of a hospital that has been removed.
-        let is_at_sender = site == sender || history.is_removed(sender, call.0);
-        (is_at_sender && came_back.max(confirmed.1) < call.0).then_some((call, erasures))
-    });
-    let is_listed = lists
-        .min_by_key(|(call, _)| call.0)
-        .is_some_and(|(call, erasures)| {
-            let listed = erasures.iter().filter(|&&erasure| erasure == id).count();
-            listed > announced_drafts(history, erased, call)
-        });
-    is_listed && !history.binds(other, State::Accepted, span) && !history.is_after_healing(span)
-}
-
-/// How many drafts that a reply has announced wait on `erased` throughout `span`. A list names only
-/// the erased end, so these must not pass for another link's draft.
-fn announced_drafts(history: &History, erased: Patient, span: Span) -> usize {
-    let waits = |&&(_, made, exchange): &&(Site, Span, &Exchange)| {
-        matches!(*exchange, Exchange::LinkOnly([end, other], Reply::Ok(true))
-            if end == erased && made.1 < span.0 && span.1 < history.requested(other))
-    };
-    history.calls.iter().filter(waits).count()
+    (is_due && erased.any(|other| linked.contains(&other))).then_some(Promise::LateLink)
 }
 
 fn check_placement(

@@ -90,12 +90,6 @@ impl People {
         self.links[&ordered(one, other)].first_try()
     }
 
-    /// Each try at linking these directly, and the site that confirmed it, if one did.
-    pub(super) fn tries(&self, [one, other]: [Patient; 2]) -> &[(Span, Option<Site>)] {
-        let link = self.links.get(&ordered(one, other));
-        link.map_or(&[], |link| &link.tries)
-    }
-
     /// Whether any link names the patient.
     pub(super) fn knows(&self, patient: Patient) -> bool {
         self.neighbours.contains_key(&patient)

@@ -26,12 +26,11 @@ const PROBED_A_POOL: usize = 10;
 pub(super) const RETRY_AFTER: Duration = Duration::from_millis(100);
 pub(super) const STORM_EVERY: Duration = Duration::from_secs(5);
 
-/// An erasure, and the site that acknowledged it.
+/// An erasure that was acknowledged.
 #[derive(Clone, Copy)]
 pub(super) struct Erased {
     pub patient: Patient,
     pub id: Pseudonym,
-    pub taker: Site,
 }
 
 /// A stay that began during the run.
@@ -62,10 +61,6 @@ pub(super) struct Memory {
     pub charts: HashMap<Site, Vec<Chart>>,
     /// The sites whose removal has begun.
     pub removed: Vec<Site>,
-    /// The site that a recovery is going on without.
-    pub left_out: Option<Site>,
-    /// The sites that were left out and are back, in order.
-    pub returned: Vec<Site>,
     /// The site whose lost records nobody sends again yet, because its backup is being fetched.
     pub awaiting_backup: Option<Site>,
 }
@@ -315,13 +310,12 @@ impl Clients {
             if let Some(receipts) = self.recorder.erase(site, patients, wait).await {
                 let mut memory = lock(&self.memory);
                 let ids: Vec<_> = receipts.iter().map(|receipt| receipt.id).collect();
-                memory
-                    .erased
-                    .extend(patients.iter().zip(&ids).map(|(&patient, &id)| Erased {
-                        patient,
-                        id,
-                        taker: site,
-                    }));
+                memory.erased.extend(
+                    patients
+                        .iter()
+                        .zip(&ids)
+                        .map(|(&patient, &id)| Erased { patient, id }),
+                );
                 memory.open.extend(&ids);
                 return ids;
             }
@@ -349,15 +343,13 @@ impl Clients {
 
     /// Comes back to an acknowledged erasure in one of the ways that could show it undone.
     async fn revisit(self: Arc<Self>, site: Site, mut dice: Dice) {
-        let Some(Erased { patient, id, taker }) = self.any_erased(&mut dice) else {
+        let Some(Erased { patient, id }) = self.any_erased(&mut dice) else {
             return;
         };
         match dice.below(4) {
             0 => _ = self.recorder.lookup(site, &[id]).await,
             1 => self.recorder.certificate(site, id).await,
-            // A request that only an absent site remembers suppresses nothing. The load would be
-            // stored, and the judge would no longer know what that site's checkpoints should hold.
-            2 if lock(&self.memory).left_out != Some(taker) => {
+            2 => {
                 let stay = self.recorder.patients.new_stay(site, patient);
                 self.recorder
                     .load(site, Delivery::Erased(patient), &[stay])

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tamsin_client::Client;
-use tamsin_protocol::Pseudonym;
 use tamsin_testbed::Dice;
 use tokio::time::sleep;
 
@@ -17,9 +16,7 @@ use super::ehr::Ehr;
 use super::lock;
 use crate::record::*;
 
-/// It takes the withdrawals and keeps the drafts, since no recovery leaves it out. A withdrawal
-/// that only an absent site remembered would protect nobody meanwhile, and we could not know whom
-/// the twin should hold.
+/// It keeps the drafts, since no recovery leaves it out.
 const HOME: Site = 1;
 
 /// How long after a story we come back to its patients.
@@ -30,18 +27,14 @@ struct Story {
     dice: Dice,
     /// Each id, and the site that holds its records, if any does.
     cast: Vec<(Patient, Option<Site>)>,
-    /// How many left-out sites had returned when the story began.
-    earlier_returns: usize,
 }
 
 /// Plays one story, chosen by `dice`.
 pub(super) async fn play(clients: Arc<Clients>, _: Site, dice: Dice) {
-    let earlier_returns = lock(&clients.memory).returned.len();
     let mut story = Story {
         clients,
         dice,
         cast: Vec::new(),
-        earlier_returns,
     };
     let pair = [story.admit().await, story.admit().await];
     match story.dice.below(7) {
@@ -99,17 +92,17 @@ impl Story {
     async fn link_late(&mut self, pair: [Patient; 2]) {
         let (to_erase, to_link) = (self.fork(), self.fork());
         erase(&self.clients, pair[0], to_erase).await;
-        let (sender, _) = link(&self.clients, pair, to_link).await;
-        self.follows_late(pair, sender).await;
+        link(&self.clients, pair, to_link).await;
+        self.follows(pair[1]).await;
     }
 
     async fn race_a_link(&mut self, pair: [Patient; 2]) {
         let (to_erase, to_link) = (self.fork(), self.fork());
-        let ((), (sender, _)) = tokio::join!(
+        tokio::join!(
             erase(&self.clients, pair[0], to_erase),
             link(&self.clients, pair, to_link)
         );
-        self.follows_late(pair, sender).await;
+        self.follows(pair[1]).await;
     }
 
     /// The link comes from a client that may not erase. If it is late, a second one follows, and
@@ -128,7 +121,7 @@ impl Story {
             false => (erasure.await, link.await),
         };
         if !is_draft {
-            return self.follows_late(pair, HOME).await;
+            return self.follows(pair[1]).await;
         }
         let (other, [to_link, to_erase]) = (self.admit().await, [self.fork(), self.fork()]);
         let is_second_draft = link_only(&self.clients, &index, [pair[0], other], to_link).await;
@@ -140,7 +133,7 @@ impl Story {
         erase(&self.clients, pair[1], to_erase).await;
         // Only now, so that the first draft cannot be taken for a second one.
         if !is_second_draft {
-            self.follows_late([pair[0], other], HOME).await;
+            self.follows(other).await;
         }
     }
 
@@ -148,7 +141,7 @@ impl Story {
         let [to_link, to_withdraw, to_erase] = [self.fork(), self.fork(), self.fork()];
         let clients = &self.clients;
         // A try that got no answer could still land after the withdrawal, and link them again.
-        let (_, tries) = link(clients, pair, to_link).await;
+        let tries = link(clients, pair, to_link).await;
         if tries > 1 {
             erase(clients, pair[0], to_erase).await;
             return self.follows(pair[1]).await;
@@ -181,32 +174,6 @@ impl Story {
             let dice = self.fork();
             erase(&self.clients, patient, dice).await;
         }
-    }
-
-    /// As [`Self::follows`], for a link that `sender` confirmed with no draft, and that may have
-    /// come after the request. If a recovery has left out the request's taker, the link may become
-    /// a draft when that site returns. We ask for `other` only if the draft is listed, so a lost
-    /// link still shows.
-    async fn follows_late(&mut self, [erased, other]: [Patient; 2], sender: Site) {
-        if let Some(id) = self.request_left_out(erased) {
-            self.look().await;
-            let drafts = drafts_after_recovery(&self.clients, sender).await;
-            self.look().await;
-            if drafts.contains(&id) {
-                let dice = self.fork();
-                return erase(&self.clients, other, dice).await;
-            }
-        }
-        self.follows(other).await;
-    }
-
-    /// The patient's erasure, if the site that took it has been left out since the story began.
-    fn request_left_out(&self, patient: Patient) -> Option<Pseudonym> {
-        let memory = lock(&self.clients.memory);
-        let mut requests = memory.erased.iter();
-        let first = requests.find(|request| request.patient == patient)?;
-        let has_returned = memory.returned[self.earlier_returns..].contains(&first.taker);
-        (has_returned || memory.left_out == Some(first.taker)).then_some(first.id)
     }
 
     /// From now on, the EHR holds the site to the patient's records.
@@ -248,34 +215,16 @@ async fn erase(clients: &Clients, patient: Patient, mut dice: Dice) {
     clients.erase(site, &[patient], &mut dice).await;
 }
 
-/// Tries one site after another until one confirms, and says which did and after how many tries.
-async fn link(clients: &Clients, pair: [Patient; 2], mut dice: Dice) -> (Site, u32) {
+/// Tries one site after another until one confirms, and says after how many tries.
+async fn link(clients: &Clients, pair: [Patient; 2], mut dice: Dice) -> u32 {
     hesitate(&mut dice).await;
     let mut tries = 1;
     loop {
         let site = clients.any_site(&mut dice);
         if clients.recorder.link(site, pair).await {
-            return (site, tries);
+            return tries;
         }
         tries += 1;
-        sleep(RETRY_AFTER).await;
-    }
-}
-
-/// The erasures on which the drafts of `sender` wait, once no site is left out.
-async fn drafts_after_recovery(clients: &Clients, sender: Site) -> Vec<Pseudonym> {
-    let is_everyone_back = || lock(&clients.memory).left_out.is_none();
-    loop {
-        let site = match clients.is_removed(sender) {
-            true => HOME,
-            false => sender,
-        };
-        if is_everyone_back()
-            && let Some(drafts) = clients.recorder.drafts(site).await
-            && is_everyone_back()
-        {
-            return drafts;
-        }
         sleep(RETRY_AFTER).await;
     }
 }
@@ -296,7 +245,8 @@ async fn withdraw(clients: &Clients, pair: [Patient; 2], mut dice: Dice) -> Opti
     hesitate(&mut dice).await;
     let mut is_first_try = true;
     loop {
-        match clients.recorder.withdraw(HOME, pair).await {
+        let site = clients.any_site(&mut dice);
+        match clients.recorder.withdraw(site, pair).await {
             Ok(()) => return Some(true),
             Err(error) if error.status() == Some(409) => return is_first_try.then_some(false),
             Err(_) => is_first_try = false,

@@ -80,6 +80,15 @@ impl LeaderState {
     fn announce_erasures(&mut self, written: &Written, outputs: &mut Vec<Output>) {
         let Written { state, now, .. } = *written;
         let (log_index, membership) = (state.last_index(), state.governance().membership());
+        // The end of a halt assigns the whole history. It closes every session too, and the next
+        // welcomes say what is owed.
+        if written.events.contains(&Event::Resume) {
+            let sites = state.members().map(|(site, _)| site);
+            for site in sites.filter(|&site| state.erasures().last_erasure(site) == log_index) {
+                self.slots.assign(now, site, log_index);
+            }
+            return;
+        }
         for (site, requests) in state.erasures().pending_at(log_index) {
             self.slots.assign(now, site, log_index);
             self.tell_receipts(state, outputs, site, state.earlier_requests(&requests));

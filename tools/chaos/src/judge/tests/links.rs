@@ -198,90 +198,27 @@ fn a_link_that_a_recovery_loses() {
     };
     check_with(&with(Value::Null), &[Promise::WholePerson]);
     check_with(&with(json!([3, [14, 15]])), &[Promise::WholePerson]);
-    // Only the site that was left out knew of it.
-    check_with(&with(json!([3, [54, 55]])), &[]);
+    // The site that took it is still left out.
+    check_with(&with(json!([3, [54, 55]])), &[Promise::WholePerson]);
 }
 
-/// Site 3 takes the request at 4, and a recovery goes on without `absent` from 6 until 13. Returns
-/// whether `late-link` holds, with `events` and with the linked id still stored at 17.
-fn keeps_late_link(absent: usize, backup: [u64; 2], events: &[Value]) -> bool {
+#[test]
+fn a_late_link_that_is_not_followed_while_the_requests_taker_is_left_out() {
     let mut request = erase(4, asked(), ASKED_ID);
     request["call"][0] = 3.into();
-    let rollback =
-        json!({"backup": backup, "at": 6, "recovered": 7, "without": [absent, [12, 13]]});
+    let rollback = json!({"backup": [0, 0], "at": 6, "recovered": 7, "without": [3, [12, 13]]});
     let story = [
         load(2, json!({"fresh": linked()}), STORED),
         request,
         json!({"rollback": rollback}),
+        link(1, 8, confirmed()),
+        call(1, 15, json!({"drafts": {"ok": [ASKED_ID]}})),
         sent_again(17, UNCHANGED),
         state(90, ASKED_ID, "complete"),
     ];
-    let verdict = verdict([&honest(), &story[..], events].concat());
+    let verdict = verdict([&honest(), &story[..]].concat());
     let mut promises = verdict.promises.iter();
-    promises.all(|(promise, tally)| *promise != Promise::LateLink || tally.violations == 0)
-}
-
-fn drafts_at(site: usize, sent: u64, ids: &[&str]) -> Value {
-    call(site, sent, json!({"drafts": {"ok": ids}}))
-}
-
-fn link_only(sent: u64, other: Value, is_draft: bool) -> Value {
-    let exchange = json!({"link_only": [[asked(), other], {"ok": is_draft}]});
-    call(1, sent, exchange)
-}
-
-#[test]
-fn a_link_made_while_the_request_was_left_out_may_wait_in_a_draft() {
-    for link in [link(1, 8, confirmed()), link_only(8, linked(), false)] {
-        let events = [
-            link,
-            drafts_at(1, 15, &[ASKED_ID]),
-            erase(20, linked(), LINKED_ID),
-            sent_again(22, SUPPRESSED),
-            placed(102, false),
-        ];
-        assert!(keeps_late_link(3, [0, 0], &events));
-    }
-}
-
-#[test]
-fn a_link_that_is_lost_while_the_request_was_left_out() {
-    let listed = || drafts_at(1, 15, &[ASKED_ID]);
-    for lie in [
-        vec![],
-        vec![drafts_at(1, 15, &[])],
-        vec![drafts_at(1, 15, &[LINKED_ID])],
-        vec![drafts_at(3, 15, &[ASKED_ID])],
-        vec![drafts_at(1, 15, &[]), drafts_at(1, 30, &[ASKED_ID])],
-        // The draft that is listed is another link's.
-        vec![listed(), link_only(4, json!({"stranger": 5}), true)],
-        // The draft is listed, but its end outlives the officer's request, or the run.
-        vec![
-            listed(),
-            erase(20, linked(), LINKED_ID),
-            sent_again(22, UNCHANGED),
-        ],
-        vec![listed(), placed(102, true)],
-    ] {
-        let events = [&[link(1, 8, confirmed())], &lie[..]].concat();
-        assert!(!keeps_late_link(3, [0, 0], &events), "{lie:?}");
-    }
-}
-
-#[test]
-fn an_unannounced_draft_although_the_ledger_had_the_request() {
-    let linked_at = |sent| vec![link(1, sent, confirmed()), drafts_at(1, 16, &[ASKED_ID])];
-    assert!(keeps_late_link(3, [0, 0], &linked_at(10)));
-    // Another site was left out, or the backup had the request, or its keeper was not absent.
-    assert!(!keeps_late_link(1, [0, 0], &linked_at(10)));
-    assert!(!keeps_late_link(3, [6, 6], &linked_at(10)));
-    assert!(!keeps_late_link(3, [0, 0], &linked_at(4)));
-    assert!(!keeps_late_link(3, [0, 0], &linked_at(14)));
-    // A site that took part in the recovery had the request too, or was sent it before the link.
-    for sent in [4, 7] {
-        let events = [linked_at(10), vec![erase(sent, asked(), ASKED_ID)]].concat();
-        assert!(!keeps_late_link(3, [0, 0], &events));
-    }
+    assert!(promises.any(|(promise, tally)| *promise == Promise::LateLink && tally.violations > 0));
 }
 
 #[test]

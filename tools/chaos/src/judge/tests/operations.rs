@@ -74,8 +74,8 @@ fn a_rollback_excuses_no_forgotten_request_and_no_erased_patient() {
 }
 
 #[test]
-fn a_request_that_only_an_absent_site_has_is_missing_only_until_it_is_back() {
-    // Site 2 took it. Until it is complete, its holder may not have heard of it.
+fn a_site_that_is_left_out_takes_no_request_with_it() {
+    // Site 2 took it.
     let open = [lookup(60, Some("complete")), certified(&[1], 1)];
     check(
         &open,
@@ -84,7 +84,7 @@ fn a_request_that_only_an_absent_site_has_is_missing_only_until_it_is_back() {
             lookup(80, None),
             predict(2, 80, 1, 0.1),
         ],
-        &[],
+        &[Promise::Durable, Promise::Fenced],
     );
     check(
         &[],

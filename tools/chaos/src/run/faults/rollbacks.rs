@@ -81,7 +81,6 @@ impl Operator<'_> {
         self.erase(HOME, State::Fenced).await?;
         final_checks::trace(self.clients).await;
 
-        lock(&self.clients.memory).left_out = absent;
         absent
             .map(name)
             .iter()
@@ -176,7 +175,6 @@ impl Operator<'_> {
     fn record_rollback(&self, rollback: Rollback) {
         self.recorder.write(&Event::Rollback(rollback));
         let memory = &mut *lock(&self.clients.memory);
-        memory.returned.extend(memory.left_out.take());
         memory
             .open
             .extend(memory.erased.iter().map(|erased| erased.id));
