@@ -238,6 +238,9 @@ pub enum Event {
         site: SiteId,
         endorsement: Endorsement,
     },
+    /// The halt is as good as over, and this many more of the erasures that it took back go to their
+    /// holders. [`Event::Resume`] does that for the rest, which must be few.
+    Assign(usize),
 }
 
 /// The terms on which a federation starts.

@@ -41,8 +41,14 @@ impl EntryBuilder<'_> {
             Call::RestoreRequests(receipts) => self.restore(site, receipts),
             Call::RestoreCopies(copies) => {
                 let key = self.receipt_key;
-                let receipts = copies.iter().filter_map(|copy| key.unseal(copy));
-                self.restore(site, receipts.collect())
+                let opened = copies
+                    .iter()
+                    .filter_map(|copy| Some((copy.name, key.unseal(copy)?)));
+                let (names, receipts): (Vec<_>, _) = opened.unzip();
+                if self.state.is_halted() {
+                    self.taken_back = names;
+                }
+                self.restore(site, receipts)
             }
             Call::Enrol {
                 pseudonyms,

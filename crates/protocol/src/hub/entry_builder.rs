@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::quota::{OVERHEAD_BYTES, Priority, Quotas};
 use crate::state::Graph;
 use crate::{
-    Admission, CallId, Denial, ErasureRequest, Event, Hello, Incarnation, Millis, Origin,
+    Admission, CallId, CopyName, Denial, ErasureRequest, Event, Hello, Incarnation, Millis, Origin,
     PatientLink, Position, Pseudonym, Query, ReceiptKey, Reply, SiteId, State, encoded_bytes,
 };
 
@@ -64,6 +64,8 @@ pub(super) struct EntryBuilder<'a> {
     pub(super) links: Graph<'a>,
     /// The newcomers of whom no other member may know yet.
     pub(super) unwitnessed: BTreeSet<SiteId>,
+    /// The sound copies that the last call gave back in a halt.
+    pub(super) taken_back: Vec<CopyName>,
     pub(super) enrolling: BTreeSet<SiteId>,
     pub(super) vouching: BTreeSet<SiteId>,
     /// Set by an event that changes the rules, after which nothing more can be judged.
@@ -89,6 +91,7 @@ impl<'a> EntryBuilder<'a> {
             listed: 0,
             links: state.links().graph(),
             unwitnessed: BTreeSet::new(),
+            taken_back: Vec::new(),
             enrolling: BTreeSet::new(),
             vouching: BTreeSet::new(),
             sealed: false,

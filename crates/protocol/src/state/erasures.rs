@@ -298,7 +298,18 @@ impl Erasures {
 
     /// Makes each new erasure pending at every site whose roster has the patient.
     pub(super) fn assign(&mut self, log_index: LogIndex) {
-        for index in self.assigned..self.all.len() {
+        self.assign_some(log_index, self.unassigned());
+    }
+
+    /// How many erasures a halt has kept from their holders.
+    pub(crate) fn unassigned(&self) -> usize {
+        self.all.len() - self.assigned
+    }
+
+    /// The same as [`Self::assign`], for the oldest `count` of them.
+    pub(super) fn assign_some(&mut self, log_index: LogIndex, count: usize) {
+        let indexes = self.assigned..self.assigned + count.min(self.unassigned());
+        for index in indexes.clone() {
             let (pseudonym, _) = self.all[index];
             let holders: Vec<SiteId> = self.waiting_for(pseudonym).collect();
             holders
@@ -309,8 +320,8 @@ impl Erasures {
                 self.all[index].1.fence(log_index);
             }
         }
-        self.complete_if_done(log_index, self.assigned..self.all.len());
-        self.assigned = self.all.len();
+        self.complete_if_done(log_index, indexes.clone());
+        self.assigned = indexes.end;
     }
 
     fn add_pending(&mut self, log_index: LogIndex, site: SiteId, index: usize) {

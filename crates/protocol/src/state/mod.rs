@@ -261,6 +261,7 @@ impl State {
             Event::Doubt { site } => self.erasures.doubt_roster(*site),
             Event::Vouch { site } => self.vouch(log_index, *site),
             Event::Excuse { site } => self.excuse(*site),
+            Event::Assign(count) => self.erasures.assign_some(log_index, *count),
             Event::Resume => self.resume(log_index),
             Event::MarkTrail { site, mark } => self.member_mut(*site).trail = *mark,
             Event::Survey => self.survey = self.survey.or(Some(Survey::Cold)),

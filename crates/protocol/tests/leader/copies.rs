@@ -310,8 +310,8 @@ fn a_new_leader_goes_on_from_the_last_page_that_was_saved() {
 }
 
 #[test]
-fn the_end_of_a_halt_does_not_send_a_holder_all_its_restored_requests_at_once() {
-    let patients = Vec::from_iter((0..5_000).map(numbered));
+fn the_end_of_a_halt_assigns_the_restored_requests_in_steps_and_sends_none() {
+    let patients = Vec::from_iter((0..20_000).map(numbered));
     let mut lost = Script::founded(2);
     lost.call(2, Call::erase(patients.clone()));
     let mut script = Script::started(2, &[], true);
@@ -331,6 +331,25 @@ fn the_end_of_a_halt_does_not_send_a_holder_all_its_restored_requests_at_once() 
 
     script.now += LEASE_MS;
     assert_eq!(largest_step(&mut script), 0);
+    let ends_with = |entry: &Entry| matches!(entry.events[..], [Event::Assign(_) | Event::Resume]);
+    assert_eq!(script.entries.iter().filter(|it| ends_with(it)).count(), 2);
     let owed = script.hub.state().listings(SiteId(1));
     assert!(owed.iter().all(|&(_, status)| status == RosterStatus::Owed));
+}
+
+#[test]
+fn a_forged_copy_does_not_make_the_leader_skip_the_sound_one_of_that_name() {
+    let mut lost = Script::founded(2);
+    lost.erase();
+    let mut forged = lost.copies(1);
+    let names = Vec::from_iter(forged.iter().map(|copy| copy.name));
+    forged.reverse();
+    (forged.iter_mut().zip(names)).for_each(|(copy, name)| copy.name = name);
+
+    let mut script = Script::started(2, &[], true);
+    (1..=2).for_each(|site| script.show(lost.memory(site)));
+    script.call(1, Call::RestoreCopies(forged));
+    assert_eq!(script.status(PATIENT), None);
+    script.call(2, Call::RestoreCopies(lost.copies(2)));
+    assert!(script.status(PATIENT).is_some());
 }

@@ -82,7 +82,7 @@ impl LeaderState {
         let (log_index, membership) = (state.last_index(), state.governance().membership());
         // The end of a halt assigns the whole history. It closes every session too, and the next
         // welcomes say what is owed.
-        if written.events.contains(&Event::Resume) {
+        if matches!(written.events, [Event::Assign(_) | Event::Resume]) {
             let sites = state.members().map(|(site, _)| site);
             for site in sites.filter(|&site| state.erasures().last_erasure(site) == log_index) {
                 self.slots.assign(now, site, log_index);
@@ -150,6 +150,7 @@ impl LeaderState {
             }
             // Sessions from either side of these know the wrong things.
             Event::Halt { .. } | Event::Reinstate(_) | Event::Resume => {
+                self.taken_back = Default::default();
                 let stale = self
                     .sessions
                     .values()

@@ -7,7 +7,7 @@ mod next_entry;
 mod receive;
 mod welcome;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
 use ed25519_dalek::VerifyingKey;
@@ -23,8 +23,8 @@ use super::settings::{GRACE_MS, Settings};
 use super::slots::Slots;
 use super::survey::Survey;
 use crate::{
-    Application, Event, LogIndex, Millis, ReceiptKey, SignedConfiguration, SignedHead, Signer,
-    SiteId, State, ToSite,
+    Application, CopyName, Event, LogIndex, Millis, ReceiptKey, SignedConfiguration, SignedHead,
+    Signer, SiteId, State, ToSite,
 };
 
 /// A write that has just succeeded.
@@ -54,6 +54,9 @@ pub(super) struct LeaderState {
     deferred: Vec<(LinkId, DeferredReply)>,
     /// Confirmations that wait for a second member's disk.
     held: Vec<Held>,
+    /// The copies that this halt has taken back. Every member brings the same, and skipping one is
+    /// far cheaper than finding out that the ledger has it.
+    taken_back: HashSet<CopyName>,
     built_at: Millis,
     /// Until it is over, the leader acts on nothing.
     survey: Option<Survey>,
@@ -81,6 +84,7 @@ impl LeaderState {
             roster_snapshots: RosterSnapshots::default(),
             deferred: Vec::new(),
             held: Vec::new(),
+            taken_back: HashSet::new(),
             built_at: now,
             survey: Survey::of(state),
             written_at: now,

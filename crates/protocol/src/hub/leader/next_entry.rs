@@ -25,6 +25,9 @@ const SCANS_MAX: usize = 64;
 /// that would then do the same.
 const WELCOME_PATIENTS_MAX: usize = 50_000;
 
+/// At the end of a halt, one write assigns this many restored erasures to their holders.
+const ASSIGNED_MAX: usize = 16_384;
+
 impl LeaderState {
     /// The events of the next write, which may be none, or nothing if no write is due.
     pub(in crate::hub) fn next_events(
@@ -55,7 +58,10 @@ impl LeaderState {
         // Nobody is heard before all have shown what they know: one of them may have been removed.
         if !self.is_surveying() {
             if self.evidence.may_resume(state, now) {
-                return Some(vec![Event::Resume]);
+                return Some(vec![match state.erasures().unassigned() > ASSIGNED_MAX {
+                    true => Event::Assign(ASSIGNED_MAX),
+                    false => Event::Resume,
+                }]);
             }
             has_queue = self.add_welcomes(state, now);
         }
@@ -157,12 +163,17 @@ impl LeaderState {
         while !callers.is_empty() {
             callers.retain_mut(|session| {
                 let has_room = !entry.sealed && bytes < SHARE_BYTES;
-                let Some((id, call, call_bytes)) = has_room.then(|| session.calls.pop()).flatten()
+                let Some((id, mut call, call_bytes)) =
+                    has_room.then(|| session.calls.pop()).flatten()
                 else {
                     return false;
                 };
                 bytes += call_bytes + answering_bytes(entry, session.incarnation.site, &call);
+                if let Call::RestoreCopies(copies) = &mut call {
+                    copies.retain(|copy| !self.taken_back.contains(&copy.name));
+                }
                 let reply = entry.call(&mut self.quotas, session.incarnation.site, id, call);
+                self.taken_back.extend(entry.taken_back.drain(..));
                 self.deferred.push((session.link, reply));
                 true
             });
