@@ -8,9 +8,14 @@ which took longer than it may be silent. Its successor began the same work from 
 **The fix.** Welcomes and removals carry no receipts. A site asks for the history a page at a time, by showing the bookmark of the last page on its disk, so a new leader goes on from there.
 A page has about 2,048 copies and is found by counting, without a search (`state/history.rs`). One write is followed by at most about 8,192 copies, whatever the number of sites.
 A site gives them back about 8,192 to a call, reading as it goes (`site/restoring.rs`), and the leader skips those that another member has brought.
-At the end of a halt, one write assigns 16,384 erasures to their holders (`Event::Assign`), and one resolves about 4,096 linked identifiers.
+At the end of a halt, one write assigns 16,384 erasures to their holders (`Event::Assign`). Afterwards one completes as many (`Event::Judge`), and resolves about 4,096 linked identifiers.
 
-**The tests.** `the_end_of_a_halt_assigns_the_restored_requests_in_steps_and_sends_none`, `neither_a_welcome_nor_a_removal_makes_the_leader_go_through_the_history_at_once` and `a_new_leader_goes_on_from_the_last_page_that_was_saved`
+**The tests.** `the_last_member_to_return_completes_a_long_history_in_steps`, `the_end_of_a_halt_assigns_the_restored_requests_in_steps_and_sends_none`, `neither_a_welcome_nor_a_removal_makes_the_leader_go_through_the_history_at_once` and `a_new_leader_goes_on_from_the_last_page_that_was_saved`
 in `protocol/tests/leader/copies.rs`.
 
 **The cost.** A site that has lost its disk serves before it has all the copies again, and is no second member for a withdrawal until it has all the links.
+The ledger has two new kinds of event, which only a recovery of more than 16,384 erasures writes.
+
+**What still grows.** The first version after a recovery, and its fence, each mark every restored erasure in one step, and a welcome lists the site's whole roster.
+With five years of requests (3.65 million, at 40 hospitals) that version took 4 s and a welcome 0.5 s, in a debug build on an overloaded machine. A call that gives back copies took 0.35 s at most.
+The leader's pulse keeps it in office through such a step.

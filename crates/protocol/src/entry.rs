@@ -241,6 +241,9 @@ pub enum Event {
     /// The halt is as good as over, and this many more of the erasures that it took back go to their
     /// holders. [`Event::Resume`] does that for the rest, which must be few.
     Assign(usize),
+    /// This many more erasures become complete if they are done. A step that concerned too many of
+    /// them at once has left them for later.
+    Judge(usize),
 }
 
 /// The terms on which a federation starts.

@@ -19,6 +19,8 @@ use crate::{
 
 /// A range is asked for by the first digits of an id, which few erasures share.
 const WITHIN_MAX: usize = 100;
+/// After a large recovery, one event assigns or judges this many erasures at most.
+pub(crate) const STEP_ERASURES: usize = 16_384;
 
 /// The erasure of one identifier, with the log index at which it took each step; zero for a step
 /// not yet taken.
@@ -119,6 +121,11 @@ pub struct Erasures {
     tainted_slots: BTreeMap<usize, u16>,
     /// Cleared but not fenced, oldest first.
     unfenced: VecDeque<usize>,
+    /// Those that have taken a step, and wait for an [`Event::Judge`](crate::Event::Judge).
+    unjudged: VecDeque<usize>,
+    /// Whether any may be left for that. Entries that an earlier release wrote must complete what
+    /// they did then, so this begins with the first [`Event::Assign`](crate::Event::Assign).
+    pub(super) judges_in_steps: bool,
 }
 
 impl Erasures {
@@ -389,6 +396,10 @@ impl Erasures {
     /// These identifiers have taken a step, which may be the last of their persons. Each person is
     /// judged once, or a large one would cost the cube of its size.
     fn complete_if_done(&mut self, log_index: LogIndex, stepped: impl IntoIterator<Item = usize>) {
+        let mut stepped = Vec::from_iter(stepped);
+        if self.judges_in_steps && stepped.len() > STEP_ERASURES {
+            self.unjudged.extend(stepped.drain(STEP_ERASURES..));
+        }
         let done = stepped.into_iter().filter(|&index| self.is_done(index));
         let mut verdicts = BTreeMap::new();
         for index in self.persons.dependents(done) {
@@ -406,6 +417,15 @@ impl Erasures {
                     .extend(self.all[index].1.asked.then_some(index as u32));
             }
         }
+    }
+
+    pub(crate) fn has_unjudged(&self) -> bool {
+        !self.unjudged.is_empty()
+    }
+
+    pub(super) fn judge(&mut self, log_index: LogIndex, count: usize) {
+        let indexes = Vec::from_iter(self.unjudged.drain(..count.min(self.unjudged.len())));
+        self.complete_if_done(log_index, indexes);
     }
 
     /// Whether nothing is left to do for this one identifier.

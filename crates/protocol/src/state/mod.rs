@@ -22,7 +22,7 @@ mod versions;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-pub(crate) use erasures::Age;
+pub(crate) use erasures::{Age, STEP_ERASURES};
 pub use erasures::{Erasure, Erasures};
 pub(crate) use history::PAGE_SUBJECTS;
 use imbl::OrdMap;
@@ -261,7 +261,11 @@ impl State {
             Event::Doubt { site } => self.erasures.doubt_roster(*site),
             Event::Vouch { site } => self.vouch(log_index, *site),
             Event::Excuse { site } => self.excuse(*site),
-            Event::Assign(count) => self.erasures.assign_some(log_index, *count),
+            Event::Assign(count) => {
+                self.erasures.judges_in_steps = true;
+                self.erasures.assign_some(log_index, *count);
+            }
+            Event::Judge(count) => self.erasures.judge(log_index, *count),
             Event::Resume => self.resume(log_index),
             Event::MarkTrail { site, mark } => self.member_mut(*site).trail = *mark,
             Event::Survey => self.survey = self.survey.or(Some(Survey::Cold)),

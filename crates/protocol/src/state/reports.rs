@@ -17,7 +17,11 @@ impl State {
     /// What is left of the person whom the erasure of `pseudonym` belongs to.
     pub fn remainder(&self, pseudonym: Pseudonym) -> Remainder {
         let members = self.erasures.members(pseudonym);
-        Remainders::new(self).of(members.map(|&(member, _)| member))
+        let mut members = members.map(|&(member, _)| member);
+        let mut remainder = Remainders::new(self).of(members.clone());
+        // Its holders may have lost their disks together with the ledger.
+        remainder.found |= members.any(|member| self.was_held_earlier(member));
+        remainder
     }
 
     fn status_with(

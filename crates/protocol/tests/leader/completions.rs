@@ -100,6 +100,11 @@ fn a_holder_that_lost_its_disk_too_changes_neither_the_times_nor_the_outcome() {
     assert_eq!(times(&script), times(&lost));
     let outcome = script.hub.state().status(PATIENT).unwrap().outcome;
     assert_eq!(outcome, Some(Finding::Erased));
+    let certified = script.hub.state().remainder(PATIENT);
+    assert!(
+        certified.found,
+        "a certificate would say that nobody held the patient"
+    );
 }
 
 #[test]

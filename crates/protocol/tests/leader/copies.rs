@@ -353,3 +353,21 @@ fn a_forged_copy_does_not_make_the_leader_skip_the_sound_one_of_that_name() {
     script.call(2, Call::RestoreCopies(lost.copies(2)));
     assert!(script.status(PATIENT).is_some());
 }
+
+#[test]
+fn the_last_member_to_return_completes_a_long_history_in_steps() {
+    const REQUESTS: usize = 20_000;
+    let mut lost = Script::founded(2);
+    lost.call(1, Call::erase((0..REQUESTS as u32).map(numbered)));
+    let mut script = recovered(&lost, 1, &[1]);
+    script.show(lost.memory(2));
+    let excused = Vec::new();
+    let last_vouch = ToHub::Call(0, Call::Vouch { excused });
+    script.hub.receive(script.now, 2, last_vouch);
+    let open = |script: &Script| script.hub.state().erasures().open().len();
+    assert_eq!(open(&script), REQUESTS);
+    script.write_once();
+    assert!((1..REQUESTS).contains(&open(&script)));
+    script.write_all();
+    assert_eq!(open(&script), 0);
+}

@@ -9,6 +9,7 @@ use crate::hub::entry_builder::{DeferredReply, EntryBuilder, SHARE_BYTES};
 use crate::hub::quota::Priority;
 use crate::hub::session::Session;
 use crate::sealing::Sampling;
+use crate::state::STEP_ERASURES;
 use crate::{
     Call, Denial, Event, Incarnation, Millis, PatientLink, Pseudonym, Query, SiteId, State, Wanted,
 };
@@ -24,9 +25,6 @@ const SCANS_MAX: usize = 64;
 /// A new leader that welcomed everyone at once would miss its heartbeats, and be deposed by a hub
 /// that would then do the same.
 const WELCOME_PATIENTS_MAX: usize = 50_000;
-
-/// At the end of a halt, one write assigns this many restored erasures to their holders.
-const ASSIGNED_MAX: usize = 16_384;
 
 impl LeaderState {
     /// The events of the next write, which may be none, or nothing if no write is due.
@@ -58,14 +56,17 @@ impl LeaderState {
         // Nobody is heard before all have shown what they know: one of them may have been removed.
         if !self.is_surveying() {
             if self.evidence.may_resume(state, now) {
-                return Some(vec![match state.erasures().unassigned() > ASSIGNED_MAX {
-                    true => Event::Assign(ASSIGNED_MAX),
+                return Some(vec![match state.erasures().unassigned() > STEP_ERASURES {
+                    true => Event::Assign(STEP_ERASURES),
                     false => Event::Resume,
                 }]);
             }
             has_queue = self.add_welcomes(state, now);
         }
         if trusted {
+            if state.erasures().has_unjudged() {
+                entry.events.push(Event::Judge(STEP_ERASURES));
+            }
             entry.events.extend(self.leases.fence(state, now));
             entry.take_share(|| self.slots.next_publishing());
             entry.take_share(|| self.slots.next_attestation());
