@@ -214,3 +214,5 @@ One page for each: how it showed, its cause, the fix and its test, and what the 
 - [A version that only lost entries named cannot be traced](lost_version_cannot_be_traced.md) (open)
 - [Records that are lost together with the ledger are not missed](records_lost_with_the_ledger_are_not_missed.md) (open)
 - [Suspects: hubs in doubt, consent and joining](suspects-hubs-in-doubt.md)
+- [An erased patient became `not_found` when the holder lost its disk with the ledger](not_found_after_holder_lost_its_disk.md)
+- [Suspects about the copies that sites keep](suspects-copies.md)

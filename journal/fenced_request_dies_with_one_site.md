@@ -13,8 +13,8 @@ It waits two seconds at most, and not at all if no other member is connected, be
 **The tests.** `a_bystander_brings_back_a_request_and_a_link_that_it_cannot_read` and `a_request_waits_for_a_member_that_is_there_and_not_for_one_that_is_away`
 in `protocol/tests/leader/copies.rs`, and `recovery::a_request_outlives_the_ledger_and_the_site_that_took_it_*` with real processes.
 
-**The cost.** A request or a link takes one more round trip and one more site's sync. Every site's disk grows by about 100 bytes for each link and 150 for each erasure
-in the whole federation, which is about 110 MB a year at 2,000 erasures a day. In a recovery every member gives back the whole history, so the leader's work grows with the number of hospitals too.
+**The cost.** A request or a link takes one more round trip and one more site's sync. Every site's disk grows by about 190 bytes for each erasure and an estimated 120 for each link
+in the whole federation, which is about 140 MB a year at 2,000 erasures a day. In a recovery every member gives back the whole history, so the leader's work grows with the number of hospitals too.
 Messages between nodes have a new format. An older folder is read as it is, and its site then fetches all the copies.
 
 **What was weighed.** Two or three chosen keepers would cost less disk. But they can be down while others are up, and the ledger would have to record who has what.

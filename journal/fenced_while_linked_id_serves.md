@@ -13,3 +13,4 @@ An erasure that gains an identifier is `accepted` until that one is fenced too.
 
 **What is left.** A link is confirmed even if no other member is connected. If the ledger is lost before one returns, and is recovered without the sender, nobody else knows of the link.
 An erasure is then `fenced` for the identifiers that the ledger knows, names the absent site in `waiting_for`, and steps back to `accepted` when the link returns.
+`a_link_that_no_other_member_could_save_*` shows that, and is expected to fail. Closing it would refuse every link, and so every FHIR load with one, at a hospital whose peers are all down.

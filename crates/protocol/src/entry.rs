@@ -244,6 +244,8 @@ pub enum Event {
     /// This many more erasures become complete if they are done. A step that concerned too many of
     /// them at once has left them for later.
     Judge(usize),
+    /// A site has given back receipts which say that hospitals held these erased identifiers.
+    WereHeld(Vec<Pseudonym>),
 }
 
 /// The terms on which a federation starts.

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::encode;
 use crate::governance::Membership;
-use crate::{Completion, ErasureRequest, Origin, PatientLink, SiteId};
+use crate::{Completion, ErasureRequest, Origin, PatientLink, Pseudonym, SiteId};
 
 /// What a receipt is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,6 +25,8 @@ pub enum Subject {
     Completion(Completion),
     /// A request to erase, and what caused it.
     Attributed(ErasureRequest, Origin),
+    /// That some hospital held this erased identifier.
+    Held(Pseudonym),
 }
 
 impl Subject {
@@ -39,6 +41,7 @@ impl Subject {
             Self::Request(request) | Self::Attributed(request, _) => request.asked_at.as_mut(),
             Self::Link(link) => Some(&mut link.author.site),
             Self::Completion(completion) => completion.holder.as_mut(),
+            Self::Held(_) => None,
         }
     }
 }
@@ -64,7 +67,7 @@ impl Receipt {
     pub fn request(&self) -> Option<ErasureRequest> {
         match self.subject {
             Subject::Request(request) | Subject::Attributed(request, _) => Some(request),
-            Subject::Link(_) | Subject::Completion(_) => None,
+            Subject::Link(_) | Subject::Completion(_) | Subject::Held(_) => None,
         }
     }
 
@@ -75,7 +78,10 @@ impl Receipt {
 
     fn link(&self) -> Option<PatientLink> {
         match self.subject {
-            Subject::Request(_) | Subject::Attributed(..) | Subject::Completion(_) => None,
+            Subject::Request(_)
+            | Subject::Attributed(..)
+            | Subject::Completion(_)
+            | Subject::Held(_) => None,
             Subject::Link(link) => Some(link),
         }
     }

@@ -129,9 +129,15 @@ impl Certificate {
             format!("A linked identifier is NOT erased yet: its erasure {id} is under way.")
         });
         let elsewhere = (left.found && self.summary.holders.is_empty()).then(|| {
-            "The patient was held under an identifier that was linked later, and whose erasure has a \
-             certificate of its own."
-                .to_owned()
+            let linked = "under an identifier that was linked later, and whose erasure has a \
+                          certificate of its own";
+            match self.summary.recovered {
+                false => format!("The patient was held {linked}."),
+                true => format!(
+                    "The patient was held by a hospital that lost its disk together with the \
+                     ledger, or else {linked}."
+                ),
+            }
         });
         let sentences: Vec<String> = drafts.chain(unfinished).chain(elsewhere).collect();
         (!sentences.is_empty()).then(|| sentences.join(" "))

@@ -138,6 +138,7 @@ impl EntryBuilder<'_> {
 
     fn restore(&mut self, site: SiteId, receipts: Vec<Receipt>) -> Outcome {
         let (mut requests, mut links, mut completions) = (Vec::new(), Vec::new(), Vec::new());
+        let mut held = Vec::new();
         for receipt in receipts {
             match self
                 .receipt_key
@@ -149,6 +150,7 @@ impl EntryBuilder<'_> {
                 }
                 Some(Subject::Link(link)) => links.push(link),
                 Some(Subject::Completion(completion)) => completions.push(completion),
+                Some(Subject::Held(pseudonym)) => held.push(pseudonym),
                 None => {}
             }
         }
@@ -156,6 +158,10 @@ impl EntryBuilder<'_> {
         completions.retain(|completion| self.state.lacks_completion(completion));
         if !completions.is_empty() {
             self.events.push(Event::WereComplete(completions));
+        }
+        held.retain(|&pseudonym| !self.state.was_ever_held(pseudonym));
+        if !held.is_empty() {
+            self.events.push(Event::WereHeld(held));
         }
         self.restore_links(links);
         self.restore_requests(site, requests)

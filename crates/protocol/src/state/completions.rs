@@ -78,8 +78,14 @@ impl State {
 
     /// Whether a hospital held `pseudonym` in a lost history. It may have lost its disk since.
     pub(super) fn was_held_earlier(&self, pseudonym: Pseudonym) -> bool {
-        self.earlier_completions_of(pseudonym)
-            .any(|(holder, _)| holder.is_some())
+        let mut completions = self.earlier_completions_of(pseudonym);
+        self.held_earlier.get(pseudonym).is_some()
+            || completions.any(|(holder, _)| holder.is_some())
+    }
+
+    /// The same, in any history.
+    pub(crate) fn was_ever_held(&self, pseudonym: Pseudonym) -> bool {
+        self.holders_of(pseudonym).next().is_some() || self.was_held_earlier(pseudonym)
     }
 
     fn holders_of(&self, pseudonym: Pseudonym) -> impl Iterator<Item = SiteId> {

@@ -42,6 +42,8 @@ impl State {
                 return (subjects, reach);
             }
             subjects.push(self.subject_of(request));
+            let is_held = self.was_ever_held(request.pseudonym);
+            subjects.extend(is_held.then_some(Subject::Held(request.pseudonym)));
             reach.requests += 1;
         }
 

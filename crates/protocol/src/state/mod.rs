@@ -74,6 +74,8 @@ pub struct State {
     erasures: Erasures,
     /// The earliest [`Completion`](crate::Completion) given back for each identifier and holder.
     earlier_completions: Map<(Pseudonym, Option<SiteId>), CompletionTimes>,
+    /// The erased identifiers that hospitals held in a lost history.
+    held_earlier: Map<Pseudonym, ()>,
     links: Links,
     /// The links that wait in drafts, by site, position and ends.
     drafts: Map<(SiteId, Position, [Pseudonym; 2]), ()>,
@@ -115,6 +117,7 @@ impl State {
             incarnations: BTreeSet::new(),
             erasures: Erasures::default(),
             earlier_completions: Map::default(),
+            held_earlier: Map::default(),
             links: Links::default(),
             drafts: Map::default(),
             last_position: Position::default(),
@@ -243,6 +246,11 @@ impl State {
             Event::WereComplete(completions) => {
                 for &completion in completions {
                     self.restore_completion(completion);
+                }
+            }
+            Event::WereHeld(pseudonyms) => {
+                for &pseudonym in pseudonyms {
+                    self.held_earlier.insert(pseudonym, ());
                 }
             }
             Event::Publish(publication) => self.publish(log_index, publication),

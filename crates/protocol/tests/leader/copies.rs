@@ -371,3 +371,33 @@ fn the_last_member_to_return_completes_a_long_history_in_steps() {
     script.write_all();
     assert_eq!(open(&script), 0);
 }
+
+#[test]
+fn an_open_erasure_whose_only_holder_lost_its_disk_with_the_ledger_is_not_called_not_found() {
+    let mut script = Script::new();
+    script.erase();
+    for _ in 0..2 {
+        script = recovered(&script, BYSTANDER, &[HOLDER, BYSTANDER]);
+        assert_eq!(
+            script.status(PATIENT).unwrap().outcome,
+            Some(Finding::Erased)
+        );
+        assert!(script.hub.state().remainder(PATIENT).found);
+    }
+}
+
+#[test]
+#[should_panic(expected = "fenced, though the alias serves")]
+fn a_link_that_no_other_member_could_save_is_followed_while_its_sender_is_left_out() {
+    let mut lost = Script::founded(3);
+    (1..=2).for_each(|link| lost.hub.disconnect(link));
+    linked(lost.call(3, add(&[&PERSON])));
+    let mut script = recovered(&lost, 1, &[1, 2]);
+    script.enrol(1, ALIAS);
+    script.erase();
+    assert_eq!(
+        script.stage(),
+        Stage::Accepted,
+        "fenced, though the alias serves"
+    );
+}
