@@ -216,3 +216,9 @@ One page for each: how it showed, its cause, the fix and its test, and what the 
 - [Suspects: hubs in doubt, consent and joining](suspects-hubs-in-doubt.md)
 - [An erased patient became `not_found` when the holder lost its disk with the ledger](not_found_after_holder_lost_its_disk.md)
 - [Suspects about the copies that sites keep](suspects-copies.md)
+- [A private address joined two hospitals' patients](fhir_private_address_joins_hospitals.md)
+- [A merge by a record number led to a stranger's `Patient.id`](fhir_merge_by_number_reaches_anothers_id.md)
+- [A worker without its site's mark outlived the site's restart](unmarked_worker_outlives_restart.md)
+- [An id without its spaces misses records that were stored with them](trimmed_id_misses_padded_records.md) (open)
+- [A vendor's URI joins two hospitals' patients](fhir_vendors_uri_joins_hospitals.md) (open)
+- [An attack on the fixes for ids, FHIR and workers](attack-on-ids-and-workers.md)

@@ -26,7 +26,10 @@ def parent_of(process):
     return int(Path(f"/proc/{process}/stat").read_text().rpartition(")")[2].split()[1])
 
 
-def test_a_killed_supervisors_run_is_swept_though_no_worker_follows_it(federation, tmp_path, strings):
+@pytest.mark.parametrize("with_site", [False, True])
+def test_a_killed_supervisors_run_is_swept_though_no_worker_follows_it(
+    federation, tmp_path, strings, with_site
+):
     # Any other worker on this machine would remove the folder, unless it is locked.
     endless = """
     import subprocess
@@ -38,7 +41,10 @@ def test_a_killed_supervisors_run_is_swept_though_no_worker_follows_it(federatio
             pass
     """
     start = tmp_path / "start"
-    start.write_text(f"#!/bin/sh\nexec {sys.executable} -m tamsin.worker {puppet(tmp_path, endless)}\n")
+    # A worker that sshd or systemd-run starts on the site's own machine does not inherit the site's mark.
+    unmark = "ulimit -m 1000000000" if with_site else ""
+    worker = f"{sys.executable} -m tamsin.worker {puppet(tmp_path, endless)}"
+    start.write_text(f"#!/bin/sh\n{unmark}\nexec {worker}\n")
     start.chmod(0o755)
     net = federation(1).start()
     net.load("site-1", PATIENTS)
@@ -49,7 +55,12 @@ def test_a_killed_supervisors_run_is_swept_though_no_worker_follows_it(federatio
     _, supervisor, loner, folder = run.name.split()
 
     start.unlink()
-    os.kill(int(supervisor), signal.SIGKILL)
+    if with_site:
+        # The supervisor is in the site's process group.
+        net.kill("site-1")
+        net.start("site-1")
+    else:
+        os.kill(int(supervisor), signal.SIGKILL)
     tamsin("model", "abandon", site)
     tamsin("erase", site, *PATIENTS, "--timeout", "2m")
     assert int(loner) not in living() and not Path("/dev/shm", folder).exists()

@@ -217,7 +217,7 @@ impl Reader<'_> {
             if kind == Some("seealso") {
                 continue;
             }
-            match self.target(link) {
+            match self.target(&located.patient, link) {
                 Ok(target) => {
                     given.extend(link.other.identifier.as_deref());
                     if target != own && !identity.has(&target) {
@@ -256,13 +256,16 @@ impl Reader<'_> {
         identity
     }
 
-    /// The chart that a link leads to, or why that is in doubt, and in which system.
-    fn target(&self, link: &PatientLink) -> Result<Identifier, (Doubt, String)> {
+    /// The chart that a link of `patient` leads to, or why that is in doubt, and in which system.
+    fn target(&self, patient: &Patient, link: &PatientLink) -> Result<Identifier, (Doubt, String)> {
         let unread = || (Doubt::UnreadLink, String::new());
         let by_identifier = |given: &resources::Identifier| {
             let system = given.system.clone().unwrap_or_default();
             match self.personal(given) {
                 _ if self.naming.ignores(&system) => Err((Doubt::AmbiguousLink, system)),
+                Ok(number) if self.is_strangers_id(patient, &number) => {
+                    Err((Doubt::AnothersId, system))
+                }
                 personal => personal.map_err(|doubt| (doubt, system)),
             }
         };
@@ -291,6 +294,20 @@ impl Reader<'_> {
             Target::Uuid(_) => by_identifier(link.other.identifier.as_deref().ok_or_else(unread)?),
             Target::Identified(given) => by_identifier(&given),
         }
+    }
+
+    /// Whether `number` is the `id` of another Patient, who neither has it as a number nor resembles
+    /// `patient`.
+    fn is_strangers_id(&self, patient: &Patient, number: &Identifier) -> bool {
+        let is_number =
+            |given: &resources::Identifier| self.personal(given).is_ok_and(|it| it == *number);
+        let is_stranger = |owner: &Patient| {
+            owner.id != patient.id
+                && !owner.resembles(patient)
+                && !owner.identifier.iter().any(is_number)
+        };
+        number.system == self.naming.id_system()
+            && (self.patients.get(&number.value)).is_some_and(|owner| is_stranger(&owner.patient))
     }
 
     fn personal(&self, given: &resources::Identifier) -> Result<Identifier, Doubt> {

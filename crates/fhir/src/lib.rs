@@ -19,6 +19,6 @@ pub use chart::Chart;
 pub use error::ChartError;
 pub use identity::{Doubt, Doubts, Fault, Identity, is_placeholder};
 pub use mapping::{DEFAULT_MAPPING, Mapping, MappingError};
-pub use naming::{Identifier, Naming};
+pub use naming::{Identifier, Naming, is_common_uri};
 pub use prefetch::{Caveat, ChartedStay, Prefetched};
 pub use resources::{Bundle, Encounter, Observation, Patient, Resource};

@@ -1,10 +1,20 @@
 //! What an export's names for systems and servers are to the federation.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 
-/// Parts of URIs that many hospitals use, each for numbers of its own: the machine itself, and
 /// HL7's table of types, which is often given as a system by mistake.
-const COMMON_URIS: [&str; 4] = ["://localhost", "://127.0.0.1", "/v2-0203", "/v2/0203"];
+const TYPE_TABLES: [&str; 2] = ["/v2-0203", "/v2/0203"];
+
+/// The endings of hosts' names that no registry gives out.
+const PRIVATE_DOMAINS: [&str; 6] = [
+    "arpa",
+    "internal",
+    "lan",
+    "local",
+    "localdomain",
+    "localhost",
+];
 
 /// A number that some system gave to a person.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -57,7 +67,7 @@ impl Naming {
     /// since each hospital means its own numbers by it.
     pub(crate) fn system<'a>(&'a self, name: &'a str) -> Option<&'a str> {
         let is_uri = name.starts_with("urn:") || name.contains("://");
-        let is_unique = is_uri && !COMMON_URIS.iter().any(|part| name.contains(part));
+        let is_unique = is_uri && !is_common_uri(name);
         let is_own = name == self.bare || self.given_id_system.as_deref() == Some(name);
         let ours = self.renamed.get(name).map(String::as_str);
         let ours = ours.or((is_unique || is_own).then_some(name))?;
@@ -75,5 +85,34 @@ impl Naming {
         renamed
             .map(|ours| self.meaning(ours))
             .or(is_own.then(|| self.id_system()))
+    }
+}
+
+/// Whether many hospitals may use this URI, each for numbers of its own.
+pub fn is_common_uri(name: &str) -> bool {
+    TYPE_TABLES.iter().any(|table| name.contains(table)) || host(name).is_some_and(is_private)
+}
+
+fn host(uri: &str) -> Option<&str> {
+    let (_, rest) = uri.split_once("://")?;
+    let address = rest.split(['/', '?', '#']).next()?.rsplit('@').next()?;
+    match address.strip_prefix('[') {
+        Some(bracketed) => bracketed.split(']').next(),
+        None => address.split(':').next(),
+    }
+}
+
+/// Whether `host` leads to another machine in each network.
+fn is_private(host: &str) -> bool {
+    match host.parse() {
+        Ok(IpAddr::V4(ip)) => {
+            ip.is_loopback() || ip.is_unspecified() || ip.is_private() || ip.is_link_local()
+        }
+        Ok(IpAddr::V6(ip)) => {
+            let is_local = ip.is_unique_local() || ip.is_unicast_link_local();
+            ip.is_loopback() || ip.is_unspecified() || is_local
+        }
+        Err(_) => (host.trim_end_matches('.').rsplit_once('.'))
+            .is_none_or(|(_, domain)| PRIVATE_DOMAINS.contains(&&*domain.to_lowercase())),
     }
 }

@@ -169,3 +169,55 @@ fn a_merge_by_a_temporary_number_is_in_doubt() {
         &["a", "b", "1 Temporary mrn", "1 AmbiguousLink mrn"],
     );
 }
+
+#[test]
+fn a_system_at_an_address_that_any_hospital_may_have_is_in_doubt() {
+    for host in [
+        "LOCALHOST",
+        "[::1]:8080",
+        "[fd00::5]",
+        "0.0.0.0:8080",
+        "10.0.0.5",
+        "user@192.168.1.2:80",
+        "hapi:8080",
+        "host.docker.internal",
+        "ehr.local",
+    ] {
+        let system = format!("http://{host}/mrn");
+        check(
+            json!([{"id": "a", "identifier": [{"system": system, "value": "1"}]}]),
+            &["a", &format!("1 LocalSystem {system}")],
+        );
+    }
+    for system in ["http://203.0.113.5/mrn", "https://localhostel.example:8443"] {
+        check(
+            json!([{"id": "a", "identifier": [{"system": system, "value": "1"}]}]),
+            &[&format!("a {system}|1")],
+        );
+    }
+}
+
+#[test]
+fn a_merge_by_a_number_does_not_lead_to_a_stranger_who_has_it_as_an_id() {
+    let number = |value| json!({"system": "https://ehr.example", "value": value});
+    let replaces = |value| json!([{"type": "replaces", "other": {"identifier": number(value)}}]);
+    check(
+        json!([
+            {"id": "a", "link": replaces("b")},
+            {"id": "b", "identifier": [number("2")]},
+            {"id": "c", "link": replaces("d")},
+            {"id": "d", "identifier": [number("d")]},
+            {"id": "e", "link": replaces("f"), "birthDate": "1950"},
+            {"id": "f", "birthDate": "1950"},
+        ]),
+        &[
+            "a",
+            "b 2",
+            "c d",
+            "d",
+            "e f",
+            "f",
+            "1 AnothersId https://ehr.example",
+        ],
+    );
+}

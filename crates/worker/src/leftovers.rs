@@ -14,14 +14,18 @@ use std::time::{Duration, Instant};
 
 use rustix::io::Errno;
 use rustix::process::{
-    Pid, PidfdFlags, Resource, Rlimit, Signal, geteuid, getpid, pidfd_open, pidfd_send_signal,
-    setrlimit,
+    Pid, PidfdFlags, Resource, Rlimit, Signal, geteuid, getpid, getrlimit, pidfd_open,
+    pidfd_send_signal, setrlimit,
 };
 use tamsin_protocol::Digest;
 
 const PATIENCE: Duration = Duration::from_secs(60);
 /// The scheduler's thread may be waiting for this, and the sweeper tries again.
 const RUN_PATIENCE: Duration = Duration::from_millis(500);
+
+/// A site's mark begins with this. No machine has so much memory, and Python can still read the
+/// number as a signed one.
+const MARK_BYTE: u8 = 0x20;
 
 /// A limit's name in /proc, and the number that marks a process as its soft or its hard limit.
 type Mark = (&'static str, u64);
@@ -35,11 +39,9 @@ pub fn end_earlier_workers(folder: &Path, key: &[u8]) -> io::Result<()> {
     let folder = folder.canonicalize()?;
     let identity = [folder.as_os_str().as_encoded_bytes(), key];
     let [a, b, c, d, e, f, g, ..] = Digest::of("tamsin site mark 1", &identity).0;
-    // No machine has this much memory, and Python can still read the number as a signed one.
-    let mark = u64::from_be_bytes([0x20, a, b, c, d, e, f, g]);
+    let mark = u64::from_be_bytes([MARK_BYTE, a, b, c, d, e, f, g]);
 
-    // A folder's number is a set bit, the low 32 bits of its site's mark, and 29 random bits.
-    let is_sites = |number: u64| number >> 29 == (1 << 32) | (mark & 0xFFFF_FFFF);
+    let is_sites = |number| bears_mark(number, mark);
     sweep(("Max resident set", mark), is_sites, PATIENCE)?;
     let limit = Rlimit {
         current: Some(mark),
@@ -49,6 +51,18 @@ pub fn end_earlier_workers(folder: &Path, key: &[u8]) -> io::Result<()> {
         tracing::warn!(%error, "RLIMIT_RSS is lowered, so no restart can end this site's frozen workers");
     }
     Ok(())
+}
+
+/// Whether the run of this number has inherited this process's mark. One that a daemon such as sshd
+/// has started has not.
+pub(crate) fn has_own_mark(number: u64) -> bool {
+    let limit = getrlimit(Resource::Rss).maximum;
+    limit.is_some_and(|mark| mark.to_be_bytes()[0] == MARK_BYTE && bears_mark(number, mark))
+}
+
+/// A run's number is a set bit, the low 32 bits of its site's mark, and 29 random bits.
+fn bears_mark(number: u64, mark: u64) -> bool {
+    number >> 29 == (1 << 32) | (mark & 0xFFFF_FFFF)
 }
 
 /// Returns once the processes and the scratch folder of the run of this number are gone.

@@ -66,6 +66,11 @@ impl Whereabouts {
         !self.on_ray && crate::leftovers::boot_and_space().is_ok_and(is_own)
     }
 
+    /// Whether the site's next process will end it without being told of it.
+    pub fn ends_with_a_restart(&self) -> bool {
+        self.is_here() && crate::leftovers::has_own_mark(self.number)
+    }
+
     /// Whether it was here, and nothing is left of it now.
     pub fn sweep_if_here(&self) -> bool {
         self.is_here() && crate::leftovers::end_run(self.number).is_ok()
@@ -76,6 +81,10 @@ impl Whereabouts {
 #[cfg(not(target_os = "linux"))]
 impl Whereabouts {
     pub fn is_here(&self) -> bool {
+        false
+    }
+
+    pub fn ends_with_a_restart(&self) -> bool {
         false
     }
 

@@ -342,3 +342,33 @@ async fn an_export_with_an_id_that_a_site_would_refuse_or_misread_leaves_nothing
     assert_eq!(cluster.site(1).systems().await?, systems);
     Ok(())
 }
+
+#[tokio::test]
+async fn an_address_that_any_hospital_may_have_is_no_system_unless_vouched_for() -> Result<()> {
+    let cluster = hospitals("local").await?;
+    let (local, export) = ("http://localhost:8080/fhir", [patient("7", &[])]);
+    let flags = format!("site-1 --fhir-id-system {local}");
+    import(&cluster, &flags, &export).fails(1, "another hospital's server may have");
+    import(
+        &cluster,
+        &format!("{flags} --system {local}={local}"),
+        &export,
+    )
+    .succeeds();
+    Ok(())
+}
+
+#[tokio::test]
+#[should_panic(expected = "a stranger with the same number was erased")]
+async fn two_hospitals_that_keep_a_vendors_uri_for_their_own_numbers_share_no_patient() {
+    let is_held = async || -> Result<bool> {
+        let cluster = hospitals("local").await?;
+        let export = [patient("p", &[("http://vendor.example/mrn", "5")])];
+        import(&cluster, "site-1", &export).succeeds();
+        import(&cluster, "site-2", &export).succeeds();
+        forget(&cluster, "p").await?;
+        Ok(holds(cluster.site(2), &["p"]).await?[0])
+    };
+    let is_held = is_held().await.unwrap();
+    assert!(is_held, "a stranger with the same number was erased");
+}

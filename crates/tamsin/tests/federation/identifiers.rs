@@ -2,12 +2,14 @@
 
 use std::fmt::Debug;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use serde_json::json;
 use tamsin_client::shapes::{LoadReply, Problem, State, SystemDeclaration};
 use tamsin_client::{Client, Error, retry};
-use tamsin_records::{Format, PatientId};
-use tamsin_testbed::{Cluster, PATIENCE, Spec, complete, erase};
+use tamsin_node::SiteConfig;
+use tamsin_records::{Format, Labels, PatientId, parse};
+use tamsin_site::Site;
+use tamsin_testbed::{Cluster, PATIENCE, Spec, complete, erase, eventually};
 
 use crate::TAMSIN;
 use crate::support::{fenced, tamsin};
@@ -348,4 +350,61 @@ async fn a_load_passes_over_no_file_of_records_in_silence() -> Result<()> {
     std::fs::write(elsewhere.join("ward.csv.gz"), "")?;
     run().fails(1, "ward.csv.gz");
     Ok(())
+}
+
+/// Site 2, in this process, with records under each of `padded`, as earlier releases stored them.
+async fn holding_padded(cluster: &Cluster, padded: &[&str]) -> Result<Site> {
+    cluster.kill("site-2");
+    let site = Site::start(SiteConfig::open(&cluster.dir().join("site-2"))?)?;
+    for id in ids(padded) {
+        let store = || async {
+            let mut batch = parse(Format::Csv, table(&["x,1,80"]).into(), Labels::Required)?;
+            batch.stays[0].patient = id.clone();
+            let pseudonyms = site.identify_for_lookup(std::slice::from_ref(&id)).await?;
+            site.load(batch, pseudonyms.clone()).await?;
+            ensure!(site.are_known(&pseudonyms).await? == [true]);
+            Ok(())
+        };
+        eventually("the padded id to be held", PATIENCE, store).await?;
+    }
+    Ok(site)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_id_that_was_stored_with_outer_spaces_stays_erasable() -> Result<()> {
+    let cluster = launch(2, "local").await?;
+    let holder = holding_padded(&cluster, &["A1  ", " A2", "A3  "]).await?;
+    let site = cluster.site(1);
+    assert_eq!(holder.engine().status().patients, 3);
+    retry(PATIENCE, || async {
+        site.link(&[ids(&["site-2|A3  ", "site-2|A3"])]).await
+    })
+    .await?;
+    complete(
+        site,
+        &erase(site, &ids(&["site-2|A1  ", "site-2|A3"])).await?,
+    )
+    .await?;
+    let list = "hospital,patient_id\nsite-2, A2\n";
+    std::fs::write(cluster.scratch().join("list.csv"), list)?;
+    tamsin(cluster.dir(), "erase site-1 --file ../list.csv").succeeds();
+    assert_eq!(holder.engine().status().patients, 0);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the padded spelling outlives its patient's erasure")]
+async fn erasing_an_id_reaches_the_records_that_were_stored_with_spaces_around_it() {
+    let left = async || -> Result<_> {
+        let cluster = launch(2, "local").await?;
+        let holder = holding_padded(&cluster, &["A1  "]).await?;
+        let site = cluster.site(1);
+        complete(site, &erase(site, &ids(&["site-2|A1"])).await?).await?;
+        Ok(holder.engine().status().patients)
+    };
+    let left = left().await.unwrap();
+    assert!(
+        left == 0,
+        "the padded spelling outlives its patient's erasure"
+    );
 }

@@ -206,12 +206,11 @@ impl Charge {
             cluster: self.cluster.clone(),
         };
         self.custody.runs().insert(self.whereabouts.number, run);
-        // A site that starts ends all that it left on its own machine, so those runs need no note.
         if let Some(notes) = self
             .custody
             .notes
             .as_ref()
-            .filter(|_| !self.whereabouts.is_here())
+            .filter(|_| !self.whereabouts.ends_with_a_restart())
         {
             notes.write(&self.whereabouts, &all).map_err(|error| {
                 Error::Training(format!("cannot note whom a worker is sent: {error}"))

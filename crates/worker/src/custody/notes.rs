@@ -1,4 +1,4 @@
-//! A file for each run on another machine, so that a site still answers for it after a restart.
+//! A file for each run that a restart would not end, so that a site still answers for it afterwards.
 //!
 //! The file's name says where the run is, and its content whom it was sent. A file that is empty or
 //! damaged stands for everyone. So a full disk, which still takes an empty file, holds up no run.

@@ -7,7 +7,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use tamsin_client::shapes::{LinkReply, SystemDeclaration, Systems as KnownSystems};
 use tamsin_client::{Client, retry};
-use tamsin_fhir::{Doubt, Export, Fault, Identity, Mapping, Naming, Skip, read_export};
+use tamsin_fhir::{
+    Doubt, Export, Fault, Identity, Mapping, Naming, Skip, is_common_uri, read_export,
+};
 use tamsin_protocol::systems::{NAMES_A_SITE_MAX, SHARED};
 use tamsin_records::{PatientId, Row, Stay};
 use tamsin_site::Checker;
@@ -142,14 +144,21 @@ impl Args {
             renamed: self.systems.renamed.iter().cloned().collect(),
             ignored: self.systems.ignored.iter().cloned().collect(),
         };
-        if let Some(system) = &self.fhir_id_system
-            && let Some(ours) = naming.renamed.get(system)
-        {
-            ensure!(
-                naming.meaning(ours) == naming.id_system(),
-                "--fhir-id-system would store the records in {system}, which --system says is \
-                 {ours}; pass `--fhir-id-system {ours}`"
-            );
+        if let Some(system) = &self.fhir_id_system {
+            match naming.renamed.get(system) {
+                Some(ours) => ensure!(
+                    naming.meaning(ours) == naming.id_system(),
+                    "--fhir-id-system would store the records in {system}, which --system says is \
+                     {ours}; pass `--fhir-id-system {ours}`"
+                ),
+                None => ensure!(
+                    !is_common_uri(system),
+                    "another hospital's server may have the address {system} too, and its Patients \
+                     would be erased with yours; give --fhir-id-system a URI under your own domain. \
+                     If your records are stored under this one already, and no other hospital uses \
+                     it, pass `--system {system}={system}`"
+                ),
+            }
         }
         Ok(naming)
     }
@@ -190,8 +199,8 @@ fn advice(doubt: Doubt) -> Option<&'static str> {
              id there is a stranger's.\n"
         }
         Doubt::LocalSystem => {
-            "Say whose numbers they are, as with `--system NAME=site-1`, or leave them out with \
-             `--ignore-system NAME`.\n"
+            "Say whose numbers they are, as with `--system NAME=site-1` if they are that hospital's, \
+             or leave them out with `--ignore-system NAME`.\n"
         }
         Doubt::AnothersId => {
             "Unless each Patient.id is that patient's record number, give it a system of its own \
