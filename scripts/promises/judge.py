@@ -384,7 +384,7 @@ def exact(h):
 
 @promise(27)
 def audit_passes(h):
-    return ((e["exit"] == 0, e, e["said"]) for e in h.by_op["audit"])
+    return ((e["exit"] == 0 and "passed in part" not in e["said"].lower(), e, e["said"]) for e in h.by_op["audit"])
 
 @promise(28)
 def checkpoints_level(h):

@@ -228,8 +228,8 @@ class Run(Scenes):
             self.insist("drafts", site, "/v1/drafts"), self.read_trail(site)
         self.settle("settled" if NEWCOMER in self.members else "model")
         for site in self.members:
-            done = tamsin("audit", self.dir / site)
-            self.note("audit", site=site, exit=done.returncode, said=(done.stdout + done.stderr)[-600:])
+            done = tamsin("audit", self.dir / site, *["--worker", self.worker] * bool(self.worker))
+            self.note("audit", site=site, exit=done.returncode, said=done.stdout + done.stderr)
         if NEWCOMER in self.members:  # Its noise comes from a key that it made itself, so it can have no twin.
             proposal = self.insist("dismiss", SITES[0], f"/v1/sites/{NEWCOMER}", method="DELETE")["got"]["id"]
             for site in SITES[1:len(self.members) // 2 + 1]:
