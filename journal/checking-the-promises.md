@@ -1,4 +1,61 @@
 # Does Tamsin keep its promises, seen from outside?
 
-[The list](../docs/promises.md) has 60 promises, and [`scripts/promises`](../scripts/promises/README.md) judges them from a record of requests and replies.
-This page has every run, failed ones included.
+[The list](../docs/promises.md) has 60 promises, and [`scripts/promises`](../scripts/promises/README.md) judges 42 of them from a record of requests and replies.
+It was written from the documents by someone who wrote none of the fixes. This page has every run, failed ones included.
+
+## Why it was widened
+
+The first checker had 28 kinds of fault. In 13 runs at 9c4fe45, with about 1.5 million requests, it found no stale prediction, early completion or erased stranger,
+although that commit had bugs of all three kinds. It did not strike where they are. Most of those runs broke promise 20 or 52; their seeds were not kept.
+
+It now has 47 kinds, and two more with a Python learner. They include a site left out of a recovery, a ledger that is restored or rolled back in place while its only witness is down,
+a ledger lost together with a site, a newcomer, a list decided and then restored, read errors, full and unmounted disks, narrow links and a revoked token. It can run with a lone hub.
+The clerks also send overlapping rows, cancel them, restore links and load eight shapes of FHIR export, and one stay is scored with and without its empty hours.
+At 9c4fe45 it breaks 30 of the 42 promises.
+
+The judge lost no rule. It has two allowances, both for new faults. While a site's reads fail, its counts of records are not judged, but it must be whole within 40 s afterwards, with nothing sent again.
+A site that lost its disks together with the ledger no longer counts as a holder, though it must still say that records are missing.
+
+## The runs
+
+All were on one 32-core VM that was overloaded with other work, with 5 or 6 sites and 1.5-second leases. The learner is `ridge` unless another is named.
+Where a run has few faults, they were chosen with `--faults`. A number in brackets counts the replies that broke that promise, and one bug can break thousands.
+
+| commit | seed | hubs | faults | requests | erasures | promises broken |
+|---|---|---|---|---|---|---|
+| 9c4fe45, before the widening | 51301 | 3 | 28 | 152,527 | 1,915 | 3 (1), 20 (1), 21 (157), 52 (1) |
+| 9c4fe45, while widening | 51302 | 3 | 6 | 38,572 | 987 | 1, 5 to 8, 15, 26\*, 32, 33, 37, 38, 42, 45, 59 |
+| the same | 51303 | 1 | 6 | 96,775 | 2,529 | 1, 5 to 10, 14, 15, 19, 32, 37, 38, 45, 48, 53, 55 |
+| the same | 51304 | 3 | 6 | 43,507 | 849 | 1, 5 to 9, 11, 15, 26\*, 33, 42, 45 |
+| the same, Python; stopped† | 51305 | 3 | 7 | 78,512 | | 1, 5 to 10, 15, 17 to 19, 32, 38, 42, 45, 55 |
+| the same | 51306 | 3 | 7 | 46,479 | 1,017 | 1, 5 to 11, 15, 17, 32, 37, 38, 40 |
+| the same; stopped† | 51307 | 3 | 13 | | | not judged |
+| 9c4fe45 | 51307 | 3 | 47 | 367,791 | 7,390 | 1 (1,162), 3 (4), 5 (2,070), 6 (1,994), 7 (86), 8 (220), 9 (847), 10 (13), 11 (70), 14 (1), 15 (17,550), 17 (2), 18 (560), 19 (1,642), 20 (1), 21 (8), 32 (6,345), 33 (4,342), 37 (214), 38 (10,852), 39 (1), 41 (162), 42 (3), 45 (4), 48 (110), 49 (9), 52 (1), 53 (1), 55 (2), 59 (1). The self-test caught all 42 lies |
+| 9c4fe45, `mlp` | 51308 | 1 | 36 | 241,678 | 6,009 | 1, 5 to 11, 14, 15, 17 to 19, 32, 33, 37 to 39, 41, 42, 45, 48, 49, 53, 55, 59 |
+| 643f478 | 51309 | 1 | 36 | 195,170 | 3,249 | 1 (745), 5 (122), 6 (119), 7 (85), 8 (347), 9 (233), 10 (6), 11 (4), 15 (9,415), 18 (235), 33 (97), 37 (83), 38 (53), 39 (3) |
+| ebf38e4 | 51310 | 3 | 47 | 320,614 | 4,358 | 1 (1,303), 3 (7), 5 (52), 6 (51), 7 (43), 8 (117), 9 (353), 11 (46), 17 (62), 21 (7), 32 (996), 33 (22), 37 (104), 38 (57), 45 (1), 52 (1) |
+| ebf38e4, Python | 51311 | 3 | 16 | 69,819 | 1,238 | 5 (54), 6 (53), 7 (6), 8 (53), 9 (1), all through the forgotten newcomer |
+| 2b34834 | 51312 | 1 | 36 | 227,552 | 3,358 | 1 (99), 7 (9), 8 (50), 33 (18) |
+| 2b34834, `mlp` | 51313 | 3 | 47 | 354,135 | 4,115 | 1 (135), 3 (8), 7 (2), 8 (18), 17 (427), 21 (22), 33 (66), 52 (1) |
+MORE
+
+\* The checker's own mistake. It gave the twin a newcomer too, whose noise comes from another key. The newcomer is now audited and then removed.
+
+† The checker took old leases for a healed federation, and then waited for one that had halted. It now also wants an answer from the hubs.
+
+## What it found
+
+FOUND
+
+## What it still cannot see
+
+- **Size.** It has a few thousand patients and erasures, so nothing that needs a year of requests, 40 hospitals, a large load on a narrow link, or much memory. On narrow links it judges
+  only that answers are right and that all recovers, not that sites go on serving.
+- **Power loss, rot, clocks** that are set back or stand still, upgrades, an etcd of one's own, and nodes that lie.
+- **Workers' memory and temporary folders, and Ray.** It sees what a member was trained on only through checkpoints' names, the audit and the twin.
+- **Changes of layout or model,** shared ids, a successor, a `join` that is cut short, and two sites left out at once.
+- **FHIR** beyond who a Patient is: increments, CDS Hooks and units. It accepts any export's refusal, so it would not notice if ordinary exports stopped loading.
+- **The readers of lists and indexes,** the Python client, the console, webhooks, accuracy, and the runbooks' own commands.
+- **Who the trail names** for a linked id, and whether a limit counts a list that is sent in parts.
+- It excuses promise 21 across a lost ledger and at a removed hospital, and it does not compare the times in a certificate that says that it was recovered.
+- A lost withdrawal or load is staged while the clerks pause, so that it is told apart from a lost request. A request that no second member could save is never combined with `--without`.
