@@ -37,7 +37,9 @@ Where a run has few faults, they were chosen with `--faults`. A number in bracke
 | ebf38e4, Python | 51311 | 3 | 16 | 69,819 | 1,238 | 5 (54), 6 (53), 7 (6), 8 (53), 9 (1), all through the forgotten newcomer |
 | 2b34834 | 51312 | 1 | 36 | 227,552 | 3,358 | 1 (99), 7 (9), 8 (50), 33 (18) |
 | 2b34834, `mlp` | 51313 | 3 | 47 | 354,135 | 4,115 | 1 (135), 3 (8), 7 (2), 8 (18), 17 (427), 21 (22), 33 (66), 52 (1) |
-MORE
+| 5518e65 | 51314 | 3 | 47 | 306,082 | 4,587 | 1 (91), 8 (3), 9 (4), 11 (1), 33 (19), 37 (10). The self-test caught all 42 lies |
+| 5518e65, Python | 51315 | 1 | 19 | 122,259 | 1,666 | none; it had neither `roll-back-past-request` nor `lose-ledger-and-site` |
+| 2434bf3 | 51316 | 1 | 8 | 76,796 | 1,029 | 8 (11), 11 (2), 17 (732), 18 (1,054), 33 (96), 39 (2), 42 (1) |
 
 \* The checker's own mistake. It gave the twin a newcomer too, whose noise comes from another key. The newcomer is now audited and then removed.
 
@@ -45,7 +47,17 @@ MORE
 
 ## What it found
 
-FOUND
+Up to ebf38e4, most violations were those of bugs that were known and not yet fixed; not every one was traced. From 2b34834 on, they began in the faults of this table.
+
+| fault | promises | what happens | state |
+|---|---|---|---|
+| `hub-backup-from-lost-ledger` | 3, 21, 52 | A hub's backup from before a recovery had the longest archive, so it replaced the sound ledger. The first run met this by chance. | Not seen since bb55bee, in one run. |
+| `roll-back-past-request` | 1, 7, 9, 11, 17, 18, 37, 39, 42 | The hubs are rolled back in place while the only site that saw a request is down. The others serve the fenced patient, store her records again, and do not know that site's drafts. | [Open](rollback_in_place_serves_fenced_patient.md). Since 2434bf3 the request gets 503, not 404. |
+| `lose-ledger-and-site` | 33 | The site serves with `records_missing` false. | [Open](records_lost_with_the_ledger_are_not_missed.md). |
+| the same | 8 | The new certificate of a patient whom only that site held says `not_found`, while her status says `erased`. If the erasure was complete only a moment before the loss, the status says `not_found` too. | STATE8 |
+| `leave-site-out` | 7 | A linked erasure is fenced while a holder is left out. Its status keeps that `fenced_at`, and its certificate has the time of the holder's return. | Seen at 2b34834, and not in the runs after it, which fetch few such certificates. No fix is known. |
+
+So a run with every fault is expected to exit with 1 until these are fixed. The faults stay in it, and the judge does not excuse them.
 
 ## What it still cannot see
 

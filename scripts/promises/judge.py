@@ -568,7 +568,7 @@ def report(events):
               f"{sum(map(bool, h.final.values()))} erasures, {len(h.by_op['fault'])} faults")
     print(*[e["trace"] for e in h.by_op["broken"]], totals, sep="\n")
     code = 1 if bugs else 2 if untested or h.by_op["broken"] else 0
-    print([f"All {len(PROMISES)} promises were kept", f"BUG: broken promises: {', '.join(bugs)}", f"INCOMPLETE: a client failed, or these had no checks: {untested}"][code])
+    print([f"All {sum(map(h.applies, PROMISES))} promises were kept", f"BUG: broken promises: {', '.join(bugs)}", f"INCOMPLETE: a client failed, or these had no checks: {untested}"][code])
     return code
 
 
