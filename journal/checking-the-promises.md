@@ -40,6 +40,8 @@ Where a run has few faults, they were chosen with `--faults`. A number in bracke
 | 5518e65 | 51314 | 3 | 47 | 306,082 | 4,587 | 1 (91), 8 (3), 9 (4), 11 (1), 33 (19), 37 (10). The self-test caught all 42 lies |
 | 5518e65, Python | 51315 | 1 | 19 | 122,259 | 1,666 | none; it had neither `roll-back-past-request` nor `lose-ledger-and-site` |
 | 2434bf3 | 51316 | 1 | 8 | 76,796 | 1,029 | 8 (11), 11 (2), 17 (732), 18 (1,054), 33 (96), 39 (2), 42 (1) |
+| a1ee378 | 51317 | 1 | 5 | 37,014 | 456 | 33 (87) |
+| a1ee378 | 51318 | 3 | 4 | 39,163 | 587 | 33 (58) |
 
 \* The checker's own mistake. It gave the twin a newcomer too, whose noise comes from another key. The newcomer is now audited and then removed.
 
@@ -51,11 +53,11 @@ Up to ebf38e4, most violations were those of bugs that were known and not yet fi
 
 | fault | promises | what happens | state |
 |---|---|---|---|
-| `hub-backup-from-lost-ledger` | 3, 21, 52 | A hub's backup from before a recovery had the longest archive, so it replaced the sound ledger. The first run met this by chance. | Not seen since bb55bee, in one run. |
+| `hub-backup-from-lost-ledger` | 3, 21, 52 | A hub's backup from before a recovery had the longest archive, so it replaced the sound ledger. The first run met this by chance. | Fixed in bb55bee, and not seen in two runs since. |
 | `roll-back-past-request` | 1, 7, 9, 11, 17, 18, 37, 39, 42 | The hubs are rolled back in place while the only site that saw a request is down. The others serve the fenced patient, store her records again, and do not know that site's drafts. | [Open](rollback_in_place_serves_fenced_patient.md). Since 2434bf3 the request gets 503, not 404. |
 | `lose-ledger-and-site` | 33 | The site serves with `records_missing` false. | [Open](records_lost_with_the_ledger_are_not_missed.md). |
-| the same | 8 | The new certificate of a patient whom only that site held says `not_found`, while her status says `erased`. If the erasure was complete only a moment before the loss, the status says `not_found` too. | STATE8 |
-| `leave-site-out` | 7 | A linked erasure is fenced while a holder is left out. Its status keeps that `fenced_at`, and its certificate has the time of the holder's return. | Seen at 2b34834, and not in the runs after it, which fetch few such certificates. No fix is known. |
+| the same | 8 | The new certificate of a patient whom only that site held says `not_found`, while her status says `erased`. If the erasure was complete only a moment before the loss, the status says `not_found` too. | [Fixed](not_found_after_holder_lost_its_disk.md) in a1ee378, and not seen in two short runs of it. |
+| `leave-site-out` | 7 | A linked erasure is fenced while a holder is left out. Its status keeps that `fenced_at`, and its certificate has the time of the holder's return. | Seen at 2b34834, and not in the runs after it, but only a sample of certificates is fetched. No commit is known to fix it. |
 
 So a run with every fault is expected to exit with 1 until these are fixed. The faults stay in it, and the judge does not excuse them.
 
