@@ -222,3 +222,4 @@ One page for each: how it showed, its cause, the fix and its test, and what the 
 - [An id without its spaces misses records that were stored with them](trimmed_id_misses_padded_records.md) (open)
 - [A vendor's URI joins two hospitals' patients](fhir_vendors_uri_joins_hospitals.md) (open)
 - [An attack on the fixes for ids, FHIR and workers](attack-on-ids-and-workers.md)
+- [What was suspected of the hubs](suspects-hubs.md): two faults in a row, slow members, and members' messages.

@@ -12,6 +12,12 @@ pages stay in memory. If it loses one, the hub exits and rebuilds them at its ne
 **Test.** `growth::old_entries_take_hardly_any_memory_and_their_versions_and_proofs_are_still_to_be_had`, which measures its own process.
 
 **Cost.** The file takes as much disk as the lists took memory, and `du` does not see it. The snapshot's format changes. Looking up an old
-contribution by its name reads that hospital's history from the file. Memory is not quite level: about ten bytes stay for each version and
+contribution by its name reads that hospital's history from the file. Memory is not quite level: by count, about ten bytes stay for each version and
 one for each load, which at four versions and 40 loads a second is some 7 MB a day. Patients and erasures stay in memory as before, and the
 archive, the snapshot and the time of a restart still grow with every entry.
+
+**What we measured.** In the test an entry with a version takes 13 bytes, where it took 181. A real follower, at 21 loads a second for 19
+minutes, grew by 300 kB in the first minute, by 1.7 MB at once in the eleventh, and by 56 kB a minute over the last six. That last rate is
+80 MB a day, or 47 bytes a load. Over the whole run it is 307 MB a day, and over the first two minutes 370, so a check that demands less than
+100 MB a day of a short run still fails. A hub that is nearly idle shows 98 MB a day over its first three minutes, and the heap in use grew
+far less than the resident memory, so much of this seems to be the allocator's. We have not run it for an hour, nor shown that it levels off.

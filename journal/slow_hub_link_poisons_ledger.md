@@ -13,6 +13,8 @@ reads once more before it takes over.
 **Tests.** `progress::the_heartbeat_goes_on_while_a_large_entry_is_on_its_way` in the ledger's tests, and
 `a_leader_that_works_keeps_its_heartbeat_and_one_that_hangs_loses_it`. The follower's second reading has no test of its own.
 
+At 5 Mbit/s the same load is refused with 503, and the federation goes on with no change of leader.
+
 **Cost.** An entry over 64 KiB takes one more round trip, and one for every 256 KiB. No lease is granted during a write or a step, so one
 that lasts longer than a lease still refuses predictions until it ends. A leader in an endless loop is replaced after a minute instead of a
 second. One that is blocked, paused or dead is replaced as soon as before.

@@ -20,3 +20,6 @@ reach all sites within about half a lease still costs refusals, as does a link t
 
 **What failed.** At first the allowance was remembered for good. What it had learned on a fast link then let one version take four seconds
 on a link that had become narrow.
+
+**Checked from outside.** After this change and those to renewals and to giving way, the check of the promises kept all 40 that it judges
+(seed 1, 28 faults, 93,311 requests).

@@ -22,7 +22,8 @@ pub(super) struct Metered {
 impl Metered {
     pub(super) fn new(socket: TcpStream) -> io::Result<Self> {
         socket.set_nodelay(true)?;
-        socket2::SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
+        // Some sandboxes lack the option. A link works without it, and is only paced less well.
+        _ = socket2::SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES_MAX);
         Ok(Self {
             socket,
             bytes_received: Arc::default(),
