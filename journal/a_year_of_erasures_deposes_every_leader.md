@@ -16,6 +16,10 @@ in `protocol/tests/leader/copies.rs`.
 **The cost.** A site that has lost its disk serves before it has all the copies again, and is no second member for a withdrawal until it has all the links.
 The ledger has two new kinds of event, which only a recovery of more than 16,384 erasures writes.
 
+**What failed.** With the pages alone, a recovery of 730,000 erasures still did not end. Each hub counted its backlog for its health by going through every restored erasure,
+and once that took longer than the pause between two counts, it did little else. Erasures that were complete before now leave the index that the count uses (`aging`), and nothing is counted in a halt.
+The test is in `state/completions.rs`. That recovery then took 53 s, in a debug build on an overloaded machine.
+
 **What still grows.** The first version after a recovery, and its fence, each mark every restored erasure in one step, and a welcome lists the site's whole roster.
 With five years of requests (3.65 million, at 40 hospitals) that version took 4 s and a welcome 0.5 s, in a debug build on an overloaded machine. A call that gives back copies took 0.35 s at most.
 The leader's pulse keeps it in office through such a step.

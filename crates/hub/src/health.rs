@@ -55,13 +55,15 @@ impl Bulletin {
     pub(crate) fn post(&self, rules: &Hub, ledger: &dyn Ledger, caught_up: bool) {
         let (at, last) = (Instant::now(), *self.posted());
         let (backlog, recount_at) = match last {
+            // A halt brings back the whole history as open, before it is known what was complete.
+            Some(last) if rules.state().is_halted() => (last.health.backlog, last.recount_at),
             Some(last) if at < last.recount_at && last.health.caught_up == caught_up => {
                 (last.health.backlog, last.recount_at)
             }
             _ => {
                 let backlog = rules.overview(clock::now(), clock::wall_ms()).backlog();
                 let pause = COUNT_EVERY.max(at.elapsed() * COUNT_PAUSE_FACTOR);
-                (backlog, at + pause.min(STALE_AFTER))
+                (backlog, Instant::now() + pause.min(STALE_AFTER))
             }
         };
         let health = Health {

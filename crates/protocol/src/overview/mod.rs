@@ -303,7 +303,7 @@ impl<'a> Overview<'a> {
     /// The open erasures that are at least `age_ms` old, oldest first. Those that were complete before
     /// a recovery do not age while they take their steps again.
     fn open_for(&self, age_ms: Millis) -> impl Iterator<Item = Age> {
-        let open = self.state.erasures().open_by_age().keys().copied();
+        let open = self.state.erasures().aging().iter().copied();
         open.take_while(move |&(accepted_ms, _)| self.wall_ms.saturating_sub(accepted_ms) >= age_ms)
             .filter(|&(_, index)| self.state.earlier_completion(self.at(index).0).is_none())
     }

@@ -20,6 +20,16 @@ impl State {
         }
     }
 
+    /// The holders and the persons of these erasures are settled, so it can be told which of them
+    /// were complete in a lost history.
+    pub(super) fn note_earlier_completions(&mut self, pseudonyms: &[Pseudonym]) {
+        for &pseudonym in pseudonyms {
+            if self.earlier_completion(pseudonym).is_some() {
+                self.erasures.stop_aging(pseudonym);
+            }
+        }
+    }
+
     /// Whether `completion` is earlier than any that the ledger knows of.
     pub(crate) fn lacks_completion(&self, completion: &Completion) -> bool {
         let key = (completion.pseudonym, completion.holder);
@@ -126,5 +136,70 @@ impl State {
             }));
         }
         completions
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ed25519_dalek::SigningKey;
+
+    use super::*;
+    use crate::{Budget, Entry, ErasureRequest, Event, Genesis, Layout, ModelSpec, TrainingPlan};
+
+    #[test]
+    fn counting_the_overdue_does_not_go_through_the_erasures_that_were_complete_before() {
+        let spec = ModelSpec {
+            learner: String::new(),
+            seed: 0,
+            features: String::new(),
+            settings: String::new(),
+            base: None,
+        };
+        let (layout, budget) = (
+            Layout {
+                shards: 1,
+                slices: 1,
+            },
+            Budget::NONE,
+        );
+        let mut state = State::new(&Genesis {
+            origin: "test".into(),
+            sites: vec![SigningKey::from_bytes(&[1; 32]).verifying_key()],
+            plan: TrainingPlan {
+                spec,
+                layout,
+                budget,
+            },
+            lease_ms: 1,
+            approvals: None,
+        });
+        let [complete, open] = [1, 2].map(|number| Pseudonym([number; 16]));
+        let completion = Completion {
+            pseudonym: complete,
+            holder: None,
+            times: CompletionTimes {
+                completed_ms: 1,
+                purged_ms: 1,
+                fenced_ms: 1,
+            },
+        };
+        let erase = Event::Erase {
+            site: SiteId(1),
+            requests: vec![
+                ErasureRequest::new(complete, 0),
+                ErasureRequest::new(open, 0),
+            ],
+            restored: true,
+        };
+        let halt = Event::Halt { epoch: 1 };
+        let events = vec![
+            halt,
+            erase,
+            Event::WereComplete(vec![completion]),
+            Event::Resume,
+        ];
+        state.apply(&Entry { time_ms: 2, events });
+        assert_eq!(state.erasures.open().len(), 2);
+        assert_eq!(Vec::from_iter(state.erasures.aging()), [&(0, 1)]);
     }
 }

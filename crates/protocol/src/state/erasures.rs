@@ -97,6 +97,9 @@ pub struct Erasures {
     completed: Vector<u32>,
     /// The index of each erasure that became complete, asked for or not, oldest first.
     completions: Vector<u32>,
+    /// Those of `open_by_age` that may not have been complete in a lost history. After a recovery,
+    /// the others are nearly all, and counting the overdue must not go through them.
+    aging: BTreeSet<Age>,
     persons: Persons,
     /// The position and index of each of [`Persons::unresolved`].
     unresolved_in_order: BTreeSet<(Position, usize)>,
@@ -191,8 +194,22 @@ impl Erasures {
     fn set_open(&mut self, log_index: LogIndex, index: usize) -> bool {
         if self.all[index].1.asked {
             self.open_by_age.insert(self.age(index), log_index);
+            self.aging.insert(self.age(index));
         }
         self.open_set(index).insert(index)
+    }
+
+    /// The erasure of `pseudonym` was complete before. It ages again if it gains a holder or a link.
+    pub(super) fn stop_aging(&mut self, pseudonym: Pseudonym) {
+        if self.is_resolved(pseudonym) {
+            self.aging.remove(&self.age(self.index_of(pseudonym)));
+        }
+    }
+
+    /// The open erasures that were asked for, oldest first, without most of those that only take
+    /// their steps again.
+    pub(crate) fn aging(&self) -> &BTreeSet<Age> {
+        &self.aging
     }
 
     fn age(&self, index: usize) -> Age {
@@ -279,6 +296,7 @@ impl Erasures {
     /// somebody asks for it by name.
     fn accept_again(&mut self, log_index: LogIndex, index: usize, request: ErasureRequest) {
         self.open_by_age.remove(&self.age(index));
+        self.aging.remove(&self.age(index));
         let erasure = &mut self.all[index].1;
         erasure.accepted_ms = request.accepted_ms.min(erasure.accepted_ms);
         let is_newly_asked = request.asked && !std::mem::replace(&mut erasure.asked, true);
@@ -411,6 +429,7 @@ impl Erasures {
             if is_done && self.all[index].1.completed == 0 {
                 self.open_set(index).remove(&index);
                 self.open_by_age.remove(&self.age(index));
+                self.aging.remove(&self.age(index));
                 self.all[index].1.completed = log_index;
                 self.completions.push_back(index as u32);
                 self.completed

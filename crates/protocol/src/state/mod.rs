@@ -234,7 +234,10 @@ impl State {
                 }
             }
             Event::Attribute(origins) => self.erasures.attribute(origins),
-            Event::Person(identifiers) => self.erasures.resolve(log_index, identifiers),
+            Event::Person(identifiers) => {
+                self.erasures.resolve(log_index, identifiers);
+                self.note_earlier_completions(identifiers);
+            }
             Event::Link(links) => self.link(log_index, links),
             Event::ShowDrafts { site, links } => {
                 for &ends in links {
@@ -271,7 +274,7 @@ impl State {
             Event::Excuse { site } => self.excuse(*site),
             Event::Assign(count) => {
                 self.erasures.judges_in_steps = true;
-                self.erasures.assign_some(log_index, *count);
+                self.assign_restored(log_index, *count);
             }
             Event::Judge(count) => self.erasures.judge(log_index, *count),
             Event::Resume => self.resume(log_index),

@@ -57,7 +57,15 @@ impl State {
 
     pub(super) fn resume(&mut self, log_index: LogIndex) {
         self.halt = None;
-        self.erasures.assign(log_index);
+        self.assign_restored(log_index, self.erasures.unassigned());
+    }
+
+    pub(super) fn assign_restored(&mut self, log_index: LogIndex, count: usize) {
+        let all = self.erasures.all();
+        let waiting = all.len() - self.erasures.unassigned()..all.len();
+        let pseudonyms = Vec::from_iter(waiting.take(count).map(|index| all[index].0));
+        self.erasures.assign_some(log_index, count);
+        self.note_earlier_completions(&pseudonyms);
     }
 
     /// Admissions, removals and declarations only add up, and the later choice of model wins, so
