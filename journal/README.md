@@ -223,3 +223,10 @@ One page for each: how it showed, its cause, the fix and its test, and what the 
 - [A vendor's URI joins two hospitals' patients](fhir_vendors_uri_joins_hospitals.md) (open)
 - [An attack on the fixes for ids, FHIR and workers](attack-on-ids-and-workers.md)
 - [What was suspected of the hubs](suspects-hubs.md): two faults in a row, slow members, and members' messages.
+- [An attack on the fixes of a site's disks](attack-on-disks.md)
+- [An erased patient of a backup came back into the model](unreadable_backup_revives_erased_patient.md)
+- [Compaction removed records that had just become readable again](compaction_removes_records_that_came_back.md)
+- [The runbook still deleted everything where records lay on another disk](restore_runbook_empties_linked_data.md)
+- [Notes that cannot be read keep a site from starting](unreadable_notes_stop_a_site.md) (open)
+- [A site without a mirror loses references and drafts with its disk](lone_disk_takes_the_trail.md) (open)
+- [A storm keeps new records from being trained](storm_keeps_new_records_from_training.md) (open)

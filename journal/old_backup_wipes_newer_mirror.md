@@ -5,7 +5,7 @@
 **Cause.** Frames were ordered by a counter that starts again on emptied disks.
 
 **Fix.** The counter now orders only frames that lie in the same folder (`store/src/open.rs`). Between the folders, the frame wins whose holding has built on more of the ledger,
-which no restore of a site sets back. Before the other is wiped, the winner is given every hour that only the other has, so the two disks lose no row to each other.
+which no restore of a site sets back. Before the other is wiped, the winner is given every hour that only the other has, except in a stay that the winner was sent whole.
 
 **Test.** `tests::mirror::an_old_backup_does_not_outrank_a_newer_mirror` and `a_backup_and_a_mirror_that_each_have_part_of_a_patient_are_joined` in `crates/unlearn`.
 

@@ -103,6 +103,35 @@ def test_a_restore_fills_a_mount_point_and_a_bad_backup_deletes_nothing(federati
     assert status(net)["records"] == 16
 
 
+@pytest.mark.parametrize("layout", ["linked data", "linked records", "mounted records"])
+def test_a_restore_costs_no_records_that_lie_on_another_disk(federation, tmp_path, mount, layout):
+    net = federation(1, "--lease", "1s")
+    folder = net.folder / ("site-1/data" if layout == "linked data" else "site-1/data/records")
+    folder.parent.mkdir(exist_ok=True)
+    if layout == "mounted records":
+        mount(folder)
+    else:
+        (tmp_path / "other-disk").mkdir()
+        folder.symlink_to(tmp_path / "other-disk")
+    net.start().load("site-1", ["a", "b"])
+    runbook = Runbook(net, tmp_path / "backups")
+    runbook.follow(runbook.back_up)
+    is_restored = runbook.follow(runbook.restore) == 0
+    assert status(net)["records"] == 16
+    assert is_restored == (layout == "linked data")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/lone_disk_takes_the_trail.md")
+def test_a_site_without_a_mirror_keeps_a_reference_when_it_loses_its_disk(federation):
+    net = federation(1, "--lease", "1s").start()
+    ask(net, "DSR-1")
+    net.kill("site-1")
+    shutil.rmtree(net.folder / "site-1/data")
+    net.start("site-1")
+    ask(net, "DSR-2")
+    assert references(net) == {"DSR-1", "DSR-2"}
+
+
 @pytest.mark.parametrize("missing", ["data", "mirror", "bound data"])
 def test_a_site_does_not_start_without_a_disk_that_it_had(federation, tmp_path, mount, missing):
     net = federation(1)

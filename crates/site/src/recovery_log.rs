@@ -355,6 +355,17 @@ mod tests {
         assert_eq!(Vec::from_iter(reopened.notes().unwrap()), notes);
     }
 
+    /// A known issue: see `journal/unreadable_notes_stop_a_site.md`.
+    #[test]
+    #[should_panic(expected = "the site can start")]
+    fn notes_that_cannot_be_read_do_not_keep_a_site_from_starting() {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut recovery_log, _) = RecoveryLog::open(dir.path()).unwrap();
+        // Reading its first bytes gives the error that a bad block does.
+        recovery_log.notes_path = "/proc/self/mem".into();
+        assert!(recovery_log.notes().is_ok(), "the site can start");
+    }
+
     #[test]
     fn the_last_head_wins_even_if_smaller_and_a_damaged_one_gives_way_to_the_one_before() {
         let dir = tempfile::tempdir().unwrap();

@@ -112,6 +112,17 @@ impl Index {
         frames.any(|entry| entry.extent.segment == segment)
     }
 
+    /// Whether a segment has a frame that is still wanted, readable or not.
+    pub(crate) fn uses(&self, segment: SegmentId) -> bool {
+        let mut frames = self.entries.values().chain(self.unreadable.values());
+        frames.any(|entry| entry.extent.segment == segment)
+    }
+
+    /// Whether a patient has a frame, in whatever condition.
+    pub fn has_frame(&self, pseudonym: Pseudonym) -> bool {
+        self.entries.contains_key(&pseudonym) || self.unreadable.contains_key(&pseudonym)
+    }
+
     fn take_entry(&mut self, pseudonym: Pseudonym) -> Option<Entry> {
         let entry = self.entries.remove(&pseudonym)?;
         self.rows -= u64::from(entry.summary.rows);

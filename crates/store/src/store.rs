@@ -212,7 +212,8 @@ impl Store {
                 .collect::<Result<_, _>>()?;
             writer.seal(segment);
             self.write_again(&mut writer, &frames)?;
-            if !self.index.read().pins(segment) {
+            // A frame that was unreadable a moment ago may be an entry again by now.
+            if !self.index.read().uses(segment) {
                 writer.remove(segment);
             }
         }

@@ -77,6 +77,21 @@ fn passing_read_errors_cost_no_record_and_break_no_promise() {
 }
 
 #[test]
+fn passing_read_errors_hide_no_erased_patient_of_a_backup() {
+    for seed in 0..300 {
+        let scenario = Scenario {
+            faults: vec![Fault::FailReads, Fault::SwapDisk, Fault::PartitionSite],
+            fault_gap_ms: 1_000,
+            always_serving: false,
+            ..Scenario::of(seed)
+        };
+        if let Err(failure) = run(scenario, None) {
+            panic!("{failure}");
+        }
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let trace = |seed| {
         let mut lines = Vec::new();

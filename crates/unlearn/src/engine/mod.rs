@@ -109,6 +109,9 @@ impl Engine {
 
     /// The ledger has these patients' purges. Until then, erasing them again reports the same
     /// retired checkpoints, even after a crash.
+    ///
+    /// A backup may have brought one of them back in a frame that cannot be read just now, which
+    /// [`Self::holdings`] leaves out. Such a patient is erased with the next batch.
     pub fn attested(&self, pseudonyms: &[Pseudonym]) {
         self.inbox
             .post_quietly(|requests| requests.attested.extend(pseudonyms));

@@ -86,6 +86,8 @@ pub struct Scheduler {
     queued: Option<ErasureBatch>,
     /// Patients dropped for damage. Checkpoints may have seen them although the store has nothing.
     lost: HashSet<Pseudonym>,
+    /// Patients long gone of whom the store has a frame after all. They join the next batch.
+    strays: Vec<Pseudonym>,
     /// Lineages take turns at free threads.
     turn: usize,
     next: Step,
@@ -128,6 +130,7 @@ impl Scheduler {
             batch: 0,
             queued: None,
             lost: HashSet::new(),
+            strays: Vec::new(),
             turn: 0,
             next: Step::default(),
             resources,
@@ -140,7 +143,8 @@ impl Scheduler {
     }
 
     /// See [`Engine::erase`](crate::Engine::erase).
-    pub fn erase(&mut self, batch: u64, pseudonyms: Vec<Pseudonym>) {
+    pub fn erase(&mut self, batch: u64, mut pseudonyms: Vec<Pseudonym>) {
+        pseudonyms.append(&mut self.strays);
         self.resources.suppress(&pseudonyms);
         self.erasures
             .tracker
@@ -156,6 +160,9 @@ impl Scheduler {
     /// See [`Engine::attested`](crate::Engine::attested).
     pub fn attested(&mut self, pseudonyms: &[Pseudonym]) {
         self.erasures.attested(pseudonyms);
+        let index = self.resources.store.index.read();
+        let is_kept = |pseudonym: &&Pseudonym| index.has_frame(**pseudonym);
+        self.strays.extend(pseudonyms.iter().filter(is_kept));
     }
 
     /// As [`Engine::load`](crate::Engine::load), for a caller that has no other thread to wait for

@@ -7,7 +7,7 @@ use tamsin_memory_disk::MemoryDisk;
 
 use super::rig::{Rig, Setup, both_ways};
 use super::stepped::Stepped;
-use super::toy::{Person, Toy};
+use super::toy::{Person, Toy, rows};
 use crate::{Engine, Keep, TrainingPlan};
 
 /// A model spec whose slices end only when they are stopped.
@@ -136,4 +136,24 @@ fn loads_leave_slack() {
         site.load(0..3, 0),
         "records that are held already need no room"
     );
+}
+
+/// A known issue: see `journal/storm_keeps_new_records_from_training.md`.
+#[test]
+#[should_panic(expected = "the newcomer is trained")]
+fn a_storm_in_one_shard_leaves_another_a_turn_at_the_only_thread() {
+    let setup = Setup::replayed(2, 1).with(|settings| settings.threads = 1);
+    let (storm, newcomer) = (setup.people_in(0, 0), setup.people_in(1, 0)[0]);
+    let mut site = Stepped::holding(&setup, storm[..60].to_vec());
+    site.erase([storm[0]]);
+    site.load([newcomer], 0);
+    for &person in &storm[1..50] {
+        site.erase([person]);
+        // Each job that is out ends, and each has another request come in before it does.
+        for _ in 0..site.jobs.len() {
+            site.advance(0);
+        }
+    }
+    let trained = site.scheduler.chain(1).last().map(|head| head.rows);
+    assert_eq!(trained, Some(rows(newcomer)), "the newcomer is trained");
 }
