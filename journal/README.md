@@ -187,7 +187,10 @@ One page for each: how it showed, its cause, the fix and its test, and what the 
 - [An executed list could be cancelled](executed_list_can_be_cancelled.md).
 - [A recovery lost a notice of completion](recovery_loses_complete_notice.md).
 - [Links with a placeholder deposed every leader](placeholder_links_depose_every_leader.md).
-- [The clock orders two histories of one epoch](clock_orders_two_histories.md): open.
+- [The clock orders two histories of one epoch](clock_orders_two_histories.md): narrowed, and open.
+- [A nightly restoration took another list's link away](nightly_restore_drops_anothers_link.md).
+- [A pair from an earlier release survives its lists](old_pair_survives_its_lists.md): open.
+- [An attack on the fixes to links, lists and their order](attack-on-order.md).
 - [Suspects about order and cause](suspects-order.md).
 - [A fenced request was lost with the ledger and one site's disk](fenced_request_dies_with_one_site.md)
 - [A second recovery lost an erasure that the first had brought back](second_recovery_loses_erasure.md)

@@ -88,6 +88,8 @@ pub(crate) struct Links {
     /// Those that it has written, and those of them that stand.
     written: BTreeMap<Ends, Vec<Standing>>,
     standing: BTreeMap<Ends, Vec<Standing>>,
+    /// The withdrawals and cancellations that were first written since the hubs last started cold.
+    fresh: BTreeMap<Ends, Vec<Word>>,
     /// Whether a withdrawal has overruled a later restoration, for want of a clear order.
     pub lost_restoration: bool,
     /// Whether a restoration has overruled a later withdrawal, because their order was inverted.
@@ -155,6 +157,10 @@ impl Links {
         forbid(ends_of(unkept), LinkViolation::NotDurable)
     }
 
+    pub fn start_cold(&mut self) {
+        self.fresh.clear();
+    }
+
     pub fn roll_back(&mut self) {
         self.told.clear();
         self.written.clear();
@@ -190,11 +196,29 @@ impl Links {
         if word.at == at && is_too_late {
             return Err(LinkViolation::UndoesErasure(both));
         }
+        let fresh = self.fresh.entry(link.ends).or_default();
+        let is_overruled = |later: &Word| match later.state {
+            LinkState::Cancelled => later.list == list && own.is_empty(),
+            _ => own.is_empty() && others.is_empty(),
+        };
+        let has_returned = word.at != at && state == LinkState::Restored;
+        let must_fall = has_returned && fresh.iter().any(is_overruled);
+        let mut word = word;
+        if !link.holds() && word.at == at {
+            fresh.push(word);
+        } else if !link.holds() && word.at.position != link.position {
+            // The ledger says it again, to put it past a restoration that has returned.
+            (word.at.position, word.closes) = (link.position, !link.seconded);
+        }
         let (written, since) = (self.written.entry(link.ends).or_default(), now.order);
         written.push(Standing { link, word, since });
         let words = Vec::from_iter(written.iter().map(|each| each.word));
         let mut standing = written.clone();
         standing.retain(|each| each.word.stands(&words, WRITTEN));
+        // No clock excuses a returned restoration that overrules a word from after the cold start.
+        if must_fall && standing.iter().any(|each| each.link == link) {
+            return Err(LinkViolation::Lost(both));
+        }
         self.standing.insert(link.ends, standing);
         self.told.entry(link.ends).or_default().insert(call);
         self.check(link.ends)

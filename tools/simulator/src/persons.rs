@@ -166,6 +166,10 @@ impl Persons {
             } => requests
                 .iter()
                 .try_for_each(|request| self.erase(*site, request, *restored)),
+            Event::Survey | Event::Restored => {
+                self.links.start_cold();
+                Ok(())
+            }
             _ => Ok(()),
         }
     }

@@ -259,6 +259,16 @@ impl<'a> EntryBuilder<'a> {
     pub(super) fn restore_links(&mut self, links: Vec<PatientLink>) {
         let mut attempt = self.attempt();
         for link in links {
+            let pair = attempt.graph.pair(link.ends);
+            if let Some(retraction) = self.state.wrongly_overruled(&pair, link) {
+                // It is said again past the restoration, so that every later recovery keeps that order.
+                self.position = self.position.join(link.position);
+                attempt.say(PatientLink {
+                    seconded: pair.has_other_list(&retraction),
+                    position: self.next_position(),
+                    ..retraction
+                });
+            }
             if attempt.say(link) {
                 self.position = self.position.join(link.position);
             }

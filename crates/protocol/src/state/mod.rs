@@ -15,6 +15,7 @@ mod proposals;
 mod receipts;
 mod recovery;
 mod reports;
+mod retractions;
 mod timeline;
 mod trail;
 mod versions;
@@ -77,6 +78,9 @@ pub struct State {
     /// The erased identifiers that hospitals held in a lost history.
     held_earlier: Map<Pseudonym, ()>,
     links: Links,
+    /// The last withdrawal of each pair, and the last cancellation of each of its lists, that were
+    /// written since the last cold start while a member was unheard.
+    fresh_retractions: OrdMap<([Pseudonym; 2], Option<[u8; 4]>), PatientLink>,
     /// The links that wait in drafts, by site, position and ends.
     drafts: Map<(SiteId, Position, [Pseudonym; 2]), ()>,
     /// No link or request is ahead of this.
@@ -119,6 +123,7 @@ impl State {
             earlier_completions: Map::default(),
             held_earlier: Map::default(),
             links: Links::default(),
+            fresh_retractions: OrdMap::new(),
             drafts: Map::default(),
             last_position: Position::default(),
             versions: Versions::default(),
@@ -279,10 +284,13 @@ impl State {
             Event::Judge(count) => self.erasures.judge(log_index, *count),
             Event::Resume => self.resume(log_index),
             Event::MarkTrail { site, mark } => self.member_mut(*site).trail = *mark,
-            Event::Survey => self.survey = self.survey.or(Some(Survey::Cold)),
-            Event::Restored => self.survey = Some(Survey::Restored),
+            Event::Survey => self.begin_survey(self.survey.unwrap_or(Survey::Cold)),
+            Event::Restored => self.begin_survey(Survey::Restored),
             Event::Surveyed { unheard } => self.end_survey(unheard),
-            Event::Heard { site } => self.erasures.hear(log_index, *site),
+            Event::Heard { site } => {
+                self.erasures.hear(log_index, *site);
+                self.settle_retractions();
+            }
             Event::Endorse { site, endorsement } => {
                 self.member_mut(*site).endorsement = Some(*endorsement);
             }
@@ -329,6 +337,7 @@ impl State {
             }));
             self.refile_drafts(&before, &after);
             self.links.set(log_index, &after);
+            self.note_retraction(link);
             self.last_position = self.last_position.join(link.position);
         }
         self.erasures

@@ -13,7 +13,7 @@ use crate::{PatientLink, Position};
 /// identifier at a time needs 63.
 const WORDS_MAX: usize = 96;
 /// A feed may restore its list every night. Of such repeats, the first ones and the last are kept,
-/// and only two once the pair is full.
+/// and only two once the pair is full. One that a list stands by is never dropped.
 const REPEATS_MAX: usize = 16;
 
 /// The words on one pair, the earliest first.
@@ -63,14 +63,20 @@ impl Pair {
             words.retain(|word| !is_void(word, &new));
             words.push(new);
         }
-        let repeats = words.iter().filter(|word| is_repeat(word));
-        let repeats = repeats.map(|word| word.position).sorted().collect_vec();
-        if let [.., next_to_last, _] = repeats[..]
-            && repeats.len() > if self.is_full() { 2 } else { REPEATS_MAX }
-        {
-            words.retain(|word| !is_repeat(word) || word.position != next_to_last);
+        let pair = Self::from_iter(words);
+        let repeats = pair.0.iter().filter(|word| is_repeat(word)).collect_vec();
+        if repeats.len() <= if self.is_full() { 2 } else { REPEATS_MAX } {
+            return pair;
         }
-        words.into_iter().collect()
+        // The first restoration after a cancellation is no mere repeat: other lists stand through it.
+        let inner = repeats[1..repeats.len() - 1].iter().rev();
+        let mut shorter = inner.map(|&repeat| pair.without(repeat));
+        let same = shorter.find(|shorter| shorter.lists().eq(pair.lists()));
+        same.unwrap_or(pair)
+    }
+
+    fn without(&self, word: &PatientLink) -> Self {
+        Self(self.0.iter().copied().filter(|it| it != word).collect())
     }
 
     /// Whether the list of `link` was cancelled, or the pair withdrawn, and not restored since.

@@ -16,6 +16,12 @@ use crate::systems::{Declaration, Meaning};
 use crate::{ConfigChange, Configuration, Event, LogIndex, SiteId, TrainingPlans};
 
 impl State {
+    pub(super) fn begin_survey(&mut self, survey: Survey) {
+        self.survey = Some(survey);
+        // What was written before this start may be older than entries that are lost.
+        self.fresh_retractions = Default::default();
+    }
+
     pub(super) fn end_survey(&mut self, unheard: &[SiteId]) {
         self.survey = None;
         unheard.iter().for_each(|&site| self.erasures.miss(site));
@@ -47,6 +53,7 @@ impl State {
     pub(super) fn vouch(&mut self, log_index: LogIndex, site: SiteId) {
         self.excuse(site);
         self.erasures.trust_roster(log_index, site);
+        self.settle_retractions();
     }
 
     pub(super) fn excuse(&mut self, site: SiteId) {

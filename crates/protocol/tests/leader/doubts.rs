@@ -7,7 +7,7 @@ use crate::script::*;
 const ABSENT: u16 = 3;
 
 /// A hub has started on `entries`, and has listened for a whole lease to all sites but the third.
-fn started_without_a_site(entries: &[Entry], restored: bool) -> Script {
+pub fn started_without_a_site(entries: &[Entry], restored: bool) -> Script {
     let mut script = Script::started(3, entries, restored);
     script.hello(HOLDER, 0, None);
     script.hello(BYSTANDER, 0, None);
@@ -19,7 +19,7 @@ fn is_welcomed(script: &Script, site: u16) -> bool {
     (script.said.iter()).any(|(to, said)| *to == site && matches!(said, ToSite::Welcome(_)))
 }
 
-fn vouch(script: &mut Script, site: u16, excused: &[u16]) {
+pub fn vouch(script: &mut Script, site: u16, excused: &[u16]) {
     let excused = excused.iter().copied().map(SiteId).collect();
     script.call(site, Call::Vouch { excused });
 }

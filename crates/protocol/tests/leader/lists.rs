@@ -8,6 +8,7 @@ use tamsin_protocol::*;
 
 use crate::drafts::{STRANGER, erase_reviewed, later_history, lost};
 use crate::links::*;
+use crate::lost_links::give_back_link;
 use crate::script::*;
 
 const OTHER: Pseudonym = Pseudonym([11; 16]);
@@ -47,6 +48,35 @@ fn a_pair_holds_until_every_list_that_names_it_is_cancelled() {
             assert_eq!(script.erases_along(ALIAS, STRANGER), cancelled.len() < 2);
         }
     }
+}
+
+/// See `journal/old_pair_survives_its_lists.md`.
+#[test]
+#[should_panic(expected = "erased across two cancelled lists")]
+fn a_pair_that_an_earlier_release_marked_falls_with_its_lists() {
+    let mut script = with_alias();
+    script.call(HOLDER, add(&[&[UNHELD, ALIAS, STRANGER]]));
+    // All that an earlier release wrote on this pair for the second list.
+    let word = script
+        .receipts(HOLDER)
+        .into_iter()
+        .find_map(|it| match it.subject {
+            Subject::Link(link) if link.ends == [ALIAS, STRANGER] => Some(link),
+            _ => None,
+        });
+    let marked = PatientLink {
+        seconded: true,
+        ..word.unwrap()
+    };
+    script.call(HOLDER, give_back_link(marked));
+    script.call(HOLDER, add(&[&[OTHER, ALIAS, STRANGER]]));
+    script.call(HOLDER, erase_reviewed(UNHELD, &[]));
+    script.call(HOLDER, erase_reviewed(OTHER, &[]));
+    for draft in script.drafts(HOLDER) {
+        script.cancel_whole(draft);
+    }
+    let is_erased = script.erases_along(ALIAS, STRANGER);
+    assert!(!is_erased, "erased across two cancelled lists");
 }
 
 #[test]
@@ -126,6 +156,36 @@ fn a_feed_may_restore_a_list_for_ever_but_not_name_one_pair_in_ever_new_lists() 
     let lists = Vec::from_iter(lists.map(|(one, other)| [PATIENT, ALIAS, one, other]));
     let reply = script.call(HOLDER, change(LinkAction::Add, &lists));
     assert!(matches!(reply, Some(Reply::LinkRefused(64.., _))));
+}
+
+#[test]
+fn a_feed_that_restores_its_list_every_night_takes_no_other_list_away() {
+    let nightly = || change(LinkAction::Restore, &[[UNHELD, PATIENT, ALIAS]]);
+    let mut script = with_alias();
+    script.call(HOLDER, Call::erase([UNHELD]));
+    (0..20).for_each(|_| _ = script.call(HOLDER, nightly()));
+    script.cancel_whole(script.drafts(HOLDER)[0]);
+    script.call(HOLDER, nightly());
+    let draft = script.drafts(HOLDER)[0];
+    let right = linked(script.call(BYSTANDER, add(&[&[PATIENT, ALIAS]])));
+    assert_eq!(right.withdrawn, []);
+    (0..200).for_each(|_| _ = linked(script.call(HOLDER, nightly())));
+    let renamed = script.drafts(HOLDER)[0];
+    script.cancel_whole(renamed);
+    assert!(script.erases_along(PATIENT, ALIAS));
+    assert_eq!(renamed, draft);
+}
+
+#[test]
+fn a_list_may_be_restored_and_cancelled_in_turn_for_ever() {
+    let mut script = with_alias();
+    script.erase();
+    for _ in 0..200 {
+        let restore = change(LinkAction::Restore, &[[PATIENT, ALIAS]]);
+        let waiting = linked(script.call(HOLDER, restore)).waiting[0];
+        script.cancel_whole(waiting);
+        assert_eq!(script.drafts(HOLDER), []);
+    }
 }
 
 #[test]

@@ -4,6 +4,7 @@ use itertools::Itertools;
 use tamsin_protocol::LinkState::{Restored, Withdrawn};
 use tamsin_protocol::*;
 
+use crate::doubts::{started_without_a_site, vouch};
 use crate::links::*;
 use crate::script::*;
 
@@ -84,14 +85,74 @@ fn a_restoration_from_a_lost_epoch_does_not_overrule_a_later_withdrawal() {
     assert!(!erases_the_alias(script));
 }
 
+const ABSENT: u16 = 3;
+const AN_HOUR_AHEAD: Millis = 3_600_000;
+
+/// The hub starts cold on the ledger of `script`, and does not hear the third site.
+fn restarted(script: &Script) -> Script {
+    started_without_a_site(&script.entries, false)
+}
+
+#[test]
+fn a_restoration_from_a_lost_history_whose_clock_was_ahead_does_not_overrule_a_withdrawal() {
+    let mut lost = Script::founded(3);
+    let mut script = restarted(&lost);
+    for _ in 0..2 {
+        lost.now += AN_HOUR_AHEAD;
+        (1..=3).for_each(|site| lost.hello(site, 0, None));
+        linked(lost.call(ABSENT, restore()));
+    }
+    linked(script.call(BYSTANDER, withdraw(&PERSON)));
+    (1..=3).for_each(|site| script.show(lost.memory(site)));
+    assert!(script.hub.state().is_halted());
+    for receipt in lost.receipts(ABSENT) {
+        script.call(ABSENT, Call::RestoreRequests(vec![receipt]));
+    }
+    (1..=3).for_each(|site| vouch(&mut script, site, &[]));
+    script.pass(LEASE_MS + 500, &[]);
+    // A later recovery is given the same receipts.
+    let mut script = restarted(&script);
+    script.call(HOLDER, Call::RestoreRequests(lost.receipts(ABSENT)));
+    assert!(!erases_the_alias(script));
+}
+
+#[test]
+fn nor_does_it_overrule_the_cancellation_of_its_list() {
+    let mut script = restarted(&Script::founded(3));
+    script.call(BYSTANDER, Call::erase([UNHELD]));
+    let waiting = script.link_late(BYSTANDER, &[UNHELD, PATIENT, ALIAS]);
+    let links = script.hub.state().links_of_draft(waiting.link.position);
+    script.call(BYSTANDER, by_somebody(LinkAction::Cancel(links.clone())));
+    for mut link in links {
+        link.state = Restored;
+        link.position.tick = AN_HOUR_AHEAD * 1_000;
+        script.call(BYSTANDER, give_back_link(link));
+    }
+    assert!(!erases_the_alias(script));
+}
+
+#[test]
+fn a_withdrawal_yields_to_a_restoration_that_may_have_seen_it_or_that_this_history_has() {
+    for is_restored_here in [false, true] {
+        let mut script = restarted(&Script::founded(3));
+        script.call(BYSTANDER, withdraw(&PERSON));
+        match is_restored_here {
+            true => _ = script.call(BYSTANDER, restore()),
+            false => script = restarted(&script),
+        }
+        script.call(BYSTANDER, give_back(Restored, 0, script.now + 1));
+        assert!(erases_the_alias(script));
+    }
+}
+
 /// See `journal/clock_orders_two_histories.md`.
 #[test]
 #[should_panic(expected = "erased across a withdrawal")]
-fn a_restoration_from_a_lost_history_whose_clock_was_ahead_does_not_overrule_a_withdrawal() {
-    let mut script = with_alias();
-    let lost = give_back(Restored, 0, script.now + 3_600_000);
+fn a_withdrawal_outlasts_a_restoration_whose_clock_was_ahead_if_the_hubs_restart_between_them() {
+    let mut script = restarted(&Script::founded(3));
     script.call(BYSTANDER, withdraw(&PERSON));
-    script.call(HOLDER, lost);
+    let mut script = restarted(&script);
+    script.call(BYSTANDER, give_back(Restored, 0, AN_HOUR_AHEAD));
     assert!(!erases_the_alias(script), "erased across a withdrawal");
 }
 

@@ -1,0 +1,44 @@
+//! The withdrawals and cancellations that are later than anything a site can give back.
+//!
+//! A ledger loses entries only across a cold start. So what it has written since its last cold start
+//! is later than every lost entry, whatever the clocks showed.
+
+use super::{Pair, State};
+use crate::LinkState::{Cancelled, Restored};
+use crate::PatientLink;
+
+impl State {
+    pub(super) fn note_retraction(&mut self, link: PatientLink) {
+        // Sites give words back in a halt, or later from an epoch that a halt has ended.
+        let is_fresh = !self.is_halted() && link.position.epoch >= self.epoch();
+        let is_unheard = |site| self.erasures.is_unheard(site);
+        if !link.holds() && is_fresh && self.members_in_doubt().any(is_unheard) {
+            let list = (link.state == Cancelled).then_some(link.list.hash);
+            self.fresh_retractions.insert((link.ends, list), link);
+        }
+    }
+
+    /// Once every member has been heard, nothing is left to be given back.
+    pub(super) fn settle_retractions(&mut self) {
+        if self.members_in_doubt().next().is_none() {
+            self.fresh_retractions = Default::default();
+        }
+    }
+
+    /// The retraction that a restoration which has `returned` from lost entries would overrule in
+    /// `pair`, although that retraction is the later of the two.
+    pub(crate) fn wrongly_overruled(
+        &self,
+        pair: &Pair,
+        returned: PatientLink,
+    ) -> Option<PatientLink> {
+        let fresh = |list| self.fresh_retractions.get(&(returned.ends, list)).copied();
+        // One that this history has overruled itself has nothing left to say.
+        let withdrawal = fresh(None).filter(|_| pair.lists().next().is_none());
+        let cancellation =
+            || fresh(Some(returned.list.hash)).filter(|_| pair.list_of(&returned).is_none());
+        withdrawal.or_else(cancellation).filter(|_| {
+            returned.state == Restored && pair.with(returned).list_of(&returned).is_some()
+        })
+    }
+}
