@@ -233,3 +233,4 @@ One page for each: how it showed, its cause, the fix and its test, and what the 
 - [Notes that cannot be read keep a site from starting](unreadable_notes_stop_a_site.md) (open)
 - [A site without a mirror loses references and drafts with its disk](lone_disk_takes_the_trail.md) (open)
 - [A storm keeps new records from being trained](storm_keeps_new_records_from_training.md) (open)
+- [An erasure had one time of its fence in the status, and another in its certificate](certificate_has_another_fence_time.md)

@@ -53,22 +53,22 @@ impl Evidence {
         let mut hubs = trust.hubs.iter();
         let hub = hubs.find(|hub| self.head.is_by(hub, &trust.origin));
         let hub = hub.ok_or(Invalid::UnsignedHead)?;
-        let is_signed = |completion| {
+        let is_signed = |steps| {
             let (id, head) = (self.id, self.head.head);
-            self.remainder.is_by(
-                hub,
-                Subject {
-                    id,
-                    head,
-                    completion,
-                },
-            )
+            self.remainder.is_by(hub, Subject { id, head, steps })
         };
-        let dating = if is_signed(Some(self.completion.header.log_index)) {
+        let first_fence = self
+            .first_fence
+            .as_ref()
+            .map(|entry| entry.header.log_index);
+        let dating = if is_signed(Some((self.completion.header.log_index, first_fence))) {
             Dating::ByHub
         } else {
             let claim = "the hub has said when it was complete, and what is left of the person";
-            require(is_signed(None), Invalid::Unproven(claim))?;
+            require(
+                first_fence.is_none() && is_signed(None),
+                Invalid::Unproven(claim),
+            )?;
             Dating::ByIssuer
         };
 
@@ -143,6 +143,10 @@ impl Evidence {
             self.includes(&self.completion),
             Invalid::NotInLedger("the completion", log_index),
         )?;
+        if let Some(entry) = &self.first_fence {
+            let missing = Invalid::NotInLedger("the first fence", entry.header.log_index);
+            require(self.includes(entry), missing)?;
+        }
         let fence = self.clearing.iter().map(|clearing| &clearing.fence_place);
         let attestations = self.holders.iter().map(|holder| &holder.attestation.place);
         let requests = self.identifiers().map(|(_, request)| &request.place);

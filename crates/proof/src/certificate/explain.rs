@@ -183,7 +183,14 @@ impl Certificate {
         checked: &mut Vec<String>,
         trusted: &mut Vec<String>,
     ) {
-        let fenced_at = &self.summary.fenced_at;
+        let mut fenced_at = self.summary.fenced_at.clone();
+        if self.evidence.first_fence.is_some() {
+            trusted.push(format!(
+                "The hub signed that no prediction owed anything to the patient from {fenced_at}, \
+                 before the last holder turned up."
+            ));
+            fenced_at = timestamp(clearing.fence_place.time_ms()).max(fenced_at);
+        }
         let sites = || self.evidence.sites().map(|(site, _)| site);
         let departed: BTreeSet<SiteId> = clearing
             .departures

@@ -23,6 +23,8 @@ pub(crate) struct ErasureEntries {
     holdings: Vec<Holding>,
     /// The last version and the last fence that any identifier waited for, if any was held.
     clearing: Option<(Stub, Stub)>,
+    /// The fence that the status shows, if that is an earlier one.
+    first_fence: Option<Stub>,
     completed: Stub,
     /// What is left of the person, and the log index at which that was so.
     remainder: (LogIndex, Remainder),
@@ -57,8 +59,10 @@ impl ErasureEntries {
         let others = listed.copied().filter(|&other| other != pseudonym);
 
         let (mut accepted, mut holdings, mut cleared, mut fenced) = (Vec::new(), Vec::new(), 0, 0);
+        let mut first_fenced = 0;
         for identifier in [pseudonym].into_iter().chain(others) {
             let erasure = erasures.get(identifier)?;
+            first_fenced = erasure.first_fenced.max(first_fenced);
             let entry = stub(erasure.accepted);
             accepted.push(Accepted { identifier, entry });
             for (site, attested) in erasures.attestations(identifier) {
@@ -81,6 +85,7 @@ impl ErasureEntries {
             others: accepted,
             clearing: (!holdings.is_empty()).then(|| (stub(cleared), stub(fenced))),
             holdings,
+            first_fence: (first_fenced < fenced).then(|| stub(first_fenced)),
             completed: stub(own.completed),
             remainder: (state.last_index(), state.remainder(pseudonym)),
         })
@@ -120,8 +125,15 @@ impl ErasureEntries {
         let subject = Subject {
             id,
             head: head.head,
-            completion: Some(self.completed.log_index),
+            steps: Some((
+                self.completed.log_index,
+                self.first_fence.map(|entry| entry.log_index),
+            )),
         };
+        let first_fence = self
+            .first_fence
+            .map(|entry| archive.open(entry).map(|opened| opened.header));
+        let first_fence = first_fence.transpose()?;
         let mut evidence = Evidence {
             id,
             head,
@@ -137,6 +149,7 @@ impl ErasureEntries {
                 .transpose()?,
             holders,
             history: Default::default(),
+            first_fence: first_fence.map(|header| included(roster_snapshot, header)),
         };
         for size in evidence
             .earlier_heads()

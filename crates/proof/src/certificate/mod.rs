@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ed25519_dalek::{Signature, Signer as _, SigningKey, VerifyingKey};
 pub(crate) use gather::ErasureEntries;
 pub use print::PRINT_STYLE;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use tamsin_founding::Trust;
 use tamsin_protocol::governance::Record;
 use tamsin_protocol::{
@@ -99,6 +99,19 @@ pub struct Evidence {
     pub completion: Included,
     /// For the size of each other head that a site signed, the proof that `head` extends it.
     pub history: BTreeMap<u64, Vec<Hash>>,
+    /// The entry that first fenced it, if a holder turned up later and `clearing` had to be written
+    /// again. It stays last and is left out if absent, so that earlier certificates keep their bytes.
+    #[serde(
+        default,
+        skip_serializing_if = "Option::is_none",
+        deserialize_with = "if_present"
+    )]
+    pub first_fence: Option<Included>,
+}
+
+/// The hub's signature covers the field, so one that is damaged cannot pass for absent.
+fn if_present<'de, D: Deserializer<'de>>(input: D) -> Result<Option<Included>, D::Error> {
+    Ok(Option::deserialize(input).unwrap_or(None))
 }
 
 /// An entry's header, and its RFC 9162 inclusion proof under the evidence's head.
@@ -163,8 +176,8 @@ impl SignedRemainder {
 
     fn statement(subject: Subject, as_of: LogIndex, left: &Remainder) -> Vec<u8> {
         let Subject { id, head, .. } = subject;
-        match subject.completion {
-            Some(entry) => encode(&("tamsin remainder 2", id, as_of, left, head, entry)),
+        match subject.steps {
+            Some(steps) => encode(&("tamsin remainder 2", id, as_of, left, head, steps)),
             None => encode(&("tamsin remainder 1", id, as_of, left, head)),
         }
     }
@@ -175,8 +188,9 @@ impl SignedRemainder {
 struct Subject {
     id: Pseudonym,
     head: Head,
-    /// The entry that completed it. Hubs of earlier releases did not sign that.
-    completion: Option<LogIndex>,
+    /// The entry that completed it, and [`Evidence::first_fence`]. Hubs of earlier releases signed
+    /// neither.
+    steps: Option<(LogIndex, Option<LogIndex>)>,
 }
 
 /// Who vouches for the entry that a certificate shows as the completion.
@@ -370,6 +384,9 @@ impl Evidence {
         // An identifier that nobody held is fenced by its request.
         let fence = self.clearing.iter().map(|clearing| &clearing.fence_place);
         let fenced_ms = time_ms(&mut fence.chain(requests().map(|request| &request.place)));
+        let first_fence = self.first_fence.as_ref();
+        let fenced_ms =
+            first_fence.map_or(fenced_ms, |entry| entry.header.time_ms.max(accepted_ms));
         let purged_ms = time_ms(&mut self.holders.iter().map(Holder::purge_place));
         let completed_ms = completion.time_ms.max(fenced_ms).max(purged_ms);
         let holders: BTreeSet<SiteId> = self.holders.iter().map(|holder| holder.site).collect();

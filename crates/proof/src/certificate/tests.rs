@@ -87,6 +87,20 @@ fn every_erasure_of_a_batch_has_a_certificate_that_names_no_other_patient() {
 }
 
 #[test]
+fn the_time_of_the_fence_is_that_of_the_status_when_a_holder_has_turned_up() {
+    let mut story = story();
+    story.enrol(SITES[1], [SHARED]);
+    story.publish_clean(SITES[1]);
+    story.fence([0, 1, 2].map(|index| story.departure(SITES[index])));
+    story.attest(SITES[1]);
+    let evidence = story.evidence(SHARED, &story.roster_snapshot(&SITES[..3]));
+    let fenced_ms = story.state.status(patient(SHARED)).unwrap().fenced_ms;
+    let summary = Certificate::from(evidence.clone()).summary;
+    assert_eq!(summary.fenced_at, timestamp(fenced_ms.unwrap()));
+    refuses_every_change(evidence);
+}
+
+#[test]
 fn there_is_no_evidence_until_the_last_holder_attests() {
     let mut story = cleared();
     story.fence([]);
