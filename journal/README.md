@@ -234,3 +234,7 @@ One page for each: how it showed, its cause, the fix and its test, and what the 
 - [A site without a mirror loses references and drafts with its disk](lone_disk_takes_the_trail.md) (open)
 - [A storm keeps new records from being trained](storm_keeps_new_records_from_training.md) (open)
 - [An erasure had one time of its fence in the status, and another in its certificate](certificate_has_another_fence_time.md)
+- [A hub that was frozen completed an erasure early](frozen_hub_completes_early.md)
+- [A holder with only its mirror current passed for heard](mirror_holder_passes_for_heard.md)
+- [A member that kept a lost head can open erasures again](lost_head_reopens_erasures.md) (open)
+- [An attack on the fixes for hubs in doubt](attack-on-hubs-in-doubt.md)

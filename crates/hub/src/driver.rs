@@ -223,6 +223,9 @@ impl Driver {
     fn advance(&mut self) {
         self.compare_links();
         self.rules.set_relaying(self.is_relaying());
+        if self.ledger.take_warning() {
+            self.rules.doubt_ledger();
+        }
         if self.caught_up
             && !self.reading
             && !self.has_just_applied

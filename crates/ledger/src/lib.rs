@@ -82,6 +82,12 @@ pub trait Ledger: Send + Sync {
     /// How many hubs are up, caught up and voting, as last heard.
     fn voting(&self) -> u32;
 
+    /// Whether, since the last call, a hub has begun to make a quorum with this one although nobody
+    /// could check that its disk is current. The log may then lack entries that this hub never saw.
+    fn take_warning(&self) -> bool {
+        false
+    }
+
     /// Tells the other hubs how many sites this one could serve if it led. A report that is not
     /// repeated lapses within seconds.
     fn report_sites_linked(&self, sites: u32);

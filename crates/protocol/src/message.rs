@@ -94,6 +94,9 @@ pub struct Hello {
     pub configuration: Option<Arc<SignedConfiguration>>,
     /// Whether an operator has told it to accept a ledger that was rolled back.
     pub recovering: bool,
+    /// Whether it has records of patients whom it does not remember enrolling, as when only its
+    /// mirror is current. Its head then says nothing of whom it holds.
+    pub has_unnoted_records: bool,
 }
 
 impl Hello {

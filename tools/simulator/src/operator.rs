@@ -136,6 +136,7 @@ impl World<'_> {
             head,
             configuration,
             recovering: true,
+            has_unnoted_records: false,
         };
         let pseudonyms: Vec<_> = Patients(dice.bits()).pseudonyms().collect();
         let mut calls = forbidden_calls(site, &pseudonyms, ledger);

@@ -211,6 +211,11 @@ impl Ledger for Etcd {
         self.replica.view().voting
     }
 
+    fn take_warning(&self) -> bool {
+        let member = self.replica.member.as_ref();
+        member.is_some_and(|member| member.is_warned.swap(false, Ordering::SeqCst))
+    }
+
     fn report_sites_linked(&self, sites: u32) {
         self.replica.view().sites_linked = Some((sites, Instant::now()));
     }

@@ -70,6 +70,8 @@ pub struct Hub {
     /// Whether this process has seen the ledger alive, or has led. Either way, the ledger itself
     /// says whether a survey is needed.
     witnessed: bool,
+    /// Whether that has ceased to count, which takes effect once no write is in flight.
+    is_doubting: bool,
     /// Changes of heartbeat seen since the last [`Event::Lead`].
     heartbeats_seen: u32,
     links: BTreeMap<LinkId, VerifyingKey>,
@@ -90,6 +92,7 @@ impl Hub {
                 heartbeat: None,
             },
             witnessed: false,
+            is_doubting: false,
             heartbeats_seen: 0,
             links: BTreeMap::new(),
             in_flight: None,
@@ -117,6 +120,12 @@ impl Hub {
     /// Whether the hub's disk is a copy, and nothing but that disk says so yet.
     pub fn is_unmarked_copy(&self) -> bool {
         self.settings.restored && !self.witnessed
+    }
+
+    /// The ledger may have lost entries while this hub was out of touch. It goes on as if it had
+    /// started cold.
+    pub fn doubt_ledger(&mut self) {
+        self.is_doubting = true;
     }
 
     /// Whether the driver should read the ledger and call [`Hub::observe`].
@@ -265,6 +274,12 @@ impl Hub {
         }
         if self.in_flight.is_some() {
             return None;
+        }
+        if std::mem::take(&mut self.is_doubting) {
+            (self.witnessed, self.heartbeats_seen) = (false, 0);
+            if self.is_leading() {
+                self.follow(now);
+            }
         }
         let events = match &mut self.role {
             Role::Following {

@@ -60,8 +60,9 @@ impl RollbackEvidence {
         let counts = |&site: &SiteId| state.belongs(site) || state.erasures().is_unheard(site);
         self.doubted
             .extend(site.filter(|site| head.is_some() && counts(site)));
-        // A site that remembers nothing shows nothing. It must vouch for what is on its disks.
-        self.heard.extend(site.filter(|_| hello.head.is_some()));
+        // A site that remembers nothing, or less than is on its disks, must vouch for those.
+        let remembers = hello.head.is_some() && !hello.has_unnoted_records;
+        self.heard.extend(site.filter(|_| remembers));
     }
 
     /// The next events that the evidence calls for. They change the rules, so they need an entry of

@@ -14,6 +14,8 @@ pub(super) struct Survey {
     /// How much longer this leader listens, at least, for a member that is silent.
     left_ms: Millis,
     heard: BTreeSet<SiteId>,
+    /// Those of them that may hold patients whom only lost entries enrolled, and cannot show it.
+    unsure: BTreeSet<SiteId>,
     /// Whether a member's operator has consented to a recovery.
     has_consent: bool,
 }
@@ -24,6 +26,7 @@ impl Survey {
         state.is_surveying().then(|| Self {
             left_ms: state.lease_ms().max(GRACE_MS),
             heard: BTreeSet::new(),
+            unsure: BTreeSet::new(),
             has_consent: false,
         })
     }
@@ -31,6 +34,9 @@ impl Survey {
     pub(super) fn hear(&mut self, state: &State, hello: &Hello) {
         let site = hello.incarnation.site;
         self.heard.insert(site);
+        if hello.has_unnoted_records {
+            self.unsure.insert(site);
+        }
         self.has_consent |= hello.recovering && state.belongs(site);
     }
 
@@ -50,8 +56,9 @@ impl Survey {
 
     /// The event that ends the wait, once there is one.
     pub(super) fn conclusion(&self, state: &State) -> Option<Event> {
-        let unheard = self.unheard(state);
+        let mut unheard = self.unheard(state);
         if unheard.is_empty() || (self.is_overdue() && !state.is_restored()) {
+            unheard.extend(self.unsure.iter().filter(|&&site| state.belongs(site)));
             return Some(Event::Surveyed { unheard });
         }
         // To go on without a member is to take its entries for lost. The new epoch keeps the two

@@ -46,6 +46,8 @@ pub(super) struct Core {
     pub(super) recovery: Option<Vec<SiteId>>,
     /// Patients whom the ledger would not put back on the roster, because they are erased.
     pub(super) erased_strays: BTreeSet<Pseudonym>,
+    /// See [`Hello::has_unnoted_records`](crate::Hello). Nothing, until the disk has been looked at.
+    pub(super) has_unnoted_records: Option<bool>,
     /// Whether the disk that the process started with has been purged of everyone erased since.
     pub(super) caught_up: bool,
     pub(super) records_missing: bool,

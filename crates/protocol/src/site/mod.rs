@@ -85,6 +85,7 @@ impl Site {
             last_batch: 0,
             recovery: None,
             erased_strays: BTreeSet::new(),
+            has_unnoted_records: None,
             caught_up: false,
             records_missing: false,
             hubs_voting: 0,
@@ -118,6 +119,7 @@ impl Site {
             head: core.memory.head,
             configuration: core.memory.configuration.clone(),
             recovering: core.recovery.is_some(),
+            has_unnoted_records: core.has_unnoted_records.unwrap_or(true),
         };
         core.send(ToHub::Hello(hello));
     }
@@ -245,6 +247,9 @@ impl Site {
     pub fn advance(&mut self, now: Millis, disk: &dyn Disk) {
         self.advanced_at = now;
         let core = &mut self.core;
+        core.has_unnoted_records.get_or_insert_with(|| {
+            (disk.holdings().iter()).any(|(pseudonym, _)| !core.memory.roster.contains(pseudonym))
+        });
         core.expire_requests(now);
         core.save_losses(disk);
         let may_renew = matches!(self.link, Link::Greeted) && core.serving.is_leased(now);
@@ -412,7 +417,7 @@ impl Core {
             };
             Link::Recovering(Box::new(Recovery::open(self, history, &welcome, strays)))
         } else {
-            self.recovery = None;
+            (self.recovery, self.has_unnoted_records) = (None, Some(false));
             // Only a removed hospital gets here with strays. It can enrol nobody, so it erases them,
             // and first saves that it will lack their records.
             self.holdings.forfeit(&strays, disk);

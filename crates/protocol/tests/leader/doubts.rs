@@ -100,6 +100,37 @@ fn a_site_that_was_not_heard_and_has_lost_its_memory_must_say_whom_it_holds() {
 }
 
 #[test]
+fn a_site_with_records_that_its_head_does_not_cover_is_not_taken_for_heard() {
+    let before = Script::founded(3);
+    let hello = Hello {
+        recovering: false,
+        has_unnoted_records: true,
+        ..before.memory(ABSENT)
+    };
+    let mut in_time = Script::started(3, &before.entries, true);
+    in_time.hello(HOLDER, 0, None);
+    in_time.hello(BYSTANDER, 0, None);
+    for mut script in [in_time, started_without_a_site(&before.entries, false)] {
+        script.show(hello.clone());
+        script.erase();
+        assert_eq!(script.stage(), Stage::Fenced);
+        vouch(&mut script, ABSENT, &[]);
+        assert_eq!(script.stage(), Stage::Complete);
+    }
+}
+
+#[test]
+fn a_leader_that_doubts_the_ledger_listens_to_the_members_again() {
+    let mut script = Script::founded(3);
+    script.hub.doubt_ledger();
+    script.write_all();
+    assert!(!script.hub.is_leading());
+    script.hub.observe(script.now, &[], 0);
+    script.write_all();
+    assert!(script.hub.state().is_surveying());
+}
+
+#[test]
 fn a_site_that_was_not_heard_and_shows_a_loss_is_not_taken_for_heard() {
     let mut lost = Script::founded(3);
     let snapshot = lost.entries.clone();

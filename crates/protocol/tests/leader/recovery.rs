@@ -308,6 +308,7 @@ fn a_member_pays_for_vouching_again_and_again() {
     for _ in 0..20 {
         script.show(Hello {
             recovering: true,
+            has_unnoted_records: false,
             ..memory.clone()
         });
         vouch(&mut script, HOLDER, &[]);
@@ -386,4 +387,23 @@ fn forms_that_two_histories_declared_are_both_kept() {
     script.show(lost.memory(HOLDER));
     let kept = script.hub.state().systems().iter();
     assert!(kept.map(|(declaration, _)| declaration).eq([&any, &upper]));
+}
+
+/// A known issue: see `journal/lost_head_reopens_erasures.md`.
+#[test]
+#[should_panic(expected = "a member that never held the patient opened its erasure again")]
+fn a_member_that_kept_a_lost_head_cannot_open_an_erasure_again() {
+    let (mut script, memory) = recovered_without_the_holder();
+    script.show(memory.clone());
+    vouch(&mut script, HOLDER, &[]);
+    let stranger = Pseudonym([8; 16]);
+    script.call(BYSTANDER, Call::erase([stranger]));
+    let stage = |script: &Script| script.hub.state().status(stranger).unwrap().stage;
+    assert_eq!(stage(&script), Stage::Complete);
+    script.show(memory);
+    script.restore(HOLDER, stranger);
+    assert!(
+        stage(&script) == Stage::Complete,
+        "a member that never held the patient opened its erasure again"
+    );
 }

@@ -267,6 +267,7 @@ impl Script {
             head,
             configuration: None,
             recovering: false,
+            has_unnoted_records: false,
         });
     }
 
@@ -292,6 +293,7 @@ impl Script {
             head: Some(self.head(99)),
             configuration: Some(configuration.into()),
             recovering: true,
+            has_unnoted_records: false,
         }
     }
 

@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use anyhow::{Result, ensure};
 use tamsin_testbed::{PATIENCE, Spec, complete, erase, eventually};
 
-use crate::recovery::hubs_wait_for;
+use crate::recovery::{hubs_wait_for, waits_for};
 use crate::support::Region;
 
 const HUBS: [&str; 3] = ["hub-1", "hub-2", "hub-3"];
@@ -136,4 +136,32 @@ async fn a_hub_that_caught_up_from_a_sound_majority_is_no_copy() -> Result<()> {
     HUBS.iter().try_for_each(|hub| region.start(hub))?;
     region.start("site-1")?;
     region.answers(region.site(1)).await.map(drop)
+}
+
+/// For all that the first hub can tell, it missed entries, and the second was rolled back.
+#[tokio::test]
+async fn a_hub_that_ran_throughout_doubts_a_quorum_that_returns_without_the_third() -> Result<()> {
+    let region = Region::launch(Spec {
+        hubs: 3,
+        ..Spec::new(2)
+    })
+    .await?;
+    eventually("three hubs to vote", PATIENCE, || async {
+        ensure!(region.site(1).status().await?.hubs_voting == 3);
+        Ok(())
+    })
+    .await?;
+    let survivor = region.leader().await?;
+    let others = Vec::from_iter(HUBS.into_iter().filter(|hub| *hub != survivor));
+    for node in ["site-2", others[0], others[1]] {
+        region.kill(node);
+    }
+    eventually("the quorum to be lost", PATIENCE, || async {
+        ensure!(!region.site(1).status().await?.serving);
+        Ok(())
+    })
+    .await?;
+    region.start(others[0])?;
+    let ids = erase(region.site(1), &region.held_by(&[1])[..1]).await?;
+    waits_for(region.site(1), ids[0], "site-2").await
 }

@@ -53,6 +53,7 @@ impl Rogue {
                 head: None,
                 configuration: None,
                 recovering: false,
+                has_unnoted_records: false,
             }))
             .await?;
         Ok(rogue)

@@ -4,7 +4,7 @@ use std::fs;
 
 use anyhow::{Result, ensure};
 use serde_json::Value;
-use tamsin_client::shapes::State;
+use tamsin_client::shapes::{Outcome, State};
 use tamsin_client::{Client, retry};
 use tamsin_protocol::Pseudonym;
 use tamsin_records::PatientId;
@@ -37,7 +37,7 @@ async fn certified(region: &Region, id: Pseudonym) -> Result<(Value, bool)> {
     Ok((summary, verify(" --strict").code == 0))
 }
 
-async fn waits_for(site: &Client, id: Pseudonym, absent: &str) -> Result<()> {
+pub async fn waits_for(site: &Client, id: Pseudonym, absent: &str) -> Result<()> {
     eventually("all but the absent site to attest", PATIENCE, || async {
         let erasure = fenced(site, id).await?;
         assert_eq!(erasure.state, State::Fenced);
@@ -375,5 +375,34 @@ async fn an_outcome_outlives_the_ledger_and_the_only_site_that_held_and_asked() 
     lose_the_ledger_and_the_second_site(&region).await?;
     let after = complete(region.site(1), &ids).await?;
     assert_eq!(after[0].outcome, before[0].outcome);
+    Ok(())
+}
+
+/// The holder's `data/` goes back too, so that only its mirror knows of the patient.
+#[tokio::test]
+async fn a_patient_whom_only_a_mirror_remembers_is_found() -> Result<()> {
+    let region = Region::launch(Spec::new(2)).await?;
+    region.kill_all();
+    let (settings, mirror) = (
+        region.dir().join("site-2/site.toml"),
+        region.dir().join("mirror"),
+    );
+    let rest = fs::read_to_string(&settings)?;
+    fs::write(settings, format!("mirror = {mirror:?}\n{rest}"))?;
+    let backups = [region.backup("hub-1")?, region.backup("site-2")?];
+    region.start("hub-1")?;
+    region.start("site-2")?;
+    let stay = region.population.arrival(0).1;
+    load(region.site(2), std::slice::from_ref(&stay)).await?;
+    region.kill_all();
+
+    region.roll_back("hub-1", &backups[0])?;
+    region.restore("site-2", &backups[1])?;
+    region.start("hub-1")?;
+    region.start("site-1")?;
+    let ids = erase(region.site(1), &[stay.patient]).await?;
+    region.start("site-2")?;
+    let outcome = complete(region.site(1), &ids).await?[0].outcome;
+    assert_eq!(outcome, Some(Outcome::Erased));
     Ok(())
 }

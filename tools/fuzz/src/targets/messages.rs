@@ -172,6 +172,7 @@ impl Hubs {
                     head: None,
                     configuration: None,
                     recovering: false,
+                    has_unnoted_records: false,
                 }),
             ),
             3 => {

@@ -5,6 +5,9 @@
 //! the new value in its stamp and only then publishes it, and every hub saves the highest
 //! generation that it has heard of every other. A hub that hears of a later generation of its own
 //! than its disk has must have forgotten something.
+//!
+//! A hub that is out of reach may be the only one to remember that. So a member that starts without
+//! having heard all of them is *unchecked*, and first warns a majority.
 
 use std::collections::BTreeSet;
 
@@ -19,6 +22,10 @@ pub(super) struct Gossip {
     /// Whether the sender has a member that it could start again.
     stamped: bool,
     latest: Vec<u64>,
+    /// Whether the sender is about to start its member unchecked.
+    pub is_warning: bool,
+    /// The hubs that said so when the sender last heard them.
+    warned_by: BTreeSet<usize>,
 }
 
 /// What this hub knows of every member's generation.
@@ -30,6 +37,9 @@ pub(super) struct Generations {
     saved: u64,
     /// The hubs that have said what they remember, this one among them.
     heard: BTreeSet<usize>,
+    /// While this hub warns the others: those that have taken it in, this one among them.
+    warned: Option<BTreeSet<usize>>,
+    warned_by: BTreeSet<usize>,
 }
 
 impl Generations {
@@ -37,6 +47,8 @@ impl Generations {
         Self {
             saved: latest[own],
             heard: [own].into(),
+            warned: None,
+            warned_by: BTreeSet::new(),
             own,
             latest,
         }
@@ -51,11 +63,23 @@ impl Generations {
         self.heard.len()
     }
 
+    /// Begins or ends the warning that this hub's member will start unchecked.
+    pub fn set_warning(&mut self, is_warning: bool) {
+        self.warned = is_warning.then(|| [self.own].into());
+    }
+
+    /// How many hubs have taken in that warning.
+    pub fn warned(&self) -> usize {
+        self.warned.as_ref().map_or(0, BTreeSet::len)
+    }
+
     pub fn gossip(&self) -> Gossip {
         Gossip {
             from: self.own,
             stamped: self.is_stamped(),
             latest: self.latest(),
+            is_warning: self.warned.is_some(),
+            warned_by: self.warned_by.clone(),
         }
     }
 
@@ -64,6 +88,15 @@ impl Generations {
         if gossip.stamped {
             self.heard.insert(gossip.from);
         }
+        if let Some(warned) = &mut self.warned
+            && gossip.warned_by.contains(&self.own)
+        {
+            warned.insert(gossip.from);
+        }
+        match gossip.is_warning {
+            true => self.warned_by.insert(gossip.from),
+            false => self.warned_by.remove(&gossip.from),
+        };
         for (hub, generation) in gossip.latest.into_iter().enumerate() {
             self.note(hub, generation);
         }

@@ -7,6 +7,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use rustls::pki_types::pem::PemObject;
@@ -46,6 +47,8 @@ pub(super) struct Lobby {
     server: Arc<ServerConfig>,
     connector: TlsConnector,
     generations: watch::Sender<Generations>,
+    /// Set when another hub warns that its member will start unchecked.
+    pub is_warned: Arc<AtomicBool>,
 }
 
 impl Lobby {
@@ -87,6 +90,7 @@ impl Lobby {
             server: server.into(),
             connector: Arc::new(client).into(),
             generations,
+            is_warned: Arc::default(),
         })
     }
 
@@ -173,6 +177,7 @@ impl Lobby {
         let mut heard = vec![0; stream.read_u16().await?.into()];
         stream.read_exact(&mut heard).await?;
         let gossip: Gossip = postcard::from_bytes(&heard).map_err(io::Error::other)?;
+        (self.is_warned).fetch_or(gossip.is_warning, Ordering::SeqCst);
         self.generations.send_modify(|known| known.hear(gossip));
         Ok(())
     }

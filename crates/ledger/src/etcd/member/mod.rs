@@ -62,6 +62,8 @@ pub(crate) struct Signals {
     voting: watch::Sender<bool>,
     /// This hub has written since the supervisor last looked.
     pub writing: AtomicBool,
+    /// See [`Ledger::take_warning`](crate::Ledger::take_warning).
+    pub is_warned: Arc<AtomicBool>,
 }
 
 impl Signals {
@@ -100,13 +102,18 @@ impl Supervisor {
         let own = usize::from(settings.hub - 1);
         let generations =
             watch::Sender::new(Generations::new(own, vec![0; settings.members.len()]));
+        let lobby = Lobby::new(pem, generations.clone())?;
+        let signals = Signals {
+            is_warned: lobby.is_warned.clone(),
+            ..Signals::default()
+        };
         let supervisor = Self {
             own,
             dir: ledger_dir.join("etcd"),
             program: Program::find(&settings.program).await?,
-            lobby: Lobby::new(pem, generations.clone())?,
+            lobby,
             generations,
-            signals: Arc::default(),
+            signals: signals.into(),
             settings,
             client,
         };

@@ -28,6 +28,7 @@ impl Supervisor {
             verdict = self.await_quorum() => verdict?,
             () = self.await_gossip() => {}
         }
+        self.generations.send_modify(|it| it.set_warning(false));
         self.generations.borrow().check()
     }
 
@@ -52,12 +53,15 @@ impl Supervisor {
     /// since the member could do nothing without one.
     async fn await_gossip(&self) {
         let hubs = self.settings.members.len();
-        let heard_from = async |count| {
-            let enough = |known: &Generations| known.heard() >= count || known.check().is_err();
+        let until = async |counted: fn(&Generations) -> usize, count| {
+            let enough = |known: &Generations| counted(known) >= count || known.check().is_err();
             _ = self.generations.subscribe().wait_for(enough).await;
         };
-        heard_from(majority(hubs)).await;
-        _ = timeout(GRACE, heard_from(hubs)).await;
+        until(Generations::heard, majority(hubs)).await;
+        if (timeout(GRACE, until(Generations::heard, hubs)).await).is_err() {
+            self.generations.send_modify(|it| it.set_warning(true));
+            until(Generations::warned, majority(hubs)).await;
+        }
     }
 
     /// While this hub's member is not voting, keeps offering what it remembers to any hub that is

@@ -1,0 +1,13 @@
+# A member that kept a lost head can open erasures again
+
+**This is open.** It takes a member that lies, and a ledger that has really lost entries.
+
+**How it shows.** After a recovery, a member shows a head from the lost history and claims to hold erased patients. Their erasures go back to `fenced`, and wait for its attestation, even if it is removed.
+No erased patient serves again, and certificates that were fetched earlier stay valid.
+
+**Cause.** That is just what an honest hospital does when a backup of its lost disk turns up. The entries that could tell the two apart are gone.
+
+**What was tried.** One roster for each recovery would stop the repetition. But the liar could still name everyone in that one, or give an empty one first. And the honest hospital's patients would
+stay `not_found` although it held them, which is the worse error.
+
+**Test.** `recovery::a_member_that_kept_a_lost_head_*` in `crates/protocol/tests/leader` is expected to fail.
