@@ -226,6 +226,9 @@ One page for each: how it showed, its cause, the fix and its test, and what the 
 - [A vendor's URI joins two hospitals' patients](fhir_vendors_uri_joins_hospitals.md) (open)
 - [An attack on the fixes for ids, FHIR and workers](attack-on-ids-and-workers.md)
 - [What was suspected of the hubs](suspects-hubs.md): two faults in a row, slow members, and members' messages.
+- [An attack on the fixes of the hubs](attack-on-hubs.md)
+- [Two sites could put off every fence](two_sites_put_off_every_fence.md): a leader stays long enough to fence.
+- [Links that never took their version held up every erasure](stuck_links_hold_up_every_erasure.md): the wait for them is bounded.
 - [An attack on the fixes of a site's disks](attack-on-disks.md)
 - [An erased patient of a backup came back into the model](unreadable_backup_revives_erased_patient.md)
 - [Compaction removed records that had just become readable again](compaction_removes_records_that_came_back.md)

@@ -6,7 +6,7 @@ refused at a lease of 5 s.
 **Cause.** A grant waits on a link behind the version that it covers. A version could bring any number of new bytes, and stale ones queued
 in the kernel.
 
-**Fix.** The kernel now holds 16 KiB unsent at most. While most links are still sending a version, the leader takes no offer into the next.
+**Fix.** The kernel now holds 16 KiB unsent at most. While most links are still sending a version, the leader takes no offer into the next, [for up to 30 s](stuck_links_hold_up_every_erasure.md).
 It then takes the offers that have waited longest, up to what the links can carry in a fifth of a lease (`protocol/src/hub/pace.rs`). That
 allowance starts at 64 KiB, at most doubles with each version, and is forgotten after a lease without use. A holder whose clean offer waits
 in this queue keeps its slot, and its attestation waits with the offer. Leases and fences work as before.

@@ -363,7 +363,7 @@ impl Hub {
             };
             leader.announce(&written, &mut self.outputs);
         } else {
-            self.reach = Reach::default();
+            self.reach = Reach::taking_office(now, self.state.lease_ms());
             let links = self.links.keys().copied().collect();
             let leader = LeaderState::new(&self.state, now, links, &self.settings);
             self.witnessed = true;

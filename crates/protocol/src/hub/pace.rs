@@ -10,10 +10,15 @@ use crate::Millis;
 const LEASE_DIVISOR: Millis = 5;
 /// The allowance of a leader that knows nothing recent of its links.
 const FIRST_ALLOWANCE_BYTES: u64 = 64 << 10;
+/// Links that are busy for this long may never be free, as when their sites hang. One more version
+/// then goes ahead, since an erasure may be waiting for it.
+const RELAYING_MAX_MS: Millis = 30_000;
 
 pub(super) struct Pace {
     /// Whether the links are still busy with the last version.
     pub(super) is_relaying: bool,
+    /// When they were last free, or were last given new bytes.
+    busy_since: Millis,
     allowance_bytes: u64,
     /// When a version last bore the allowance out.
     measured_at: Millis,
@@ -24,9 +29,10 @@ pub(super) struct Pace {
 }
 
 impl Pace {
-    pub(super) fn new() -> Self {
+    pub(super) fn new(now: Millis) -> Self {
         Self {
             is_relaying: false,
+            busy_since: now,
             allowance_bytes: FIRST_ALLOWANCE_BYTES,
             measured_at: 0,
             taken_bytes: 0,
@@ -36,6 +42,9 @@ impl Pace {
 
     /// Learns from the last version, if that has now left.
     pub(super) fn measure(&mut self, now: Millis, lease_ms: Millis) {
+        if !self.is_relaying {
+            self.busy_since = now;
+        }
         if now >= self.measured_at + lease_ms {
             self.allowance_bytes = self.allowance_bytes.min(FIRST_ALLOWANCE_BYTES);
         }
@@ -51,9 +60,9 @@ impl Pace {
     }
 
     /// Takes an offer with this many new bytes into the next version, if it fits. One always does.
-    pub(super) fn take(&mut self, bytes: u64) -> bool {
+    pub(super) fn take(&mut self, now: Millis, bytes: u64) -> bool {
         let fits = self.taken_bytes == 0 || self.taken_bytes + bytes <= self.allowance_bytes;
-        let is_taken = fits && !self.is_relaying;
+        let is_taken = fits && (!self.is_relaying || now >= self.busy_since + RELAYING_MAX_MS);
         self.taken_bytes += if is_taken { bytes } else { 0 };
         is_taken
     }
@@ -64,6 +73,7 @@ impl Pace {
 
     pub(super) fn published(&mut self, now: Millis) {
         if self.taken_bytes > 0 {
+            self.busy_since = now;
             self.under_way = Some((std::mem::take(&mut self.taken_bytes), now));
         }
     }

@@ -18,7 +18,7 @@ const REFRESH_MS: Millis = 250;
 /// A holder that is alive but has nothing clean to offer is withdrawn after this long. It is far
 /// longer than the grace of a silent one, because withdrawing every busy site would stop all
 /// serving.
-const PATIENCE_MS: Millis = 10_000;
+pub(super) const PATIENCE_MS: Millis = 10_000;
 /// How long sites have to answer when all of them are asked for a new offer.
 const CALL_MS: Millis = 3 * GRACE_MS;
 
@@ -96,7 +96,7 @@ impl Slots {
             planned_at: 0,
             next: None,
             current: None,
-            pace: Pace::new(),
+            pace: Pace::new(now),
             last_attester: SiteId(0),
             held_back: HeldBack::default(),
         }
@@ -189,7 +189,7 @@ impl Slots {
 
     /// Takes as many queued offers as the links have room for, the longest waiting first. One that
     /// no version can be made without is taken regardless.
-    fn take_queued(&mut self, state: &State, is_fit: impl Fn(SiteId, &Offer) -> bool) {
+    fn take_queued(&mut self, state: &State, now: Millis, is_fit: impl Fn(SiteId, &Offer) -> bool) {
         let mut queue: Vec<_> = (self.sites.iter_mut())
             .filter_map(|(&site, progress)| Some((progress.queued.as_ref()?.1, site, progress)))
             .collect();
@@ -201,7 +201,7 @@ impl Slots {
             let is_needed = has_slot && before.is_none_or(|before| !is_fit(site, before));
             let taken = progress.queued.take_if(|(offer, _)| {
                 is_needed || {
-                    has_room = has_room && self.pace.take(offer.bytes_since(before));
+                    has_room = has_room && self.pace.take(now, offer.bytes_since(before));
                     has_room
                 }
             });
@@ -240,7 +240,7 @@ impl Slots {
                 && budget.spend(offer.cost()).is_ok()
                 && (readers.iter()).all(|&it| it == site || offer.keyring.reaches(it))
         };
-        self.take_queued(state, is_fit);
+        self.take_queued(state, now, is_fit);
         let (mut choices, mut withheld) = (Vec::new(), Vec::new());
         // A cover does not name its model spec, and two specs can train the same members.
         let mut changed = (self.current.as_ref()).is_none_or(|relay| relay.version.spec != spec);

@@ -77,6 +77,19 @@ fn a_holder_whose_offer_waits_for_room_keeps_its_slot_and_its_erasure_waits_too(
 }
 
 #[test]
+fn links_that_never_take_their_version_hold_up_no_erasure_for_good() {
+    let mut script = serving();
+    offer_member(&mut script, HOLDER, 0, "with the patient");
+    script.pass(500, &SITES);
+    let erased_at = script.erase();
+    script.hub.set_relaying(true);
+    offer_member(&mut script, HOLDER, erased_at, "without");
+    script.attest(HOLDER);
+    script.pass(60_000, &SITES);
+    assert_eq!(script.stage(), Stage::Complete);
+}
+
+#[test]
 fn a_new_leader_renews_a_lease_ahead_of_the_welcome_and_waits_for_a_slow_offer() {
     let mut site = welcomed_site();
     site.purged(0, Vec::new());

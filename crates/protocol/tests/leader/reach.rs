@@ -68,3 +68,24 @@ fn a_leader_whose_sites_are_all_sending_long_messages_keeps_office() {
     assert_eq!(script.hub.silence_ms(script.now, SiteId(1)), Some(100));
     assert!(!keeps_office(&mut script, &[], 0));
 }
+
+#[test]
+fn two_sites_that_shun_every_leader_hold_up_no_fence() {
+    let mut script = leader_of(4);
+    script.enrol(HOLDER, PATIENT);
+    (1..=4).for_each(|site| script.offer(site, 0, "before"));
+    script.pass(500, &[1, 2, 3, 4]);
+    let erased_at = script.erase();
+    (3..=4).for_each(|link| script.hub.disconnect(link));
+    for _term in 0..4 {
+        (script.hub).observe(script.now, &[], script.now);
+        while !script.hub.is_leading() {
+            script.pass(50, &[]);
+        }
+        (1..=2).for_each(|site| script.hello(site, 0, None));
+        script.offer(HOLDER, erased_at, "after");
+        script.offer(BYSTANDER, 0, "before");
+        assert!(!keeps_office(&mut script, &[1, 2], 4));
+    }
+    assert_eq!(script.stage(), Stage::Fenced);
+}
