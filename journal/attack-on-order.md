@@ -25,6 +25,6 @@ A reader who had not written these fixes read them, and ran scripted leaders and
 | check | verdict |
 |---|---|
 | The simulator's model of links | It is as strict, and judges every word of a pair where it judged one. Its rule now resembles the ledger's, so the two could share a mistake. It has no limit on repeats, and so could not see the first bug above. |
-| The comparison of `purged_at` in chaos | It is stricter. Every reply that it compared before is still compared, and now those after a recovery are too. |
+| The comparison of `purged_at` in chaos | It is stricter. Every reply that it compared before is still compared, and now those after a recovery are too. Two runs with 16 losses of the ledger between them (seeds 8101 and 8102; 4 hospitals, 3 hubs, linked ids) raised no alarm. |
 | `a_loss_puts_earlier_lists_in_doubt_whatever_the_clock_showed` | It fails when the lists are chosen by their times again. |
-| Six planted bugs that were moved | Each plants the same mistake as before, by reading. |
+| Six planted bugs that were moved | Each plants the same mistake as before. All six were planted and caught in the expected words, five of them within the first 2,500 seeds of their test. |
