@@ -11,6 +11,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use tamsin_protocol::site::Recalled;
 use tamsin_protocol::{Bookmark, CopyName, Page, RESTORED_MAX, Turn};
 
@@ -20,6 +21,14 @@ const FORMAT: u8 = 1;
 const HEADER_BYTES: usize = 16;
 /// Frames begin at multiples of this, which is how the next is found after damage.
 const ALIGNMENT_BYTES: u64 = 64;
+
+#[derive(Serialize, Deserialize)]
+struct Frame {
+    page: Page,
+    /// If a history begins again here, how many copies were intact before it. It leaves those out, so
+    /// it is whole only while they all are.
+    relies_on: usize,
+}
 
 pub(crate) struct CopyLog {
     file: File,
@@ -42,21 +51,24 @@ impl CopyLog {
             file,
             names: None,
         };
-        let (mut bookmark, mut offset) = (None, 0);
+        let (mut bookmark, mut offset, mut intact) = (None, 0, 0);
         // What cannot be read is fetched again, like what is damaged.
-        while let Ok(Some(page)) = log.next_page(&mut offset) {
+        while let Ok(Some(Frame { page, relies_on })) = log.next_frame(&mut offset) {
             if page.after.is_none() || page.after == bookmark {
-                bookmark = Some(page.next);
+                bookmark = (intact >= relies_on).then_some(page.next);
             }
+            intact += page.copies.len();
         }
         Ok((log, bookmark))
     }
 
     /// Adds the page, and waits for the disk.
     pub(crate) fn keep(&mut self, mut page: Page) -> io::Result<()> {
+        let mut relies_on = 0;
         if page.after.is_none() && self.end > 0 {
             let (mut names, mut offset) = (HashSet::new(), 0);
-            while let Ok(Some(page)) = self.next_page(&mut offset) {
+            while let Ok(Some(Frame { page, .. })) = self.next_frame(&mut offset) {
+                relies_on += page.copies.len();
                 names.extend(page.copies.iter().map(|copy| copy.name));
             }
             self.names = Some(names);
@@ -64,13 +76,15 @@ impl CopyLog {
         if let Some(names) = &self.names {
             Arc::make_mut(&mut page.copies).retain(|copy| !names.contains(&copy.name));
         }
-        let body = postcard::to_stdvec(&(FORMAT, &page)).map_err(io::Error::other)?;
+        let is_last = page.is_last;
+        let body =
+            postcard::to_stdvec(&(FORMAT, Frame { page, relies_on })).map_err(io::Error::other)?;
         let length = u32::try_from(body.len()).map_err(io::Error::other)?;
         let frame = [&header(length, &body)[..], &body].concat();
         self.file.write_all_at(&frame, self.end)?;
         self.file.sync_data()?;
         self.end += (frame.len() as u64).next_multiple_of(ALIGNMENT_BYTES);
-        self.names.take_if(|_| page.is_last);
+        self.names.take_if(|_| is_last);
         Ok(())
     }
 
@@ -78,7 +92,7 @@ impl CopyLog {
     pub(crate) fn recall(&self, turn: Turn, mut offset: u64) -> io::Result<Recalled> {
         let mut copies = Vec::new();
         while copies.len() < RESTORED_MAX
-            && let Some(page) = self.next_page(&mut offset)?
+            && let Some(Frame { page, .. }) = self.next_frame(&mut offset)?
         {
             let all = Arc::unwrap_or_clone(page.copies).into_iter();
             copies.extend(all.filter(|copy| copy.turn == turn));
@@ -87,8 +101,8 @@ impl CopyLog {
         Ok(Recalled::Copies(copies, next))
     }
 
-    /// The first intact page from `offset` on, which moves past it.
-    fn next_page(&self, offset: &mut u64) -> io::Result<Option<Page>> {
+    /// The first intact frame from `offset` on, which moves past it.
+    fn next_frame(&self, offset: &mut u64) -> io::Result<Option<Frame>> {
         while *offset < self.end {
             let Some(body) = self.body_at(*offset)? else {
                 *offset += ALIGNMENT_BYTES;
@@ -96,7 +110,7 @@ impl CopyLog {
             };
             *offset += ((HEADER_BYTES + body.len()) as u64).next_multiple_of(ALIGNMENT_BYTES);
             return match postcard::from_bytes(&body) {
-                Ok((FORMAT, page)) => Ok(Some(page)),
+                Ok((FORMAT, frame)) => Ok(Some(frame)),
                 _ => Err(io::Error::other("a newer release wrote its copies")),
             };
         }
@@ -192,6 +206,22 @@ mod tests {
 
         log.file.set_len(log.end - ALIGNMENT_BYTES).unwrap();
         assert_eq!(CopyLog::open(dir.path()).unwrap().1, bookmark(2));
+    }
+
+    #[test]
+    fn damage_to_copies_that_a_later_history_left_out_is_asked_for_again() {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut log, _) = CopyLog::open(dir.path()).unwrap();
+        log.keep(page(0, 2)).unwrap();
+        log.keep(page(0, 3)).unwrap();
+        assert_eq!(CopyLog::open(dir.path()).unwrap().1, bookmark(3));
+
+        log.file.write_all_at(&[0xff; 40], 0).unwrap();
+        let (mut log, kept) = CopyLog::open(dir.path()).unwrap();
+        assert_eq!(kept, None);
+        log.keep(page(0, 3)).unwrap();
+        assert_eq!(recall_all(&log).concat(), [2, 0, 1].map(copy));
+        assert_eq!(CopyLog::open(dir.path()).unwrap().1, bookmark(3));
     }
 
     #[test]

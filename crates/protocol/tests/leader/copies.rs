@@ -112,6 +112,9 @@ fn a_withdrawal_is_confirmed_only_once_a_second_member_has_saved_it() {
         script.pass(6_000, &[HOLDER, BYSTANDER]);
         let said = replies(&mut script, HOLDER);
         assert!(matches!(said[..], [Reply::Unavailable(_)]), "{said:?}");
+        // The sender's own copy is the first of the two, and must not wait for a page.
+        let own = Vec::from_iter(script.readable(HOLDER).iter().map(Receipt::turn));
+        assert!(own.contains(&Turn::Withdrawals));
 
         assert_eq!(script.call(HOLDER, withdraw(&PERSON)), None);
         script.stalled.clear();
@@ -177,6 +180,32 @@ fn a_newcomer_confirms_nothing_until_a_member_has_saved_its_admission() {
     assert_eq!(script.enrol(3, PATIENT), Some(Reply::Done));
     (1..=2).for_each(|link| script.hub.disconnect(link));
     assert_eq!(script.enrol(3, ALIAS), Some(Reply::Done));
+}
+
+#[test]
+fn two_newcomers_of_whom_no_member_knows_are_not_each_others_witness() {
+    let mut script = Script::founded(1);
+    let tickets = [3, 4].map(|number| Ticket(key(100 + number)));
+    for ticket in &tickets {
+        script.decide(1, ticket.invitation(None, Succession::New, [0; 32]));
+    }
+    script.stalled.insert(1);
+    for (site, ticket) in (2..).zip(&tickets) {
+        let key = key(site).verifying_key();
+        script.hub.connect(site.into(), key);
+        script.say(site, ToHub::Apply(ticket.application("test", &key, None)));
+        script.hello(site, 0, None);
+    }
+    script.hub.disconnect(1);
+    for site in [2, 3] {
+        let reply = script.enrol(site, PATIENT);
+        assert!(matches!(reply, Some(Reply::Unavailable(_))), "{reply:?}");
+    }
+    script.stalled.clear();
+    script.hello(1, 0, None);
+    for site in [2, 3] {
+        assert_eq!(script.enrol(site, PATIENT), Some(Reply::Done));
+    }
 }
 
 #[test]
@@ -400,4 +429,17 @@ fn a_link_that_no_other_member_could_save_is_followed_while_its_sender_is_left_o
         Stage::Accepted,
         "fenced, though the alias serves"
     );
+}
+
+#[test]
+#[should_panic(expected = "the stranger is erased")]
+fn a_withdrawal_stands_while_one_keeper_is_left_out_and_the_other_has_lost_its_disk() {
+    let mut lost = Script::founded(3);
+    lost.call(1, add(&[&PERSON]));
+    lost.hub.disconnect(1);
+    linked(lost.call(3, withdraw(&PERSON)));
+    // Site 2 takes part, but has no copies to give back.
+    let mut script = recovered(&lost, 1, &[1, 2]);
+    script.erase();
+    assert_eq!(script.status(ALIAS), None, "the stranger is erased");
 }

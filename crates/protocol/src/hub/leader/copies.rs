@@ -55,8 +55,9 @@ impl LeaderState {
 
     /// Sends the replies that have nothing left to wait for.
     pub(super) fn release(&mut self, state: &State, outputs: &mut Vec<Output>, now: Millis) {
+        let members = present_members(state);
         for held in std::mem::take(&mut self.held) {
-            let is_saved = self.is_saved_elsewhere(state, held.site, |bookmark| {
+            let is_saved = self.is_saved_elsewhere(&members, held.site, |bookmark| {
                 bookmark.reach.covers(held.reach)
             });
             let may_be_saved = || self.keepers(state, now).any(|site| site != held.site);
@@ -79,19 +80,17 @@ impl LeaderState {
         }
     }
 
-    /// Whether a member other than `site` has saved enough, or there is no other member.
+    /// Whether one of `members` other than `site` has saved enough, or there is no other.
     fn is_saved_elsewhere(
         &self,
-        state: &State,
+        members: &[SiteId],
         site: SiteId,
         is_enough: impl Fn(Bookmark) -> bool,
     ) -> bool {
-        let others = state.members().map(|(other, _)| other);
-        let others = others.filter(|&other| other != site && state.belongs(other));
-        let mut others = others.peekable();
+        let mut others = members.iter().filter(|&&other| other != site).peekable();
         others.peek().is_none()
             || others.any(|other| {
-                let kept = self.sessions.get(&other).and_then(|session| session.kept);
+                let kept = self.sessions.get(other).and_then(|session| session.kept);
                 kept.is_some_and(&is_enough)
             })
     }
@@ -102,14 +101,21 @@ impl LeaderState {
     pub(super) fn unwitnessed(&self, state: &State) -> BTreeSet<SiteId> {
         let has_admissions = |bookmark: Bookmark| bookmark.head.size >= state.configured_at();
         let newcomers = state.governance().newcomers().map(|(site, _)| site);
-        newcomers
+        let mut untested: BTreeSet<SiteId> = newcomers
             .filter(|&site| {
                 state
                     .member(site)
                     .is_some_and(|it| it.roster.is_empty() && !it.removed)
             })
-            .filter(|&site| !self.is_saved_elsewhere(state, site, has_admissions))
-            .collect()
+            .collect();
+        // A ledger that has lost one of them may have lost them all, so they witness for each other
+        // only if nobody else is left.
+        let mut witnesses = present_members(state);
+        if witnesses.iter().any(|site| !untested.contains(site)) {
+            witnesses.retain(|site| !untested.contains(site));
+        }
+        untested.retain(|&site| !self.is_saved_elsewhere(&witnesses, site, has_admissions));
+        untested
     }
 
     /// The members that are welcomed, and have been heard lately.
@@ -182,4 +188,9 @@ impl LeaderState {
         });
         (Arc::new(copies.collect()), reach)
     }
+}
+
+fn present_members(state: &State) -> Vec<SiteId> {
+    let sites = state.members().map(|(site, _)| site);
+    sites.filter(|&site| state.belongs(site)).collect()
 }
