@@ -241,3 +241,7 @@ One page for each: how it showed, its cause, the fix and its test, and what the 
 - [A holder with only its mirror current passed for heard](mirror_holder_passes_for_heard.md)
 - [A member that kept a lost head can open erasures again](lost_head_reopens_erasures.md) (open)
 - [An attack on the fixes for hubs in doubt](attack-on-hubs-in-doubt.md)
+- [Two newcomers were each other's witness](newcomers_witness_each_other.md)
+- [Damaged copies were not fetched again after a recovery](damaged_copies_stay_lost_after_a_recovery.md)
+- [A withdrawal is missed when both its keepers fail with the ledger](withdrawal_lost_with_both_keepers.md) (open)
+- [An attack on the sealed copies, and on upgrading](attack-on-copies-and-upgrades.md)

@@ -108,3 +108,26 @@ async fn parts_that_were_kept_from_an_earlier_link_do_not_cross_a_new_one() {
     let parts = wire::Message::parts(&received).unwrap();
     assert_eq!(parts[0].bytes().as_ptr(), kept[2].bytes().as_ptr());
 }
+
+#[tokio::test]
+async fn a_peer_of_another_release_is_refused_with_the_remedy() {
+    let key = SigningKey::from_bytes(&[1; 32]);
+    let mut listener = Listener::bind(([127, 0, 0, 1], 0).into(), &key)
+        .await
+        .unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    for format in [4, u8::MAX] {
+        let dialling = link::connect(&key, &address, key.verifying_key());
+        let (dialled, (_, reader, _)) = tokio::join!(dialling, listener.accept());
+        let (_reader, mut writer) = dialled.unwrap();
+        // Its format, a message without fields, and no parts.
+        let envelope = [format, 0, 0];
+        writer.feed(&3_u32.to_le_bytes()).await.unwrap();
+        writer.feed(&envelope).await.unwrap();
+        writer.flush().await.unwrap();
+        let error = Inbox::new(reader).receive::<ToHub>().await.unwrap_err();
+        // Both ends log a link that ends with this kind as a warning.
+        assert_eq!(error.kind(), std::io::ErrorKind::InvalidData);
+        assert!(error.to_string().contains("run the same release on both"));
+    }
+}

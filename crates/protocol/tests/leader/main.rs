@@ -7,6 +7,7 @@ mod completions;
 mod copies;
 mod doubts;
 mod drafts;
+mod earlier_release;
 mod erasure;
 mod grants;
 mod histories;
