@@ -213,6 +213,11 @@ One page for each: how it showed, its cause, the fix and its test, and what the 
 - [`records_missing` stayed true after a full resend](records_missing_never_clears.md)
 - [Suspects: a site's disks](suspects-disks.md)
 - [Suspects among risks, scores and proofs](suspects-risks.md).
+- [A table within the limits could still kill a site](sorted_table_kills_site.md)
+- [Looking up one erasure many times could kill a site](references_exhaust_site.md)
+- [A long list of linked ids stalls the leader](linked_list_stalls_the_leader.md) (open in part)
+- [An audit that passes only in part exits with 0](audit_in_part_exits_with_0.md) (open)
+- [An attack on the fixes for risks, audits and the bounds on one request](attack-on-risks-and-bounds.md)
 - [Hubs that were rolled back in place can serve a fenced patient](rollback_in_place_serves_fenced_patient.md) (open)
 - [A version that only lost entries named cannot be traced](lost_version_cannot_be_traced.md) (open)
 - [Records that are lost together with the ledger are not missed](records_lost_with_the_ledger_are_not_missed.md) (open)

@@ -9,9 +9,11 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Router};
+use tamsin_client::shapes::BODY_BYTES_MAX;
 use tamsin_node::access::Caller;
 use tamsin_node::crowd::Standing;
 use tamsin_office::Office;
+use tamsin_protocol::ErasureStatus;
 
 use crate::app::App;
 use crate::lane::{Lane, Room};
@@ -35,6 +37,30 @@ impl Pass {
             true => Ok(()),
             false => Err(Refusal::Forbidden(self.lane.role_names())),
         }
+    }
+
+    /// Takes room for a reply that shows these erasures, each with all the requests for it.
+    pub async fn make_room_for(&self, erasures: &[Option<ErasureStatus>]) -> Result<()> {
+        let mut bytes = 0;
+        for erasure in erasures.iter().flatten() {
+            for request in self.app.office.requests(erasure.pseudonym) {
+                let texts = [
+                    request.reference,
+                    Some(request.requested_by),
+                    request.approved_by,
+                ];
+                bytes +=
+                    size_of_val(&texts) + texts.iter().flatten().map(String::len).sum::<usize>();
+            }
+            if bytes > BODY_BYTES_MAX {
+                return Err(Refusal::TooMuch(format!(
+                    "the names and references in one reply may take at most {} MiB; send the ids \
+                     in parts",
+                    BODY_BYTES_MAX >> 20
+                )));
+            }
+        }
+        self.lane.widen(&self.room, bytes).await
     }
 }
 
@@ -79,6 +105,7 @@ async fn admit(
     });
     let _attendance = Attendance(room.clone());
     let response = pools::holding(room.clone(), next.run(request)).await;
+    room.end_turn();
     Ok(pace::deliver((name, response).into_response(), lane, room))
 }
 

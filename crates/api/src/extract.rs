@@ -25,8 +25,10 @@ use crate::{parquet_sandbox, pools};
 /// How much more memory a byte of Parquet typically takes than a byte of CSV, once read.
 const PARQUET_WEIGHT: usize = 6;
 
-/// No row of CSV is shorter, so a table's rows are bounded by its room whatever its format.
-const ROW_BYTES_MIN: usize = 6;
+/// The room that a row takes at least. It needs as much memory with three columns as with all.
+const ROW_BYTES: usize = 64;
+/// The factor by which a table's room grows when it has more rows than that.
+const ROOM_GROWTH: usize = 8;
 
 /// Bounds on a JSON object, which are checked before anything is built of it. A chart of a year in
 /// intensive care is within them.
@@ -272,13 +274,19 @@ pub async fn table(request: Request, schema: Schema) -> Result<(Batch, Room)> {
         let (bytes, columns) = (bytes.clone(), schema.columns.clone());
         pools::bulk(move || parquet_sandbox::check(&bytes, &columns)).await?;
     }
+    // A few bytes can hold millions of rows, so reading stops where the room ends, and begins again
+    // with more.
+    let mut max_rows = room.bytes() / ROW_BYTES;
     loop {
-        // A few bytes of Parquet can hold millions of rows, so reading stops where the room ends.
-        let (bytes, max_rows) = (bytes.clone(), room.bytes() / ROW_BYTES_MIN);
-        let schema = schema.clone();
+        let (bytes, schema) = (bytes.clone(), schema.clone());
         match pools::bulk(move || parse_within(max_rows, format, bytes, &schema)).await {
+            Err(tamsin_records::Error::TooLarge) if room.bytes() < BODY_BYTES_MAX => {
+                lane.widen(&room, room.bytes() * ROOM_GROWTH).await?;
+                max_rows = room.bytes() / ROW_BYTES;
+            }
             Err(tamsin_records::Error::TooLarge) if max_rows < ROWS_MAX => {
-                lane.widen(&room, BODY_BYTES_MAX).await?
+                lane.take_turn(&room).await?;
+                max_rows = ROWS_MAX;
             }
             parsed => return Ok((parsed?, room)),
         }

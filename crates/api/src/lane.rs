@@ -13,7 +13,7 @@ use std::time::Duration;
 use futures_util::poll;
 use tamsin_client::shapes::BODY_BYTES_MAX;
 use tamsin_node::access::{Caller, Role};
-use tokio::sync::{AcquireError, OwnedSemaphorePermit, Semaphore, watch};
+use tokio::sync::{AcquireError, OwnedSemaphorePermit, Semaphore, SemaphorePermit, watch};
 use tokio::task::unconstrained;
 use tokio::time::timeout;
 
@@ -40,6 +40,10 @@ const ROOM_PATIENCE: Duration = Duration::from_secs(20);
 /// How long a request waits for a place: just long enough for a slow sender to give up its own.
 const PLACE_PATIENCE: Duration = Duration::from_millis(100);
 
+/// The turn for one table that has more rows than a lane has room for. All lanes share it, because
+/// such a table takes over a gigabyte.
+static TURN: Semaphore = Semaphore::const_new(1);
+
 pub struct Lane {
     roles: &'static [Role],
     requests: Arc<Semaphore>,
@@ -60,6 +64,7 @@ struct Occupied {
     _place: OwnedSemaphorePermit,
     /// Every request starts with enough for a small body, and no share.
     share: Mutex<Option<OwnedSemaphorePermit>>,
+    turn: Mutex<Option<SemaphorePermit<'static>>>,
     is_abandoned: AtomicBool,
 }
 
@@ -76,6 +81,20 @@ impl Room {
 
     pub fn is_abandoned(&self) -> bool {
         self.0.is_abandoned.load(Ordering::Relaxed)
+    }
+
+    /// Passes on the turn, if the request has it, so that nobody waits for the reply's reader.
+    pub fn end_turn(&self) {
+        if let Some(turn) = self.turn().take() {
+            pools::detached(move || {
+                return_freed_memory();
+                drop(turn);
+            });
+        }
+    }
+
+    fn turn(&self) -> MutexGuard<'_, Option<SemaphorePermit<'static>>> {
+        self.0.turn.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn share(&self) -> MutexGuard<'_, Option<OwnedSemaphorePermit>> {
@@ -129,6 +148,7 @@ impl Lane {
         Ok(Room(Arc::new(Occupied {
             _place: self.wait(PLACE_PATIENCE, place).await?,
             share: Mutex::default(),
+            turn: Mutex::default(),
             is_abandoned: AtomicBool::new(false),
         })))
     }
@@ -153,6 +173,13 @@ impl Lane {
         };
         let share = self.wait(ROOM_PATIENCE, grow).await?;
         *room.share() = Some(share);
+        Ok(())
+    }
+
+    /// Waits for the [`TURN`]. Its holder must need no more room.
+    pub async fn take_turn(&self, room: &Room) -> Result<()> {
+        let turn = self.wait(ROOM_PATIENCE, TURN.acquire()).await?;
+        *room.turn() = Some(turn);
         Ok(())
     }
 

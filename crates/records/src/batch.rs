@@ -18,7 +18,7 @@ pub const STAY_HOURS_MAX: usize = 20_000;
 pub(crate) const STAY_ROWS_MAX: usize = 2_000_000;
 
 /// The most memory that one request's stays may take besides their rows.
-const KEY_BYTES_MAX: usize = 512 << 20;
+const KEY_BYTES_MAX: usize = 256 << 20;
 
 /// The records of one request.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -167,6 +167,7 @@ impl BatchBuilder {
             return Err(Error::TooLarge);
         }
         let stay = self.stay_of(record)?;
+        let is_resumed = stay as usize + 1 < self.batch.stays.len();
         let rows = &mut self.batch.stays[stay as usize].rows;
         if self.max_rows.is_some() && rows.len() == STAY_ROWS_MAX {
             return Err(Error::StayTooLong);
@@ -175,6 +176,10 @@ impl BatchBuilder {
             stay,
             row: rows.len() as u32,
         });
+        // In a table that is sorted by hour all stays grow at once, and none is trimmed afterwards.
+        if rows.len() == rows.capacity() && is_resumed {
+            rows.reserve_exact(1 + rows.len() / 4);
+        }
         rows.push(*record.row);
         Ok(())
     }
@@ -250,4 +255,20 @@ fn put_in_order(
         places[index].row = ordered.len() as u32 - 1;
     }
     Ok(ordered)
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::{Format, Labels, parse};
+
+    #[test]
+    fn stays_that_come_hour_by_hour_have_little_spare_room() {
+        for hours in [2, 5, 65] {
+            let rows = (0..hours).map(|hour| format!("a,1,{hour}\nb,1,{hour}\n"));
+            let csv = format!("patient_id,encounter_id,hour\n{}", String::from_iter(rows));
+            let batch = parse(Format::Csv, csv.into(), Labels::Optional).unwrap();
+            let room = batch.stays[0].rows.capacity();
+            assert!(room <= hours + hours / 4, "{room} for {hours} hours");
+        }
+    }
 }

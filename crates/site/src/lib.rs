@@ -168,7 +168,7 @@ impl Site {
     ) -> Result<Vec<ErasureStatus>, Error> {
         let pseudonyms: Vec<Pseudonym> = orders.iter().map(|order| order.pseudonym).collect();
         let mut accepted = Vec::with_capacity(orders.len());
-        for some in persons::batches(&orders, CALL_PATIENTS_MAX, ErasureOrder::identifiers) {
+        for some in persons::batches(&orders, CALL_PATIENTS_MAX, persons::weight) {
             let asked = some.iter().map(|order| order.pseudonym);
             match self.call(ClientRequest::Erase(some.to_vec())).await? {
                 Reply::Accepted(statuses)

@@ -16,6 +16,7 @@ use tamsin_protocol::overview::PAGE_MAX;
 use tamsin_protocol::{Answer, ErasureOrder, ErasureStatus, Pseudonym, Query};
 use utoipa::IntoParams;
 
+use crate::admission::Pass;
 use crate::app::App;
 use crate::extract::{Named, Object, Params, Who, check_ids, limit_ids};
 use crate::problem::{Refusal, Result};
@@ -156,6 +157,7 @@ pub async fn require_every_member_heard(app: &App) -> Result<()> {
 )]
 pub async fn lookup(
     State(app): State<App>,
+    pass: Pass,
     Object(Lookup { ids }, _room): Object<Lookup>,
 ) -> Result<Response> {
     limit_ids(ids.len())?;
@@ -165,6 +167,7 @@ pub async fn lookup(
     if found.contains(&None) {
         require_every_member_heard(&app).await?;
     }
+    pass.make_room_for(&found).await?;
     let mut found = found.into_iter();
     let erasures = move || {
         let statuses = pseudonyms

@@ -11,7 +11,7 @@ use super::erasures::shown;
 use super::{lists, records};
 use crate::admission::Pass;
 use crate::app::App;
-use crate::extract::{Patients, Who};
+use crate::extract::Patients;
 use crate::lane::ITEM_BYTES;
 use crate::pools;
 use crate::problem::Result;
@@ -26,16 +26,18 @@ use crate::review::{LINKED_MAX, Names, Review, link_draft_id};
 )]
 pub async fn preview(
     State(app): State<App>,
-    Pass { caller, lane, .. }: Pass,
+    pass: Pass,
     Patients(ids, room): Patients,
 ) -> Result<Response> {
+    let caller = pass.caller.clone();
     let pseudonyms = app.site.identify_for_lookup(&ids).await?;
     let event = Event::new(Action::Previewed, &caller.name).about(pseudonyms.clone());
     app.office.record(event).await?;
     let (persons, unknown_sites) = app.site.preview_within(LINKED_MAX, &pseudonyms).await?;
     let shown_ids: usize = persons.iter().map(|person| 1 + person.linked.len()).sum();
-    lane.widen(&room, shown_ids * ITEM_BYTES).await?;
+    pass.lane.widen(&room, shown_ids * ITEM_BYTES).await?;
     let erasures = app.site.lookup(pseudonyms.clone()).await?;
+    pass.make_room_for(&erasures).await?;
     let (systems, hospitals) = (app.site.known_systems(), app.site.names().await?);
     let gather = move || {
         let (engine, names) = (app.site.engine(), Names::new(&app));
@@ -92,13 +94,14 @@ fn forecast(person: &tamsin_protocol::Preview) -> Forecast {
 )]
 pub async fn find(
     State(app): State<App>,
-    Who(caller): Who,
+    pass: Pass,
     Patients(ids, _room): Patients,
 ) -> Result<Response> {
     let pseudonyms = app.site.identify_for_lookup(&ids).await?;
-    let event = Event::new(Action::LookedUp, &caller.name).about(pseudonyms.clone());
+    let event = Event::new(Action::LookedUp, &pass.caller.name).about(pseudonyms.clone());
     app.office.record(event.detail("erasures")).await?;
     let statuses = app.site.lookup(pseudonyms).await?;
+    pass.make_room_for(&statuses).await?;
     let gather = move || {
         let show = |status| shown(&app.office, &status);
         let erasures = statuses.into_iter().map(|one| one.map(show)).collect();

@@ -118,3 +118,20 @@ fn one_sites_late_links_do_not_slow_the_drafts_of_another() {
     );
     assert_eq!(state.waiting_links(SiteId(HOLDER)).len(), 750 * 63);
 }
+
+/// A known issue: see `journal/linked_list_stalls_the_leader.md`.
+#[test]
+#[should_panic(expected = "one step erased")]
+fn one_step_erases_no_more_identifiers_than_a_call_may_name() {
+    let mut script = Script::new();
+    let persons = Vec::from_iter((0..800).map(|number| person(number, PERSON_IDENTIFIERS_MAX)));
+    for some in persons.chunks(50) {
+        script.call(HOLDER, link(some.to_vec()));
+    }
+    let list = Call::erase(persons.iter().map(|person| person[0]));
+    at_once(&mut script, [list].into_iter());
+    let erasures = script.hub.state().erasures();
+    let all = persons.iter().flatten();
+    let erased = all.filter(|&&id| erasures.get(id).is_some()).count();
+    assert!(erased <= CALL_PATIENTS_MAX, "one step erased {erased}");
+}

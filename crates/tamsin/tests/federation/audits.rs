@@ -119,6 +119,27 @@ async fn an_audit_that_cannot_judge_all_passes_in_part_and_still_finds_a_tainted
     Ok(())
 }
 
+/// A known issue: see `journal/audit_in_part_exits_with_0.md`.
+#[tokio::test]
+#[should_panic(expected = "the audit exits with 0")]
+async fn no_audit_exits_with_0_while_a_retired_checkpoint_is_kept() {
+    let audit_of_a_keeper = async {
+        let (cluster, mut stays) = federation(replaying()).await?;
+        let before = files(&cluster, "checkpoints");
+        // What a correction retires lists no erased patient, and nor would a forged label.
+        stays[0].rows[0].label = stays[0].rows[0].label.map(|label| !label);
+        load(cluster.site(1), &stays[..1]).await?;
+        cluster.settle().await?;
+        let (path, retired) = before.iter().rfind(|(path, _)| !path.exists()).unwrap();
+        let endless = "model propose site-1 --setting=epochs=4000000000";
+        cluster.decide(endless).await?;
+        fs::write(path, retired)?;
+        anyhow::Ok(audit(&cluster, &[]).await)
+    };
+    let (code, said) = audit_of_a_keeper.await.unwrap();
+    assert_ne!(code, 0, "the audit exits with 0: {said}");
+}
+
 #[tokio::test]
 async fn a_site_that_attests_without_retraining_is_caught() -> Result<()> {
     let (cluster, stays) =

@@ -241,3 +241,59 @@ async fn loads_whose_senders_have_hung_up_keep_their_places() -> Result<()> {
     let list = Vec::from_iter((0..2000).map(|n| PatientId::new(format!("{n:040}")).unwrap()));
     erase(site, &list).await.map(drop)
 }
+
+#[tokio::test]
+async fn a_long_list_reaches_the_ledger_in_steps_between_which_leases_are_renewed() -> Result<()> {
+    let cluster = Cluster::launch(TAMSIN, Spec::new(1)).await?;
+    let list = Vec::from_iter((0..5_001).map(|n| PatientId::new(format!("p{n}")).unwrap()));
+    let ids = erase(cluster.site(1), &list).await?;
+    let ends = json!({"ids": [ids[0], ids[5_000]]}).to_string();
+    let (_, body) = post(cluster.site(1), "/v1/erasures/lookup", JSON, &ends).await?;
+    let ends = &serde_json::from_str::<Value>(&body)?["erasures"];
+    assert_ne!(ends[0]["accepted_at"], ends[1]["accepted_at"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_reply_that_references_make_enormous_is_refused_and_its_parts_are_not() -> Result<()> {
+    let cluster = serving().await?;
+    let site = cluster.site(1);
+    let mut id = Value::Null;
+    for letter in ('😀'..).take(16) {
+        let request = json!({"patient_ids": ["x"], "reference": letter.to_string().repeat(128)});
+        let (_, body) = post(site, "/v1/erasures", JSON, &request.to_string()).await?;
+        id = serde_json::from_str::<Value>(&body)?["erasures"][0]["id"].take();
+    }
+    for (path, field, id) in [
+        ("/v1/erasures/lookup", "ids", id),
+        ("/v1/erasures/find", "patient_ids", json!("x")),
+        ("/v1/erasures/preview", "patient_ids", json!("x")),
+    ] {
+        let body = |count| json!({field: vec![&id; count]}).to_string();
+        assert_too_large(post(site, path, JSON, &body(10_000)).await?, "64 MiB");
+        assert_eq!(post(site, path, JSON, &body(100)).await?.0, 200);
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_largest_tables_take_turns_although_they_are_in_different_lanes() -> Result<()> {
+    let cluster = serving().await?;
+    let peak_mib = || cluster.usage("site-1").unwrap().peak_bytes >> 20;
+    let before_mib = peak_mib();
+    // Each takes 850 MiB. Its last row is wrong, so that nothing is spent on it once it is read.
+    let repeats = (0..3).map(|stay| rows("p", stay, 0..1).repeat(1_300_000));
+    let table = format!("{HEADER}{}p,0,never,80,0\n", String::from_iter(repeats));
+    let send = |path| post(cluster.site(1), path, CSV, &table);
+    let paths = [
+        "/v1/records",
+        "/v1/predict/batch",
+        "/v1/model/candidate/predict",
+    ];
+    for reply in join_all(paths.map(send)).await {
+        assert_eq!(reply?.0, 422);
+    }
+    let taken_mib = peak_mib() - before_mib;
+    assert!(taken_mib < 1700, "they took {taken_mib} MiB");
+    Ok(())
+}
