@@ -6,9 +6,9 @@
 A row counted as 6 bytes of its lane's room, so each of three lanes could hold 9 million rows.
 
 **The fix.** A stay that is resumed grows by a quarter. A row counts as 64 bytes, so a lane holds 1.5 million. A table of over a million rows waits for a turn that all lanes share, and gives it up
-before its reply is read. The ids of one request may take 256 MiB, half as much as before.
+before its reply is read. The ids of one request may take 128 MiB, a quarter as much as before.
 
 **The tests.** `stays_that_come_hour_by_hour_have_little_spare_room` in `crates/records`, and `bounds::the_largest_tables_take_turns_although_they_are_in_different_lanes`, which took 2,702 MiB before and 1,020 MiB after.
 
-**The cost.** A table with under 64 bytes to a row is begun again, four times at most. One of over a million rows can get 503 while another is worked on. Over about 1.6 million stays in one request get 413.
+**The cost.** A table with under 64 bytes to a row is begun again, four times at most. One of over a million rows can get 503 while another is worked on. Over 850,000 stays, or fewer with long ids, in one request get 413.
 The worst single request that was found still takes 1.7 GiB, so a site needs more than 2 GiB to spare if it is to survive that with every other lane full.

@@ -18,7 +18,7 @@ pub const STAY_HOURS_MAX: usize = 20_000;
 pub(crate) const STAY_ROWS_MAX: usize = 2_000_000;
 
 /// The most memory that one request's stays may take besides their rows.
-const KEY_BYTES_MAX: usize = 256 << 20;
+const KEY_BYTES_MAX: usize = 128 << 20;
 
 /// The records of one request.
 #[derive(Clone, Debug, Default, PartialEq)]

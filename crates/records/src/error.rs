@@ -37,7 +37,8 @@ pub enum Error {
     #[error("the first line must name the columns, among them patient_id, encounter_id and hour")]
     NoHeader,
     #[error(
-        "too much to take in one request; send at most {} rows at a time",
+        "too much to take in one request; send at most {} rows at a time, in fewer stays if \
+         they have hundreds of thousands",
         crate::ROWS_MAX
     )]
     TooLarge,

@@ -125,13 +125,17 @@ fn one_sites_late_links_do_not_slow_the_drafts_of_another() {
 fn one_step_erases_no_more_identifiers_than_a_call_may_name() {
     let mut script = Script::new();
     let persons = Vec::from_iter((0..800).map(|number| person(number, PERSON_IDENTIFIERS_MAX)));
-    for some in persons.chunks(50) {
-        script.call(HOLDER, link(some.to_vec()));
+    for some in persons.chunks(400) {
+        let pairs = some.iter().flat_map(|person| person.windows(2));
+        linked(script.call(HOLDER, link(pairs.map(<[_]>::to_vec).collect())));
     }
     let list = Call::erase(persons.iter().map(|person| person[0]));
-    at_once(&mut script, [list].into_iter());
-    let erasures = script.hub.state().erasures();
-    let all = persons.iter().flatten();
-    let erased = all.filter(|&&id| erasures.get(id).is_some()).count();
+    script.call(HOLDER, list);
+    let events = script.entries.iter().flat_map(|entry| &entry.events);
+    let sizes = events.map(|event| match event {
+        Event::Erase { requests, .. } => requests.len(),
+        _ => 0,
+    });
+    let erased = sizes.max().unwrap();
     assert!(erased <= CALL_PATIENTS_MAX, "one step erased {erased}");
 }
