@@ -278,6 +278,10 @@ impl Installer {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Barrier;
+
+    use tamsin_learn::{Combined, Combiner, Learner, Run, Seed, Tally};
+    use tamsin_protocol::{Budget, Part, Presence, SiteId};
     use tamsin_records::Row;
 
     use super::*;
@@ -349,5 +353,91 @@ mod tests {
             None::<()>
         });
         assert!(served.is_err());
+    }
+
+    /// A learner whose members load only when a test lets them. Without them it serves at once.
+    #[derive(Clone)]
+    struct SlowToLoad {
+        has_begun: Arc<Barrier>,
+        may_end: Arc<Barrier>,
+    }
+
+    impl Combiner for SlowToLoad {
+        fn combine(&mut self, members: &tamsin_learn::Members) -> Combined {
+            if members.others.iter().any(|parts| !parts.is_empty()) {
+                self.has_begun.wait();
+                self.may_end.wait();
+            }
+            Combined {
+                model: Some(Arc::new(Blank)),
+                ..Combined::default()
+            }
+        }
+    }
+
+    impl Learner for SlowToLoad {
+        fn identity(&self) -> Digest {
+            Digest([0; 32])
+        }
+
+        fn start(&self, _: Seed) -> Result<Vec<u8>, tamsin_learn::Error> {
+            unreachable!("it only serves")
+        }
+
+        fn run(&self, _: u32) -> Box<dyn Run> {
+            unreachable!("it only serves")
+        }
+
+        fn tally(&self) -> Box<dyn Tally> {
+            unreachable!("it only serves")
+        }
+
+        fn combiner(&self) -> Box<dyn Combiner> {
+            Box::new(self.clone())
+        }
+    }
+
+    /// A known issue: see `journal/slow_member_lets_the_lease_run_out.md`.
+    #[test]
+    #[should_panic(expected = "predictions wait for a member to load")]
+    fn a_member_that_is_slow_to_load_costs_no_prediction() {
+        let (serving, (inputs, _inbox)) = (
+            Arc::new(Serving::new()),
+            tokio::sync::mpsc::unbounded_channel(),
+        );
+        serve(&serving, &inputs, 1, 1);
+        let combining = Combining::new(SiteId(1), None);
+        let mut installer = Installer::start(serving.clone(), combining, inputs).unwrap();
+        let learner = SlowToLoad {
+            has_begun: Arc::new(Barrier::new(2)),
+            may_end: Arc::new(Barrier::new(2)),
+        };
+        let plan = ServingPlan {
+            learner: Arc::new(learner.clone()),
+            budget: Budget::WHOLE,
+        };
+        let version = Version {
+            log_index: 2,
+            presence: vec![Presence {
+                site: SiteId(2),
+                shards_serving: 1,
+                shards_total: 1,
+                share_serving: Some(1.0),
+            }],
+            ..Version::default()
+        };
+        let members = Members {
+            others: vec![(SiteId(2), [Part::new(vec![1])].into())],
+            ..Members::default()
+        };
+
+        // An erasure has raised the watermark, so the older version's lease is not renewed.
+        let older = serving.current.load_full().unwrap();
+        installer.install(version, members, Some(plan), 2, Millis::MAX);
+        learner.has_begun.wait();
+        older.lease.until.store(0, Ordering::SeqCst);
+        let served = serving.predict(|_| ());
+        learner.may_end.wait();
+        assert!(served.is_ok(), "predictions wait for a member to load");
     }
 }

@@ -57,6 +57,26 @@ fn each_version_crosses_narrow_links_well_within_a_lease_and_every_offer_gets_it
     }
 }
 
+/// A known issue: see `journal/large_message_outlasts_a_lease.md`.
+#[test]
+#[should_panic(expected = "one version takes the links for longer than a lease")]
+fn one_large_offer_crosses_narrow_links_in_parts() {
+    const BYTES_A_MS: usize = 5;
+    let mut script = serving();
+    offer_member(&mut script, HOLDER, 0, "large");
+    script.pass(1_000, &SITES);
+    let versions = script.said.iter().filter_map(|(_, said)| match said {
+        ToSite::Version { version, .. } => Some(version),
+        _ => None,
+    });
+    let sizes = versions.map(|version| version.parts.iter().map(|part| part.bytes().len()).sum());
+    let largest: usize = sizes.max().unwrap();
+    assert!(
+        ((largest / BYTES_A_MS) as Millis) < LEASE_MS,
+        "one version takes the links for longer than a lease"
+    );
+}
+
 #[test]
 fn a_holder_whose_offer_waits_for_room_keeps_its_slot_and_its_erasure_waits_too() {
     let mut script = serving();

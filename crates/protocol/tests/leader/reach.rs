@@ -44,6 +44,18 @@ fn a_leader_gives_way_to_a_hub_that_two_more_sites_reach() {
     assert!(!keeps_office(&mut script, &[1, 2], 4));
 }
 
+/// A known issue: see `journal/lone_site_stays_cut_off.md`.
+#[test]
+#[should_panic(expected = "a site that reaches a majority of hubs stays without a leader")]
+fn a_leader_gives_way_to_a_hub_that_every_site_reaches() {
+    let mut script = leader_of(4);
+    script.hub.disconnect(4);
+    assert!(
+        !keeps_office(&mut script, &[1, 2, 3], 4),
+        "a site that reaches a majority of hubs stays without a leader"
+    );
+}
+
 #[test]
 fn a_hub_that_few_sites_reach_is_the_last_to_take_over() {
     let claims_at = |index, linked: u16| {

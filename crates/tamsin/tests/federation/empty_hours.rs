@@ -58,3 +58,27 @@ async fn empty_hours_change_neither_the_model_nor_a_risk() -> Result<()> {
     }
     Ok(())
 }
+
+/// A known issue: see `journal/empty_rows_hide_a_small_hospital.md`.
+#[tokio::test]
+#[should_panic(expected = "empty rows have silenced the warning")]
+async fn empty_rows_do_not_make_a_hospital_large_enough_to_hide_a_patient() {
+    let cluster = Cluster::launch(TAMSIN, Spec::new(1)).await.unwrap();
+    let (site, mut stays) = (cluster.site(1), stays(30));
+    load(site, &stays).await.unwrap();
+    cluster.settle().await.unwrap();
+    assert!(site.status().await.unwrap().too_small_to_hide);
+
+    for stay in &mut stays {
+        let mut empty = *stay.rows.last().unwrap();
+        empty.values[..MEASURED_COLUMNS].fill(f32::NAN);
+        for _ in 0..10_000 {
+            empty.hour += 1;
+            stay.rows.push(empty);
+        }
+    }
+    load(site, &stays).await.unwrap();
+    cluster.settle().await.unwrap();
+    let is_warned = site.status().await.unwrap().too_small_to_hide;
+    assert!(is_warned, "empty rows have silenced the warning");
+}

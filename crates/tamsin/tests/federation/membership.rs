@@ -259,6 +259,31 @@ async fn a_removed_hospital_stops_serving_and_its_erasures_wait_for_it() -> Resu
     Ok(())
 }
 
+/// A known issue: see `journal/removed_hospital_cannot_be_audited.md`.
+#[tokio::test]
+#[should_panic(expected = "a removed hospital cannot be audited")]
+async fn a_removed_hospital_can_be_audited() {
+    let cluster = Cluster::launch(TAMSIN, Spec::new(2)).await.unwrap();
+    let leaving = cluster.site(2);
+    for site in [cluster.site(1), leaving] {
+        load(site, &stays(10)).await.unwrap();
+    }
+    cluster.settle().await.unwrap();
+    tamsin(cluster.dir(), "remove site-1 site-2 --yes").succeeds();
+    eventually("the removal to take effect", PATIENCE, || async {
+        ensure!(slots(cluster.site(1)).await? == ["site-1"] && !leaving.status().await?.serving);
+        Ok(())
+    })
+    .await
+    .unwrap();
+    let audit = tamsin(cluster.dir(), "audit site-2");
+    assert!(
+        audit.code == 0,
+        "a removed hospital cannot be audited: {}",
+        audit.err
+    );
+}
+
 #[tokio::test]
 async fn a_ledger_that_was_lost_whole_gets_back_who_joined_and_who_left() -> Result<()> {
     let cluster = Cluster::launch(TAMSIN, Spec::new(2)).await?;
