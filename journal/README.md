@@ -250,3 +250,9 @@ One page for each: how it showed, its cause, the fix and its test, and what the 
 - [Damaged copies were not fetched again after a recovery](damaged_copies_stay_lost_after_a_recovery.md)
 - [A withdrawal is missed when both its keepers fail with the ledger](withdrawal_lost_with_both_keepers.md) (open)
 - [An attack on the sealed copies, and on upgrading](attack-on-copies-and-upgrades.md)
+- [A member that is slow to load lets the lease run out](slow_member_lets_the_lease_run_out.md) (open)
+- [One large message on a narrow link can outlast a lease](large_message_outlasts_a_lease.md) (open)
+- [One hospital that cannot reach the leader stays cut off](lone_site_stays_cut_off.md) (open)
+- [Empty rows can silence `too_small_to_hide`](empty_rows_hide_a_small_hospital.md) (open)
+- [A removed hospital cannot be audited](removed_hospital_cannot_be_audited.md) (open)
+- [Which limits have no fix, and why?](limits-without-a-fix.md)

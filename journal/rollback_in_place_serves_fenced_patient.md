@@ -3,7 +3,8 @@
 **This is open.**
 
 **How it shows.** An erasure is fenced. The hubs' disks then go back to a snapshot, in place, while every site that saw the erasure is down. The other sites serve
-a version that saw the patient, until one of those is back. Nothing [completes](complete_after_hub_snapshot.md), and the request gets 503 rather than 404.
+a version that saw the patient, until one of those is back. They also store the patient's records again if those are sent, and do not know the drafts that the lost entries had.
+Nothing [completes](complete_after_hub_snapshot.md), and the request gets 503 rather than 404.
 
 **Cause.** Every byte that the running nodes can see is the same as after a plain restart with those hospitals down.
 

@@ -1,0 +1,39 @@
+# Which limits have no fix, and why?
+
+In each of these, two different pasts leave the running nodes with the very same bytes. A rule must then act alike in both, and is wrong in one.
+
+## Every copy is lost at once
+
+A request is in the ledger and at every member, and records are at their site and in its mirror. If all of a thing's disks are lost together, what is left is the same as if it had never been sent.
+Nothing can bring it back, or even miss it. More copies make that rarer, but any number can be lost.
+
+So keep hubs and mirrors apart, and keep the requests and the records at their sources. Sending either again is harmless.
+
+## A hospital whose roster is unknown has lost its keys
+
+A hospital that never started, or that a recovery left out, may hold anyone. The others see the same whether its disks are destroyed, or are sound and out of reach with the patient on them.
+Completing an erasure would be false in the second case. Only that hospital's signature can tell the two apart, and without its keys it has none.
+[A vote cannot stand in for it](approvals.md#why-an-unknown-roster-cannot-be-written-off), since the voters know no more than the hubs.
+
+Erasures are still fenced, and the other holders still purge, but none is ever complete. The way out is a new federation. So keep a copy of each hospital's keys.
+
+## A hub is resumed from a snapshot of its memory
+
+Every check for a rollback runs when a process starts. A machine that is resumed with its memory starts nothing, and is in the very state of one that was only paused.
+Only somebody who saw the later entries can tell. If it is a lone hub, or makes a quorum with hubs that lack those entries, and the sites that saw them are down, nobody in reach can.
+A fenced patient can then serve again, and an erasure can complete without a holder whose enrolment was lost, until one of those sites is back.
+
+Hearing every hospital after every pause would close this only where the hub's clocks show the pause, and they are restored with its memory. Hearing every hospital for every erasure would let
+one that is down hold up all of them. Some hypervisors tell a guest that it was restored, but not all, and Tamsin does not ask.
+
+So never resume a hub with its memory. Boot it from the disk, with `data/stamp` and `data/ledger/etcd/` deleted.
+
+## A site is paused, and all its clocks stand still
+
+A lease is judged by `CLOCK_BOOTTIME`, which runs on while a process is stopped or a machine sleeps. A hypervisor can stop that clock too. The hubs then wait out the lease and fence an erasure,
+while to the site no time has passed. When it wakes, it can answer from the old version for what is left of its lease, which is five seconds at most by default.
+
+The site cannot tell this from not having been paused, unless it asks a hub for each prediction, and then it serves nothing whenever a hub is slow. The hubs cannot tell it from a dead site,
+unless a fence waits for every hospital, and then one that is down keeps every erased patient in service. Leases exist to avoid both.
+
+So have the hypervisor keep a guest's clock running, or stop the site before its machine is paused.
