@@ -115,6 +115,53 @@ The entries use today's names, but quote commands as they were run. To read the 
 
 One page for each: how it showed, its cause, the fix and its test, and what the fix cost.
 
+### Open
+
+The README's [known issues](../README.md#known-issues) also have what remains of some that are fixed.
+
+- [Hubs that were rolled back in place can serve a fenced patient](rollback_in_place_serves_fenced_patient.md)
+- [A vendor's URI joins two hospitals' patients](fhir_vendors_uri_joins_hospitals.md)
+- [An id without its spaces misses records that were stored with them](trimmed_id_misses_padded_records.md)
+- [A pair from an earlier release survives its lists](old_pair_survives_its_lists.md)
+- [A withdrawal is missed when both its keepers fail with the ledger](withdrawal_lost_with_both_keepers.md)
+- [The clock orders two histories of one epoch](clock_orders_two_histories.md)
+- [Records that are lost together with the ledger are not missed](records_lost_with_the_ledger_are_not_missed.md)
+- [A site without a mirror loses references and drafts with its disk](lone_disk_takes_the_trail.md)
+- [A storm cost eleven points, in silence](storm_loses_accuracy_silently.md)
+- [Empty rows can silence `too_small_to_hide`](empty_rows_hide_a_small_hospital.md)
+- [An audit that passes only in part exits with 0](audit_in_part_exits_with_0.md)
+- [A removed hospital cannot be audited](removed_hospital_cannot_be_audited.md)
+- [A version that only lost entries named cannot be traced](lost_version_cannot_be_traced.md)
+- [A long list of linked ids stalls the leader](linked_list_stalls_the_leader.md)
+- [One large message on a narrow link can outlast a lease](large_message_outlasts_a_lease.md)
+- [A member that is slow to load lets the lease run out](slow_member_lets_the_lease_run_out.md)
+- [One hospital that cannot reach the leader stays cut off](lone_site_stays_cut_off.md)
+- [Notes that cannot be read keep a site from starting](unreadable_notes_stop_a_site.md)
+- [A member that kept a lost head can open erasures again](lost_head_reopens_erasures.md)
+- [A storm keeps new records from being trained](storm_keeps_new_records_from_training.md)
+- [`records_missing` stayed true after a full resend](records_missing_never_clears.md)
+- [Which limits have no fix, and why?](limits-without-a-fix.md)
+
+### Suspects, and attacks on the fixes
+
+- [Suspected bugs in identifiers and loads](suspects-identifiers.md): three were real.
+- [What bounds the memory and time of a request?](what-bounds-a-request.md)
+- [An attack on the fixes to links, lists and their order](attack-on-order.md)
+- [Suspects about order and cause](suspects-order.md)
+- [Suspects: a site's disks](suspects-disks.md)
+- [Suspects among risks, scores and proofs](suspects-risks.md)
+- [An attack on the fixes for risks, audits and the bounds on one request](attack-on-risks-and-bounds.md)
+- [Suspects: hubs in doubt, consent and joining](suspects-hubs-in-doubt.md)
+- [Suspects about the copies that sites keep](suspects-copies.md)
+- [An attack on the fixes for ids, FHIR and workers](attack-on-ids-and-workers.md)
+- [What was suspected of the hubs](suspects-hubs.md): two faults in a row, slow members, and members' messages.
+- [An attack on the fixes of the hubs](attack-on-hubs.md)
+- [An attack on the fixes of a site's disks](attack-on-disks.md)
+- [An attack on the fixes for hubs in doubt](attack-on-hubs-in-doubt.md)
+- [An attack on the sealed copies, and on upgrading](attack-on-copies-and-upgrades.md)
+
+### Fixed
+
 - [A merge from another server erased a stranger](fhir_merge_from_another_server_erases_stranger.md): its Patient/7 was taken for ours.
 - [Two names of one system joined two Patients](fhir_alias_joins_two_patients.md): sharing was judged before names were resolved.
 - [A number that was another's `Patient.id` joined the two](fhir_number_that_is_anothers_id_joins_two.md): the flag that the refusal advised skipped the check.
@@ -126,7 +173,6 @@ One page for each: how it showed, its cause, the fix and its test, and what the 
 - [The Python client dropped the rest of a long list](python_client_drops_rest_of_list.md): it stopped at the first part that became a draft.
 - [`tamsin link` exited with 0 when half done](link_exits_0_half_done.md): a script went on to erase a stranger.
 - [A card used values that its call took back](cds_uses_retracted_value.md): a prefetch was not read as an export is.
-- [Suspected bugs in identifiers and loads](suspects-identifiers.md): three were real.
 - [A token that was revoked still erased a patient](revoked_token_still_erases.md)
 - [One hospital's member of 700 kB stopped another's predictions](small_member_stalls_every_site.md)
 - [A prediction of 20 kB killed a site](one_long_stay_kills_site.md)
@@ -136,7 +182,6 @@ One page for each: how it showed, its cause, the fix and its test, and what the 
 - [A list of 560 kB killed a site](list_faults_exhaust_site.md)
 - [Four previews of 300 kB killed a site](previews_exhaust_site.md)
 - [The console's own CSV files kept formulas](console_csv_keeps_formulas.md)
-- [What bounds the memory and time of a request?](what-bounds-a-request.md)
 - [A passing read error destroyed sound records](passing_read_error_destroys_records.md)
 - [An old backup wiped newer records from the mirror](old_backup_wipes_newer_mirror.md)
 - [The restore runbook deleted the audit trail](restore_runbook_discards_trail.md)
@@ -158,15 +203,14 @@ One page for each: how it showed, its cause, the fix and its test, and what the 
 - [Hubs that were emptied in turn waited for ever](hubs_emptied_in_turn_never_recover.md): a head that no hub can reach is given up.
 - [An operator's etcd outlived the hub's archive](own_etcd_outlives_no_hub.md): the same rule, with one hub or a backup.
 - [One stay had two risks](empty_hours_change_risk.md), depending on whether empty hours had rows.
-- [The audited site chose its own audit](site_switches_off_its_audit.md).
-- [An issuer could backdate a completion](issuer_backdates_completion.md).
-- [A shard that had never trained counted as serving](untrained_shards_count_as_serving.md).
-- [A hospital was ready for a learner that it could not start](ready_without_the_learner.md).
-- [`evaluate` found a difference where there was none](retrained_differs_from_served.md).
-- [`evaluate` took strangers for one patient](evaluate_merges_strangers.md).
-- [The console downloaded a stale certificate](console_downloads_stale_certificate.md).
-- [A proposal was announced as an error](proposal_prints_error.md).
-- [A storm cost eleven points, in silence](storm_loses_accuracy_silently.md): still open at the default settings.
+- [The audited site chose its own audit](site_switches_off_its_audit.md)
+- [An issuer could backdate a completion](issuer_backdates_completion.md)
+- [A shard that had never trained counted as serving](untrained_shards_count_as_serving.md)
+- [A hospital was ready for a learner that it could not start](ready_without_the_learner.md)
+- [`evaluate` found a difference where there was none](retrained_differs_from_served.md)
+- [`evaluate` took strangers for one patient](evaluate_merges_strangers.md)
+- [The console downloaded a stale certificate](console_downloads_stale_certificate.md)
+- [A proposal was announced as an error](proposal_prints_error.md)
 - [A restored hub served a fenced patient](restored_hub_serves_fenced_patient.md)
 - [An erasure completed early after a hub's disk went back in place](complete_after_hub_snapshot.md)
 - [An erasure completed early on a ledger that was founded anew](stale_survivor_completes_early.md)
@@ -174,24 +218,20 @@ One page for each: how it showed, its cause, the fix and its test, and what the 
 - [One member could open every erasure again](member_reopens_every_erasure.md)
 - [A recovery without a site looked whole](recovery_without_a_site_looks_whole.md)
 - [A backup from before a recovery stopped every erasure](backup_from_before_a_recovery_stops_erasures.md)
-- [Two cancelled lists still erased a stranger](two_cancelled_lists_still_erase_stranger.md).
-- [A cancellation dropped another hospital's narrower link](cancel_drops_anothers_narrower_link.md).
-- [A restored link was not followed](restored_link_is_not_followed.md).
-- [A cancelled list came back](cancelled_list_comes_back.md).
-- [A slow clock revived a cancelled list](slow_clock_revives_cancelled_list.md).
-- [A later asker stood in for the first](later_asker_stands_in.md).
-- [The trail named a later asker](trail_names_later_asker.md).
-- [Her own link was approved at another hospital](own_link_approved_at_another_hospital.md).
-- [A recovery moved the times of a complete erasure](recovery_moves_completion.md).
-- [A recovery hid the oldest request](recovery_hides_oldest_request.md).
-- [An executed list could be cancelled](executed_list_can_be_cancelled.md).
-- [A recovery lost a notice of completion](recovery_loses_complete_notice.md).
-- [Links with a placeholder deposed every leader](placeholder_links_depose_every_leader.md).
-- [The clock orders two histories of one epoch](clock_orders_two_histories.md): narrowed, and open.
-- [A nightly restoration took another list's link away](nightly_restore_drops_anothers_link.md).
-- [A pair from an earlier release survives its lists](old_pair_survives_its_lists.md): open.
-- [An attack on the fixes to links, lists and their order](attack-on-order.md).
-- [Suspects about order and cause](suspects-order.md).
+- [Two cancelled lists still erased a stranger](two_cancelled_lists_still_erase_stranger.md)
+- [A cancellation dropped another hospital's narrower link](cancel_drops_anothers_narrower_link.md)
+- [A restored link was not followed](restored_link_is_not_followed.md)
+- [A cancelled list came back](cancelled_list_comes_back.md)
+- [A slow clock revived a cancelled list](slow_clock_revives_cancelled_list.md)
+- [A later asker stood in for the first](later_asker_stands_in.md)
+- [The trail named a later asker](trail_names_later_asker.md)
+- [Her own link was approved at another hospital](own_link_approved_at_another_hospital.md)
+- [A recovery moved the times of a complete erasure](recovery_moves_completion.md)
+- [A recovery hid the oldest request](recovery_hides_oldest_request.md)
+- [An executed list could be cancelled](executed_list_can_be_cancelled.md)
+- [A recovery lost a notice of completion](recovery_loses_complete_notice.md)
+- [Links with a placeholder deposed every leader](placeholder_links_depose_every_leader.md)
+- [A nightly restoration took another list's link away](nightly_restore_drops_anothers_link.md)
 - [A fenced request was lost with the ledger and one site's disk](fenced_request_dies_with_one_site.md)
 - [A second recovery lost an erasure that the first had brought back](second_recovery_loses_erasure.md)
 - [A restored hub erased a stranger, across a link that had been withdrawn](restored_hub_erases_stranger.md)
@@ -210,49 +250,19 @@ One page for each: how it showed, its cause, the fix and its test, and what the 
 - [An old hub backup beat the recovered ledger](hub_backup_from_lost_ledger.md): a ledger is founded from the last epoch first, and by length second.
 - [A removed hospital could not follow a switch of model](removed_hospital_cannot_follow_switch.md)
 - [A restart threw trained shards away](restart_forgets_trained_shards.md)
-- [`records_missing` stayed true after a full resend](records_missing_never_clears.md)
-- [Suspects: a site's disks](suspects-disks.md)
-- [Suspects among risks, scores and proofs](suspects-risks.md).
 - [A table within the limits could still kill a site](sorted_table_kills_site.md)
 - [Looking up one erasure many times could kill a site](references_exhaust_site.md)
-- [A long list of linked ids stalls the leader](linked_list_stalls_the_leader.md) (open in part)
-- [An audit that passes only in part exits with 0](audit_in_part_exits_with_0.md) (open)
-- [An attack on the fixes for risks, audits and the bounds on one request](attack-on-risks-and-bounds.md)
-- [Hubs that were rolled back in place can serve a fenced patient](rollback_in_place_serves_fenced_patient.md) (open)
-- [A version that only lost entries named cannot be traced](lost_version_cannot_be_traced.md) (open)
-- [Records that are lost together with the ledger are not missed](records_lost_with_the_ledger_are_not_missed.md) (open)
-- [Suspects: hubs in doubt, consent and joining](suspects-hubs-in-doubt.md)
 - [An erased patient became `not_found` when the holder lost its disk with the ledger](not_found_after_holder_lost_its_disk.md)
-- [Suspects about the copies that sites keep](suspects-copies.md)
 - [A private address joined two hospitals' patients](fhir_private_address_joins_hospitals.md)
 - [A merge by a record number led to a stranger's `Patient.id`](fhir_merge_by_number_reaches_anothers_id.md)
 - [A worker without its site's mark outlived the site's restart](unmarked_worker_outlives_restart.md)
-- [An id without its spaces misses records that were stored with them](trimmed_id_misses_padded_records.md) (open)
-- [A vendor's URI joins two hospitals' patients](fhir_vendors_uri_joins_hospitals.md) (open)
-- [An attack on the fixes for ids, FHIR and workers](attack-on-ids-and-workers.md)
-- [What was suspected of the hubs](suspects-hubs.md): two faults in a row, slow members, and members' messages.
-- [An attack on the fixes of the hubs](attack-on-hubs.md)
 - [Two sites could put off every fence](two_sites_put_off_every_fence.md): a leader stays long enough to fence.
 - [Links that never took their version held up every erasure](stuck_links_hold_up_every_erasure.md): the wait for them is bounded.
-- [An attack on the fixes of a site's disks](attack-on-disks.md)
 - [An erased patient of a backup came back into the model](unreadable_backup_revives_erased_patient.md)
 - [Compaction removed records that had just become readable again](compaction_removes_records_that_came_back.md)
 - [The runbook still deleted everything where records lay on another disk](restore_runbook_empties_linked_data.md)
-- [Notes that cannot be read keep a site from starting](unreadable_notes_stop_a_site.md) (open)
-- [A site without a mirror loses references and drafts with its disk](lone_disk_takes_the_trail.md) (open)
-- [A storm keeps new records from being trained](storm_keeps_new_records_from_training.md) (open)
 - [An erasure had one time of its fence in the status, and another in its certificate](certificate_has_another_fence_time.md)
 - [A hub that was frozen completed an erasure early](frozen_hub_completes_early.md)
 - [A holder with only its mirror current passed for heard](mirror_holder_passes_for_heard.md)
-- [A member that kept a lost head can open erasures again](lost_head_reopens_erasures.md) (open)
-- [An attack on the fixes for hubs in doubt](attack-on-hubs-in-doubt.md)
 - [Two newcomers were each other's witness](newcomers_witness_each_other.md)
 - [Damaged copies were not fetched again after a recovery](damaged_copies_stay_lost_after_a_recovery.md)
-- [A withdrawal is missed when both its keepers fail with the ledger](withdrawal_lost_with_both_keepers.md) (open)
-- [An attack on the sealed copies, and on upgrading](attack-on-copies-and-upgrades.md)
-- [A member that is slow to load lets the lease run out](slow_member_lets_the_lease_run_out.md) (open)
-- [One large message on a narrow link can outlast a lease](large_message_outlasts_a_lease.md) (open)
-- [One hospital that cannot reach the leader stays cut off](lone_site_stays_cut_off.md) (open)
-- [Empty rows can silence `too_small_to_hide`](empty_rows_hide_a_small_hospital.md) (open)
-- [A removed hospital cannot be audited](removed_hospital_cannot_be_audited.md) (open)
-- [Which limits have no fix, and why?](limits-without-a-fix.md)
