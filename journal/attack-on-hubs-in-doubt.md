@@ -7,6 +7,7 @@ A reader who had not written these fixes tried to break them.
 - [A hub that was frozen completed an erasure early.](frozen_hub_completes_early.md) It is fixed.
 - [A holder with only its mirror current passed for heard.](mirror_holder_passes_for_heard.md) It is fixed.
 - [A member that kept a lost head can open erasures again.](lost_head_reopens_erasures.md) It was admitted, and had no test. It is open.
+- [Records that are lost together with the ledger](records_lost_with_the_ledger_are_not_missed.md) were a known issue. An empty site now says so.
 
 ## What held
 

@@ -55,7 +55,7 @@ Up to ebf38e4, most violations were those of bugs that were known and not yet fi
 |---|---|---|---|
 | `hub-backup-from-lost-ledger` | 3, 21, 52 | A hub's backup from before a recovery had the longest archive, so it replaced the sound ledger. The first run met this by chance. | Fixed in bb55bee, and not seen in two runs since. |
 | `roll-back-past-request` | 1, 7, 9, 11, 17, 18, 37, 39, 42 | The hubs are rolled back in place while the only site that saw a request is down. The others serve the fenced patient, store her records again, and do not know that site's drafts. | [Open](rollback_in_place_serves_fenced_patient.md). Since 2434bf3 the request gets 503, not 404. |
-| `lose-ledger-and-site` | 33 | The site serves with `records_missing` false. | [Open](records_lost_with_the_ledger_are_not_missed.md). |
+| `lose-ledger-and-site` | 33 | The site serves with `records_missing` false. | [Since fixed for an empty disk](records_lost_with_the_ledger_are_not_missed.md). |
 | the same | 8 | The new certificate of a patient whom only that site held says `not_found`, while her status says `erased`. If the erasure was complete only a moment before the loss, the status says `not_found` too. | [Fixed](not_found_after_holder_lost_its_disk.md) in a1ee378, and not seen in two short runs of it. |
 | `leave-site-out` | 7 | A linked erasure is fenced while a holder is left out. Its status keeps that `fenced_at`, and its certificate has the time of the holder's return. | Seen at 2b34834, and [fixed](certificate_has_another_fence_time.md) in 9d39b53. |
 

@@ -188,7 +188,7 @@ class Run(Scenes):
                 if lost := list(itertools.compress(patients, missing)):
                     self.load(site, lost, op="resend")
                     if self.status(site).get("records_missing"):
-                        self.insist("write-off", site, "/v1/records/write-off", {"patient_ids": lost})
+                        self.insist("write-off", site, "/v1/records/write-off", {"all": True} if all(missing) else {"patient_ids": lost})
         return healed
 
     def strike(self, kinds, seconds):

@@ -138,6 +138,16 @@ impl Site {
             .ok_or_else(|| Error::unavailable("this site needs the ledger to tell what it lacks"))
     }
 
+    /// Whether the site lost its disks together with the ledger, and so may lack anyone's records.
+    pub async fn has_unknown_loss(&self) -> Result<bool, Error> {
+        self.with_rules(|rules| rules.has_unknown_loss()).await
+    }
+
+    /// Gives up whatever the site may still lack of that loss.
+    pub async fn write_off_unknown_loss(&self) -> Result<(), Error> {
+        (self.with_rules(|rules| rules.write_off_unknown_loss())).await
+    }
+
     /// Gives up for good what is missing of these patients. Says how many lacked
     /// something.
     pub async fn write_off(&self, pseudonyms: BTreeSet<Pseudonym>) -> Result<usize, Error> {

@@ -55,6 +55,7 @@ struct Slot {
 enum Record {
     Receipt(Receipt),
     Enrolled(Vec<Pseudonym>),
+    UnknownLoss(bool),
 }
 
 impl Record {
@@ -69,6 +70,7 @@ impl Record {
                     others.push(pseudonym)
                 }
                 (Note::Enrolled(pseudonym), _) => records.push(Self::Enrolled(vec![pseudonym])),
+                (Note::UnknownLoss(stands), _) => records.push(Self::UnknownLoss(stands)),
             }
         }
         records
@@ -78,6 +80,7 @@ impl Record {
         match self {
             Self::Receipt(receipt) => vec![Note::Receipt(receipt)],
             Self::Enrolled(pseudonyms) => pseudonyms.into_iter().map(Note::Enrolled).collect(),
+            Self::UnknownLoss(stands) => vec![Note::UnknownLoss(stands)],
         }
     }
 }

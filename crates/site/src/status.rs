@@ -25,7 +25,7 @@ pub struct Status {
     pub settled: bool,
     /// The number of the hub that the site is in session with, if any.
     pub leader: Option<u8>,
-    /// Whether it lacks records that it once confirmed.
+    /// Whether it lacks records that it once confirmed, or cannot tell.
     pub records_missing: bool,
     /// How many hubs are voting, as last heard.
     pub hubs_voting: u32,
@@ -52,7 +52,7 @@ impl Site {
                 settled: engine.idle
                     && installed.is_some_and(|installed| installed.is_final(rules)),
                 leader: rules.is_connected().then(|| leader.load(Ordering::Relaxed)),
-                records_missing: rules.records_missing(),
+                records_missing: rules.records_missing() || rules.has_unknown_loss(),
                 hubs_voting: rules.hubs_voting(),
                 trouble: rules.trouble().cloned(),
                 left_out: serving.left_out(),

@@ -149,9 +149,10 @@ pub async fn missing(
 ) -> Result<Json<Missing>> {
     let asked = look_up(&app, &caller.name, &ids, "missing records").await?;
     let pseudonyms = app.site.missing().await?;
+    let may_lack_anyone = app.site.has_unknown_loss().await?;
     let missing = asked
         .iter()
-        .map(|pseudonym| pseudonyms.contains(pseudonym))
+        .map(|pseudonym| may_lack_anyone || pseudonyms.contains(pseudonym))
         .collect();
     Ok(Json(Missing {
         missing,
@@ -188,6 +189,9 @@ pub async fn write_off(
         ..Event::new(Action::WrittenOff, &caller.name)
     };
     let written_off = on_record(&app, event, || app.site.write_off(missing)).await? as u64;
+    if all {
+        app.site.write_off_unknown_loss().await?;
+    }
     tracing::warn!(
         who = caller.name,
         patients = written_off,

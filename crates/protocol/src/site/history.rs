@@ -6,6 +6,7 @@ use tamsin_transparency::{Hash, Head, verify_consistency};
 
 use super::core::Core;
 use super::interface::{Trouble, Verdict};
+use super::memory::Note;
 use crate::{Endorsement, SignedHead, Welcome};
 
 /// The ledger as one session shows it.
@@ -36,9 +37,15 @@ fn is_endorsed(core: &Core, welcome: &Welcome) -> bool {
         && extends(Some(shown.head), welcome.head, proof)
 }
 
+/// Whether the ledger is being recovered, or was recovered without this site and lists nobody at it.
+fn may_have_lost_roster(welcome: &Welcome) -> bool {
+    let was_left_out = welcome.head.head.epoch > 0 && welcome.roster.is_empty();
+    !welcome.vouched && (welcome.halted || was_left_out)
+}
+
 impl History {
     /// Checks a welcome, and saves what it tells.
-    pub(super) fn open(core: &mut Core, welcome: &Welcome) -> Verdict<Self> {
+    pub(super) fn open(core: &mut Core, welcome: &Welcome, has_records: bool) -> Verdict<Self> {
         let own = core.memory.head.map(|signed| signed.head);
         let consistent = extends(own, welcome.head, &welcome.proof);
         let endorsed = is_endorsed(core, welcome);
@@ -53,7 +60,11 @@ impl History {
             endorsed,
         };
         history.accept(core, welcome.head);
-        let notes = core.enrol(welcome.roster.iter().map(|&(pseudonym, _)| pseudonym));
+        let mut notes = core.enrol(welcome.roster.iter().map(|&(pseudonym, _)| pseudonym));
+        if own.is_none() && !has_records && may_have_lost_roster(welcome) {
+            core.memory.has_unknown_loss = true;
+            notes.push(Note::UnknownLoss(true));
+        }
         core.save(notes);
         Ok(history)
     }

@@ -25,6 +25,9 @@ pub struct Memory {
     /// What was confirmed of the patients whose records it lacks. Otherwise only the ledger would
     /// know.
     pub losses: Vec<(Pseudonym, Seal)>,
+    /// Whether it began empty on a ledger that had lost entries, so that nobody knows what it had
+    /// confirmed. Only an operator ends that.
+    pub has_unknown_loss: bool,
 }
 
 impl Memory {
@@ -33,6 +36,7 @@ impl Memory {
         match note {
             Note::Receipt(receipt) => self.links.extend(receipt.link_tag()),
             Note::Enrolled(pseudonym) => _ = self.roster.insert(pseudonym),
+            Note::UnknownLoss(stands) => self.has_unknown_loss = stands,
         }
     }
 }
@@ -44,4 +48,6 @@ pub enum Note {
     Receipt(Receipt),
     /// A patient on its roster.
     Enrolled(Pseudonym),
+    /// See [`Memory::has_unknown_loss`]. The last one counts.
+    UnknownLoss(bool),
 }

@@ -354,6 +354,18 @@ impl Site {
         self.core.records_missing
     }
 
+    /// See [`Memory::has_unknown_loss`].
+    pub fn has_unknown_loss(&self) -> bool {
+        self.core.memory.has_unknown_loss
+    }
+
+    /// An operator gives up whatever the site may still lack of that loss.
+    pub fn write_off_unknown_loss(&mut self) {
+        if std::mem::take(&mut self.core.memory.has_unknown_loss) {
+            self.core.save(vec![Note::UnknownLoss(false)]);
+        }
+    }
+
     /// The patients of whom the disk lacks something, given what it has `held`. Only a session can
     /// tell.
     pub fn missing(
@@ -380,12 +392,12 @@ impl Site {
 impl Core {
     /// Begins the kind of session that a welcome calls for.
     fn begin(&mut self, welcome: Welcome, disk: &dyn Disk) -> Verdict<Link> {
-        let history = History::open(self, &welcome)?;
+        let on_disk = disk.holdings();
+        let history = History::open(self, &welcome, !on_disk.is_empty())?;
         if !welcome.vouched && (welcome.halted || !history.is_consistent()) {
             // Another history may take them back.
             self.erased_strays.clear();
         }
-        let on_disk = disk.holdings();
         let listed: BTreeSet<Pseudonym> = welcome
             .roster
             .iter()

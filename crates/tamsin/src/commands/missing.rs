@@ -67,6 +67,14 @@ async fn list(site: &Client, patients: &[PatientId]) -> Result<()> {
         }
         total = reply.patients_missing;
     }
+    if listed > total && listed == patients.len() as u64 {
+        eprintln!(
+            "{} lost its records together with the ledger, and cannot tell whose they were. Load \
+             everything again, and then run this with --write-off-all.",
+            site.name()
+        );
+        return Ok(());
+    }
     eprintln!(
         "{} lacks records of {total} patients, of whom {listed} are listed.",
         site.name()

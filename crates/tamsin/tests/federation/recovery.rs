@@ -344,17 +344,55 @@ async fn lose_the_ledger_and_the_second_site(region: &Region) -> Result<()> {
     region.kill("site-2");
     region.wipe("site-2")?;
     lose_the_ledger(region)?;
+    eventually("the first site to show the loss", PATIENCE, || async {
+        let trouble = region.site(1).status().await?.trouble;
+        ensure!(trouble.is_some_and(|text| text.contains("tamsin recover")));
+        Ok(())
+    })
+    .await?;
     region.start("site-2")?;
     tamsin(region.dir(), "recover .").succeeds();
     Ok(())
 }
 
 #[tokio::test]
+async fn a_site_that_lost_its_disk_together_with_the_ledger_says_so() -> Result<()> {
+    let region = Region::launch(Spec::new(2)).await?;
+    let says_so = async |site| -> Result<bool> {
+        region.answers(region.site(site)).await?;
+        Ok(region.site(site).status().await?.records_missing)
+    };
+    lose_the_ledger_and_the_second_site(&region).await?;
+    assert_eq!((says_so(1).await?, says_so(2).await?), (false, true));
+    let (site, patients) = (region.site(2), region.held_by(&[2]));
+    let asked = retry(PATIENCE, || site.missing(&patients[..1])).await?;
+    assert_eq!(asked.missing, [true]);
+
+    // It cannot know that this is all, so an operator must say so.
+    load(site, &region.stays(2)).await?;
+    region.kill("site-2");
+    region.start("site-2")?;
+    assert!(says_so(2).await?);
+    tamsin(region.dir(), "missing site-2 --write-off-all").succeeds();
+    assert!(!says_so(2).await?);
+    Ok(())
+}
+
+/// A known issue: see `journal/records_lost_with_the_ledger_are_not_missed.md`.
+#[tokio::test]
 #[should_panic(expected = "the site does not say that it lacks records")]
-async fn a_site_that_lost_its_disk_together_with_the_ledger_says_so() {
+async fn a_site_that_went_back_to_a_backup_together_with_the_ledger_says_so() {
     let says_so = async || -> Result<bool> {
         let region = Region::launch(Spec::new(2)).await?;
-        lose_the_ledger_and_the_second_site(&region).await?;
+        region.kill("site-2");
+        let backup = region.backup("site-2")?;
+        region.start("site-2")?;
+        load(region.site(2), &[region.population.arrival(0).1]).await?;
+        region.kill("site-2");
+        region.restore("site-2", &backup)?;
+        lose_the_ledger(&region)?;
+        region.start("site-2")?;
+        tamsin(region.dir(), "recover .").succeeds();
         region.answers(region.site(2)).await?;
         Ok(region.site(2).status().await?.records_missing)
     };
