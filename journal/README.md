@@ -128,6 +128,7 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [Records that are lost together with the ledger are not missed](records_lost_with_the_ledger_are_not_missed.md)
 - [A site without a mirror loses references and drafts with its disk](lone_disk_takes_the_trail.md)
 - [A storm cost eleven points, in silence](storm_loses_accuracy_silently.md)
+- [A model that has seen no sepsis is served without a warning](model_without_sepsis_is_served.md)
 - [Empty rows can silence `too_small_to_hide`](empty_rows_hide_a_small_hospital.md)
 - [An audit that passes only in part exits with 0](audit_in_part_exits_with_0.md)
 - [A removed hospital cannot be audited](removed_hospital_cannot_be_audited.md)
@@ -140,6 +141,7 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [A member that kept a lost head can open erasures again](lost_head_reopens_erasures.md)
 - [A storm keeps new records from being trained](storm_keeps_new_records_from_training.md)
 - [`records_missing` stayed true after a full resend](records_missing_never_clears.md)
+- [A cancellation that got 503 gets 404 when it is sent again](repeated_cancellation_is_not_found.md)
 - [Which limits have no fix, and why?](limits-without-a-fix.md)
 
 ### Suspects, and attacks on the fixes

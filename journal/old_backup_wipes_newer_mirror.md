@@ -12,3 +12,4 @@ which no restore of a site sets back. Before the other is wiped, the winner is g
 **Cost.** The first start after such a restore reads both frames of each patient who differs, and needs room for those that it joins. No format changed.
 
 **What remains.** If the ledger was lost as well, nothing says which of two values of one hour is the later. The backup's may then win, and `records_missing` reports it.
+`tests::mirror::an_old_backup_does_not_outrank_a_newer_mirror_if_the_ledger_was_lost_too` is expected to fail.

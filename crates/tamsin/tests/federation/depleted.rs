@@ -8,11 +8,11 @@ use tamsin_client::{Client, retry};
 use tamsin_learn::metrics::areas;
 use tamsin_records::Stay;
 use tamsin_testbed::synth::{Population, Settings};
-use tamsin_testbed::{Cluster, PATIENCE, Spec, erase, eventually, load_population};
+use tamsin_testbed::{Cluster, PATIENCE, Spec, erase, eventually, load, load_population};
 
 use crate::TAMSIN;
 use crate::changeover::model;
-use crate::support::{MLP, Region, SMALL_LAYOUT, fenced};
+use crate::support::{MLP, Region, SMALL_LAYOUT, fenced, stays};
 
 /// A fiftieth of the patients.
 const STORM_PATIENTS: u32 = 50;
@@ -116,4 +116,21 @@ async fn a_site_can_refuse_rather_than_answer_over_a_point_worse() -> Result<()>
 async fn by_default_no_answer_in_a_storm_is_over_a_point_worse() {
     let lost = points_lost_in_a_storm("").await.unwrap().unwrap_or(0.0);
     assert!(lost <= 1.0, "a storm cost more than a point: {lost:.1}");
+}
+
+/// A known issue: see `journal/model_without_sepsis_is_served.md`.
+#[tokio::test]
+#[should_panic(expected = "a model that has seen no sepsis gives no warning")]
+async fn a_model_that_has_seen_no_septic_hour_warns_or_refuses() {
+    let spec = Spec::new(1).with(SMALL_LAYOUT).with(MLP);
+    let cluster = Cluster::launch(TAMSIN, spec.with(["--no-base"])).await;
+    let (cluster, mut healthy) = (cluster.unwrap(), stays(100));
+    healthy.retain(|stay| stay.rows.iter().all(|row| row.label == Some(false)));
+    load(cluster.site(1), &healthy).await.unwrap();
+    cluster.settle().await.unwrap();
+    let reply = retry(PATIENCE, || cluster.site(1).predict(&healthy[0].rows)).await;
+    assert!(
+        !reply.is_ok_and(|served| served.warnings.is_empty()),
+        "a model that has seen no sepsis gives no warning"
+    );
 }

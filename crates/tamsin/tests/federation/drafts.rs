@@ -235,6 +235,32 @@ async fn a_cancellation_is_confirmed_only_once_the_ledger_would_show_its_loss() 
     Ok(())
 }
 
+/// A known issue: see `journal/repeated_cancellation_is_not_found.md`.
+#[tokio::test]
+#[should_panic(expected = "a cancellation that got 503 cannot be confirmed")]
+async fn the_cancellation_of_a_links_draft_is_safe_to_send_again() {
+    let cluster = hospitals(2, None).await.unwrap();
+    let (site, feed) = (cluster.site(1), caller(&cluster, 1, "feed", Role::Load));
+    complete(site, &erase(site, &ids(&["A"])).await.unwrap())
+        .await
+        .unwrap();
+    let drafts = link(&feed.unwrap(), &["A", "B"]).await.unwrap().drafts;
+    cluster.kill("site-2");
+    eventually("the cancellation to reach the ledger", PATIENCE, || async {
+        assert_eq!(refusal(site.cancel_draft(&drafts[0]).await), "unavailable");
+        ensure!(retry(PATIENCE, || site.drafts()).await?.is_empty());
+        Ok(())
+    })
+    .await
+    .unwrap();
+    cluster.start("site-2").unwrap();
+    let again = retry(PATIENCE, || site.cancel_draft(&drafts[0])).await;
+    assert!(
+        again.is_ok(),
+        "a cancellation that got 503 cannot be confirmed: {again:?}"
+    );
+}
+
 #[tokio::test]
 async fn an_executed_list_that_a_restored_trail_brings_back_cannot_be_cancelled() -> Result<()> {
     let cluster = hospitals(1, Some(0)).await?;

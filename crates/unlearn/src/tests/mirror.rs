@@ -12,8 +12,12 @@ use crate::Patient;
 /// Backs up a site that holds patient 2, empties both its disks, sends it `feed`, and restores the
 /// backup over `data/` alone. The ledger outlives all of that.
 fn restored_after(setup: &Setup, feed: Patient) -> Rig {
+    restored_with(setup, feed, true)
+}
+
+fn restored_with(setup: &Setup, feed: Patient, ledger_survives: bool) -> Rig {
     let old = Rig::holding(setup, 10..30);
-    let confirmed = Some(old.load([2], 0).unwrap().holdings[0].1);
+    let confirmed = Some(old.load([2], 0).unwrap().holdings[0].1).filter(|_| ledger_survives);
     old.settle();
 
     let emptied = Arc::<MemoryDisk>::default();
@@ -46,6 +50,13 @@ fn an_old_backup_does_not_outrank_a_newer_mirror() {
     let everyone = (10..30).map(|person| (person, 0)).chain([(2, 3)]);
     let restored = restored_after(&setup, patient(2, 3));
     assert_eq!(restored.settle(), setup.twin(everyone));
+}
+
+/// A known issue: see `journal/old_backup_wipes_newer_mirror.md`.
+#[test]
+#[should_panic(expected = "the backup has won")]
+fn an_old_backup_does_not_outrank_a_newer_mirror_if_the_ledger_was_lost_too() {
+    restored_with(&Setup::subtracted(1, 1).mirrored(), patient(2, 3), false);
 }
 
 #[test]
