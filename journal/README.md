@@ -254,13 +254,6 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [A restart threw trained shards away](restart_forgets_trained_shards.md)
 - [A table within the limits could still kill a site](sorted_table_kills_site.md)
 - [Looking up one erasure many times could kill a site](references_exhaust_site.md)
-- [A long list of linked ids stalls the leader](linked_list_stalls_the_leader.md) (open in part)
-- [An audit that passes only in part exits with 0](audit_in_part_exits_with_0.md) (open)
-- [An attack on the fixes for risks, audits and the bounds on one request](attack-on-risks-and-bounds.md)
-- [Hubs that were rolled back in place can serve a fenced patient](rollback_in_place_serves_fenced_patient.md) (open)
-- [A version that only lost entries named cannot be traced](lost_version_cannot_be_traced.md) (open)
-- [Records that are lost together with the ledger are not missed](records_lost_with_the_ledger_are_not_missed.md) (partly open)
-- [Suspects: hubs in doubt, consent and joining](suspects-hubs-in-doubt.md)
 - [An erased patient became `not_found` when the holder lost its disk with the ledger](not_found_after_holder_lost_its_disk.md)
 - [A private address joined two hospitals' patients](fhir_private_address_joins_hospitals.md)
 - [A merge by a record number led to a stranger's `Patient.id`](fhir_merge_by_number_reaches_anothers_id.md)
