@@ -161,6 +161,7 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [An attack on the fixes of a site's disks](attack-on-disks.md)
 - [An attack on the fixes for hubs in doubt](attack-on-hubs-in-doubt.md)
 - [An attack on the sealed copies, and on upgrading](attack-on-copies-and-upgrades.md)
+- [An attack on the last small fixes](attack-on-the-last-fixes.md)
 
 ### Fixed
 
@@ -268,3 +269,4 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [A holder with only its mirror current passed for heard](mirror_holder_passes_for_heard.md)
 - [Two newcomers were each other's witness](newcomers_witness_each_other.md)
 - [Damaged copies were not fetched again after a recovery](damaged_copies_stay_lost_after_a_recovery.md)
+- [`tamsin missing` blamed a ledger that was never lost](missing_blames_the_ledger.md)

@@ -15,3 +15,6 @@
 
 **What is open.** A site that comes back from a backup looks like one that was merely down. So does an empty one that the hubs welcomed before any other site had shown the loss.
 The others could keep a sealed copy of every confirmation, but then each hospital would store every other's loads. `recovery::a_site_that_went_back_to_a_backup_*` is expected to fail.
+
+Only the site notes the loss, so it forgets it if it loses its disk again before the records are sent. The ledger would have to keep that note.
+`recovery::a_site_that_lost_its_disk_with_the_ledger_and_then_again_still_says_so` is expected to fail.

@@ -157,6 +157,7 @@ pub async fn missing(
     Ok(Json(Missing {
         missing,
         patients_missing: pseudonyms.len() as u64,
+        may_lack_anyone,
     }))
 }
 

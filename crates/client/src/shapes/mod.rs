@@ -375,6 +375,10 @@ pub struct Missing {
     pub missing: Vec<bool>,
     /// Of how many patients that is so, whether or not the request named them.
     pub patients_missing: u64,
+    /// Whether the site lost its disks together with the ledger. It may then lack anyone's records,
+    /// and `patients_missing` counts only those that it knows of.
+    #[serde(default)]
+    pub may_lack_anyone: bool,
 }
 
 /// Whose missing records to give up. Give one of the two fields.

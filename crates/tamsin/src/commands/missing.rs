@@ -54,7 +54,7 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 async fn list(site: &Client, patients: &[PatientId]) -> Result<()> {
-    let (mut listed, mut total) = (0, 0);
+    let (mut listed, mut total, mut may_lack_anyone) = (0, 0, false);
     for some in patients.chunks(IDS_MAX) {
         let reply = retry(PATIENCE, || site.missing(some)).await?;
         for (patient, _) in some
@@ -65,9 +65,9 @@ async fn list(site: &Client, patients: &[PatientId]) -> Result<()> {
             println!("{}", patient.expose());
             listed += 1;
         }
-        total = reply.patients_missing;
+        (total, may_lack_anyone) = (reply.patients_missing, reply.may_lack_anyone);
     }
-    if listed > total && listed == patients.len() as u64 {
+    if may_lack_anyone {
         eprintln!(
             "{} lost its records together with the ledger, and cannot tell whose they were. Load \
              everything again, and then run this with --write-off-all.",

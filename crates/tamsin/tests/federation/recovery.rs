@@ -356,6 +356,25 @@ async fn lose_the_ledger_and_the_second_site(region: &Region) -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_site_that_lost_only_its_disk_is_not_said_to_have_lost_the_ledger() -> Result<()> {
+    let region = Region::launch(Spec::new(2)).await?;
+    region.kill("site-2");
+    region.wipe("site-2")?;
+    region.start("site-2")?;
+    region.answers(region.site(2)).await?;
+    let patients = region.held_by(&[2]);
+    let count = retry(PATIENCE, || region.site(2).missing(&patients[..1])).await?;
+    let repeats = vec![patients[0].expose(); count.patients_missing as usize + 1];
+    let said = tamsin(
+        region.dir(),
+        &format!("missing site-2 {}", repeats.join(" ")),
+    )
+    .err;
+    assert!(said.contains("lacks records of"), "{said}");
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_site_that_lost_its_disk_together_with_the_ledger_says_so() -> Result<()> {
     let region = Region::launch(Spec::new(2)).await?;
     let says_so = async |site| -> Result<bool> {
@@ -366,7 +385,7 @@ async fn a_site_that_lost_its_disk_together_with_the_ledger_says_so() -> Result<
     assert_eq!((says_so(1).await?, says_so(2).await?), (false, true));
     let (site, patients) = (region.site(2), region.held_by(&[2]));
     let asked = retry(PATIENCE, || site.missing(&patients[..1])).await?;
-    assert_eq!(asked.missing, [true]);
+    assert_eq!((asked.missing, asked.may_lack_anyone), (vec![true], true));
 
     // It cannot know that this is all, so an operator must say so.
     load(site, &region.stays(2)).await?;
@@ -376,6 +395,26 @@ async fn a_site_that_lost_its_disk_together_with_the_ledger_says_so() -> Result<
     tamsin(region.dir(), "missing site-2 --write-off-all").succeeds();
     assert!(!says_so(2).await?);
     Ok(())
+}
+
+/// A known issue: see `journal/records_lost_with_the_ledger_are_not_missed.md`.
+#[tokio::test]
+#[should_panic(expected = "the site has forgotten that it lacks records")]
+async fn a_site_that_lost_its_disk_with_the_ledger_and_then_again_still_says_so() {
+    let says_so = async || -> Result<bool> {
+        let region = Region::launch(Spec::new(2)).await?;
+        lose_the_ledger_and_the_second_site(&region).await?;
+        region.answers(region.site(2)).await?;
+        region.kill("site-2");
+        region.wipe("site-2")?;
+        region.start("site-2")?;
+        region.answers(region.site(2)).await?;
+        Ok(region.site(2).status().await?.records_missing)
+    };
+    assert!(
+        says_so().await.unwrap(),
+        "the site has forgotten that it lacks records"
+    );
 }
 
 /// A known issue: see `journal/records_lost_with_the_ledger_are_not_missed.md`.
