@@ -133,7 +133,6 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [An audit that passes only in part exits with 0](audit_in_part_exits_with_0.md)
 - [A removed hospital cannot be audited](removed_hospital_cannot_be_audited.md)
 - [A version that only lost entries named cannot be traced](lost_version_cannot_be_traced.md)
-- [A long list of linked ids stalls the leader](linked_list_stalls_the_leader.md)
 - [One large message on a narrow link can outlast a lease](large_message_outlasts_a_lease.md)
 - [A member that is slow to load lets the lease run out](slow_member_lets_the_lease_run_out.md)
 - [One hospital that cannot reach the leader stays cut off](lone_site_stays_cut_off.md)
@@ -270,3 +269,4 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [Two newcomers were each other's witness](newcomers_witness_each_other.md)
 - [Damaged copies were not fetched again after a recovery](damaged_copies_stay_lost_after_a_recovery.md)
 - [`tamsin missing` blamed a ledger that was never lost](missing_blames_the_ledger.md)
+- [A long list of linked ids stalls the leader](linked_list_stalls_the_leader.md)

@@ -18,7 +18,7 @@ A reader who had not written these fixes read them, and ran scripted leaders and
 ## Seen by reading, and left
 
 - A list in doubt of which only some patients are erased can be cancelled. Other requests may have erased those, and the ledger does not say that this list did.
-- The cancellation of a link's draft gets 503 until a second member has saved it. A repeat gets 404, because the draft is gone. Neither confirms it, and the copy is made once a member is back. [It is open.](repeated_cancellation_is_not_found.md)
+- The cancellation of a link's draft gets 503 until a second member has saved it. A repeat gets 404, because the draft is gone. Neither confirms it, and the copy is made once a member is back. [It is fixed, unless the site restarts.](repeated_cancellation_is_not_found.md)
 
 ## The checks that changed
 

@@ -4,11 +4,13 @@
 
 **The cause.** The site sent the list as one call, and the leader erased 300,000 identifiers in one step. It renews no lease during a step. Without a review, the site cannot know what the links will add.
 
-**The fix, in part.** An id without a review counts as ten identifiers, so a call has 5,000 of them. The same list then took 17 s, in steps of about 3 s at most, and no prediction was refused.
+**The fix.** An id without a review counts as ten identifiers, so a call has 5,000 of them. The same list then took 17 s, in steps of about 3 s at most, and no prediction was refused.
 
-**Still open.** Persons with dozens of identifiers each still make a step of up to 300,000. The leader should stop sooner and go on in the next entry, but today it can only stop with a 503,
-which an honest storm would then get too.
+Persons with dozens of identifiers each still made a step of up to 300,000. So the leader now takes only as many of a call's first orders as reach 50,000 identifiers, and answers for those.
+The site sends the rest again. A reviewed call is always taken whole, because it names all its identifiers.
 
-**The tests.** `bounds::a_long_list_reaches_the_ledger_in_steps_between_which_leases_are_renewed`. In `crates/protocol`, `one_step_erases_no_more_identifiers_than_a_call_may_name` is expected to fail.
+**The tests.** `a_long_list_reaches_the_ledger_in_steps_between_which_leases_are_renewed` and `a_list_that_links_make_too_long_for_one_step_is_accepted_whole` in the federation tests,
+and `one_step_erases_no_more_identifiers_than_a_call_may_name` in `crates/protocol`. The steps of such large persons were counted, not timed.
 
-**The cost.** A list of 50,000 takes ten entries instead of one, and a 503 can come after some of them are accepted. It is safe to send again, as before.
+**The cost.** A list of 50,000 takes ten entries or more instead of one, and a 503 can come after some of them are accepted. It is safe to send again, as before.
+The leader walks each person once more, and its reply to a site may cover only the start of a call.

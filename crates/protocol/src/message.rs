@@ -152,7 +152,8 @@ pub enum Call {
 pub enum Reply {
     /// It is in the ledger.
     Done,
-    /// The requests are in the ledger, in the order asked.
+    /// These requests are in the ledger, in the order asked. If links make a list long, they are only
+    /// its first ones, and the rest must be sent again.
     Accepted(Vec<ErasureStatus>),
     /// The links are in the ledger.
     Linked(Linked),

@@ -92,6 +92,7 @@ pub struct Site {
     /// Held while the candidate is scored. Each scoring loads all its members, and the budget has
     /// memory for them once.
     scoring: Arc<tokio::sync::Mutex<()>>,
+    cancellations: Arc<persons::Cancellations>,
     /// Each sender waits for its reply or is paced by its source, which bounds this queue.
     inputs: mpsc::UnboundedSender<Input>,
 }
@@ -120,6 +121,7 @@ impl Site {
             loads: Arc::default(),
             whole_stays_turn: Arc::default(),
             scoring: Arc::default(),
+            cancellations: Arc::default(),
             inputs,
         };
         Driver::start(&site, rules, recovery_log, inbox)?;
@@ -168,15 +170,21 @@ impl Site {
     ) -> Result<Vec<ErasureStatus>, Error> {
         let pseudonyms: Vec<Pseudonym> = orders.iter().map(|order| order.pseudonym).collect();
         let mut accepted = Vec::with_capacity(orders.len());
-        for some in persons::batches(&orders, CALL_PATIENTS_MAX, persons::weight) {
-            let asked = some.iter().map(|order| order.pseudonym);
+        loop {
+            let rest = &orders[accepted.len()..];
+            let some = persons::batches(rest, CALL_PATIENTS_MAX, persons::weight)[0];
+            // The leader may take only the first ones, but it takes at least one.
+            let answers = |statuses: &[ErasureStatus]| {
+                let asked = some.iter().take(statuses.len().max(1));
+                let taken = statuses.iter().map(|status| status.pseudonym);
+                taken.eq(asked.map(|order| order.pseudonym))
+            };
             match self.call(ClientRequest::Erase(some.to_vec())).await? {
-                Reply::Accepted(statuses)
-                    if statuses.iter().map(|status| status.pseudonym).eq(asked) =>
-                {
-                    accepted.extend(statuses)
-                }
+                Reply::Accepted(statuses) if answers(&statuses) => accepted.extend(statuses),
                 other => return Err(other.into()),
+            }
+            if accepted.len() == orders.len() {
+                break;
             }
         }
         let Some((stage, limit)) =

@@ -335,14 +335,15 @@ async fn cancel_list(app: &App, who: &str, id: &str) -> Result<()> {
 async fn cancel_links(app: &App, who: &str, position: Position) -> Result<()> {
     let id = link_draft_id(position);
     let links = app.site.waiting_links(Some(position)).await?;
-    if links.is_empty() {
+    if !links.is_empty() {
+        let event = Event::new(Action::DraftCancelled, who).about(waiting_ends(&links));
+        app.office.record(event.of_draft(&id)).await?;
+    } else if !app.site.is_cancelling(position) {
         let approved = app.office.approved_links(&id);
         return Err(approved
             .map_or(Error::UnknownDraft, |_| Error::Approved)
             .into());
     }
-    let event = Event::new(Action::DraftCancelled, who).about(waiting_ends(&links));
-    app.office.record(event.of_draft(&id)).await?;
     let outcome = app.site.cancel_draft(who, position).await;
     let overtaken = Event::new(Action::CancellationOvertaken, who).of_draft(&id);
     conclude(app, overtaken, outcome.map_err(Refusal::from)).await

@@ -27,13 +27,16 @@ impl EntryBuilder<'_> {
         }
         let outcome = match call {
             Call::Query(query) => return DeferredReply::Answer(id, query),
-            Call::Erase(orders) => match self.erase(quotas, site, &orders) {
-                Ok(()) => {
-                    let asked = orders.iter().map(|order| order.pseudonym);
-                    return DeferredReply::Statuses(id, asked.collect());
+            Call::Erase(orders) => {
+                let orders = self.first_step_of(&orders);
+                match self.erase(quotas, site, orders) {
+                    Ok(()) => {
+                        let asked = orders.iter().map(|order| order.pseudonym);
+                        return DeferredReply::Statuses(id, asked.collect());
+                    }
+                    refused => refused,
                 }
-                refused => refused,
-            },
+            }
             Call::Link(change) => match self.change_links(quotas, site, &change) {
                 Ok(reply) => return DeferredReply::Linked(id, reply),
                 Err(refusal) => Err(refusal),
@@ -88,6 +91,22 @@ impl EntryBuilder<'_> {
             Call::Endorse(endorsement) => self.endorse(quotas, site, endorsement),
         };
         DeferredReply::Reply(id, outcome.err().unwrap_or(Reply::Done))
+    }
+
+    /// The first of `orders`, as many as have no more identifiers than a call may name. The leader
+    /// renews no lease during a step, and the site cannot know what links add to an unreviewed order.
+    fn first_step_of<'o>(&self, orders: &'o [ErasureOrder]) -> &'o [ErasureOrder] {
+        let (mut reached, mut reviewed) = (BTreeSet::new(), 0);
+        let is_too_much = |order: &ErasureOrder| {
+            if order.reviewed.is_some() {
+                reviewed += order.identifiers();
+            } else if !reached.contains(&order.pseudonym) {
+                reached.extend(self.links.reach(order.pseudonym, |link, _| !link.late));
+            }
+            reached.len() + reviewed > CALL_PATIENTS_MAX
+        };
+        let end = orders.iter().position(is_too_much);
+        &orders[..end.map_or(orders.len(), |end| end.max(1))]
     }
 
     fn permit(&self, quotas: &Quotas, site: SiteId, call: &Call) -> Outcome {

@@ -119,9 +119,7 @@ fn one_sites_late_links_do_not_slow_the_drafts_of_another() {
     assert_eq!(state.waiting_links(SiteId(HOLDER)).len(), 750 * 63);
 }
 
-/// A known issue: see `journal/linked_list_stalls_the_leader.md`.
 #[test]
-#[should_panic(expected = "one step erased")]
 fn one_step_erases_no_more_identifiers_than_a_call_may_name() {
     let mut script = Script::new();
     let persons = Vec::from_iter((0..800).map(|number| person(number, PERSON_IDENTIFIERS_MAX)));
@@ -130,7 +128,18 @@ fn one_step_erases_no_more_identifiers_than_a_call_may_name() {
         linked(script.call(HOLDER, link(pairs.map(<[_]>::to_vec).collect())));
     }
     let list = Call::erase(persons.iter().map(|person| person[0]));
-    script.call(HOLDER, list);
+    let Some(Reply::Accepted(first)) = script.call(HOLDER, list) else {
+        panic!("an honest list is refused");
+    };
+    let rest = persons[first.len()..].iter().map(|person| person[0]);
+    script.call(HOLDER, Call::erase(rest));
+    let state = script.hub.state();
+    assert!(
+        persons
+            .iter()
+            .flatten()
+            .all(|&id| state.status(id).is_some())
+    );
     let events = script.entries.iter().flat_map(|entry| &entry.events);
     let sizes = events.map(|event| match event {
         Event::Erase { requests, .. } => requests.len(),

@@ -297,3 +297,23 @@ async fn the_largest_tables_take_turns_although_they_are_in_different_lanes() ->
     assert!(taken_mib < 1700, "they took {taken_mib} MiB");
     Ok(())
 }
+
+#[tokio::test]
+async fn a_list_that_links_make_too_long_for_one_step_is_accepted_whole() -> Result<()> {
+    let cluster = Cluster::launch(TAMSIN, Spec::new(1)).await?;
+    let site = cluster.site(1);
+    let id = |person: usize, index: usize| PatientId::new(format!("p{person}-{index}")).unwrap();
+    let chain = |person| (1..64).map(move |index| vec![id(person, index - 1), id(person, index)]);
+    let pairs = Vec::from_iter((0..800).flat_map(chain));
+    for some in pairs.chunks(10_000) {
+        tamsin_client::retry(PATIENCE, || site.link(some)).await?;
+    }
+    let list = Vec::from_iter((0..800).map(|person| id(person, 0)));
+    let ids = erase(site, &list).await?;
+    assert_eq!(ids.len(), list.len());
+    let ends = json!({"ids": [ids[0], ids[799]]}).to_string();
+    let (_, body) = post(site, "/v1/erasures/lookup", JSON, &ends).await?;
+    let ends = &serde_json::from_str::<Value>(&body)?["erasures"];
+    assert_ne!(ends[0]["accepted_at"], ends[1]["accepted_at"]);
+    Ok(())
+}

@@ -235,10 +235,19 @@ async fn a_cancellation_is_confirmed_only_once_the_ledger_would_show_its_loss() 
     Ok(())
 }
 
+#[tokio::test]
+async fn the_cancellation_of_a_links_draft_is_safe_to_send_again() {
+    cancel_twice(false).await;
+}
+
 /// A known issue: see `journal/repeated_cancellation_is_not_found.md`.
 #[tokio::test]
 #[should_panic(expected = "a cancellation that got 503 cannot be confirmed")]
-async fn the_cancellation_of_a_links_draft_is_safe_to_send_again() {
+async fn the_cancellation_of_a_links_draft_is_safe_to_send_again_after_a_restart() {
+    cancel_twice(true).await;
+}
+
+async fn cancel_twice(restarts: bool) {
     let cluster = hospitals(2, None).await.unwrap();
     let (site, feed) = (cluster.site(1), caller(&cluster, 1, "feed", Role::Load));
     complete(site, &erase(site, &ids(&["A"])).await.unwrap())
@@ -253,6 +262,10 @@ async fn the_cancellation_of_a_links_draft_is_safe_to_send_again() {
     })
     .await
     .unwrap();
+    if restarts {
+        cluster.kill("site-1");
+        cluster.start("site-1").unwrap();
+    }
     cluster.start("site-2").unwrap();
     let again = retry(PATIENCE, || site.cancel_draft(&drafts[0])).await;
     assert!(
