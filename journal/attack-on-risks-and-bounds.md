@@ -17,7 +17,7 @@ A reader who had not written these fixes tried to break them with real processes
   Eight of those at once did not delay another hospital. It also survived 32 reads at once of a draft of 300,000 identifiers, but all got 503.
 - Of 37 audits of an honest site during a storm, none failed. Four gave no verdict with a patience of 3 s.
 
-By reading, a request whose body is whole can still wait for room, and then act although its token was revoked meanwhile. Its sender can no longer choose what it does.
+By reading, a request whose body is whole can still wait for room, and then act although its token was revoked meanwhile. That [has since been fixed](revoked_token_still_erases.md).
 Exports, the trail and search were only read; they work a page at a time. Certificates were only read too.
 
 ## The tests that those fixes changed

@@ -9,4 +9,6 @@ the request is enrolled or stored, and only hours that are new count. So a patie
 
 **Test.** `bounds::no_patient_grows_without_bound_and_the_largest_can_be_corrected_and_erased`.
 
-**Cost.** A load that passes the limit gets 413. Loads of one patient that are under way together are each checked against what was stored when they began, so together they can pass the limit, once.
+**Cost.** A load that passes the limit gets 413. One that could pass it together with other loads under way gets 503.
+
+**What failed.** At first each load was checked only against what was stored, so two together could pass the limit. `bounds::loads_that_run_together_cannot_take_a_patient_past_the_limit` shows that they no longer can.

@@ -9,4 +9,7 @@ Minutes later it named a patient, and that patient was erased.
 
 **Test.** `bounds::a_token_that_is_revoked_while_its_body_arrives_erases_nobody`.
 
-**Cost.** A request with a body hashes its token twice. An upload that outlasts its token gets 401, and must be sent again.
+**What failed.** At first a whole body could still wait 20 s for room after that check. The token is now checked after that wait too, which
+`bounds::a_token_that_is_revoked_while_its_request_waits_for_room_erases_nobody` shows. A request that the site has begun to carry out is not called back.
+
+**Cost.** A request with a body hashes its token up to three times. An upload that outlasts its token gets 401, and must be sent again.

@@ -30,8 +30,8 @@ pub struct Pass {
 }
 
 impl Pass {
-    /// Checks the caller again. A body may arrive any time after its head, so the right that counts
-    /// is the one that its sender has when it is whole.
+    /// Checks the caller again. A body may arrive any time after its head, and then wait for room, so
+    /// the right that counts is the one that its sender has when that is over.
     pub fn confirm(&self, headers: &HeaderMap) -> Result<()> {
         match self.lane.is_open_to(&*identify(&self.app, headers)?) {
             true => Ok(()),

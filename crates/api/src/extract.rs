@@ -177,10 +177,14 @@ impl<S: Sync, T: DeserializeOwned + Send + 'static> FromRequest<S> for Object<T>
     type Rejection = Refusal;
 
     async fn from_request(request: Request, state: &S) -> Result<Self> {
-        let lane = pass(request.extensions())?.lane.clone();
+        let (pass, headers) = (
+            pass(request.extensions())?.clone(),
+            request.headers().clone(),
+        );
         let upload = Upload::from_request(request, state).await?;
         let (values, room) = upload.clone().parse(count_values).await?;
-        lane.widen(&room, values * ITEM_BYTES).await?;
+        pass.lane.widen(&room, values * ITEM_BYTES).await?;
+        pass.confirm(&headers)?;
         let (value, room) = upload.parse(parse_object).await?;
         Ok(Self(value, room))
     }
@@ -268,7 +272,11 @@ pub async fn table(request: Request, schema: Schema) -> Result<(Batch, Room)> {
     } else {
         1
     };
-    let lane = pass(request.extensions())?.lane.clone();
+    let (pass, headers) = (
+        pass(request.extensions())?.clone(),
+        request.headers().clone(),
+    );
+    let lane = &pass.lane;
     let Upload { bytes, room } = Upload::read(request, weight).await?;
     if format == Format::Parquet {
         let (bytes, columns) = (bytes.clone(), schema.columns.clone());
@@ -288,7 +296,7 @@ pub async fn table(request: Request, schema: Schema) -> Result<(Batch, Room)> {
                 lane.take_turn(&room).await?;
                 max_rows = ROWS_MAX;
             }
-            parsed => return Ok((parsed?, room)),
+            parsed => return pass.confirm(&headers).and(Ok((parsed?, room))),
         }
     }
 }

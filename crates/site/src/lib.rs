@@ -4,6 +4,7 @@
 //! saves requests, the [`Engine`] keeps records and trains, and `serving` holds the model. A
 //! prediction touches only the last of these, and takes no lock.
 
+mod arriving;
 mod audit;
 mod candidate;
 mod changeover;
@@ -89,6 +90,7 @@ pub struct Site {
     loads: Arc<audit::LoadGate>,
     /// Lets one load of whole stays at a time look for other copies and write.
     whole_stays_turn: Arc<tokio::sync::Mutex<()>>,
+    rows_arriving: Arc<arriving::RowsArriving>,
     /// Held while the candidate is scored. Each scoring loads all its members, and the budget has
     /// memory for them once.
     scoring: Arc<tokio::sync::Mutex<()>>,
@@ -120,6 +122,7 @@ impl Site {
             last_leader: Arc::default(),
             loads: Arc::default(),
             whole_stays_turn: Arc::default(),
+            rows_arriving: Arc::default(),
             scoring: Arc::default(),
             cancellations: Arc::default(),
             inputs,

@@ -11,6 +11,7 @@ use tamsin_records::{Batch, PatientId, Stay};
 use tamsin_unlearn::{Engine, LoadMode, Patient, Scrub, StoredLoad};
 use tokio::task::spawn_blocking;
 
+use crate::arriving::Arrival;
 use crate::{Error, Site};
 
 /// The average pace of the scrub, in each copy of the records.
@@ -164,11 +165,17 @@ impl Site {
 
     /// Refuses a load that would take a patient past the limit. One who is past it already can
     /// still be corrected.
-    async fn limit_patients(&self, patients: &BTreeMap<Pseudonym, Vec<Stay>>) -> Result<(), Error> {
+    async fn limit_patients(
+        &self,
+        patients: &BTreeMap<Pseudonym, Vec<Stay>>,
+    ) -> Result<Arrival<'_>, Error> {
+        let mut arrival = self.rows_arriving.begin();
         for (&pseudonym, stays) in patients {
-            let held = self.engine.records(pseudonym) as usize;
             let sent: usize = stays.iter().map(|stay| stay.rows.len()).sum();
-            if held + sent <= PATIENT_RECORDS_MAX {
+            // In this order, another load's rows are counted at least once.
+            let arriving = arrival.add(pseudonym, sent);
+            let held = self.engine.records(pseudonym) as usize;
+            if held + arriving + sent <= PATIENT_RECORDS_MAX {
                 continue;
             }
             let hours = |stay: &Stay| {
@@ -186,9 +193,12 @@ impl Site {
                     "one patient may have at most {PATIENT_RECORDS_MAX} records at a hospital, so \
                      nothing was stored; check that the patient's id is no placeholder"
                 )));
+            } else if added > 0 && held + arriving + added > PATIENT_RECORDS_MAX {
+                let reason = "other loads of a patient with very many records are under way";
+                return Err(Error::unavailable(reason));
             }
         }
-        Ok(())
+        Ok(arrival)
     }
 
     /// Enrols, writes and confirms. The result has a holding for each patient who is not erased,
@@ -198,7 +208,7 @@ impl Site {
         mut patients: BTreeMap<Pseudonym, Vec<Stay>>,
         mode: LoadMode,
     ) -> Result<StoredLoad, Error> {
-        self.limit_patients(&patients).await?;
+        let _arrival = self.limit_patients(&patients).await?;
         let mut total = StoredLoad::default();
         while !patients.is_empty() {
             let pseudonyms: Vec<Pseudonym> =

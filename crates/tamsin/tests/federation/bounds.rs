@@ -317,3 +317,65 @@ async fn a_list_that_links_make_too_long_for_one_step_is_accepted_whole() -> Res
     assert_ne!(ends[0]["accepted_at"], ends[1]["accepted_at"]);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn loads_that_run_together_cannot_take_a_patient_past_the_limit() -> Result<()> {
+    let cluster = serving().await?;
+    let site = cluster.site(1);
+    let load = |encounters: Range<u32>| async {
+        let stays = String::from_iter(encounters.map(|it| rows("large", it, 0..10_000)));
+        post(site, "/v1/records", CSV, &format!("{HEADER}{stays}")).await
+    };
+    assert_eq!(load(0..24).await?.0, 200);
+    let pause = json!({"nonce": "0".repeat(64), "pause_loads": true});
+    post(site, "/v1/audit", JSON, &pause.to_string()).await?;
+    let (one, other) = tokio::try_join!(load(24..25), load(25..26))?;
+    assert_eq!((one.0.min(other.0), one.0.max(other.0)), (200, 413));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_token_that_is_revoked_while_its_request_waits_for_room_erases_nobody() -> Result<()> {
+    let cluster = Cluster::launch(TAMSIN, Spec::new(1)).await?;
+    let token = |line: &str| tamsin(cluster.dir(), &format!("token {line}")).succeeds();
+    let secret = token("create site-1 dismissed --role erase");
+    let dismissed = cluster.site(1).with_token(secret.trim())?;
+    tamsin_client::retry(PATIENCE, || cluster.site(1).get::<Value>("/v1/erasures")).await?;
+    eventually("the token", PATIENCE, || async {
+        Ok(dismissed.status().await?)
+    })
+    .await?;
+
+    // An upload that keeps up its pace holds the lane's only room for large requests.
+    let (mut sender, body) = Channel::<Bytes, Infallible>::new(1);
+    let upload = cluster.site(1).request(Method::POST, "/v1/erasures");
+    tokio::spawn(upload.body(Body::wrap(body)).send());
+    for _ in 0..40 {
+        sender.send_data(vec![b' '; 1 << 20].into()).await?;
+    }
+    let uploading = tokio::spawn(async move {
+        let mut ticks = tokio::time::interval(Duration::from_millis(100));
+        while sender.send_data(vec![b' '; 64 << 10].into()).await.is_ok() {
+            ticks.tick().await;
+        }
+    });
+    let large = json!({"patient_ids": ["p"], "reviewed": vec!["0".repeat(32); 100_000]});
+    let request = dismissed.request(Method::POST, "/v1/erasures");
+    let mut reply = tokio::spawn(request.body(large.to_string()).send());
+    // Nothing shows that it has arrived. If it has not, it is refused all the same.
+    let early = tokio::time::timeout(Duration::from_secs(1), &mut reply).await;
+    if early.is_ok() {
+        // The upload fell behind on a busy machine, and gave way while the token was valid.
+        return Ok(());
+    }
+    token("revoke site-1 dismissed");
+    eventually("the revocation", PATIENCE, || async {
+        ensure!(dismissed.status().await.is_err());
+        Ok(())
+    })
+    .await?;
+    let was_waiting = !reply.is_finished();
+    uploading.abort();
+    assert!(!was_waiting || reply.await??.status() != 202);
+    Ok(())
+}
