@@ -131,6 +131,7 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [A model that has seen no sepsis is served without a warning](model_without_sepsis_is_served.md)
 - [Empty rows can silence `too_small_to_hide`](empty_rows_hide_a_small_hospital.md)
 - [An audit that passes only in part exits with 0](audit_in_part_exits_with_0.md)
+- [A detached disk escaped its purges](detached_disk_escapes_purges.md)
 - [A removed hospital cannot be audited](removed_hospital_cannot_be_audited.md)
 - [A version that only lost entries named cannot be traced](lost_version_cannot_be_traced.md)
 - [One large message on a narrow link can outlast a lease](large_message_outlasts_a_lease.md)

@@ -5,9 +5,10 @@
 **The cause.** Retraining does not give the checkpoints of a candidate or of work in progress, so the audit judges them by their labels. The site makes those with its own key.
 By reading, one that forges a label can keep an erased patient's checkpoint in the same way, and one that denies being at rest does not have a differing contribution counted against it.
 
-**Why it is open.** An honest site that is busy gives the same report, and `audits::loads_and_erasures_raise_no_false_alarm` demands that it passes. A second try of a reading in which all shards agree
-would not stop a site that has a candidate or keeps itself busy. The audit would have to retrain the candidate, and the ledger to commit to every checkpoint.
+**The fix.** An audit of every shard that skipped a check exits with 3, as when the site is too busy to tell, and its JSON has `"passed": null`. It still signs its report.
+`tamsin verify` accepts that report as genuine, and refuses it with `--strict`, as before.
 
-**Meanwhile.** `tamsin verify --strict` refuses such a report.
+**The test.** `audits::no_audit_exits_with_0_while_a_retired_checkpoint_is_kept`. Two tests demanded 0 of a pass in part, and now demand 3. A busy, honest site must still never fail.
 
-**The test.** `audits::no_audit_exits_with_0_while_a_retired_checkpoint_is_kept` is expected to fail.
+**The cost.** An honest site gets 3 while it is busy or has a candidate, and always if it has more than the 5M or so records of one reading. The audit cannot tell it from one that keeps a checkpoint.
+For that it would have to retrain the candidate, and the ledger to commit to every checkpoint.

@@ -26,6 +26,6 @@ its own keys, and so its own shards and noise; that alone moves `mlp` by about 0
 | `mlp` over it | none | 83.89 | 84.05 | 83.95 | 83.91 | 84.16 |
 
 **The cost.** Every site trains again from nothing after the upgrade. The base is back in seconds, and members take as long as they first did. The pinned name of a contribution has changed.
-`too_small_to_hide` [still counts empty rows](empty_rows_hide_a_small_hospital.md), though the noise goes by measured ones.
+`too_small_to_hide` [had to follow](empty_rows_hide_a_small_hospital.md), since the noise goes by measured rows.
 Nodes of the two releases refuse each other. A Python learner's sample has a measurement in every hour, so its model spec stays valid. The exception is a features file
 in which every measurement has `seen`: the probe then has empty hours, the site may say that the learner has changed, and it must be proposed again.

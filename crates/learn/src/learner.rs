@@ -118,6 +118,11 @@ pub trait Tally: Send {
 
     /// The site's members. `noise` is a secret function of the checkpoints in the tally.
     fn parts(&self, noise: Seed) -> Parts;
+
+    /// How many records the size of that noise goes by. `None` if it adds no noise.
+    fn records(&self) -> Option<u64> {
+        None
+    }
 }
 
 /// What one hospital has of a version.

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
 use rustix::fs::FallocateFlags;
@@ -40,6 +40,11 @@ pub trait Disk: Send + Sync {
     fn free_bytes(&self, folder: &Path) -> Result<u64, Error>;
     /// A number to name a file by, which no copy of this disk has used or will use.
     fn unique_number(&self) -> u64;
+
+    /// Tells a folder from any other that may come to have its path. `None` if none can.
+    fn identity(&self, _folder: &Path) -> Result<Option<(u64, u64)>, Error> {
+        Ok(None)
+    }
 
     /// A whole file; empty if it is missing.
     fn read_all(&self, path: &Path) -> Result<Vec<u8>, Error> {
@@ -172,6 +177,11 @@ impl Disk for SystemDisk {
         let space = rustix::fs::statvfs(folder)
             .map_err(|errno| Error::disk("measure", folder)(errno.into()))?;
         Ok(space.f_bavail.saturating_mul(space.f_frsize))
+    }
+
+    fn identity(&self, folder: &Path) -> Result<Option<(u64, u64)>, Error> {
+        let metadata = fs::metadata(folder).map_err(Error::disk("find", folder))?;
+        Ok(Some((metadata.dev(), metadata.ino())))
     }
 
     fn unique_number(&self) -> u64 {

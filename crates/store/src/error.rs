@@ -30,6 +30,9 @@ pub enum Error {
     /// Another process has the folder.
     #[error("{} is in use by another process; stop that one first", .0.display())]
     Locked(PathBuf),
+    /// A folder's path leads elsewhere than when the store was opened.
+    #[error("{} is not the folder that this site started with; mount its disk again, and restart the site if this lasts", .0.display())]
+    Replaced(PathBuf),
     /// The folder holds something that this site cannot read, and therefore could not purge.
     #[error("{0} was written by another site or another version of Tamsin; move it away")]
     Foreign(PathBuf),

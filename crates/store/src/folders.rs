@@ -50,6 +50,8 @@ pub struct Folders {
     pub paths: Vec<PathBuf>,
     /// Names the format and the key. Without it, another site's records would be wiped as damage.
     prefix: String,
+    /// What each path led to when it was pinned.
+    identities: Vec<Option<(u64, u64)>>,
 }
 
 impl Folders {
@@ -61,7 +63,26 @@ impl Folders {
             secret,
             paths,
             prefix,
+            identities: Vec::new(),
         }
+    }
+
+    /// Takes no other folder from now on for those that the paths lead to.
+    pub(crate) fn pinned(mut self) -> Result<Self, Error> {
+        let identities = self.paths.iter().map(|folder| self.disk.identity(folder));
+        self.identities = identities.collect::<Result<_, _>>()?;
+        Ok(self)
+    }
+
+    /// Fails while a path leads to another folder, such as an older one beneath the mount point of
+    /// a disk that was detached. What is written or wiped there has not reached the disk.
+    pub(crate) fn ensure_same(&self) -> Result<(), Error> {
+        for (folder, pinned) in self.paths.iter().zip(&self.identities) {
+            if self.disk.identity(folder)? != *pinned {
+                return Err(Error::Replaced(folder.clone()));
+            }
+        }
+        Ok(())
     }
 
     pub(crate) fn file(&self, folder: &Path, segment: SegmentId) -> PathBuf {
@@ -119,6 +140,7 @@ impl Folders {
     /// lost its files: it still has the patients who are to be wiped, and the records that would be
     /// given up as damaged.
     pub fn ensure_present(&self) -> Result<(), Error> {
+        self.ensure_same()?;
         self.paths
             .iter()
             .try_for_each(|folder| self.disk.list(folder).map(drop))

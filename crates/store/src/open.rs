@@ -53,7 +53,7 @@ impl Store {
     /// purge. For that reason it fails if it cannot read bytes that have no other copy.
     pub fn open(disk: Arc<dyn Disk>, secret: Secret, paths: Vec<PathBuf>) -> Result<Self, Error> {
         paths.iter().try_for_each(|path| disk.create_folder(path))?;
-        let folders = Folders::new(disk, secret, paths);
+        let folders = Folders::new(disk, secret, paths).pinned()?;
         let mut scan = Scan::default();
         // What the last process wrote but did not sync is about to be believed, so it must be
         // durable.

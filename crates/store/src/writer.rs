@@ -45,6 +45,7 @@ impl Writer {
         if frames.is_empty() {
             return Ok(Vec::new());
         }
+        folders.ensure_same()?;
         let id = self
             .active
             .take()
@@ -82,7 +83,8 @@ impl Writer {
                 } else {
                     Ok(())
                 }
-            });
+            })
+            .and_then(|()| folders.ensure_same());
         if let Err(error) = written {
             // Part of the frames may have reached a file, and no purge would know whose they are.
             if start == 0 {
@@ -119,6 +121,7 @@ impl Writer {
     /// Carries out the deferred removals and truncations, which undo failed appends.
     pub fn clear_leftovers(&mut self, folders: &Folders) -> Result<(), Error> {
         let disk = &folders.disk;
+        folders.ensure_same()?;
         if !self.to_remove.is_empty() {
             self.to_remove
                 .iter()
@@ -133,6 +136,7 @@ impl Writer {
                 disk.truncate(next.key(), *next.get())?;
             }
             disk.sync(next.key())?;
+            folders.ensure_same()?;
             next.remove();
         }
         Ok(())
@@ -164,6 +168,7 @@ impl Writer {
                 )?;
             }
             disk.sync(next.key())?;
+            folders.ensure_same()?;
             next.remove();
         }
         Ok(())

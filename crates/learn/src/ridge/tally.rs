@@ -40,6 +40,10 @@ impl Tally for Sum {
         self.apply(checkpoint, i64::wrapping_sub)
     }
 
+    fn records(&self) -> Option<u64> {
+        Some(self.sums[0].cast_unsigned())
+    }
+
     fn parts(&self, noise: Seed) -> Parts {
         let records = self.sums[0].cast_unsigned();
         if records == 0 {

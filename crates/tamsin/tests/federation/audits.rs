@@ -36,12 +36,13 @@ async fn audit(cluster: &Cluster, flags: &[&str]) -> (i32, String) {
     let said = String::from_utf8_lossy(&output.stdout).into_owned();
     assert!(said.contains("The signed report is"), "{output:?}");
     let report: Value = serde_json::from_slice(&fs::read(file).unwrap()).unwrap();
-    let verdict = verify(cluster, &report, &[]);
-    assert!(
-        verdict.status == output.status
-            && said.starts_with(String::from_utf8_lossy(&verdict.stdout).trim_end())
-    );
-    (output.status.code().unwrap(), said)
+    let code = output.status.code().unwrap();
+    for (flags, accepts) in [(&[][..], code != 1), (&["--strict"], code == 0)] {
+        let verdict = verify(cluster, &report, flags);
+        assert_eq!(verdict.status.code(), Some(i32::from(!accepts)), "{said}");
+        assert!(said.starts_with(String::from_utf8_lossy(&verdict.stdout).trim_end()));
+    }
+    (code, said)
 }
 
 async fn expect(cluster: &Cluster, flags: &[&str], code: i32, phrase: &str) {
@@ -104,10 +105,7 @@ async fn an_audit_that_cannot_judge_all_passes_in_part_and_still_finds_a_tainted
         Ok(())
     })
     .await?;
-    expect(&cluster, &[], 0, "Passed in part").await;
-    let report = fs::read(cluster.scratch().join("report.json"))?;
-    let strict = verify(&cluster, &serde_json::from_slice(&report)?, &["--strict"]);
-    assert_eq!(strict.status.code(), Some(1));
+    expect(&cluster, &[], 3, "Passed in part").await;
 
     // With a candidate that never finishes, the site says for ever that it is not settled.
     cluster.decide("model abandon site-1").await?;
@@ -119,9 +117,7 @@ async fn an_audit_that_cannot_judge_all_passes_in_part_and_still_finds_a_tainted
     Ok(())
 }
 
-/// A known issue: see `journal/audit_in_part_exits_with_0.md`.
 #[tokio::test]
-#[should_panic(expected = "the audit exits with 0")]
 async fn no_audit_exits_with_0_while_a_retired_checkpoint_is_kept() {
     let audit_of_a_keeper = async {
         let (cluster, mut stays) = federation(replaying()).await?;
@@ -341,7 +337,16 @@ async fn loads_and_erasures_raise_no_false_alarm() -> Result<()> {
         let audits = async {
             let mut audits = 0;
             while audits < 3 || rounds.get() < 10 {
-                expect(&cluster, &[], 0, "Passed").await;
+                let (code, said) = audit(&cluster, &[]).await;
+                let expected = if said.contains("Passed in part") {
+                    3
+                } else {
+                    0
+                };
+                assert!(
+                    code == expected && said.contains("Passed"),
+                    "{code}: {said}"
+                );
                 audits += 1;
             }
         };

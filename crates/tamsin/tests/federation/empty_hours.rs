@@ -59,9 +59,7 @@ async fn empty_hours_change_neither_the_model_nor_a_risk() -> Result<()> {
     Ok(())
 }
 
-/// A known issue: see `journal/empty_rows_hide_a_small_hospital.md`.
 #[tokio::test]
-#[should_panic(expected = "empty rows have silenced the warning")]
 async fn empty_rows_do_not_make_a_hospital_large_enough_to_hide_a_patient() {
     let cluster = Cluster::launch(TAMSIN, Spec::new(1)).await.unwrap();
     let (site, mut stays) = (cluster.site(1), stays(30));

@@ -215,7 +215,8 @@ impl Engine {
         let index = self.resources.store.index.read();
         let (patients, records) = (index.patients, index.rows);
         Status {
-            too_small_to_hide: plan.is_some_and(|plan| plan.is_too_small(records)),
+            too_small_to_hide: status.too_small_to_hide
+                || plan.is_some_and(|plan| plan.is_too_small(records)),
             patients,
             records,
             rows_trained,

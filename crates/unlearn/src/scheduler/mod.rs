@@ -258,6 +258,7 @@ impl Scheduler {
             layout: Some(contributing.plan.layout),
             learner: Some(contributing.plan.learner.identity()),
             candidate: lineages.candidate(),
+            too_small_to_hide: lineages.contributing().iter().any(|it| it.shares_too_few()),
             candidate_ready: lineages.is_candidate_ready(),
             trouble: self.purger.trouble().or_else(|| lineages.trouble()),
             places_for_erasures: cluster::places_for_erasures(lineages) as u32,

@@ -105,3 +105,27 @@ fn records_on_a_disk_that_is_not_mounted_do_not_count_as_damaged() {
     });
     assert_eq!(site.engine.holdings().len(), 20);
 }
+
+#[test]
+fn an_older_folder_beneath_the_mount_point_does_not_pass_for_the_disk() {
+    for (disk, mirrored) in [("mirror", true), ("data", true), ("data", false)] {
+        let site = Site::holding_twenty(mirrored);
+        site.without(disk, || {
+            let [older, away] = [disk, "away"].map(|it| site.root.path().join(it).join("records"));
+            fs::create_dir(&older).unwrap();
+            for segment in fs::read_dir(away).unwrap().map(Result::unwrap) {
+                fs::copy(segment.path(), older.join(segment.file_name())).unwrap();
+            }
+            site.engine.erase(2, vec![pseudonym(0)]);
+            until(|| {
+                let status = site.engine.status();
+                status.idle || status.trouble.is_some_and(|it| it.contains("records"))
+            });
+            assert!(!site.has_purged(), "purged without the {disk}");
+            assert!(site.engine.load(vec![patient(20, 0)]).is_err());
+            fs::remove_dir_all(older).unwrap();
+        });
+        until(|| site.engine.status().idle);
+        assert!(site.has_purged() && !has_trace(site.root.path(), 0));
+    }
+}

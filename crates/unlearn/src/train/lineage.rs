@@ -308,12 +308,20 @@ impl Lineage {
         (portion.clone(), labels)
     }
 
+    /// Whether what it shares is made of too few records to hide a patient. Those can be fewer than
+    /// the store has, since learners skip rows without a measurement.
+    pub fn shares_too_few(&self) -> bool {
+        let records = self.aggregate.as_ref().and_then(|it| it.tally.records());
+        self.resources.contribute
+            && records.is_some_and(|records| self.plan.is_too_small(records))
+            && self.is_whole()
+    }
+
     fn warn_if_too_small(&mut self) {
+        let holds_too_few = || (self.plan).is_too_small(self.resources.store.index.read().rows);
         if !self.has_warned
             && self.resources.contribute
-            && self
-                .plan
-                .is_too_small(self.resources.store.index.read().rows)
+            && (holds_too_few() || self.shares_too_few())
         {
             self.has_warned = true;
             tracing::warn!(

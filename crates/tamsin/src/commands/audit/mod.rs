@@ -31,7 +31,8 @@ use crate::exit::Exit;
 /// lists them as taken on trust.
 ///
 /// Exits with 0 only if every bit agrees and no erased patient is present, with 3 if the site was
-/// too busy to tell, and with 4 if the audit has no hardware of the kind that the site trained on.
+/// too busy to tell or an audit of every shard had to skip a check, and with 4 if the audit has no
+/// hardware of the kind that the site trained on.
 #[derive(clap::Args)]
 pub struct Args {
     /// The site's folder, such as DIR/site-1
@@ -91,14 +92,19 @@ pub async fn run(args: Args) -> Result<()> {
     fs::write(&file, report.to_json())
         .with_context(|| format!("cannot write {}", file.display()))?;
     if args.json {
+        let passed = (!explanation.checks_skipped).then_some(explanation.favourable);
         println!(
             "{}",
-            json!({"passed": explanation.favourable, "report": file, "explanation": explanation})
+            json!({"passed": passed, "report": file, "explanation": explanation})
         );
     } else {
         println!("{explanation}\n\nThe signed report is {}.", file.display());
     }
     ensure!(explanation.favourable, "{} failed its audit", config.id);
+    ensure!(
+        !explanation.checks_skipped,
+        Exit::TryAgain("the audit could not make every check, so it is not a pass".into())
+    );
     Ok(())
 }
 
