@@ -365,3 +365,16 @@ def test_a_removed_hospital_attests_without_the_learner_that_the_others_switch_t
         eventually(lambda: net.persist("site-1", f"/v1/erasures/{erasure}")["state"] == "complete")
         net.kill("site-2")
         net.start("site-2")
+
+
+def test_a_hospital_with_no_records_is_not_ready_for_a_learner_that_it_lacks(federation, tmp_path):
+    net = federation(2).start()
+    net.load("site-1", PATIENTS)
+    learner = f"{sys.executable} -m tamsin.worker {puppet(tmp_path)}"
+    tamsin("learner", "install", learner, net.folder / "site-1")
+    tamsin("model", "propose", net.folder / "site-1", "--worker", learner, "--shards", 1, "--slices", 2)
+    reasons = lambda: [site["reason"] for site in net.persist("site-1", "/v1/model")["waiting_for"]]
+    eventually(lambda: ["learner install" in reason for reason in reasons()] == [True])
+
+    tamsin("learner", "install", learner, net.folder / "site-2")
+    eventually(lambda: not reasons())

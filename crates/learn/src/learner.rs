@@ -41,6 +41,11 @@ pub trait Learner: Send + Sync {
         None
     }
 
+    /// Fails if this site has not installed what a run needs. It may read files.
+    fn require_installed(&self) -> Result<(), Error> {
+        Ok(())
+    }
+
     /// Whether a run has long been waiting for a place on that cluster, because others are using it.
     fn is_crowded_out(&self) -> bool {
         false

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tamsin_protocol::{Progress, Query};
+use tokio::task::spawn_blocking;
 
 use crate::Site;
 
@@ -13,14 +14,26 @@ pub(crate) async fn report_progress(site: Site) {
         tokio::time::sleep(REPORT_EVERY).await;
         let status = site.engine.status();
         if let Some(candidate) = status.candidate {
+            // A site with no records has trained them all without ever starting the learner.
+            let plan = site.engine.candidate_plan();
+            let Some(plan) = plan.filter(|plan| plan.spec.name() == candidate) else {
+                continue;
+            };
+            let Ok(installed) = spawn_blocking(move || plan.learner.require_installed()).await
+            else {
+                continue;
+            };
+            let ready = status.candidate_ready && installed.is_ok();
             let progress = Progress {
                 candidate,
-                ready: status.candidate_ready,
-                trouble: status.trouble,
+                ready,
+                trouble: status
+                    .trouble
+                    .or(installed.err().map(|error| error.to_string())),
             };
             // A report that is lost is followed by another.
             _ = site.ask(Query::Changeover(Some(progress))).await;
-            if status.candidate_ready {
+            if ready {
                 _ = site.give_sample_if_wanted().await;
             }
         }

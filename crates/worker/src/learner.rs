@@ -65,6 +65,10 @@ impl Learner for WorkerLearner {
         self.pool.cluster_capacity()
     }
 
+    fn require_installed(&self) -> Result<(), Error> {
+        self.pool.require_installed()
+    }
+
     fn is_crowded_out(&self) -> bool {
         self.pool.is_crowded_out()
     }

@@ -145,6 +145,11 @@ impl Pool {
         has_cluster.then_some(capacity.unwrap_or(0).max(1))
     }
 
+    /// See [`Learner::require_installed`](tamsin_learn::Learner::require_installed).
+    pub fn require_installed(&self) -> Result<(), Error> {
+        self.launch().map(drop)
+    }
+
     /// See [`Learner::is_crowded_out`](tamsin_learn::Learner::is_crowded_out).
     pub fn is_crowded_out(&self) -> bool {
         let cluster = lock(&self.cluster);

@@ -106,6 +106,10 @@ impl Learner for Blended {
         self.members.keep_places(kept);
     }
 
+    fn require_installed(&self) -> Result<(), Error> {
+        self.members.require_installed()
+    }
+
     fn is_crowded_out(&self) -> bool {
         self.members.is_crowded_out()
     }

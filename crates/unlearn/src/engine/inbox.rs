@@ -129,6 +129,10 @@ impl Inbox {
     pub fn plan(&self) -> Option<TrainingPlan> {
         self.shared.lock().snapshot.plan.clone()
     }
+
+    pub fn candidate_plan(&self) -> Option<TrainingPlan> {
+        self.shared.lock().snapshot.candidate.clone()
+    }
 }
 
 impl Intake for &Inbox {

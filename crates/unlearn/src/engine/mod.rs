@@ -235,6 +235,11 @@ impl Engine {
         answered.recv().unwrap_or_default()
     }
 
+    /// What it trains as a candidate, if anything.
+    pub fn candidate_plan(&self) -> Option<TrainingPlan> {
+        self.inbox.candidate_plan()
+    }
+
     /// The candidate's learner, and a contribution to it that owes nothing to anyone whom
     /// [`Self::erase`] has been given. Nothing while some of it is still to be trained. Waits a
     /// moment for the answer.

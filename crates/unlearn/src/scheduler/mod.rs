@@ -60,6 +60,7 @@ pub(crate) struct Snapshot {
     pub status: Status,
     /// The training plan of the lineage that contributes.
     pub plan: Option<TrainingPlan>,
+    pub candidate: Option<TrainingPlan>,
     /// The memory taken by superseded records that have yet to be subtracted.
     pub backlog_bytes: usize,
 }
@@ -257,7 +258,7 @@ impl Scheduler {
             idle: self.is_idle(),
             layout: Some(contributing.plan.layout),
             learner: Some(contributing.plan.learner.identity()),
-            candidate: lineages.candidate(),
+            candidate: lineages.candidate().map(|plan| plan.spec.name()),
             too_small_to_hide: lineages.contributing().iter().any(|it| it.shares_too_few()),
             candidate_ready: lineages.is_candidate_ready(),
             trouble: self.purger.trouble().or_else(|| lineages.trouble()),
@@ -273,6 +274,7 @@ impl Scheduler {
         Some(Snapshot {
             status,
             plan: Some(contributing.plan.clone()),
+            candidate: lineages.candidate().cloned(),
             backlog_bytes,
         })
     }

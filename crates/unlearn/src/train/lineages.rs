@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tamsin_learn::Learner;
-use tamsin_protocol::{Contribution, Digest, Keep};
+use tamsin_protocol::{Contribution, Keep};
 
 use super::lineage::{Admit, Lineage, LineageId};
 use super::trainer::Outlook;
@@ -227,11 +227,8 @@ impl Lineages {
         self.active.iter().find_map(Lineage::trouble).or(trimmed)
     }
 
-    pub fn candidate(&self) -> Option<Digest> {
-        self.plans
-            .candidate
-            .as_ref()
-            .map(|candidate| candidate.spec.name())
+    pub fn candidate(&self) -> Option<&TrainingPlan> {
+        self.plans.candidate.as_ref()
     }
 
     pub fn is_candidate_ready(&self) -> bool {
