@@ -368,7 +368,7 @@ def test_a_removed_hospital_attests_without_the_learner_that_the_others_switch_t
 
 
 def test_a_hospital_with_no_records_is_not_ready_for_a_learner_that_it_lacks(federation, tmp_path):
-    net = federation(2).start()
+    net = federation(2, "--approvals", "1").start()
     net.load("site-1", PATIENTS)
     learner = f"{sys.executable} -m tamsin.worker {puppet(tmp_path)}"
     tamsin("learner", "install", learner, net.folder / "site-1")

@@ -118,22 +118,24 @@ async fn an_audit_that_cannot_judge_all_passes_in_part_and_still_finds_a_tainted
 }
 
 #[tokio::test]
-async fn no_audit_exits_with_0_while_a_retired_checkpoint_is_kept() {
-    let audit_of_a_keeper = async {
-        let (cluster, mut stays) = federation(replaying()).await?;
-        let before = files(&cluster, "checkpoints");
-        // What a correction retires lists no erased patient, and nor would a forged label.
-        stays[0].rows[0].label = stays[0].rows[0].label.map(|label| !label);
-        load(cluster.site(1), &stays[..1]).await?;
-        cluster.settle().await?;
-        let (path, retired) = before.iter().rfind(|(path, _)| !path.exists()).unwrap();
-        let endless = "model propose site-1 --setting=epochs=4000000000";
-        cluster.decide(endless).await?;
-        fs::write(path, retired)?;
-        anyhow::Ok(audit(&cluster, &[]).await)
-    };
-    let (code, said) = audit_of_a_keeper.await.unwrap();
-    assert_ne!(code, 0, "the audit exits with 0: {said}");
+async fn no_audit_exits_with_0_while_a_retired_checkpoint_is_kept() -> Result<()> {
+    let (cluster, mut stays) = federation(replaying()).await?;
+    let mut retired = files(&cluster, "checkpoints");
+    // What a correction retires lists no erased patient, and nor would a forged label.
+    for row in &mut stays[0].rows {
+        row.label = row.label.map(|label| !label);
+    }
+    load(cluster.site(1), &stays[..1]).await?;
+    cluster.settle().await?;
+    retired.retain(|path, _| !path.exists());
+    let endless = "model propose site-1 --setting=epochs=4000000000";
+    cluster.decide(endless).await?;
+    // All of them, since a correction can leave a member's bits as they were.
+    for (path, bytes) in retired {
+        fs::write(path, bytes)?;
+    }
+    expect(&cluster, &[], 3, "Passed in part").await;
+    Ok(())
 }
 
 #[tokio::test]
