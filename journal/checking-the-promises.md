@@ -42,6 +42,9 @@ Where a run has few faults, they were chosen with `--faults`. A number in bracke
 | 2434bf3 | 51316 | 1 | 8 | 76,796 | 1,029 | 8 (11), 11 (2), 17 (732), 18 (1,054), 33 (96), 39 (2), 42 (1) |
 | a1ee378 | 51317 | 1 | 5 | 37,014 | 456 | 33 (87) |
 | a1ee378 | 51318 | 3 | 4 | 39,163 | 587 | 33 (58) |
+| c79a756 | 61401 | 3 | 47 | 323,491 | 4,328 | 7 (7); 16 (40) and 17 (40), by [a mistake of the check](#two-mistakes-of-the-check) |
+| c79a756, `mlp` | 61402 | 3 | 47 | 287,380 | 4,060 | 3 (2), 7 (3) |
+| c79a756, `mlp-alone` | 61403 | 1 | 36 | 229,804 | 3,294 | 5 (3), 6 (2), 8 (2), 9 (11), 11 (1), 18 (2,753); 26 (4), by a mistake of the check |
 
 \* The checker's own mistake. It gave the twin a newcomer too, whose noise comes from another key. The newcomer is now audited and then removed.
 
@@ -54,12 +57,23 @@ Up to ebf38e4, most violations were those of bugs that were known and not yet fi
 | fault | promises | what happens | state |
 |---|---|---|---|
 | `hub-backup-from-lost-ledger` | 3, 21, 52 | A hub's backup from before a recovery had the longest archive, so it replaced the sound ledger. The first run met this by chance. | Fixed in bb55bee, and not seen in two runs since. |
-| `roll-back-past-request` | 1, 7, 9, 11, 17, 18, 37, 39, 42 | The hubs are rolled back in place while the only site that saw a request is down. The others serve the fenced patient, store her records again, and do not know that site's drafts. | [Open](rollback_in_place_serves_fenced_patient.md). Since 2434bf3 the request gets 503, not 404. |
+| `roll-back-past-request` | 1, 3, 5 to 9, 11, 17, 18, 37, 39, 42 | The hubs are rolled back in place while the only site that saw a request is down. The others serve the fenced patient, store her records again, and do not know that site's drafts. | [Open](rollback_in_place_serves_fenced_patient.md). Since 2434bf3 the request gets 503, not 404. |
 | `lose-ledger-and-site` | 33 | The site serves with `records_missing` false. | [Since fixed for an empty disk](records_lost_with_the_ledger_are_not_missed.md). |
 | the same | 8 | The new certificate of a patient whom only that site held says `not_found`, while her status says `erased`. If the erasure was complete only a moment before the loss, the status says `not_found` too. | [Fixed](not_found_after_holder_lost_its_disk.md) in a1ee378, and not seen in two short runs of it. |
 | `leave-site-out` | 7 | A linked erasure is fenced while a holder is left out. Its status keeps that `fenced_at`, and its certificate has the time of the holder's return. | Seen at 2b34834, and [fixed](certificate_has_another_fence_time.md) in 9d39b53. |
 
 So a run with every fault is expected to exit with 1 until these are fixed. The faults stay in it, and the judge does not excuse them.
+
+## Two mistakes of the check
+
+In the runs of c79a756, every violation but these began in `roll-back-past-request`.
+
+**Equal patients.** Every patient of a FHIR story had the same one reading. One was erased, and a second later another fell into the same shard, so `ridge` rightly made the same checkpoint again. The judge took it for the first.
+The record shows the clean checkpoint in between, and the old name only after the next import. Each such patient now has a reading of their own.
+
+**Patients whom the twin lacked.** The FHIR story erases its two patients, so the twin is not given them. Once both requests became drafts, and the site kept two patients more than its twin. All of them are now erased before the end.
+
+The judge is unchanged.
 
 ## What it still cannot see
 

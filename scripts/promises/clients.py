@@ -36,6 +36,7 @@ class Clients(Federation):
         self.charts = {site: {} for site in [*SITES, NEWCOMER]}  # patient -> revision
         self.loading = {site: threading.Lock() for site in self.charts}
         self.office, self.is_open, self.under_way = threading.Condition(), True, 0
+        self.imported = []
         self.stock, self.asked, self.cases, self.leader = [], [], itertools.count(), HUBS[0]
         self.stories = [name.removeprefix("story_") for name in dir(self) if name.startswith("story_")]
         self.traced, self.untraced = {}, {site: [] for site in self.charts}
@@ -225,6 +226,7 @@ class Clients(Federation):
         a, b = self.invent(site) + self.invent(elsewhere if shape == "no-uri" else site)
         self.learn_ids(rng, [a, b])
         self.asked += [a, b]
+        self.imported += [a, b]
         for holder, patients in fhir.exports(shape, a, b).items():
             with self.at_work(), fhir.written(self.out, patients) as files:
                 t0, done = now(), tamsin("load", self.dir / holder, *files, "--fhir-id-system", holder)

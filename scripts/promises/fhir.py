@@ -41,11 +41,13 @@ def written(parent, patients):
     for id in (patient["id"] for patient in patients):
         subject, stay = {"reference": f"Patient/{id}"}, f"stay-{id[3:]}"
         labels += f"{id},{stay},\n"
+        # Two patients with equal records would give `ridge` equal checkpoints, and the judge would take one for the other.
+        rate = 50 + int(id[3:]) % 9000 / 100
         resources += [
             {"resourceType": "Encounter", "id": stay, "subject": subject, "period": {"start": "2026-03-01T00:00:00Z"}},
             {"resourceType": "Observation", "id": f"of-{stay}", "status": "final", "subject": subject, "encounter": {"reference": f"Encounter/{stay}"},
              "effectiveDateTime": "2026-03-01T00:30:00Z", "code": {"coding": [{"system": "http://loinc.org", "code": "8867-4"}]},
-             "valueQuantity": {"value": 80, "system": "http://unitsofmeasure.org", "code": "/min"}}]
+             "valueQuantity": {"value": rate, "system": "http://unitsofmeasure.org", "code": "/min"}}]
     with tempfile.TemporaryDirectory(dir=parent) as folder:
         for kind in ("Patient", "Encounter", "Observation"):
             Path(folder, f"{kind}.ndjson").write_text("".join(json.dumps(each) + "\n" for each in resources if each["resourceType"] == kind))

@@ -1,0 +1,32 @@
+# What the fixes after 9c4fe45 cost
+
+Each bug's page has its own cost in availability and formats. This page has what they cost together in time, and the runs at the brief's size.
+
+## A storm, and one erasure
+
+`tamsin-lab bench --hubs 3 --scenarios single,storm` ran at 9c4fe45 and at 914a692 alternately, three times each, on an otherwise idle 32-core AMD EPYC VM.
+That is 40 hospitals and 12M records with the default learner. All three runs are shown, in milliseconds unless it says otherwise. No prediction was refused.
+
+| | 9c4fe45 | 914a692 |
+|---|---|---|
+| One erasure acknowledged, median | 8.0, 7.0, 6.8 | 10.1, 8.4, 9.2 |
+| One erasure complete, p99 | 67, 64, 66 | 66, 58, 68 |
+| A storm of 5,000 acknowledged | 198, 150, 142 | **462, 405, 365** |
+| The storm complete, p99 | 682, 599, 561 | **874, 767, 644** |
+| Predictions during it, p99 | 12, 10, 13 | 14, 15, 13 |
+| Loading, in seconds | 8.8, 7.6, 7.2 | 9.0, 8.3, 7.9 |
+| A hub's peak memory, in MB | 297, 323, 331 | 370, 367, 353 |
+
+A storm takes about a quarter longer, and its acknowledgement over twice as long. We did not profile it. The likely cause is that a request now waits until a second hospital has saved a copy.
+Slow members were not timed, and nor were the few fixes after 914a692.
+
+## Chaos at the brief's size
+
+`tamsin-lab chaos --hubs 3 --duration 3m --seed 770105`. There are four more kinds of fault than at 9c4fe45, so the seed deals them in another order.
+
+| commit | machine | result |
+|---|---|---|
+| 9d39b53 | 32 cores, with a load average of 60 to 340 from other work | **Failed `recovers`** after 28 faults, 5.5M requests and 105,676 erasures. No other promise was broken, and the twin was not reached. |
+
+Six losses of the ledger were recovered from. The seventh recovery took about 330 s, where 300 are allowed. The leader stayed in office throughout, which it did not at 9c4fe45.
+But each of the 40 members gives back its whole copy of the history, 30 MB by then, so a recovery takes time in proportion to the hospitals times the requests.
