@@ -20,6 +20,7 @@ With real processes, on one hub and on three:
 
 The changes to `tamsin join` were only read. One doubt is left: a `join` that is killed between writing its folder and deleting `pending.key` can be run again after that site has held patients.
 If the ledger was lost meanwhile and the application is refused, the hub takes the site's roster for empty until the site shows its head.
+`recovery::a_repeated_join_does_not_have_a_holder_taken_for_empty` in `crates/protocol/tests/leader` has since shown the hub's part in that, and is expected to fail.
 
 ## The tests that changed
 

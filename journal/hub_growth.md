@@ -10,6 +10,7 @@ checksums. Snapshots are written and read page by page. Old versions, proofs and
 pages stay in memory. If it loses one, the hub exits and rebuilds them at its next start.
 
 **Test.** `growth::old_entries_take_hardly_any_memory_and_their_versions_and_proofs_are_still_to_be_had`, which measures its own process.
+The index of versions still grows, and `shelved_versions_leave_no_index_in_memory` in `crates/protocol/src/state/versions.rs` is expected to fail until it does not.
 
 **Cost.** The file takes as much disk as the lists took memory, and `du` does not see it. The snapshot's format changes. Looking up an old
 contribution by its name reads that hospital's history from the file. Memory is not quite level: by count, about ten bytes stay for each version and

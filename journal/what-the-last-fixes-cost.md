@@ -30,3 +30,4 @@ Slow members were not timed, and nor were the few fixes after 914a692.
 
 Six losses of the ledger were recovered from. The seventh recovery took about 330 s, where 300 are allowed. The leader stayed in office throughout, which it did not at 9c4fe45.
 But each of the 40 members gives back its whole copy of the history, 30 MB by then, so a recovery takes time in proportion to the hospitals times the requests.
+`recovery::a_member_does_not_give_back_a_history_that_the_ledger_has_again` in `crates/protocol/tests/leader` counts those copies, and is expected to fail.

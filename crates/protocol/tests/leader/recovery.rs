@@ -407,3 +407,149 @@ fn a_member_that_kept_a_lost_head_cannot_open_an_erasure_again() {
         "a member that never held the patient opened its erasure again"
     );
 }
+
+/// A known issue: see `journal/member_reopens_every_erasure.md`.
+#[test]
+#[should_panic(expected = "the certificate lacks a holder")]
+fn a_holder_whose_records_turn_up_without_its_recovery_log_is_certified() {
+    // The holder's disk was empty when it vouched.
+    let (mut script, memory) = recovered_without_the_holder();
+    script.hello(HOLDER, 0, None);
+    vouch(&mut script, HOLDER, &[]);
+    script.erase();
+    assert_eq!(script.stage(), Stage::Complete);
+
+    let records_alone = Hello {
+        head: None,
+        configuration: None,
+        recovering: false,
+        has_unnoted_records: true,
+        ..memory
+    };
+    script.show(records_alone);
+    assert!(script.restore(HOLDER, PATIENT).is_some());
+    vouch(&mut script, HOLDER, &[]);
+    script.attest(HOLDER);
+    script.pass(2 * LEASE_MS, &[HOLDER, BYSTANDER]);
+    assert_eq!(script.stage(), Stage::Complete);
+    let mut attestations = script.hub.state().erasures().attestations(PATIENT);
+    assert!(
+        attestations.any(|(site, _)| site == SiteId(HOLDER)),
+        "the certificate lacks a holder"
+    );
+}
+
+/// A known issue: see `journal/attack-on-hubs-in-doubt.md`.
+#[test]
+#[should_panic(expected = "a repeated join completed an erasure without its holder")]
+fn a_repeated_join_does_not_have_a_holder_taken_for_empty() {
+    const NEWCOMER: u16 = 3;
+    let (ticket, key) = (Ticket(key(103)), key(NEWCOMER).verifying_key());
+    let join = |script: &mut Script| {
+        let application = ticket.application("test", &key, None);
+        script.hub.connect(NEWCOMER.into(), key);
+        script.say(NEWCOMER, ToHub::Apply(application));
+    };
+    let mut lost = Script::founded(2);
+    lost.decide(1, ticket.invitation(None, Succession::New, [0; 32]));
+    join(&mut lost);
+    let backup = lost.entries.clone();
+    lost.hello(NEWCOMER, 0, None);
+    assert_eq!(lost.enrol(NEWCOMER, PATIENT), Some(Reply::Done));
+    lost.decide(1, removal(NEWCOMER));
+
+    let mut script = Script::started(2, &backup, false);
+    (1..=2).for_each(|site| script.show(lost.memory(site)));
+    script.pass(LEASE_MS + 500, &[]);
+    (1..=2).for_each(|site| vouch(&mut script, site, &[]));
+    (1..=2).for_each(|site| script.hello(site, 0, None));
+    script.erase();
+    script.pass(2 * LEASE_MS, &[1, 2]);
+    let status = script.hub.state().status(PATIENT).unwrap();
+    assert_eq!(status.waiting_for, [SiteId(NEWCOMER)]);
+
+    join(&mut script);
+    assert!(
+        script.stage() < Stage::Complete,
+        "a repeated join completed an erasure without its holder"
+    );
+}
+
+/// Runs a real site that remembers `lost` until it has vouched. Returns how many copies it sent.
+fn copies_given_back(script: &mut Script, lost: &Script, number: u16) -> usize {
+    let hello = lost.memory(number);
+    let settings = site::Settings {
+        incarnation: hello.incarnation,
+        origin: "test".into(),
+        founding: lost.hub.state().governance().replay(&[]).unwrap(),
+        signer: Box::new(key(number)),
+        identity: Box::new(key(number)),
+        secret: [0; 32],
+        lease_ms: LEASE_MS,
+    };
+    let memory = site::Memory {
+        head: hello.head,
+        configuration: hello.configuration,
+        bookmark: lost.bookmarks.get(&number).copied(),
+        ..site::Memory::default()
+    };
+    let mut site = site::Site::new(settings, memory);
+    site.recover(Vec::new());
+    site.take_outputs();
+    script.hub.disconnect(number.into());
+    (script.hub).connect(number.into(), key(number).verifying_key());
+    script.said.clear();
+    site.greeted();
+
+    let mut given = 0;
+    while site.is_recovering() {
+        let outputs = site.take_outputs();
+        assert!(!outputs.is_empty(), "stuck: {:?}", site.trouble());
+        for output in outputs {
+            match output {
+                site::Output::Send(message) => {
+                    if let ToHub::Call(_, Call::RestoreCopies(copies)) = &message {
+                        given += copies.len();
+                    }
+                    script.say(number, message);
+                }
+                site::Output::Recall => {
+                    site.recalled(site::Recalled::Receipts(lost.readable(number)));
+                }
+                site::Output::RecallCopies(turn, _) => {
+                    let mut copies = lost.copies(number);
+                    copies.retain(|copy| RECEIPT_KEY.unseal(copy).unwrap().turn() == turn);
+                    site.recalled(site::Recalled::Copies(copies, None));
+                }
+                _ => {}
+            }
+        }
+        for (_, message) in script.said.extract_if(.., |(to, _)| *to == number) {
+            site.receive(script.now, message, &Empty);
+        }
+    }
+    given
+}
+
+/// A known issue: see `journal/what-the-last-fixes-cost.md`.
+#[test]
+#[should_panic(expected = "copies that the ledger had back already")]
+fn a_member_does_not_give_back_a_history_that_the_ledger_has_again() {
+    let mut lost = Script::founded(3);
+    let erased = Vec::from_iter((1..=100).map(|number| Pseudonym([number; 16])));
+    lost.call(3, Call::erase(erased.clone()));
+    lost.pass(1_000, &[1, 2, 3]);
+
+    let mut script = Script::started(3, &[], true);
+    (1..=3).for_each(|site| script.show(lost.memory(site)));
+    script.pass(LEASE_MS + 500, &[]);
+    let first = copies_given_back(&mut script, &lost, 1);
+    let is_back = |&id: &Pseudonym| script.hub.state().status(id).is_some();
+    assert!(erased.iter().all(is_back) && first >= erased.len());
+    assert_eq!(lost.receipts(1), lost.receipts(2));
+    let second = copies_given_back(&mut script, &lost, 2);
+    assert!(
+        second < first / 2,
+        "a member sent {second} copies that the ledger had back already"
+    );
+}
