@@ -69,11 +69,12 @@ So a run with every fault is expected to exit with 1 until these are fixed. The 
 In the runs of c79a756, every violation but these began in `roll-back-past-request`.
 
 **Equal patients.** Every patient of a FHIR story had the same one reading. One was erased, and a second later another fell into the same shard, so `ridge` rightly made the same checkpoint again. The judge took it for the first.
-The record shows the clean checkpoint in between, and the old name only after the next import. Each such patient now has a reading of their own.
+The record shows the clean checkpoint in between, and the old name only after the next import. Each such patient now has readings of their own.
 
-**Patients whom the twin lacked.** The FHIR story erases its two patients, so the twin is not given them. Once both requests became drafts, and the site kept two patients more than its twin. All of them are now erased before the end.
+**Patients whom the twin lacked.** The FHIR story erases its two patients, so the twin is not given them. Once both requests became drafts, and the site kept two patients more than its twin. Those whose requests got no 202 are now erased before the end.
 
-The judge is unchanged.
+The judge is unchanged. A second reader confirmed both causes from the records. That reader also found that the first new readings were too close to survive rounding,
+and that erasing every such patient again could hide a lost request. Both are corrected.
 
 ## What it still cannot see
 

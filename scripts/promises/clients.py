@@ -226,14 +226,15 @@ class Clients(Federation):
         a, b = self.invent(site) + self.invent(elsewhere if shape == "no-uri" else site)
         self.learn_ids(rng, [a, b])
         self.asked += [a, b]
-        self.imported += [a, b]
         for holder, patients in fhir.exports(shape, a, b).items():
             with self.at_work(), fhir.written(self.out, patients) as files:
                 t0, done = now(), tamsin("load", self.dir / holder, *files, "--fhir-id-system", holder)
             self.note("import", t0=t0, site=holder, shape=shape, exit=done.returncode, said=(done.stdout + done.stderr)[-300:] * (done.returncode != 0),
                       patients=[f"{holder}|{each['id']}" for each in patients], same_person=[a, b] if fhir.SHAPES[shape] else [])
         for patient in rng.sample([a, b], 2):
-            self.erase(rng, who, [patient]), self.look_up(rng, [a, b])
+            if self.erase(rng, who, [patient])["status"] != 202:
+                self.imported.append(patient)
+            self.look_up(rng, [a, b])
 
     def story_forbidden(self, rng, who):
         self.asked += (patients := self.take(rng))

@@ -1,4 +1,4 @@
-"""FHIR exports of two Patients, who are either one person or strangers who look related. Each has one stay of one reading."""
+"""FHIR exports of two Patients, who are either one person or strangers who look related. Each has one stay of one hour."""
 import json, tempfile
 from contextlib import contextmanager
 from pathlib import Path
@@ -42,12 +42,12 @@ def written(parent, patients):
         subject, stay = {"reference": f"Patient/{id}"}, f"stay-{id[3:]}"
         labels += f"{id},{stay},\n"
         # Two patients with equal records would give `ridge` equal checkpoints, and the judge would take one for the other.
-        rate = 50 + int(id[3:]) % 9000 / 100
+        readings = {"8867-4": 52 + 4 * (int(id[3:]) % 30), "9279-1": 10 + 3 * (int(id[3:]) // 30 % 10)}  # in steps that survive rounding
         resources += [
             {"resourceType": "Encounter", "id": stay, "subject": subject, "period": {"start": "2026-03-01T00:00:00Z"}},
-            {"resourceType": "Observation", "id": f"of-{stay}", "status": "final", "subject": subject, "encounter": {"reference": f"Encounter/{stay}"},
-             "effectiveDateTime": "2026-03-01T00:30:00Z", "code": {"coding": [{"system": "http://loinc.org", "code": "8867-4"}]},
-             "valueQuantity": {"value": rate, "system": "http://unitsofmeasure.org", "code": "/min"}}]
+            *({"resourceType": "Observation", "id": f"{code}-of-{stay}", "status": "final", "subject": subject, "encounter": {"reference": f"Encounter/{stay}"},
+             "effectiveDateTime": "2026-03-01T00:30:00Z", "code": {"coding": [{"system": "http://loinc.org", "code": code}]},
+             "valueQuantity": {"value": rate, "system": "http://unitsofmeasure.org", "code": "/min"}} for code, rate in readings.items())]
     with tempfile.TemporaryDirectory(dir=parent) as folder:
         for kind in ("Patient", "Encounter", "Observation"):
             Path(folder, f"{kind}.ndjson").write_text("".join(json.dumps(each) + "\n" for each in resources if each["resourceType"] == kind))

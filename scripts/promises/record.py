@@ -219,7 +219,7 @@ class Run(Scenes):
 
     def finish(self):
         """With all clients gone: asks every site about everyone, audits them, and trains the twin."""
-        for patient in self.imported:  # The twin lacks them all, and a story's request may have become a draft or got no reply.
+        for patient in self.imported:  # The twin lacks these, whose requests became drafts or got no reply.
             self.insist("erase", next(site for site in self.members if site not in LIMITED), "/v1/erasures", {"patient_ids": [patient], "reference": "imported"})
         until(lambda: self.backlog() == 0, 90)
         self.note("end", members=self.members)
