@@ -126,6 +126,7 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [A withdrawal is missed when both its keepers fail with the ledger](withdrawal_lost_with_both_keepers.md)
 - [The clock orders two histories of one epoch](clock_orders_two_histories.md)
 - [Records that are lost together with the ledger are not missed](records_lost_with_the_ledger_are_not_missed.md)
+- [After a lost ledger, a repeated late link is no longer a draft where it was repeated](repeated_late_link_loses_its_draft.md)
 - [A site without a mirror loses references and drafts with its disk](lone_disk_takes_the_trail.md)
 - [A storm cost eleven points, in silence](storm_loses_accuracy_silently.md)
 - [A model that has seen no sepsis is served without a warning](model_without_sepsis_is_served.md)

@@ -21,4 +21,9 @@ archive, the snapshot and the time of a restart still grow with every entry.
 minutes, grew by 300 kB in the first minute, by 1.7 MB at once in the eleventh, and by 56 kB a minute over the last six. That last rate is
 80 MB a day, or 47 bytes a load. Over the whole run it is 307 MB a day, and over the first two minutes 370, so a check that demands less than
 100 MB a day of a short run still fails. A hub that is nearly idle shows 98 MB a day over its first three minutes, and the heap in use grew
-far less than the resident memory, so much of this seems to be the allocator's. We have not run it for an hour, nor shown that it levels off.
+far less than the resident memory, so much of this seems to be the allocator's.
+
+A longer run, at 25 loads a second, grew by 5 MB in its first 33 minutes, and by some 50 MB a day at the end of them. Then the archive's first
+16 MB segment filled, and within three minutes the follower grew by 66 MB, as 16 MB in each of four of the allocator's arenas. That looks like a
+segment's read buffer that each arena keeps, which would bound it by the number of threads, but we have not confirmed that.
+We have not shown that memory levels off.

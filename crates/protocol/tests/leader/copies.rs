@@ -443,3 +443,23 @@ fn a_withdrawal_stands_while_one_keeper_is_left_out_and_the_other_has_lost_its_d
     script.erase();
     assert_eq!(script.status(ALIAS), None, "the stranger is erased");
 }
+
+#[test]
+#[should_panic(expected = "the site that repeated the link has no draft")]
+fn a_draft_outlives_the_ledger_at_every_site_that_sent_its_link() {
+    let mut lost = Script::founded(3);
+    lost.call(1, Call::erase([PATIENT]));
+    for site in [2, 3] {
+        lost.link_late(site, &[PATIENT, UNHELD]);
+    }
+    let drafts = |script: &Script, site| script.hub.state().waiting_links(SiteId(site)).len();
+    assert_eq!([1, 2, 3].map(|site| drafts(&lost, site)), [1; 3]);
+
+    let script = recovered(&lost, 3, &[1, 2, 3]);
+    assert_eq!([1, 2].map(|site| drafts(&script, site)), [1; 2]);
+    assert_eq!(
+        drafts(&script, 3),
+        1,
+        "the site that repeated the link has no draft"
+    );
+}
