@@ -45,6 +45,15 @@ Where a run has few faults, they were chosen with `--faults`. A number in bracke
 | c79a756 | 61401 | 3 | 47 | 323,491 | 4,328 | 7 (7); 16 (40) and 17 (40), by [a mistake of the check](#two-mistakes-of-the-check) |
 | c79a756, `mlp` | 61402 | 3 | 47 | 287,380 | 4,060 | 3 (2), 7 (3) |
 | c79a756, `mlp-alone` | 61403 | 1 | 36 | 229,804 | 3,294 | 5 (3), 6 (2), 8 (2), 9 (11), 11 (1), 18 (2,753); 26 (4), by a mistake of the check |
+| aabbf5c | 61501 | 3 | 47 | 379,223 | 4,470 | 17 (206) |
+| aabbf5c, `mlp` | 61502 | 3 | 47 | 319,822 | 3,794 | 17 (140), 39 (1) |
+| aabbf5c, `mlp-alone` | 61503 | 3 | 47 | 324,339 | 4,344 | 11 (6), 17 (1,334), 18 (1,281) |
+| aabbf5c | 61504 | 1 | 36 | 245,208 | 3,379 | none |
+| aabbf5c, `mlp` | 61505 | 1 | 36 | 222,392 | 3,312 | 17 (2,796), 18 (1,495) |
+| aabbf5c, `mlp-alone` | 61506 | 1 | 36 | 240,834 | 3,177 | 5 (1), 9 (4), 11 (1), 17 (3) |
+| aabbf5c | 61507 | 3 | 47 | 339,080 | 4,590 | none |
+| aabbf5c, `mlp` | 61508 | 3 | 47 | 287,487 | 4,048 | 17 (106) |
+| aabbf5c, `mlp-alone` | 61509 | 3 | 47 | 334,551 | 4,515 | none |
 
 \* The checker's own mistake. It gave the twin a newcomer too, whose noise comes from another key. The newcomer is now audited and then removed.
 
@@ -63,6 +72,14 @@ Up to ebf38e4, most violations were those of bugs that were known and not yet fi
 | `leave-site-out` | 7 | A linked erasure is fenced while a holder is left out. Its status keeps that `fenced_at`, and its certificate has the time of the holder's return. | Seen at 2b34834, and [fixed](certificate_has_another_fence_time.md) in 9d39b53. |
 
 So a run with every fault is expected to exit with 1 until these are fixed. The faults stay in it, and the judge does not excuse them.
+
+## After the last fixes
+
+The nine runs of aabbf5c are three new seeds for each learner. One violation is [a new bug with a draft](repeated_late_link_loses_its_draft.md). All the others began in `roll-back-past-request`,
+which strikes [the rollback in place that is still open](rollback_in_place_serves_fenced_patient.md). The three runs that kept every promise do not show that it is closed.
+
+Seed 61506 counts an erasure as complete too early. Its record shows otherwise: the patient's only holder had purged them, and a second site first stored them 2.5 s after the completion, while the rolled-back
+hub knew of no erasure. That load is the open bug, and promises 9 and 11 count it. The judge's `held` takes a later holder for an earlier one, and we have left it so.
 
 ## Two mistakes of the check
 
