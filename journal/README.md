@@ -127,6 +127,7 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [The clock orders two histories of one epoch](clock_orders_two_histories.md)
 - [Records that are lost together with the ledger are not missed](records_lost_with_the_ledger_are_not_missed.md)
 - [After a lost ledger, a repeated late link is no longer a draft where it was repeated](repeated_late_link_loses_its_draft.md)
+- [At the end of a recovery, a linked identifier waits for its erasure](linked_id_waits_at_a_recoverys_end.md)
 - [A site without a mirror loses references and drafts with its disk](lone_disk_takes_the_trail.md)
 - [A storm cost eleven points, in silence](storm_loses_accuracy_silently.md)
 - [A model that has seen no sepsis is served without a warning](model_without_sepsis_is_served.md)

@@ -26,4 +26,4 @@ far less than the resident memory, so much of this seems to be the allocator's.
 A longer run, at 25 loads a second, grew by 5 MB in its first 33 minutes, and by some 50 MB a day at the end of them. Then the archive's first
 16 MB segment filled, and within three minutes the follower grew by 66 MB, as 16 MB in each of four of the allocator's arenas. That looks like a
 segment's read buffer that each arena keeps, which would bound it by the number of threads, but we have not confirmed that.
-We have not shown that memory levels off.
+Over the last 23 minutes of that hour it grew by 3.4 MB more, and by 75 MB in all, so the check of 100 MB a day fails over an hour too. We have not shown that memory levels off.
