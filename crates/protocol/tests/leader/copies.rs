@@ -463,3 +463,17 @@ fn a_draft_outlives_the_ledger_at_every_site_that_sent_its_link() {
         "the site that repeated the link has no draft"
     );
 }
+
+#[test]
+#[should_panic(expected = "the request does not cover the alias")]
+fn a_request_covers_a_confirmed_link_while_two_members_are_away() {
+    let mut lost = Script::founded(4);
+    lost.call(1, add(&[&PERSON]));
+    let mut script = with_two_away(&lost);
+    script.erase();
+    assert_eq!(script.stage(), Stage::Accepted);
+    assert!(
+        script.status(ALIAS).is_some(),
+        "the request does not cover the alias"
+    );
+}
