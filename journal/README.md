@@ -139,9 +139,9 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [One large message on a narrow link can outlast a lease](large_message_outlasts_a_lease.md)
 - [A member that is slow to load lets the lease run out](slow_member_lets_the_lease_run_out.md)
 - [One hospital that cannot reach the leader stays cut off](lone_site_stays_cut_off.md)
-- [Notes that cannot be read keep a site from starting](unreadable_notes_stop_a_site.md)
+- [Notes that could not be read kept a site from starting](unreadable_notes_stop_a_site.md)
 - [A member that kept a lost head can open erasures again](lost_head_reopens_erasures.md)
-- [A storm keeps new records from being trained](storm_keeps_new_records_from_training.md)
+- [A storm kept new records from being trained](storm_keeps_new_records_from_training.md)
 - [`records_missing` stayed true after a full resend](records_missing_never_clears.md)
 - [A cancellation that got 503 gets 404 when it is sent again](repeated_cancellation_is_not_found.md)
 - [Which limits have no fix, and why?](limits-without-a-fix.md)

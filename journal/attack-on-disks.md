@@ -22,7 +22,7 @@ By reading alone, these held: outdated checkpoints that are claimed at a restart
 ## Found by reading, and not reproduced
 
 - A backup gives a newer mirror no hours of a stay that was sent whole since, because they may have been retracted. And if two or more of the backup's loads never reached the ledger, it can outrank a mirror
-  that began again from nothing. `records_missing` reports both. The guarantees promised more, and are corrected.
+  that began again from nothing. `records_missing` reports both. The guarantees promised more, and are corrected. The second has since been [fixed](old_backup_wipes_newer_mirror.md).
 - Any frame that is to be wiped can hold up all purges from a bad block, and not only an erased patient's. `give-up-unreadable` does not let a partial load through. The runbook now says both.
 - A disk that was detached from a running site passed unseen if an older `records/` lay beneath its mount point. That has since been [reproduced and fixed](detached_disk_escapes_purges.md).
 

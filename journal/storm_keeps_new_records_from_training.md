@@ -1,10 +1,13 @@
-# A storm keeps new records from being trained (open)
+# A storm kept new records from being trained
 
-**How it shows.** With `threads = 1` and members that are replayed, erasures keep arriving for one shard. New records of another shard are stored, but are not in its member until the erasures pause.
-More threads only need more shards in the storm. No erasure waits for this, and the base has threads of its own.
+**How it showed.** With `threads = 1` and members that are replayed, erasures kept arriving for one shard. New records of another shard were stored, but were not in its member until the erasures paused.
+Nor were new records in an earlier slice of the same shard.
 
-**Cause.** A replay for an erasure always comes before one for a load (`train/replay_queue.rs`).
+**Cause.** A replay for an erasure always came before one for a load, and began at the last clean checkpoint even if a load had outdated it (`train/replay_queue.rs`).
 
-**Why it is open.** Giving loads a share of the turns takes it from erasures, and so changes every forecast of [the 72 hours](../docs/slow-models.md). It was not tried, because those would all have to be measured again.
+**Fix.** While both wait, loads earn one slice for every 20 that are trained for erasures. A shard that waits only for loads takes that turn in the queue. A shard that is being replayed saves
+its turns up, until they pay for beginning at the outdated slice.
 
-**Test.** `tests::unblocked::a_storm_in_one_shard_leaves_another_a_turn_at_the_only_thread` in `crates/unlearn`, which is expected to fail.
+**Test.** `a_storm_in_one_shard_leaves_another_a_turn_at_the_only_thread` and `a_storm_in_a_shards_last_slice_leaves_its_first_a_turn` in `tests::unblocked` of `crates/unlearn`.
+
+**Cost.** While loads wait, erasures get about a tenth fewer slices at worst. [The forecasts](../docs/slow-models.md) have no loads and are unchanged, so that comes on top of them. No fence or purge waits for it.

@@ -5,7 +5,6 @@
 //! frame. Damage costs only the frames hit, and a hub then sends those again.
 
 use std::collections::HashSet;
-use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -14,6 +13,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tamsin_protocol::site::Recalled;
 use tamsin_protocol::{Bookmark, CopyName, Page, RESTORED_MAX, Turn};
+
+use crate::paired_file::PairedFile;
 
 /// The first byte of every frame's body.
 const FORMAT: u8 = 1;
@@ -31,7 +32,7 @@ struct Frame {
 }
 
 pub(crate) struct CopyLog {
-    file: File,
+    file: PairedFile,
     end: u64,
     /// The names of all the copies, while a history is sent again from its start. After a recovery
     /// most of it is here already.
@@ -41,13 +42,11 @@ pub(crate) struct CopyLog {
 impl CopyLog {
     /// Also returns how far the copies go without a gap. The caller syncs the folder.
     pub(crate) fn open(dir: &Path) -> io::Result<(Self, Option<Bookmark>)> {
-        let mut options = File::options();
-        options.read(true).write(true).create(true);
-        let file = options.open(dir.join("copies"))?;
+        let file = PairedFile::open(&dir.join("copies"))?;
         // What an earlier run wrote and did not sync is about to be relied on.
-        file.sync_all()?;
+        file.sync_data()?;
         let log = Self {
-            end: file.metadata()?.len().next_multiple_of(ALIGNMENT_BYTES),
+            end: file.length()?.next_multiple_of(ALIGNMENT_BYTES),
             file,
             names: None,
         };
@@ -204,7 +203,7 @@ mod tests {
         log.keep(page(2, 7)).unwrap();
         assert_eq!(CopyLog::open(dir.path()).unwrap().1, bookmark(7));
 
-        log.file.set_len(log.end - ALIGNMENT_BYTES).unwrap();
+        log.file.own.set_len(log.end - ALIGNMENT_BYTES).unwrap();
         assert_eq!(CopyLog::open(dir.path()).unwrap().1, bookmark(2));
     }
 

@@ -18,6 +18,7 @@ mod input;
 mod layout;
 mod links;
 mod log_writer;
+mod paired_file;
 mod persons;
 mod proofs;
 mod proposals;

@@ -3,13 +3,13 @@
 //!
 //! The head exposes a ledger that was rolled back; the rest is what such a ledger is recovered
 //! from. The files are arrays of fixed-size, checksummed records, so damage costs only the record
-//! hit.
+//! hit. Each is a [`PairedFile`], so a block that cannot be read costs nothing.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use rustix::fs::{FallocateFlags, fallocate};
 use serde::de::DeserializeOwned;
@@ -21,6 +21,7 @@ use tamsin_protocol::{Pseudonym, Receipt, SignedConfiguration, SignedHead, encod
 
 use crate::copy_log::CopyLog;
 use crate::error::StartError;
+use crate::paired_file::{self, PairedFile};
 
 /// Under the site's data folder.
 const FOLDER: &str = "recovery-log";
@@ -87,9 +88,8 @@ impl Record {
 
 pub(crate) struct RecoveryLog {
     pub(crate) copies: CopyLog,
-    heads: File,
-    notes: File,
-    notes_path: PathBuf,
+    heads: PairedFile,
+    notes: PairedFile,
     /// How much of the file is durable.
     notes_end: u64,
     /// The records after that. A failed sync may drop them from the cache, so they are then written
@@ -110,25 +110,24 @@ impl RecoveryLog {
 
     fn open_in(dir: &Path) -> io::Result<(Self, Memory)> {
         fs::create_dir_all(dir)?;
-        let open = |path: &Path| {
-            File::options()
-                .read(true)
-                .write(true)
-                .create(true)
-                .truncate(false)
-                .open(path)
-        };
-        let (heads_path, notes_path) = (dir.join("heads"), dir.join("notes"));
-        let (heads, notes) = (open(&heads_path)?, open(&notes_path)?);
+        let heads = PairedFile::open(&dir.join("heads"))?;
+        let notes = PairedFile::open(&dir.join("notes"))?;
+        // Opening a file mends it and its spare.
+        for path in [CONFIGURATION, LOSSES].map(|name| dir.join(name)) {
+            if path.exists() {
+                PairedFile::open(&path)?;
+            }
+        }
         let (copies, bookmark) = CopyLog::open(dir)?;
         // What an earlier run wrote and did not sync is about to be relied on.
-        heads.sync_all()?;
-        notes.sync_all()?;
+        heads.sync_data()?;
+        notes.sync_data()?;
         dir.ancestors()
             .take(2)
             .try_for_each(|dir| File::open(dir)?.sync_all())?;
 
-        let slots: Vec<Option<Slot>> = fs::read(&heads_path)?
+        let slots: Vec<Option<Slot>> = heads
+            .read_all()?
             .chunks(SLOT_BYTES)
             .map(decode)
             .collect::<io::Result<_>>()?;
@@ -145,14 +144,13 @@ impl RecoveryLog {
         let head = whole.max_by_key(|slot| slot.sequence).map(|slot| slot.head);
         let recovery_log = Self {
             copies,
-            notes_end: notes.metadata()?.len().next_multiple_of(NOTE_BYTES as u64),
+            notes_end: notes.length()?.next_multiple_of(NOTE_BYTES as u64),
             unsynced: Vec::new(),
             written_bytes: 0,
             sequence: (0..slots.len()).filter_map(sequence_in).max().unwrap_or(0),
             durable_slot: u64::from(sequence_in(1) > sequence_in(0)),
             heads,
             notes,
-            notes_path,
         };
         let mut memory = Memory {
             head,
@@ -169,8 +167,8 @@ impl RecoveryLog {
     fn top_up_reserve(&self) {
         let heads_bytes = (LAZY_SLOT + 1) * SLOT_BYTES as u64;
         for (file, start, bytes) in [
-            (&self.heads, 0, heads_bytes),
-            (&self.notes, self.notes_end, RESERVE_BYTES),
+            (&self.heads.own, 0, heads_bytes),
+            (&self.notes.own, self.notes_end, RESERVE_BYTES),
         ] {
             // This fails on a disk that is full already, and on file systems that set no room
             // aside.
@@ -234,7 +232,7 @@ impl RecoveryLog {
     }
 
     fn notes(&self) -> io::Result<impl Iterator<Item = Note> + use<>> {
-        let mut bytes = fs::read(&self.notes_path)?;
+        let mut bytes = self.notes.read_all()?;
         bytes.resize(self.notes_end as usize, 0);
         bytes.extend(&self.unsynced);
         let records = bytes
@@ -247,7 +245,7 @@ impl RecoveryLog {
 
 /// What was last written under this name, if it is intact.
 fn read_whole<T: DeserializeOwned>(dir: &Path, name: &str) -> io::Result<Option<T>> {
-    match fs::read(dir.join(name)) {
+    match paired_file::read(&dir.join(name)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         record => decode(&record?),
     }
@@ -266,15 +264,8 @@ pub fn saved_governance(config: &SiteConfig) -> Option<Governance> {
 
 /// Durably replaces [`CONFIGURATION`] or [`LOSSES`].
 pub(crate) fn write_whole(data_dir: &Path, name: &str, value: &impl Serialize) -> io::Result<()> {
-    let path = data_dir.join(FOLDER).join(name);
-    let mut temporary = File::create(path.with_extension("new"))?;
-    temporary.write_all(&encode(
-        value,
-        encoded_bytes(&(FORMAT, value)) + CHECKSUM_BYTES,
-    ))?;
-    temporary.sync_all()?;
-    fs::rename(path.with_extension("new"), &path)?;
-    File::open(path.with_file_name(""))?.sync_all()
+    let record = encode(value, encoded_bytes(&(FORMAT, value)) + CHECKSUM_BYTES);
+    paired_file::write(&data_dir.join(FOLDER).join(name), &record)
 }
 
 fn encode(value: &impl Serialize, record_bytes: usize) -> Vec<u8> {
@@ -306,10 +297,11 @@ fn decode<T: DeserializeOwned>(record: &[u8]) -> io::Result<Option<T>> {
 mod tests {
     use std::os::unix::fs::MetadataExt;
 
-    use tamsin_protocol::{ErasureRequest, Pseudonym, ReceiptKey};
+    use tamsin_protocol::{ErasureRequest, Holding, Pseudonym, ReceiptKey};
     use tamsin_transparency::{Hash, Head};
 
     use super::*;
+    use crate::paired_file::tests::make_unreadable;
 
     fn head(size: u64) -> SignedHead {
         let signature = ed25519_dalek::Signature::from_bytes(&[7; 64]);
@@ -358,15 +350,40 @@ mod tests {
         assert_eq!(Vec::from_iter(reopened.notes().unwrap()), notes);
     }
 
-    /// A known issue: see `journal/unreadable_notes_stop_a_site.md`.
     #[test]
-    #[should_panic(expected = "the site can start")]
-    fn notes_that_cannot_be_read_do_not_keep_a_site_from_starting() {
+    fn a_file_that_cannot_be_read_keeps_no_site_from_starting_and_costs_it_no_memory() {
         let dir = tempfile::tempdir().unwrap();
         let (mut recovery_log, _) = RecoveryLog::open(dir.path()).unwrap();
-        // Reading its first bytes gives the error that a bad block does.
-        recovery_log.notes_path = "/proc/self/mem".into();
-        assert!(recovery_log.notes().is_ok(), "the site can start");
+        let patient = Pseudonym([9; 16]);
+        let losses = vec![(patient, Holding::default().seal(&[0; 32]))];
+        write_whole(dir.path(), LOSSES, &losses).unwrap();
+        let mut requests = Vec::new();
+        for (number, file) in (1..).zip(["notes", "heads", LOSSES, "copies", "notes"]) {
+            requests.push(request(number));
+            let notes = [Note::Enrolled(patient), request(number)];
+            recovery_log
+                .save(head(number.into()), &notes, true)
+                .unwrap();
+
+            make_unreadable(&dir.path().join(FOLDER).join(file));
+            let memory;
+            (recovery_log, memory) = RecoveryLog::open(dir.path()).expect("the site can start");
+            assert_eq!(memory.head, Some(head(number.into())));
+            assert!(memory.roster.contains(&patient) && memory.losses == losses);
+            let recalled = recovery_log.requests().unwrap().into_iter();
+            assert_eq!(Vec::from_iter(recalled.map(Note::Receipt)), requests);
+        }
+    }
+
+    #[test]
+    fn notes_that_become_unreadable_while_the_site_runs_are_all_recalled() {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut recovery_log, _) = RecoveryLog::open(dir.path()).unwrap();
+        recovery_log
+            .save(head(1), &[request(1); 100], true)
+            .unwrap();
+        recovery_log.notes.own = File::open("/proc/self/mem").unwrap();
+        assert_eq!(recovery_log.requests().unwrap().len(), 100);
     }
 
     #[test]
@@ -391,11 +408,11 @@ mod tests {
         for broken in [File::open("/dev/null"), File::create("/dev/null")] {
             let dir = tempfile::tempdir().unwrap();
             let (mut recovery_log, _) = RecoveryLog::open(dir.path()).unwrap();
-            let sound = std::mem::replace(&mut recovery_log.notes, broken.unwrap());
+            let sound = std::mem::replace(&mut recovery_log.notes.own, broken.unwrap());
             _ = recovery_log.save(head(1), &[request(1)], false);
             assert!(recovery_log.save(head(2), &[request(2)], true).is_err());
 
-            recovery_log.notes = sound;
+            recovery_log.notes.own = sound;
             recovery_log.save(head(3), &[], true).unwrap();
             assert_eq!(
                 requests_on_disk(dir.path()).unwrap(),
@@ -409,7 +426,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let open = || RecoveryLog::open(dir.path()).unwrap().0;
         // This file takes every write and fails every sync.
-        let null = || File::options().write(true).open("/dev/null").unwrap();
+        let null = || PairedFile::alone(File::options().write(true).open("/dev/null").unwrap());
         let logs = [
             (
                 "notes",
@@ -442,7 +459,7 @@ mod tests {
         recovery_log.save(head(1), &[request(1)], true).unwrap();
         recovery_log.save(head(2), &[request(2)], false).unwrap();
         assert_eq!(RecoveryLog::open(dir.path()).unwrap().1.head, Some(head(2)));
-        recovery_log.notes.set_len(NOTE_BYTES as u64).unwrap();
+        recovery_log.notes.own.set_len(NOTE_BYTES as u64).unwrap();
         assert_eq!(RecoveryLog::open(dir.path()).unwrap().1.head, Some(head(1)));
     }
 
@@ -451,7 +468,8 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let (mut recovery_log, _) = RecoveryLog::open(dir.path()).unwrap();
         let blocks = |recovery_log: &RecoveryLog| {
-            [&recovery_log.heads, &recovery_log.notes].map(|file| file.metadata().unwrap().blocks())
+            [&recovery_log.heads, &recovery_log.notes]
+                .map(|file| file.own.metadata().unwrap().blocks())
         };
         let set_aside = blocks(&recovery_log);
         recovery_log
@@ -467,9 +485,10 @@ mod tests {
         recovery_log
             .save(head(1), &[request(1), request(2), request(3)], true)
             .unwrap();
-        flip(&recovery_log.notes_path, 3);
+        flip(&dir.path().join(FOLDER).join("notes"), 3);
         recovery_log
             .notes
+            .own
             .set_len(3 * NOTE_BYTES as u64 - 5)
             .unwrap();
 

@@ -38,7 +38,7 @@ pub struct Summary {
 pub struct Frame {
     /// Whose they are.
     pub pseudonym: Pseudonym,
-    /// Of two frames of one patient, the later has the greater sequence number.
+    /// Of two frames of one patient in one folder, the later has the greater sequence number.
     pub sequence: u64,
     /// What the index keeps of them.
     pub summary: Summary,

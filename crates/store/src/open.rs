@@ -1,5 +1,6 @@
 //! Opening a store: scanning its folders, and deciding which frame of each patient counts.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -21,6 +22,9 @@ use crate::writer::Writer;
 
 /// How many joined frames are written at a time.
 const JOINED_AT_ONCE: usize = 1024;
+/// A process numbers its frames from the time of its start on. Numbers below this one, a day in
+/// 2001, come from a clock that was never set or from a release that counted from 1.
+const TIMED_SEQUENCE_MIN: u64 = 1_000_000_000_000_000;
 
 /// An intact frame that a scan found, perhaps in several folders.
 #[derive(Clone)]
@@ -31,10 +35,26 @@ struct FoundFrame {
 }
 
 impl FoundFrame {
-    /// Sequence numbers start again on emptied disks, so they order only frames of one folder.
+    /// Sequence numbers can go back on emptied disks, so they are proof only within one folder.
     fn supersedes(&self, other: &Self) -> bool {
         let has_other = |file: &PathBuf| other.files.iter().any(|it| it.parent() == file.parent());
         self.sequence > other.sequence && self.files.iter().any(has_other)
+    }
+
+    /// Orders frames of which neither supersedes the other. The holdings tell which is later unless
+    /// the ledger has lost loads, and the sequence numbers unless the clock was set back. If the two
+    /// disagree, the mirror's frame is the later, because backups are restored to the other folder.
+    fn recency(&self, other: &Self, mirror: Option<&Path>) -> Ordering {
+        let by_ledger = (self.entry.summary.holding).recency(&other.entry.summary.holding);
+        let time = |frame: &Self| frame.sequence.max(TIMED_SEQUENCE_MIN);
+        let by_clock = time(self).cmp(&time(other));
+        // Of two copies of one frame, keep the one that the most folders have.
+        let place = |frame: &Self| {
+            let is_in_mirror = frame.files.iter().any(|file| file.parent() == mirror);
+            (is_in_mirror, frame.sequence, frame.files.len())
+        };
+        let votes = by_ledger as i8 + by_clock as i8;
+        votes.cmp(&0).then(place(self).cmp(&place(other)))
     }
 }
 
@@ -70,12 +90,13 @@ impl Store {
         if !has_consent {
             scan.ensure_all_read(&folders)?;
         }
-        let (index, rivals) = scan.index(folders.paths.len());
+        let (index, rivals) = scan.index(&folders.paths);
+        let first_sequence = folders.disk.time_us().max(scan.last_sequence + 1);
         let store = Self {
             folders,
             index: RwLock::new(index),
             writer: Mutex::new(scan.writer),
-            next_sequence: AtomicU64::new(scan.last_sequence + 1),
+            next_sequence: AtomicU64::new(first_sequence),
             writer_has_work: AtomicBool::new(true),
             has_leftovers: AtomicBool::new(false),
             uses_consent: AtomicBool::new(has_consent),
@@ -161,24 +182,20 @@ impl Scan {
 
     /// Indexes each patient's newest frame, and lists the others for wiping. Also returns the
     /// rivals: those of the others that were the newest in a folder of their own.
-    fn index(&mut self, folders: usize) -> (Index, Vec<(Pseudonym, FoundFrame)>) {
+    fn index(&mut self, folders: &[PathBuf]) -> (Index, Vec<(Pseudonym, FoundFrame)>) {
         let (mut index, mut rivals) = (Index::default(), Vec::new());
         for (pseudonym, seen) in std::mem::take(&mut self.found) {
             let is_last = |frame: &&FoundFrame| !seen.iter().any(|other| other.supersedes(frame));
             let mut last = Vec::from_iter(seen.iter().filter(is_last));
-            // Of equally new frames, keep the one that the most folders have.
-            let order = |a: &FoundFrame, b: &FoundFrame| {
-                let by_ledger = a.entry.summary.holding.recency(&b.entry.summary.holding);
-                by_ledger.then((a.sequence, a.files.len()).cmp(&(b.sequence, b.files.len())))
-            };
-            let newest = last.iter().copied().max_by(|a, b| order(a, b));
+            let mirror = folders.get(1).map(PathBuf::as_path);
+            let newest = last.iter().copied().max_by(|a, b| a.recency(b, mirror));
             let newest = newest.expect("nothing supersedes the highest sequence number");
             last.retain(|frame| frame.entry.summary != newest.entry.summary);
             rivals.extend(last.into_iter().map(|frame| (pseudonym, frame.clone())));
 
             let extent = newest.entry.extent;
             index.insert(pseudonym, newest.entry);
-            let is_degraded = newest.files.len() < folders;
+            let is_degraded = newest.files.len() < folders.len();
             index.degraded.extend(is_degraded.then_some(pseudonym));
             let segment = self.writer.segments.entry(extent.segment).or_default();
             segment.live_bytes += u64::from(extent.length);

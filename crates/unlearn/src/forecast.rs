@@ -2,8 +2,9 @@
 //! on simulated time.
 //!
 //! Only completion is forecast, because neither the fence nor the purge waits for a replay.
-//! Hospitals are alike and slices are equally large. Loads are left out, since they hold an erasure
-//! up by one slice at most. `tests/forecast.rs` holds all this against the whole scheduler.
+//! Hospitals are alike and slices are equally large. Loads are left out, since they take at most
+//! a tenth of the slices from erasures. `tests/forecast.rs` holds all this against the whole
+//! scheduler.
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};

@@ -216,7 +216,7 @@ impl MemoryDisk {
     }
 
     /// Has the disk's unique numbers follow `last`, which keeps them apart from those of its other
-    /// copies.
+    /// copies. That sets its clock too.
     pub fn number_from(&self, last: u64) {
         self.0.lock().last_number = last;
     }
@@ -466,5 +466,10 @@ impl Disk for MemoryDisk {
         let mut state = self.0.lock();
         state.last_number += 1;
         state.last_number
+    }
+
+    /// A second passes with each unique number.
+    fn time_us(&self) -> u64 {
+        (1_800_000_000 + self.0.lock().last_number) * 1_000_000
     }
 }

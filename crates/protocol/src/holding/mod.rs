@@ -137,7 +137,7 @@ impl Holding {
     }
 
     /// Orders the holdings of two disks by how much of the ledger each has built on, which no
-    /// restore of a disk sets back.
+    /// restore of a site's disk sets back. A ledger that has lost loads can make it wrong.
     pub fn recency(&self, other: &Self) -> Ordering {
         let by_descent = self.supersedes(other).cmp(&other.supersedes(self));
         by_descent.then((self.since, self.revision).cmp(&(other.since, other.revision)))

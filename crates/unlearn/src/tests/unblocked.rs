@@ -138,9 +138,7 @@ fn loads_leave_slack() {
     );
 }
 
-/// A known issue: see `journal/storm_keeps_new_records_from_training.md`.
 #[test]
-#[should_panic(expected = "the newcomer is trained")]
 fn a_storm_in_one_shard_leaves_another_a_turn_at_the_only_thread() {
     let setup = Setup::replayed(2, 1).with(|settings| settings.threads = 1);
     let (storm, newcomer) = (setup.people_in(0, 0), setup.people_in(1, 0)[0]);
@@ -155,5 +153,22 @@ fn a_storm_in_one_shard_leaves_another_a_turn_at_the_only_thread() {
         }
     }
     let trained = site.scheduler.chain(1).last().map(|head| head.rows);
+    assert_eq!(trained, Some(rows(newcomer)), "the newcomer is trained");
+}
+
+#[test]
+fn a_storm_in_a_shards_last_slice_leaves_its_first_a_turn() {
+    let setup = Setup::replayed(1, 2).with(|settings| settings.threads = 1);
+    let (storm, newcomer) = (setup.people_in(0, 1), setup.people_in(0, 0)[0]);
+    let mut site = Stepped::holding(&setup, storm[..70].to_vec());
+    site.erase([storm[0]]);
+    site.load([newcomer], 0);
+    for &person in &storm[1..60] {
+        site.erase([person]);
+        for _ in 0..site.jobs.len() {
+            site.advance(0);
+        }
+    }
+    let trained = site.scheduler.chain(0).first().map(|head| head.rows);
     assert_eq!(trained, Some(rows(newcomer)), "the newcomer is trained");
 }

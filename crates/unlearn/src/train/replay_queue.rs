@@ -9,12 +9,18 @@
 //! Erasures that the run has yet to reach join it. One that it has passed waits for the next run,
 //! and this one goes on for the sake of those it carries, though its output is not kept. An erasure
 //! thus waits for two runs of its shard at most, however many others keep arriving.
+//!
+//! Erasures come before loads, but do not starve them: see [`ERASURE_SLICES_A_LOAD_SLICE`].
 
 use std::collections::BTreeSet;
 
 use tamsin_protocol::Layout;
 
 use crate::placement::Placement;
+
+/// While both wait, loads earn one slice for this many that are trained for erasures. They earn it
+/// once in the queue of shards and once within a shard, so erasures wait about a tenth longer at most.
+const ERASURE_SLICES_A_LOAD_SLICE: u32 = 20;
 
 /// Names a pending erasure: some patients of one shard, who are retrained together. Earlier
 /// erasures have smaller ids.
@@ -64,9 +70,34 @@ struct Shard {
     turn: u64,
     /// How many runs it has begun for erasures.
     replays: u32,
+    /// How many slices its runs for erasures have trained while they left an earlier load out.
+    slices_past_loads: u32,
 }
 
 impl Shard {
+    /// Erasures start from the last clean checkpoint even if loads have outdated it, until those
+    /// loads have earned the slices before it.
+    fn begin_run(&mut self, last: u32) -> Run {
+        let pending_ids = std::mem::take(&mut self.waiting);
+        let clean = self.kept.min(last);
+        let price = clean.saturating_sub(self.current) * ERASURE_SLICES_A_LOAD_SLICE;
+        let first = if pending_ids.is_empty() || self.slices_past_loads >= price {
+            self.slices_past_loads = 0;
+            self.current.min(clean)
+        } else {
+            self.slices_past_loads += last + 1 - clean;
+            clean
+        };
+        self.replays += u32::from(!pending_ids.is_empty());
+        Run {
+            slice: first,
+            busy: false,
+            pending_ids,
+            tainted: false,
+            outdated: first > self.current,
+        }
+    }
+
     fn oldest_erasure(&self) -> Option<PendingId> {
         self.run
             .as_ref()
@@ -100,6 +131,8 @@ pub(crate) struct ReplayQueue {
     shards: Vec<Shard>,
     queue: BTreeSet<(Rank, u32)>,
     turns: u64,
+    /// How many slices in a row were begun for erasures while another shard's load was ready.
+    slices_past_loads: u32,
 }
 
 impl ReplayQueue {
@@ -121,6 +154,7 @@ impl ReplayQueue {
             shards,
             queue,
             turns: 0,
+            slices_past_loads: 0,
         }
     }
 
@@ -158,32 +192,26 @@ impl ReplayQueue {
     }
 
     /// Begins the most pressing slice among the shards that are `ready`: for the oldest erasure, or
-    /// else, if `loads` may be trained, for the shard that has been out of date the longest.
+    /// else, if `loads` may be trained, for the shard that has been out of date the longest. That
+    /// shard also takes an erasure's turn when it has earned one.
     pub fn begin(&mut self, loads: bool, ready: impl Fn(u32) -> bool) -> Option<Placement> {
-        let mut allowed = self
-            .queue
-            .iter()
-            .take_while(|(rank, _)| loads || matches!(rank, Rank::Erasure(_)));
-        let &(_, number) = allowed.find(|&&(_, number)| ready(number))?;
+        let first_load = (Rank::LoadUnderWay(0), 0);
+        let if_ready = |&(_, number): &(Rank, u32)| ready(number).then_some(number);
+        let erasure = self.queue.range(..first_load).find_map(if_ready);
+        let load = self.queue.range(first_load..).find_map(if_ready);
+        let (number, slices_past_loads) = match (erasure, load) {
+            (Some(erasure), None) => (erasure, 0),
+            (Some(erasure), Some(_)) if self.slices_past_loads < ERASURE_SLICES_A_LOAD_SLICE => {
+                (erasure, self.slices_past_loads + 1)
+            }
+            (Some(_), Some(load)) => (load, 0),
+            (None, load) => (load.filter(|_| loads)?, 0),
+        };
+        self.slices_past_loads = slices_past_loads;
         let last = self.slices - 1;
         Some(self.update(number, |shard| {
-            let run = shard.run.get_or_insert_with(|| {
-                // Erasures start from the last clean checkpoint, even if loads have outdated it.
-                let first = if shard.waiting.is_empty() {
-                    shard.current
-                } else {
-                    shard.kept.min(last)
-                };
-                let pending_ids = std::mem::take(&mut shard.waiting);
-                shard.replays += u32::from(!pending_ids.is_empty());
-                Run {
-                    slice: first,
-                    busy: false,
-                    pending_ids,
-                    tainted: false,
-                    outdated: first > shard.current,
-                }
-            });
+            let run = shard.run.take().unwrap_or_else(|| shard.begin_run(last));
+            let run = shard.run.insert(run);
             run.busy = true;
             Placement {
                 shard: number,

@@ -39,7 +39,7 @@ pub(crate) struct Change {
 pub(crate) enum Urgency {
     /// Subtracting erased patients: brief, and the site cannot contribute until it is done.
     Subtraction,
-    /// Any work for an erasure.
+    /// Any work for an erasure, and the few turns that loads take from it.
     Erasure,
     /// Anything.
     Load,

@@ -38,6 +38,10 @@ enum Place {
 fn place(is_mirror: bool, path: &str) -> Place {
     let is_trail = |name: &str| matches!(name, "audit-trail.sqlite" | "audit-trail.sqlite-wal");
     let is_set_aside = |name: &str| name.starts_with("damaged-");
+    let is_recovery_log = |name: &str| {
+        let stem = name.strip_suffix(".spare").or(name.strip_suffix(".new"));
+        ["heads", "notes", "copies", "configuration", "losses"].contains(&stem.unwrap_or(name))
+    };
     match Vec::from_iter(path.split('/'))[..] {
         ["records" | "office"] => Place::Folder,
         ["lost+found"] => Place::LostAndFound,
@@ -54,10 +58,8 @@ fn place(is_mirror: bool, path: &str) -> Place {
         ["checkpoints", _] => Place::Checkpoint,
         ["contributed", _] => Place::Label,
         ["mirror-mount-point" | "webhook.json" | "webhook.new"]
-        | ["retired", "v1" | "v1-draft"]
-        | ["recovery-log", "heads" | "notes" | "copies"]
-        | ["recovery-log", "configuration" | "configuration.new"]
-        | ["recovery-log", "losses" | "losses.new"] => Place::Bookkeeping,
+        | ["retired", "v1" | "v1-draft"] => Place::Bookkeeping,
+        ["recovery-log", name] if is_recovery_log(name) => Place::Bookkeeping,
         ["audits", name] if name.ends_with(".json") => Place::Bookkeeping,
         _ => Place::Unknown,
     }

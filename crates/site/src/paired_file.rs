@@ -1,0 +1,236 @@
+//! A file with a spare copy beside it, so that a block which cannot be read costs nothing.
+//!
+//! Skipping such a block would have a site claim to remember less than it has confirmed.
+//!
+//! Invariant: a spare has all that was ever synced in its file. One that cannot be kept up, as on a
+//! full disk, is deleted, and the next start makes it again.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+/// A disk fails to read this much at a time.
+const BLOCK_BYTES: u64 = 4_096;
+const CHUNK_BYTES: usize = 1 << 20;
+/// The extensions of a spare, and of either copy while it is being replaced.
+const SPARE: &str = "spare";
+const UNFINISHED: &str = "new";
+
+pub(crate) struct PairedFile {
+    /// Where the two differ, this one counts.
+    pub(crate) own: File,
+    spare: Mutex<Option<File>>,
+    path: PathBuf,
+}
+
+impl PairedFile {
+    /// Makes the file if it is missing. Replaces a copy that has bad blocks, and a spare that differs.
+    pub(crate) fn open(path: &Path) -> io::Result<Self> {
+        let mut options = File::options();
+        options.read(true).write(true);
+        let spare_path = path.with_extension(SPARE);
+        let mut file = Self {
+            own: options.clone().create(true).open(path)?,
+            spare: Mutex::new(options.open(&spare_path).ok()),
+            path: path.into(),
+        };
+        if each_chunk(&file.own, |_, _| Ok(())).is_err() {
+            tracing::error!(
+                file = %path.display(),
+                "the disk cannot read part of a file; replace the disk"
+            );
+            if each_chunk(&file, |_, _| Ok(())).is_err() {
+                // Neither copy is touched, since the fault may pass.
+                return Ok(file);
+            }
+            file.own = replace(path, |new| file.copy_to(new))?;
+        }
+        if !file.is_spare_alike() {
+            match replace(&spare_path, |new| file.copy_to(new)) {
+                Ok(spare) => *file.spare() = Some(spare),
+                Err(error) => file.give_up_spare(&error)?,
+            }
+        }
+        Ok(file)
+    }
+
+    /// One that has no spare.
+    #[cfg(test)]
+    pub(crate) fn alone(own: File) -> Self {
+        let (spare, path) = Default::default();
+        Self { own, spare, path }
+    }
+
+    pub(crate) fn read_all(&self) -> io::Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        self.copy_to(&mut bytes)?;
+        Ok(bytes)
+    }
+
+    pub(crate) fn length(&self) -> io::Result<u64> {
+        Ok(self.own.metadata()?.len())
+    }
+
+    /// Makes the content durable, and the length.
+    pub(crate) fn sync_data(&self) -> io::Result<()> {
+        self.own.sync_data()?;
+        self.repeat_in_spare(File::sync_data)
+    }
+
+    fn copy_to(&self, out: &mut impl Write) -> io::Result<()> {
+        each_chunk(self, |_, chunk| out.write_all(chunk))
+    }
+
+    fn is_spare_alike(&self) -> bool {
+        let Some(spare) = &*self.spare() else {
+            return false;
+        };
+        let compare = |offset, chunk: &[u8]| {
+            let mut copy = vec![0; chunk.len()];
+            spare.read_exact_at(&mut copy, offset)?;
+            let is_alike = copy == chunk;
+            is_alike.then_some(()).ok_or(ErrorKind::InvalidData.into())
+        };
+        spare.metadata().map(|spare| spare.len()).ok() == self.length().ok()
+            && each_chunk(&self.own, compare).is_ok()
+    }
+
+    fn repeat_in_spare(&self, call: impl FnOnce(&File) -> io::Result<()>) -> io::Result<()> {
+        let outcome = self.spare().as_ref().map_or(Ok(()), call);
+        outcome.or_else(|error| self.give_up_spare(&error))
+    }
+
+    fn give_up_spare(&self, cause: &io::Error) -> io::Result<()> {
+        remove_spare(&self.path, cause)?;
+        *self.spare() = None;
+        Ok(())
+    }
+
+    fn spare(&self) -> MutexGuard<'_, Option<File>> {
+        self.spare.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl FileExt for PairedFile {
+    fn read_at(&self, bytes: &mut [u8], offset: u64) -> io::Result<usize> {
+        self.own.read_at(bytes, offset).or_else(|_| {
+            let length = bytes
+                .len()
+                .min((BLOCK_BYTES - offset % BLOCK_BYTES) as usize);
+            let block = &mut bytes[..length];
+            let outcome = self.own.read_at(block, offset);
+            outcome.or_else(|error| self.spare().as_ref().ok_or(error)?.read_at(block, offset))
+        })
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<usize> {
+        self.own.write_all_at(bytes, offset)?;
+        self.repeat_in_spare(|spare| spare.write_all_at(bytes, offset))?;
+        Ok(bytes.len())
+    }
+}
+
+/// Reads a file that [`write`] wrote, and changes nothing.
+pub(crate) fn read(path: &Path) -> io::Result<Vec<u8>> {
+    fs::read(path).or_else(|error| match error.kind() {
+        ErrorKind::NotFound => Err(error),
+        _ => fs::read(path.with_extension(SPARE)).map_err(|_| error),
+    })
+}
+
+/// Durably replaces a file and its spare.
+pub(crate) fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let write_to = |path: &Path| replace(path, |new| new.write_all(bytes)).map(drop);
+    // The spare comes first, so that a crash never leaves it behind the file.
+    write_to(&path.with_extension(SPARE)).or_else(|error| remove_spare(path, &error))?;
+    write_to(path).or_else(|error| {
+        // The spare may have taken the last of the disk's room.
+        remove_spare(path, &error)?;
+        write_to(path)
+    })
+}
+
+/// Durably, and all or nothing.
+fn replace(path: &Path, fill: impl FnOnce(&mut File) -> io::Result<()>) -> io::Result<File> {
+    let unfinished = path.with_extension(UNFINISHED);
+    let mut options = File::options();
+    options.read(true).write(true).create(true).truncate(true);
+    let mut new = options.open(&unfinished)?;
+    let filled = fill(&mut new).and_then(|()| new.sync_all());
+    filled.inspect_err(|_| _ = fs::remove_file(&unfinished))?;
+    fs::rename(unfinished, path)?;
+    sync_folder_of(path)?;
+    Ok(new)
+}
+
+fn remove_spare(path: &Path, cause: &io::Error) -> io::Result<()> {
+    tracing::warn!(%cause, file = %path.display(), "going without a spare copy of a file");
+    match fs::remove_file(path.with_extension(SPARE)) {
+        Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
+        _ => sync_folder_of(path),
+    }
+}
+
+fn sync_folder_of(path: &Path) -> io::Result<()> {
+    File::open(path.with_file_name(""))?.sync_all()
+}
+
+/// Shows `visit` the whole file, a piece and its offset at a time.
+fn each_chunk(
+    file: &impl FileExt,
+    mut visit: impl FnMut(u64, &[u8]) -> io::Result<()>,
+) -> io::Result<()> {
+    let (mut chunk, mut offset) = (vec![0; CHUNK_BYTES], 0);
+    while let length @ 1.. = file.read_at(&mut chunk, offset)? {
+        visit(offset, &chunk[..length])?;
+        offset += length as u64;
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use super::*;
+
+    /// From now on, opening the file gives one whose reads fail as those of a bad block do.
+    pub(crate) fn make_unreadable(path: &Path) {
+        fs::remove_file(path).unwrap();
+        std::os::unix::fs::symlink("/proc/self/mem", path).unwrap();
+    }
+
+    #[test]
+    fn a_spare_that_fails_holds_up_no_write_and_never_passes_for_whole() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("file");
+        let file = PairedFile::open(&path).unwrap();
+        file.write_all_at(b"first", 0).unwrap();
+        *file.spare() = File::create("/dev/full").ok();
+        file.write_all_at(b" second", 5).unwrap();
+        assert_eq!(file.read_all().unwrap(), b"first second");
+
+        make_unreadable(&path);
+        assert!(PairedFile::open(&path).unwrap().read_all().is_err());
+    }
+
+    #[test]
+    fn a_spare_that_is_missing_or_behind_or_unreadable_is_made_again() {
+        let faults: [fn(&Path); 3] = [
+            |spare| fs::remove_file(spare).unwrap(),
+            |spare| fs::write(spare, "older").unwrap(),
+            make_unreadable,
+        ];
+        for fault in faults {
+            let dir = tempfile::tempdir().unwrap();
+            let path = dir.path().join("file");
+            write(&path, b"newer").unwrap();
+            fault(&path.with_extension(SPARE));
+            PairedFile::open(&path).unwrap();
+
+            make_unreadable(&path);
+            PairedFile::open(&path).unwrap();
+            assert_eq!(fs::read(path).unwrap(), b"newer");
+        }
+    }
+}
