@@ -120,8 +120,6 @@ One page for each: how it showed, its cause, the fix and its test, and what the 
 The README's [known issues](../README.md#known-issues) also have what remains of some that are fixed.
 
 - [Hubs that were rolled back in place can serve a fenced patient](rollback_in_place_serves_fenced_patient.md)
-- [A vendor's URI joins two hospitals' patients](fhir_vendors_uri_joins_hospitals.md)
-- [An id without its spaces misses records that were stored with them](trimmed_id_misses_padded_records.md)
 - [A pair from an earlier release survives its lists](old_pair_survives_its_lists.md)
 - [A withdrawal is missed when both its keepers fail with the ledger](withdrawal_lost_with_both_keepers.md)
 - [The clock orders two histories of one epoch](clock_orders_two_histories.md)
@@ -175,6 +173,8 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [A merge that was not `Patient/ID` was dropped](fhir_unread_merge_is_dropped.md): the merged chart outlived its patient's erasure.
 - [A merge by identifier was taken for a shared number](fhir_merge_by_identifier_is_not_linked.md): both charts were held after `not_found`.
 - [An id with outer spaces outlived its erasure](padded_id_outlives_its_erasure.md): loads kept the spaces, and lists dropped them.
+- [A vendor's URI joined two hospitals' patients](fhir_vendors_uri_joins_hospitals.md): an import believed a name that another hospital had declared.
+- [An id without its spaces missed records that were stored with them](trimmed_id_misses_padded_records.md): only hashes of the old ids are kept.
 - [The Python client dropped the rest of a long list](python_client_drops_rest_of_list.md): it stopped at the first part that became a draft.
 - [`tamsin link` exited with 0 when half done](link_exits_0_half_done.md): a script went on to erase a stranger.
 - [A card used values that its call took back](cds_uses_retracted_value.md): a prefetch was not read as an export is.

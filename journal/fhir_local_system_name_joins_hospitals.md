@@ -8,4 +8,13 @@
 
 **Test.** `fhir::a_system_that_is_no_uri_must_be_mapped_even_if_it_is_declared` in the federation tests.
 
-**Cost.** Such exports need a flag. Two hospitals that use one ordinary URI for different numberings still cannot be told apart. Links that earlier imports made are not withdrawn by the fix.
+**Cost.** Such exports need a flag.
+
+**Links that an earlier release made.** An import works out what that release would have linked through each name that it now maps or ignores, and through each merge from another server, and previews those ids.
+If the ledger still has one as the Patient's, the export is refused until `--fhir-dropped-ids` withdraws or keeps the link. That costs a preview, and its entry in the audit trail, with each such import.
+`fhir::an_import_finds_the_wrong_links_that_an_earlier_release_made_of_it` and the test after it show this.
+
+**What is open.** Until that import, a wrong link stands. `fhir::a_wrong_link_of_an_earlier_release_erases_nobody_before_the_next_import` is expected to fail for that.
+No rule at the hubs can mend it. The ledger does not say that a link came from an export, and two hospitals that join strangers through `MRN` leave the same entries as two that rightly join
+one person through `national`, but for the name. To stop following all old links would leave those people half erased. Only the export and its operator know which are wrong.
+The import does not look for old links through a number that it now leaves out as shared, since the guide tells operators to send the right ones of those by hand.

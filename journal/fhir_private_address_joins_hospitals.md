@@ -10,4 +10,4 @@ So did identifiers whose system was on `[::1]`, `0.0.0.0`, `10.0.0.5`, `host.doc
 **Test.** `a_system_at_an_address_that_any_hospital_may_have_is_in_doubt` in `crates/fhir`, and `fhir::an_address_that_any_hospital_may_have_is_no_system_unless_vouched_for` in the federation tests.
 
 **Cost.** A hospital that has loaded under such an address must pass `--system ADDRESS=ADDRESS` from now on. Two hospitals that have both done so are not parted by the fix.
-Nor can it tell that two hospitals mean different numbers by [one public URI](fhir_vendors_uri_joins_hospitals.md), or by one name that both give to `--fhir-id-system`.
+[A later fix](fhir_vendors_uri_joins_hospitals.md) covers one public URI that two hospitals use, and one name that both give to `--fhir-id-system`.

@@ -17,6 +17,14 @@ Completing an erasure would be false in the second case. Only that hospital's si
 
 Erasures are still fenced, and the other holders still purge, but none is ever complete. The way out is a new federation. So keep a copy of each hospital's keys.
 
+## An id was stored with padding that nobody tries
+
+Earlier releases stored ids with outer spaces, and kept only their keyed hashes. A site [tries about 250 spellings](trimmed_id_misses_padded_records.md) of each id that it is given.
+But the mixtures of spaces and invisible characters that fit in 128 bytes are too many to try, and a hash that was not tried looks like any stranger's.
+Nor can a site try anything for an id that it is not given: a link from before the upgrade holds only the hash of the id without its spaces.
+
+So send the patient index again after the upgrade, which gives the ids. Link any odd spelling to the plain one with `POST /v1/links`.
+
 ## A hub is resumed from a snapshot of its memory
 
 Every check for a rollback runs when a process starts. A machine that is resumed with its memory starts nothing, and is in the very state of one that was only paused.

@@ -10,4 +10,4 @@ A list's cell with spaces names the trimmed id, and also the padded one if the l
 **Test.** `identifiers::an_id_with_outer_spaces_enters_nowhere` in the federation tests, and `an_id_with_outer_spaces_is_also_read_as_a_load_once_stored_it` in `crates/api`. `identifiers::an_id_that_was_stored_with_outer_spaces_stays_erasable` stores such ids beneath the API, and erases them.
 
 **Cost.** A request with padded ids asks the hub one more question, and the reader of lists thereby tells whether a padded id is held. Records under a padded id can no longer be corrected or sent again.
-The id without its spaces [still does not reach them](trimmed_id_misses_padded_records.md), since a site keeps only hashes of ids; linking the two spellings mends that.
+[A later fix](trimmed_id_misses_padded_records.md) lets the id without its spaces reach them.

@@ -53,6 +53,9 @@ pub struct Identity {
     /// The ids and identifiers that an earlier load may have linked and this one does not, each with
     /// a version that had them. The Patient has lost them, shares them now, or is deleted.
     pub dropped: Vec<Identity>,
+    /// What earlier releases made of its unclear systems, and of its merges from other servers. They
+    /// took each name at its word, so these may be strangers' identifiers.
+    pub misread: Vec<Identifier>,
 }
 
 /// Why an identifier or a link is not used.
@@ -66,6 +69,7 @@ pub enum Doubt {
     Shared,
     OtherServer,
     LocalSystem,
+    ForeignSystem,
     Padded,
     AnothersId,
     UnreadLink,
@@ -82,6 +86,7 @@ impl fmt::Display for Doubt {
             Self::Shared => "carried by Patients who may be different people",
             Self::OtherServer => "a link that may lead to another server",
             Self::LocalSystem => "a name that another hospital may use for its own numbers",
+            Self::ForeignSystem => "a system that another hospital has declared",
             Self::Padded => "a value that begins or ends with a space",
             Self::AnothersId => "this Patient's number is another's Patient.id",
             Self::UnreadLink => "a link that does not say which Patient is the same person",
@@ -178,6 +183,7 @@ pub(crate) fn identities(
                     same_as: Vec::new(),
                     identifiers: vec![id],
                     dropped: Vec::new(),
+                    misread: Vec::new(),
                 });
             }
         }
@@ -208,6 +214,7 @@ impl Reader<'_> {
             same_as: Vec::new(),
             identifiers: Vec::new(),
             dropped: Vec::new(),
+            misread: self.misread(&located.patient),
         };
         let own = self.naming.resource(id);
         let mut given: Vec<_> = located.patient.identifier.iter().collect();
@@ -237,7 +244,7 @@ impl Reader<'_> {
             match self.personal(identifier) {
                 Ok(personal) if personal == own || identity.has(&personal) => {}
                 Ok(personal) => identity.identifiers.push(personal),
-                Err(doubt @ (Doubt::LocalSystem | Doubt::Padded)) => {
+                Err(doubt @ (Doubt::LocalSystem | Doubt::ForeignSystem | Doubt::Padded)) => {
                     left_out.fault(&identity, doubt, system)
                 }
                 Err(doubt) => left_out.count(doubt, system),
@@ -254,6 +261,26 @@ impl Reader<'_> {
             }
         }
         identity
+    }
+
+    /// See [`Identity::misread`].
+    fn misread(&self, patient: &Patient) -> Vec<Identifier> {
+        let numbers = patient.identifier.iter().filter_map(|given| {
+            let name = given.system.as_deref()?;
+            let (system, value) = (self.naming.meaning(name).into(), given.value.clone()?);
+            (!self.naming.is_clear(name)).then_some(Identifier { system, value })
+        });
+        let merges = patient.link.iter().filter_map(|link| {
+            let Target::Resource {
+                server: Some(_),
+                id,
+            } = link.other.target()?
+            else {
+                return None;
+            };
+            Some(self.naming.resource(id))
+        });
+        numbers.chain(merges).collect()
     }
 
     /// The chart that a link of `patient` leads to, or why that is in doubt, and in which system.
@@ -323,7 +350,11 @@ impl Reader<'_> {
         } else if is_padded(&format!("|{value}")) {
             Err(Doubt::Padded)
         } else {
-            let system = self.naming.system(name).ok_or(Doubt::LocalSystem)?.into();
+            let doubt = match self.naming.foreign.contains(name) && name.contains(':') {
+                true => Doubt::ForeignSystem,
+                false => Doubt::LocalSystem,
+            };
+            let system = self.naming.system(name).ok_or(doubt)?.into();
             Ok(Identifier { system, value })
         }
     }

@@ -34,6 +34,8 @@ pub struct Naming {
     pub given_id_system: Option<String>,
     /// The system for which each of these is only another name.
     pub aliases: BTreeMap<String, String>,
+    /// The names that another hospital has declared, and may use for numbers of its own.
+    pub foreign: BTreeSet<String>,
     /// The federation's name for each of the export's own names.
     pub renamed: BTreeMap<String, String>,
     /// The export's names for the systems whose identifiers are left out.
@@ -63,15 +65,19 @@ impl Naming {
         self.ignored.contains(name)
     }
 
-    /// The system of an export's identifier. A name such as `MRN` has none, even if it is declared,
-    /// since each hospital means its own numbers by it.
+    /// The system of an export's identifier, if its name is clear or the operator has said.
     pub(crate) fn system<'a>(&'a self, name: &'a str) -> Option<&'a str> {
-        let is_uri = name.starts_with("urn:") || name.contains("://");
-        let is_unique = is_uri && !is_common_uri(name);
-        let is_own = name == self.bare || self.given_id_system.as_deref() == Some(name);
         let ours = self.renamed.get(name).map(String::as_str);
-        let ours = ours.or((is_unique || is_own).then_some(name))?;
+        let ours = ours.or(self.is_clear(name).then_some(name))?;
         Some(self.meaning(ours))
+    }
+
+    /// Whether an export's name for a system can be taken at its word. Each hospital means its own
+    /// numbers by a name such as `MRN`, and may do so by a vendor's URI that another has declared.
+    pub(crate) fn is_clear(&self, name: &str) -> bool {
+        let is_uri = name.starts_with("urn:") || name.contains("://");
+        let is_unique = is_uri && !is_common_uri(name) && !self.foreign.contains(name);
+        is_unique || name == self.bare || self.given_id_system.as_deref() == Some(name)
     }
 
     /// The system of the `Patient.id`s at a server's `address`, if that is this server or the

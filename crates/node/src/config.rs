@@ -71,6 +71,9 @@ pub struct SiteConfig {
     pub lease: Duration,
     /// It refuses predictions when a smaller share of the base, or of the members, is serving.
     pub min_serving_share: Option<f64>,
+    /// Up to this width, it looks for records that earlier releases stored under an id that was filled
+    /// with spaces. With 0 it looks for no spelling of an id but the one that it is given.
+    pub padded_id_width: u8,
     /// Whether it shares its members with the other hospitals.
     pub contribute: bool,
     /// How it divides its patients, if not as the federation does.
@@ -180,6 +183,7 @@ impl SiteConfig {
             secret: keys::read(&folder.join(files::SITE_SECRET))?,
             lease: settings.lease,
             min_serving_share: settings.min_serving_share,
+            padded_id_width: settings.padded_id_width,
             contribute: settings.contribute.unwrap_or(true),
             layout: settings.training.layout,
             checkpoints: settings.training.checkpoints,

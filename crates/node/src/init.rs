@@ -210,6 +210,7 @@ pub(crate) struct SiteTemplate {
     pub pseudonym_key: PseudonymKey,
     pub hubs: Vec<String>,
     pub checkpoints: Option<Keep>,
+    pub padded_id_width: u8,
 }
 
 impl SiteTemplate {
@@ -288,6 +289,7 @@ pub fn init(dir: &Path, options: &InitOptions) -> Result<Directory, Error> {
             .map(|hub| hub.host.with_port(hub.port + 1))
             .collect(),
         checkpoints: options.checkpoints,
+        padded_id_width: 0,
     };
     // etcd admits whatever its authority signed, so that authority is not the one that sites have
     // issuers from.

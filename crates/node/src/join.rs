@@ -50,6 +50,8 @@ pub struct InvitationFile {
     ticket: [u8; 32],
     hubs: Vec<String>,
     trust: Trust,
+    #[serde(default = "settings::default_padded_id_width")]
+    padded_id_width: u8,
 }
 
 impl InvitationFile {
@@ -81,6 +83,7 @@ impl InvitationFile {
             ticket,
             hubs: site.hubs.clone(),
             trust: site.trust.clone(),
+            padded_id_width: site.padded_id_width,
         };
         (file, change, attachment)
     }
@@ -142,6 +145,7 @@ pub async fn join(
         pseudonym_key,
         hubs: invitation.hubs.clone(),
         checkpoints: None,
+        padded_id_width: invitation.padded_id_width,
     };
     let mut new_folder = NewFolder::default();
     new_folder.nest(&node.name, template.site(&node, keys::random(), &root)?);

@@ -92,6 +92,8 @@ pub struct Site {
     #[serde(with = "humantime_serde")]
     pub lease: Duration,
     pub min_serving_share: Option<f64>,
+    #[serde(default = "default_padded_id_width")]
+    pub padded_id_width: u8,
     pub contribute: Option<bool>,
     pub mirror: Option<PathBuf>,
     pub training: Training,
@@ -150,6 +152,11 @@ pub struct Founding {
     pub slices: u32,
     pub budget: tamsin_protocol::Budget,
     pub base: Option<String>,
+}
+
+/// The files of earlier releases lack the setting, and those releases stored ids of up to 128 bytes.
+pub fn default_padded_id_width() -> u8 {
+    128
 }
 
 fn default_at_risk_after() -> Duration {

@@ -57,7 +57,7 @@ pub enum Case {
 }
 
 /// Whether `name` is `shared`, begins with `site-`, or differs from such a name only in case.
-fn is_built_in(name: &str) -> bool {
+pub fn is_built_in(name: &str) -> bool {
     let lower = name.to_ascii_lowercase();
     lower == SHARED || lower.starts_with("site-")
 }

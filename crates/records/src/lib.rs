@@ -30,6 +30,7 @@ pub use self::parquet::{ParquetWriter, rehearse_parquet};
 pub use self::question::{Question, parse_question, to_question};
 pub use self::record::{
     MEASUREMENT_COUNT, MEASUREMENTS, PatientId, Record, Row, Stay, is_invisible, is_padded,
+    is_padding,
 };
 pub use self::schema::{Columns, DeclarationError, FURTHER_MAX, Schema};
 pub use self::screening::{Doubt, Doubts, GAP_HOURS, screen};

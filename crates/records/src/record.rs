@@ -172,9 +172,14 @@ impl fmt::Debug for PatientId {
 /// spreadsheets drop those, so the id would name another patient than it appears to.
 #[inline]
 pub fn is_padded(id: &str) -> bool {
-    let is_padding = |c: char| !c.is_ascii_graphic() && (c.is_whitespace() || is_invisible(c));
     let value = id.split_once('|').map_or(id, |(_, value)| value);
     value.starts_with(is_padding) || value.ends_with(is_padding)
+}
+
+/// Whether `c` may not begin or end an id's value.
+#[inline]
+pub fn is_padding(c: char) -> bool {
+    !c.is_ascii_graphic() && (c.is_whitespace() || is_invisible(c))
 }
 
 /// Control characters, and those that hide or reorder the text around them.

@@ -160,15 +160,19 @@ impl Site {
             if !is_declared && !identified.undeclared.contains(identifier.system) {
                 identified.undeclared.insert(identifier.system.into());
             }
-            let key = &self.config.pseudonym_key;
-            let in_original = self.config.trust.terms.twin_systems.get(identifier.system);
-            let system = in_original.map_or(identifier.system, String::as_str);
-            let pseudonym = key.pseudonym(system, identifier.value);
+            let pseudonym = self.pseudonym(identifier.system, identifier.value);
             identified.pseudonyms.push(pseudonym);
             // This runs on the threads that serve predictions.
             consume_budget().await;
         }
         Ok(identified)
+    }
+
+    /// `system` is the permanent name.
+    pub(crate) fn pseudonym(&self, system: &str, value: &str) -> Pseudonym {
+        let in_original = self.config.trust.terms.twin_systems.get(system);
+        let system = in_original.map_or(system, String::as_str);
+        self.config.pseudonym_key.pseudonym(system, value)
     }
 }
 

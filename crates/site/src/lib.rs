@@ -18,6 +18,7 @@ mod input;
 mod layout;
 mod links;
 mod log_writer;
+mod padding;
 mod paired_file;
 mod persons;
 mod proofs;
@@ -95,6 +96,8 @@ pub struct Site {
     /// Held while the candidate is scored. Each scoring loads all its members, and the budget has
     /// memory for them once.
     scoring: Arc<tokio::sync::Mutex<()>>,
+    /// One for each id whose other spellings are being looked for.
+    spelling_turns: Arc<tokio::sync::Semaphore>,
     cancellations: Arc<persons::Cancellations>,
     /// Each sender waits for its reply or is paced by its source, which bounds this queue.
     inputs: mpsc::UnboundedSender<Input>,
@@ -125,6 +128,7 @@ impl Site {
             whole_stays_turn: Arc::default(),
             rows_arriving: Arc::default(),
             scoring: Arc::default(),
+            spelling_turns: Arc::new(tokio::sync::Semaphore::new(padding::IDS_IN_FLIGHT)),
             cancellations: Arc::default(),
             inputs,
         };

@@ -16,6 +16,7 @@ use tamsin_protocol::overview::PAGE_MAX;
 use tamsin_protocol::{Answer, ErasureOrder, ErasureStatus, Pseudonym, Query};
 use utoipa::IntoParams;
 
+use super::links::link_spellings;
 use crate::admission::Pass;
 use crate::app::App;
 use crate::extract::{Named, Object, Params, Who, check_ids, limit_ids};
@@ -60,6 +61,7 @@ pub async fn erase(
     let reference = request.reference.map(|text| reference::check(&text, &ids));
     let reference = reference.transpose()?;
     let pseudonyms = app.site.identify(&ids).await?;
+    link_spellings(&app, &caller.name, true, &ids).await?;
     let review = Review::of_request(&app, pseudonyms, request.reviewed.as_deref()).await?;
     let patients = review.patients();
     // Kept before the outcome is known: a request whose sender hangs up may still take effect.

@@ -46,36 +46,63 @@ pub async fn link(
     Params(options): Params<Options>,
     Object(links, _room): Object<Links>,
 ) -> Result<Json<LinkReply>> {
-    let (persons, who) = (persons(&app, links).await?, &caller.name);
+    let (persons, ids) = persons(&app, links).await?;
+    let (who, may_erase) = (&caller.name, caller.may(Role::Erase));
+    link_spellings(&app, who, may_erase, &ids).await?;
+    Ok(Json(make(&app, who, may_erase, &persons, options).await?))
+}
+
+/// Links each of `ids` to the spellings with outer spaces under which an earlier release knew it.
+/// Previews, erasures and certificates then follow those links like any others.
+pub async fn link_spellings(
+    app: &App,
+    who: &str,
+    may_erase: bool,
+    ids: &[PatientId],
+) -> Result<()> {
+    let persons = app.site.other_spellings(ids).await?;
+    if !persons.is_empty() {
+        make(app, who, may_erase, &persons, Options { restore: false }).await?;
+    }
+    Ok(())
+}
+
+async fn make(
+    app: &App,
+    who: &str,
+    may_erase: bool,
+    persons: &[Vec<Identifier>],
+    options: Options,
+) -> Result<LinkReply> {
     let (recorded, action): (_, fn(_) -> _) = match options.restore {
         true => (Action::LinksRestored, LinkAction::Restore),
         false => (Action::Linked, LinkAction::Add),
     };
-    let event = Event::new(recorded, who).about(pseudonyms(&persons));
+    let event = Event::new(recorded, who).about(pseudonyms(persons));
     app.office.record_if_room(event).await?;
-    let linked = app.site.change_links(who, action, &persons).await?;
+    let linked = app.site.change_links(who, action, persons).await?;
     let (mut erasures, mut waiting) = (linked.erasures, linked.waiting);
     let has_drafts = !waiting.is_empty();
-    if caller.may(Role::Erase) {
-        erasures.extend(erase_late_ends(&app, who, &mut waiting).await?);
+    if may_erase {
+        erasures.extend(erase_late_ends(app, who, &mut waiting).await?);
     }
     if !waiting.is_empty() {
         let event = Event::new(Action::LateLinkHeld, who).about(drafts::waiting_ends(&waiting));
         app.office.record(event).await?;
     }
     if has_drafts {
-        _ = drafts::refresh(&app).await;
+        _ = drafts::refresh(app).await;
     }
     let positions = waiting
         .iter()
         .map(|each| each.link.position)
         .sorted()
         .dedup();
-    Ok(Json(LinkReply {
+    Ok(LinkReply {
         erasures: erasures.iter().map(receipt).collect(),
         drafts: positions.map(link_draft_id).collect(),
         withdrawn: counted_from_one(linked.withdrawn),
-    }))
+    })
 }
 
 /// Approves the drafts of the late links among `waiting` in the name of their sender, and takes them
@@ -135,7 +162,7 @@ pub async fn withdraw(
     Who(caller): Who,
     Object(links, _room): Object<Links>,
 ) -> Result<Json<WithdrawReply>> {
-    let persons = persons(&app, links).await?;
+    let (persons, _) = persons(&app, links).await?;
     let who = &caller.name;
     let event = Event::new(Action::Unlinked, who).about(pseudonyms(&persons));
     app.office.record_if_room(event).await?;
@@ -152,8 +179,12 @@ fn counted_from_one(rows: Vec<usize>) -> Vec<u64> {
     rows.into_iter().map(|row| row as u64 + 1).collect()
 }
 
-/// The identifiers in each row, without repeats. Two spellings of one id are a repeat.
-async fn persons(app: &App, Links { links }: Links) -> Result<Vec<Vec<Identifier>>> {
+/// The identifiers in each row, without repeats. Two spellings of one id are a repeat. With them
+/// come the ids of all rows, as they were sent.
+async fn persons(
+    app: &App,
+    Links { links }: Links,
+) -> Result<(Vec<Vec<Identifier>>, Vec<PatientId>)> {
     limit_ids(links.iter().map(Vec::len).sum::<usize>().max(links.len()))?;
     let refuse = |row, rule: &str| Error::Identifier {
         row,
@@ -181,6 +212,6 @@ async fn persons(app: &App, Links { links }: Links) -> Result<Vec<Vec<Identifier
     }
     match persons.iter().position(|person| person.len() < 2) {
         Some(row) => Err(refuse(row, "a link needs two different identifiers").into()),
-        None => Ok(persons),
+        None => Ok((persons, ids)),
     }
 }

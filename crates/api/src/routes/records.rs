@@ -9,6 +9,7 @@ use tamsin_client::shapes::{
     FurtherColumns, LoadReply, Missing, PatientIds, Placement, Placements, StaysReply, WriteOff,
     WrittenOff,
 };
+use tamsin_node::access::{Caller, Role};
 use tamsin_office::{Action, Event};
 use tamsin_protocol::Pseudonym;
 use tamsin_records::{Batch, Labels, PatientId, Schema};
@@ -16,6 +17,7 @@ use tamsin_site::LoadCounts;
 use tamsin_unlearn::LoadMode;
 use utoipa::IntoParams;
 
+use super::links::link_spellings;
 use crate::app::App;
 use crate::authors::on_record;
 use crate::extract::{Object, Params, Patients, Who, check_ids, table};
@@ -42,9 +44,13 @@ pub async fn columns(State(app): State<App>) -> Json<FurtherColumns> {
     request_body(content((Table = "text/csv"), (Table = "application/vnd.apache.parquet"))),
     responses((status = 200, description = "The records are durable.", body = LoadReply))
 )]
-pub async fn load(State(app): State<App>, request: Request) -> Result<Json<LoadReply>> {
+pub async fn load(
+    State(app): State<App>,
+    Who(caller): Who,
+    request: Request,
+) -> Result<Json<LoadReply>> {
     let schema = app.columns.schema(Labels::Required);
-    let (batch, pseudonyms) = read(&app, request, schema).await?;
+    let (batch, pseudonyms) = read(&app, &caller, request, schema).await?;
     let loaded = pools::finish(async move { app.site.load(batch, pseudonyms).await }).await?;
     Ok(Json(counted(&loaded)))
 }
@@ -81,7 +87,7 @@ pub async fn load_stays(
         whole_stays: true,
         ..app.columns.schema(Labels::Required)
     };
-    let (batch, pseudonyms) = read(&app, request, schema).await?;
+    let (batch, pseudonyms) = read(&app, &caller, request, schema).await?;
     let mode = match options.replace {
         true => LoadMode::ReplaceStays,
         false => LoadMode::WholeStays,
@@ -107,9 +113,20 @@ pub async fn load_stays(
 }
 
 /// The body's stays, and each one's patient.
-async fn read(app: &App, request: Request, schema: Schema) -> Result<(Batch, Vec<Pseudonym>)> {
+async fn read(
+    app: &App,
+    caller: &Caller,
+    request: Request,
+    schema: Schema,
+) -> Result<(Batch, Vec<Pseudonym>)> {
     let (mut batch, _) = table(request, schema).await?;
     let pseudonyms = identify_stays(app, &batch).await?;
+    if app.site.config().padded_id_width > 0 {
+        let patients = std::iter::zip(&batch.stays, &pseudonyms);
+        let new = patients.filter(|&(_, &patient)| app.site.engine().records(patient) == 0);
+        let new = Vec::from_iter(new.map(|(stay, _)| stay.patient.clone()));
+        link_spellings(app, &caller.name, caller.may(Role::Erase), &new).await?;
+    }
     let pseudonyms = batch.unite(pseudonyms)?;
     Ok((batch, pseudonyms))
 }

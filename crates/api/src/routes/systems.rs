@@ -56,5 +56,6 @@ fn shown(systems: &tamsin_site::Systems) -> Result<Json<Systems>> {
         bare: bare.into(),
         declared: systems.declared().into_iter().map(Into::into).collect(),
         undeclared: systems.undeclared(),
+        foreign: systems.foreign().into_iter().map(Into::into).collect(),
     }))
 }

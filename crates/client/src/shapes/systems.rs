@@ -71,6 +71,9 @@ pub struct Systems {
     pub declared: Vec<SystemDeclaration>,
     /// The built-in systems that have been neither declared nor used. They take any id.
     pub undeclared: Vec<String>,
+    /// The names that another hospital has declared, and may use for numbers of its own. A FHIR
+    /// import here takes them only if it is told what they mean.
+    pub foreign: Vec<String>,
 }
 
 impl Systems {

@@ -22,6 +22,7 @@ pub fn site(node: &NewNode, template: &SiteTemplate) -> String {
         None => r#"# checkpoints = "every-slice""#.into(),
     };
     let (https, url) = (https(node), node.host.url(node.port));
+    let padded_id_width = template.padded_id_width;
     format!(
         r#"# The settings of {name}. Restart it to apply a change. Paths are relative to this folder.
 format = {FORMAT}
@@ -37,6 +38,10 @@ lease = "{lease}"
 # if `tamsin evaluate` shows that the members add more than a point. If it is not set, the base must
 # have 0.05, and missing members cause a warning and no refusal.
 # min_serving_share = 0.9
+
+# Earlier releases stored ids with outer spaces. Up to this width, each id is also looked for in such
+# spellings, which makes long lists slower. Use 0 only if no hospital ever loaded such an id.
+padded_id_width = {padded_id_width}
 
 # With this, it shares nothing that it learns, and still serves from its own and the others' members.
 # That suits a hospital whose status says that it is too small to hide its patients.

@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, HashMap};
 use tamsin_node::{IdScope, SiteConfig};
 use tamsin_protocol::SiteId;
 use tamsin_protocol::governance::Governance;
-use tamsin_protocol::systems::{Declaration, Declarations, Meaning, SHARED};
+use tamsin_protocol::systems::{Declaration, Declarations, Meaning, SHARED, is_built_in};
 use tamsin_records::PatientId;
 
 use self::form::Checker;
@@ -49,6 +49,8 @@ pub(crate) struct Identifier<'a> {
 /// `site-N`. Public methods give the names that people know.
 pub struct Systems {
     scope: IdScope,
+    /// This site, once it has verified its own admission.
+    site: Option<SiteId>,
     /// Unknown to a newcomer with local ids, until it has verified its own admission.
     bare: Option<String>,
     /// The system of each hospital that was ever admitted, by its `site-N`, in order.
@@ -84,6 +86,7 @@ impl Systems {
             .collect();
         let mut systems = Self {
             scope,
+            site,
             bare: match scope {
                 IdScope::Shared => Some(SHARED.into()),
                 IdScope::Local => site.and_then(|site| governance.own_system(site)),
@@ -133,6 +136,24 @@ impl Systems {
             .filter(|system| !self.rules_out(system) && !self.forms.contains_key(*system))
             .filter(|system| seen.insert(*system))
             .map(|system| self.label(system).into())
+            .collect()
+    }
+
+    /// The names that another hospital has declared, and may use for numbers of its own. Another name
+    /// for `shared`, or for a system such as `national`, was declared for every hospital.
+    pub fn foreign(&self) -> BTreeSet<&str> {
+        let is_ours = |by| self.site.is_some_and(|own| self.is_same_hospital(own, by));
+        let is_for_all = |meaning: &Meaning| match meaning {
+            Meaning::SameAs(system) => {
+                system == SHARED || !(is_built_in(system) || system.contains(':'))
+            }
+            Meaning::System(_) => false,
+        };
+        let declarations = self.declarations.iter();
+        declarations
+            .filter(|&(declared, by)| !is_ours(by) && !is_for_all(&declared.meaning))
+            .map(|(declared, _)| declared.name.as_str())
+            .filter(|name| !is_built_in(name))
             .collect()
     }
 

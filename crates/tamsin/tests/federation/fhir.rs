@@ -67,7 +67,8 @@ async fn erasing_by_an_identifier_erases_the_patient_at_every_hospital() -> Resu
         patient("a", &[(NATIONAL, "0000")]),
         patient("z", &[(NATIONAL, "943")]),
     ];
-    import(&cluster, "site-2", &second).succeeds();
+    let vouched = format!("site-2 --system {NATIONAL}={NATIONAL}");
+    import(&cluster, &vouched, &second).succeeds();
 
     let at_first = ["a", "b", "merged", "mother"];
     forget(&cluster, &format!("{MRN}|100234")).await?;
@@ -82,7 +83,7 @@ async fn erasing_by_an_identifier_erases_the_patient_at_every_hospital() -> Resu
     );
     assert_eq!(holds(cluster.site(2), &["a", "z"]).await?, [true, false]);
 
-    let returning = import(&cluster, "site-2", &[patient("new", &[(NATIONAL, "943")])]);
+    let returning = import(&cluster, &vouched, &[patient("new", &[(NATIONAL, "943")])]);
     assert_eq!(
         returning.json(),
         json!({"stored": 0, "unchanged": 0, "suppressed": 1})
@@ -117,7 +118,9 @@ async fn a_servers_own_ids_are_not_taken_for_a_strangers_number() -> Result<()> 
         }
         let export = [patient("1", &[(NATIONAL, site)])];
         import(&cluster, site, &export).fails(1, "--fhir-id-system");
-        let advised = format!("{site} --fhir-id-system https://{site}.example/fhir");
+        let advised = format!(
+            "{site} --fhir-id-system https://{site}.example/fhir --system {NATIONAL}={NATIONAL}"
+        );
         import(&cluster, &advised, &export).succeeds();
     }
     forget(&cluster, &format!("{NATIONAL}|site-1")).await?;
@@ -358,17 +361,105 @@ async fn an_address_that_any_hospital_may_have_is_no_system_unless_vouched_for()
     Ok(())
 }
 
+const VENDOR: &str = "http://vendor.example/mrn";
+
 #[tokio::test]
-#[should_panic(expected = "a stranger with the same number was erased")]
-async fn two_hospitals_that_keep_a_vendors_uri_for_their_own_numbers_share_no_patient() {
+async fn two_hospitals_that_keep_a_vendors_uri_for_their_own_numbers_share_no_patient() -> Result<()>
+{
+    let cluster = hospitals("local").await?;
+    let declare = |line: String| tamsin(cluster.dir(), &format!("systems declare {line}"));
+    declare("site-1 urn:vendor --same-as site-1".into()).succeeds();
+    let export = [patient("p", &[(VENDOR, "5"), ("urn:vendor", "6")])];
+    import(&cluster, "site-1", &export).succeeds();
+
+    // To declare the same name again does not say that the numbers are the same people's.
+    declare(format!("site-2 {VENDOR}")).succeeds();
+    let own = [VENDOR, "urn:vendor"].map(|uri| format!("site-2 --system {uri}=site-2"));
+    for partly in &own {
+        import(&cluster, partly, &export).fails(1, "a system that another hospital has declared");
+    }
+    let as_server = format!("site-2 --fhir-id-system {VENDOR}");
+    import(&cluster, &as_server, &[patient("5", &[])]).fails(1, "another hospital's server");
+    let wholly = format!("{} --system urn:vendor=site-2", own[0]);
+    import(&cluster, &wholly, &export).succeeds();
+    forget(&cluster, "p").await?;
+    assert_eq!(holds(cluster.site(1), &["p"]).await?, [false]);
+    assert_eq!(holds(cluster.site(2), &["p"]).await?, [true]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_uri_that_is_declared_for_a_common_number_links_every_hospitals_patients() -> Result<()> {
+    let cluster = hospitals("local").await?;
+    for declaration in ["national".into(), format!("{NATIONAL} --same-as national")] {
+        tamsin(
+            cluster.dir(),
+            &format!("systems declare site-1 {declaration}"),
+        )
+        .succeeds();
+    }
+    for site in ["site-1", "site-2"] {
+        import(&cluster, site, &[patient("p", &[(NATIONAL, "943")])]).succeeds();
+    }
+    forget(&cluster, "p").await?;
+    assert_eq!(holds(cluster.site(2), &["p"]).await?, [false]);
+    Ok(())
+}
+
+/// Two hospitals whose strangers `p` were joined through the name `MRN`, as by an earlier release.
+async fn joined_by_an_earlier_release() -> Result<(Cluster, [Value; 1])> {
+    let cluster = hospitals("local").await?;
+    let export = [patient("p", &[("MRN", "5")])];
+    for site in ["site-1", "site-2"] {
+        import(&cluster, &format!("{site} --system MRN=MRN"), &export).succeeds();
+    }
+    Ok((cluster, export))
+}
+
+#[tokio::test]
+async fn an_import_finds_the_wrong_links_that_an_earlier_release_made_of_it() -> Result<()> {
+    let (cluster, export) = joined_by_an_earlier_release().await?;
+    let mapped = "site-2 --system MRN=site-2";
+    import(&cluster, mapped, &export).fails(1, "now read in another system");
+    import(
+        &cluster,
+        &format!("{mapped} --fhir-dropped-ids withdraw"),
+        &export,
+    )
+    .succeeds();
+    import(&cluster, mapped, &export).succeeds();
+    forget(&cluster, "p").await?;
+    assert_eq!(holds(cluster.site(2), &["p"]).await?, [true]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn so_it_does_for_a_merge_from_another_server() -> Result<()> {
+    let cluster = hospitals("local").await?;
+    let former = "https://former.example/fhir";
+    let other = json!({"reference": format!("{former}/Patient/7")});
+    let export = [
+        patient("7", &[]),
+        linking(patient("moved", &[]), "replaces", other),
+    ];
+    let reading = |ours| format!("{OF_SERVER} --system {former}={ours}");
+    import(&cluster, &reading(SERVER), &export).succeeds();
+    import(&cluster, &reading(former), &export).fails(1, "now read in another system");
+    let mending = format!("{} --fhir-dropped-ids withdraw", reading(former));
+    import(&cluster, &mending, &export).succeeds();
+    forget(&cluster, &format!("{SERVER}|moved")).await?;
+    assert_eq!(holds_patients(&cluster, ["7"]).await?, [true]);
+    Ok(())
+}
+
+/// A known issue: see `journal/fhir_local_system_name_joins_hospitals.md`.
+#[tokio::test]
+#[should_panic(expected = "an old link erased a stranger")]
+async fn a_wrong_link_of_an_earlier_release_erases_nobody_before_the_next_import() {
     let is_held = async || -> Result<bool> {
-        let cluster = hospitals("local").await?;
-        let export = [patient("p", &[("http://vendor.example/mrn", "5")])];
-        import(&cluster, "site-1", &export).succeeds();
-        import(&cluster, "site-2", &export).succeeds();
+        let (cluster, _) = joined_by_an_earlier_release().await?;
         forget(&cluster, "p").await?;
         Ok(holds(cluster.site(2), &["p"]).await?[0])
     };
-    let is_held = is_held().await.unwrap();
-    assert!(is_held, "a stranger with the same number was erased");
+    assert!(is_held().await.unwrap(), "an old link erased a stranger");
 }

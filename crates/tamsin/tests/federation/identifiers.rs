@@ -167,6 +167,7 @@ async fn an_id_that_breaks_the_form_refuses_the_whole_request() -> Result<()> {
             {"name": "site-2"},
         ],
         "undeclared": ["site-1"],
+        "foreign": ["nhs"],
     });
     let list = tamsin(cluster.dir(), "systems list site-1 --json");
     assert_eq!(list.json(), listed);
@@ -392,19 +393,55 @@ async fn an_id_that_was_stored_with_outer_spaces_stays_erasable() -> Result<()> 
     Ok(())
 }
 
+/// Two hospitals whose settings are as an earlier release wrote them.
+async fn upgraded() -> Result<Cluster> {
+    let cluster = launch(2, "local").await?;
+    for site in ["site-1", "site-2"] {
+        cluster.kill(site);
+        let path = cluster.dir().join(site).join("site.toml");
+        let settings = std::fs::read_to_string(&path)?;
+        std::fs::write(path, settings.replace("padded_id_width = 0\n", ""))?;
+        cluster.start(site)?;
+    }
+    Ok(cluster)
+}
+
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the padded spelling outlives its patient's erasure")]
-async fn erasing_an_id_reaches_the_records_that_were_stored_with_spaces_around_it() {
-    let left = async || -> Result<_> {
-        let cluster = launch(2, "local").await?;
-        let holder = holding_padded(&cluster, &["A1  "]).await?;
-        let site = cluster.site(1);
-        complete(site, &erase(site, &ids(&["site-2|A1"])).await?).await?;
-        Ok(holder.engine().status().patients)
-    };
-    let left = left().await.unwrap();
-    assert!(
-        left == 0,
-        "the padded spelling outlives its patient's erasure"
-    );
+async fn erasing_an_id_reaches_the_records_that_were_stored_with_spaces_around_it() -> Result<()> {
+    let cluster = upgraded().await?;
+    let widest = format!("{:128}", "A1");
+    let spellings = [
+        "A1  ",
+        &widest,
+        "    A1",
+        " A1 ",
+        "\u{feff}A1",
+        "A2\t",
+        "A11 ",
+    ];
+    let holder = holding_padded(&cluster, &spellings).await?;
+    let site = cluster.site(1);
+    complete(site, &erase(site, &ids(&["site-2|A1"])).await?).await?;
+    assert_eq!(holder.engine().status().patients, 2);
+    // The command previews first, and erases only what the preview has shown.
+    tamsin(cluster.dir(), "erase site-1 site-2|A2 --yes").succeeds();
+    assert_eq!(holder.engine().status().patients, 1);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn so_does_a_link_and_a_patient_who_was_erased_with_spaces_is_not_loaded_without()
+-> Result<()> {
+    let cluster = upgraded().await?;
+    let holder = holding_padded(&cluster, &["A1  "]).await?;
+    let (site, person) = (cluster.site(1), [ids(&["B1", "site-2|A1"])]);
+    retry(PATIENCE, || site.link(&person)).await?;
+    complete(site, &erase(site, &ids(&["B1"])).await?).await?;
+    assert_eq!(holder.engine().status().patients, 0);
+
+    let padded = holder.identify_for_lookup(&ids(&["A2  "])).await?[0];
+    let erase_padded = || async { Ok(holder.erase(vec![padded.into()], None).await?) };
+    eventually("the padded id to be erased", PATIENCE, erase_padded).await?;
+    assert_eq!(load(site, &["site-2|A2,1,80"]).await?.suppressed, 1);
+    Ok(())
 }

@@ -8,9 +8,15 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail, ensure};
-use tamsin_client::Client;
+use tamsin_client::shapes::Forecast;
+use tamsin_client::{Client, retry};
+use tamsin_records::PatientId;
 
-use crate::linking::{Links, Person};
+use crate::linking::{Id, Links, Person};
+use crate::target::PATIENCE;
+
+/// So many people, each with 64 identifiers, fit in one preview.
+const PREVIEWED_AT_ONCE: usize = 2_000;
 
 const PLACES_SHOWN: usize = 20;
 
@@ -41,6 +47,39 @@ pub fn dropped_links(person: &Person, formers: &[Person]) -> Vec<Person> {
     links
 }
 
+/// The links from each person's `misread` ids, where the ledger still has such an id as theirs. An
+/// earlier release made those links, and they may lead to a stranger at another hospital.
+pub async fn standing_links(site: &Client, misread: Vec<(&Person, Id)>) -> Result<Vec<Person>> {
+    let mut links = Vec::new();
+    for some in misread.chunks(PREVIEWED_AT_ONCE) {
+        let ends = some.iter().flat_map(|(person, id)| [&person.ids[0], id]);
+        let ends = ends.map(|id| PatientId::new(id.spelt()).context("an id is too long"));
+        let ends = ends.collect::<Result<Vec<_>>>()?;
+        let preview = match retry(PATIENCE, || site.preview(&ends)).await {
+            Err(error) if error.status() == Some(403) => {
+                eprintln!(
+                    "This token may not see whether an earlier release linked these Patients to \
+                     strangers. Load the export once with a token that may also erase."
+                );
+                break;
+            }
+            preview => preview?,
+        };
+        for ((person, id), [own, other]) in some.iter().zip(preview.patients.as_chunks().0) {
+            let is_linked = own.linked.iter().any(|linked| linked.id == other.id);
+            if is_linked && own.forecast != Forecast::AlreadyRequested {
+                let former = Person {
+                    path: person.path.clone(),
+                    line: person.line,
+                    ids: vec![id.clone()],
+                };
+                links.extend(dropped_links(person, &[former]));
+            }
+        }
+    }
+    Ok(links)
+}
+
 pub fn links_to_withdraw(links: Vec<Person>, choice: Option<DroppedIds>) -> Result<Vec<Person>> {
     let describe = |link: &Person| {
         let system = link.ids[0].system.as_deref().unwrap_or("Patient.link");
@@ -51,8 +90,8 @@ pub fn links_to_withdraw(links: Vec<Person>, choice: Option<DroppedIds>) -> Resu
         return Ok(links);
     }
     let found = format!(
-        "{} identifiers are gone from their Patients, are now shared with other Patients, or are \
-         of deleted Patients, and an earlier load may have linked them:{}",
+        "{} identifiers are gone from their Patients, are now shared with other Patients, are \
+         of deleted Patients, or are now read in another system, and an earlier load may have linked them:{}",
         places.len(),
         String::from_iter(places.iter().take(PLACES_SHOWN).map(String::as_str))
     );

@@ -8,13 +8,13 @@ use anyhow::{Context, Result, bail, ensure};
 use tamsin_client::shapes::{LinkReply, SystemDeclaration, Systems as KnownSystems};
 use tamsin_client::{Client, retry};
 use tamsin_fhir::{
-    Doubt, Export, Fault, Identity, Mapping, Naming, Skip, is_common_uri, read_export,
+    Doubt, Export, Fault, Identifier, Identity, Mapping, Naming, Skip, is_common_uri, read_export,
 };
 use tamsin_protocol::systems::{NAMES_A_SITE_MAX, SHARED};
 use tamsin_records::{PatientId, Row, Stay};
 use tamsin_site::Checker;
 
-use super::dropped_ids::{DroppedIds, dropped_links, links_to_withdraw, withdraw};
+use super::dropped_ids::{DroppedIds, dropped_links, links_to_withdraw, standing_links, withdraw};
 use super::exports::list_exports;
 use crate::linking::{Id, Links, Person, Systems, forms};
 use crate::target::PATIENCE;
@@ -110,6 +110,7 @@ impl Args {
             let formers = Vec::from_iter(identity.dropped.iter().map(person));
             dropped.extend(dropped_links(present, &formers));
         }
+        dropped.extend(standing_links(site, misread(&export, &persons, &known, &naming)).await?);
         let dropped = links_to_withdraw(dropped, self.fhir_dropped_ids)?;
         check_forms(persons.iter().chain(&dropped), &known, &naming)?;
         let ids = persons
@@ -141,6 +142,7 @@ impl Args {
             bare: known.bare.clone(),
             given_id_system: self.fhir_id_system.clone(),
             aliases: aliases.collect(),
+            foreign: known.foreign.iter().cloned().collect(),
             renamed: self.systems.renamed.iter().cloned().collect(),
             ignored: self.systems.ignored.iter().cloned().collect(),
         };
@@ -152,11 +154,11 @@ impl Args {
                      {ours}; pass `--fhir-id-system {ours}`"
                 ),
                 None => ensure!(
-                    !is_common_uri(system),
+                    !is_common_uri(system) && !naming.foreign.contains(system),
                     "another hospital's server may have the address {system} too, and its Patients \
                      would be erased with yours; give --fhir-id-system a URI under your own domain. \
-                     If your records are stored under this one already, and no other hospital uses \
-                     it, pass `--system {system}={system}`"
+                     If your records are stored under this one already, and each id in it is the \
+                     same person wherever it is used, pass `--system {system}={system}`"
                 ),
             }
         }
@@ -202,6 +204,11 @@ fn advice(doubt: Doubt) -> Option<&'static str> {
             "Say whose numbers they are, as with `--system NAME=site-1` if they are that hospital's, \
              or leave them out with `--ignore-system NAME`.\n"
         }
+        Doubt::ForeignSystem => {
+            "If a number in that system is the same person at both hospitals, as a national number \
+             is, pass `--system URI=URI`. If these are your own numbers under a vendor's URI, name \
+             your hospital, as with `--system URI=site-2`.\n"
+        }
         Doubt::AnothersId => {
             "Unless each Patient.id is that patient's record number, give it a system of its own \
              with `--fhir-id-system URL`.\n"
@@ -212,13 +219,7 @@ fn advice(doubt: Doubt) -> Option<&'static str> {
 
 /// A Patient's ids, with those in the system of `Patient.id` spelt as its records are.
 fn person(identity: &Identity, naming: &Naming) -> Person {
-    let id = |system: &str, value: &String| Id {
-        system: match system == naming.id_system() {
-            true => naming.given_id_system.clone(),
-            false => Some(system.into()),
-        },
-        value: value.clone(),
-    };
+    let id = |system, value| spelt(system, value, naming);
     let others = identity.same_as.iter().chain(&identity.identifiers);
     let others = others.map(|other| id(&other.system, &other.value));
     Person {
@@ -229,6 +230,42 @@ fn person(identity: &Identity, naming: &Naming) -> Person {
             .chain(others)
             .collect(),
     }
+}
+
+fn spelt(system: &str, value: &str, naming: &Naming) -> Id {
+    Id {
+        system: match system == naming.id_system() {
+            true => naming.given_id_system.clone(),
+            false => Some(system.into()),
+        },
+        value: value.into(),
+    }
+}
+
+/// Each id that an earlier release may have linked to one of `persons`, and this one does not.
+fn misread<'a>(
+    export: &Export,
+    persons: &'a [Person],
+    known: &KnownSystems,
+    naming: &Naming,
+) -> Vec<(&'a Person, Id)> {
+    let (forms, mut misread) = (forms(known), Vec::new());
+    let could_be_linked = |id: &&Identifier| {
+        let forms = forms.get(&*id.system).map_or(&[][..], Vec::as_slice);
+        !forms.is_empty()
+            && !is_ambiguous(&id.system, known)
+            && (1..=PatientId::BYTES_MAX).contains(&id.value.len())
+            && Checker::broken_rules(forms, &id.value).is_none()
+    };
+    for (identity, person) in export.identities.iter().zip(persons) {
+        let ids = identity.misread.iter().filter(could_be_linked);
+        let ids = ids.map(|id| spelt(&id.system, &id.value, naming));
+        misread.extend(
+            ids.filter(|id| !person.ids.contains(id))
+                .map(|id| (person, id)),
+        );
+    }
+    misread
 }
 
 fn is_ambiguous(name: &str, known: &KnownSystems) -> bool {
@@ -321,6 +358,10 @@ async fn declare(site: &Client, systems: &BTreeSet<String>) -> Result<()> {
             ..SystemDeclaration::default()
         };
         match retry(PATIENCE, || site.declare(&declaration)).await {
+            Ok(known) if known.foreign.contains(name) => bail!(
+                "another hospital has just declared the identifier system {name}, and may mean \
+                 other numbers by it; run this again to be told what to do"
+            ),
             Ok(_) => eprintln!("Declared the identifier system {name}."),
             Err(error) if error.is_transient() => return Err(error.into()),
             Err(error) => bail!(

@@ -1,0 +1,71 @@
+//! Finds the records that earlier releases stored under an id with outer spaces.
+//!
+//! Only keyed hashes of ids are kept, so such records can be found only by trying each spelling of
+//! an id that somebody names. A federation that never stored any sets `padded_id_width` to 0.
+
+use tamsin_protocol::Identifier;
+use tamsin_records::{PatientId, is_padding};
+use tokio::task::coop::consume_budget;
+
+use crate::{Error, Site};
+
+/// The spellings of this many ids fit in one question to the hub.
+const IDS_AT_ONCE: usize = 100;
+/// All requests together ask about this many ids at a time, which bounds their memory.
+pub(crate) const IDS_IN_FLIGHT: usize = 4 * IDS_AT_ONCE;
+
+/// What a split line, a pasted cell or the start of a file leaves beside an id.
+const STRAYS: [char; 6] = ['\t', '\r', '\n', '\u{a0}', '\u{200b}', '\u{feff}'];
+
+impl Site {
+    /// For each of `ids` that the ledger knows in other spellings, the link that would join them.
+    pub async fn other_spellings(&self, ids: &[PatientId]) -> Result<Vec<Vec<Identifier>>, Error> {
+        let width = usize::from(self.config.padded_id_width);
+        let mut links: Vec<Vec<Identifier>> = Vec::new();
+        if width == 0 {
+            return Ok(links);
+        }
+        let systems = self.known_systems();
+        for some in ids.chunks(IDS_AT_ONCE) {
+            let _turn = self.spelling_turns.acquire_many(some.len() as u32).await;
+            let (mut owners, mut guesses) = (Vec::new(), Vec::new());
+            for (id, _) in some.iter().filter_map(|id| systems.check(id).ok()) {
+                let own = Identifier {
+                    pseudonym: self.pseudonym(id.system, id.value),
+                    system: self.config.pseudonym_key.tag(id.system),
+                };
+                for spelling in spellings(id.value, width) {
+                    owners.push(own);
+                    guesses.push(self.pseudonym(id.system, &spelling));
+                    // This runs on the threads that serve predictions.
+                    consume_budget().await;
+                }
+            }
+            let are_known = self.are_known(&guesses).await?;
+            let guesses = owners.into_iter().zip(guesses).zip(are_known);
+            for ((own, pseudonym), _) in guesses.filter(|(_, is_known)| *is_known) {
+                let other = Identifier { pseudonym, ..own };
+                match links.last_mut().filter(|link| link[0] == own) {
+                    Some(link) if link.contains(&other) => {}
+                    Some(link) => link.push(other),
+                    None => links.push(vec![own, other]),
+                }
+            }
+        }
+        Ok(links)
+    }
+}
+
+/// The other ways in which an export may have spelt `value`: bare, filled with spaces on either side
+/// to any width up to `width`, between a few spaces, or with one stray character.
+fn spellings(value: &str, width: usize) -> Vec<String> {
+    let bare = value.trim_matches(is_padding);
+    let spaced = |before, after| format!("{}{bare}{}", " ".repeat(before), " ".repeat(after));
+    let room = width.saturating_sub(bare.len());
+    let filled = (1..=room).flat_map(|count| [spaced(0, count), spaced(count, 0)]);
+    let between = [(0, 0), (1, 1), (1, 2), (2, 1), (2, 2)];
+    let between = between.map(|(before, after)| spaced(before, after));
+    let strays = STRAYS.map(|stray| [format!("{stray}{bare}"), format!("{bare}{stray}")]);
+    let all = filled.chain(between).chain(strays.into_iter().flatten());
+    all.filter(|spelling| spelling != value).collect()
+}
