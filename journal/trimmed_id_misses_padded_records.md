@@ -11,7 +11,7 @@ From there the usual rules apply, so a preview shows them, a certificate covers 
 
 **Test.** `identifiers::erasing_an_id_reaches_the_records_that_were_stored_with_spaces_around_it` and the one after it, in the federation tests. It was also tried on a folder that 9c4fe45 had written.
 
-**Cost.** None in a new federation. In an upgraded one, each such id costs about 4 kB to the hub, and each hundred one more round trip. In a test build on a busy machine, accepting one erasure took 6 ms
-in place of 3, and 5,000 took 2 s in place of 0.07. A preview can now leave a link in the ledger.
+**Cost.** None in a new federation. In an upgraded one, each such id costs about 4 kB to the hub, and each hundred one more round trip. In a test build on a busy machine, accepting one erasure took 6 to 30 ms
+in place of 3, 5,000 took 2.6 s in place of 0.07, and loading 20,000 new patients 14 s in place of 0.4. A preview can now leave a link in the ledger.
 
 **What no fix can do.** Odd mixtures of padding, and links from before the upgrade, [cannot be searched](limits-without-a-fix.md#an-id-was-stored-with-padding-that-nobody-tries). Nor can a roster that a recovery has left out, until its hospital is back.
