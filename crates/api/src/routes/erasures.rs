@@ -1,4 +1,4 @@
-//! Asking for erasures, and following them.
+//! Acknowledging erasures, and following them.
 
 use std::time::Duration;
 
@@ -8,26 +8,21 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
 use tamsin_client::shapes::{
-    self, DEADLINE_MS, EraseRequest, Erasure, ErasurePage, Erasures, Lookup, Receipt, Receipts,
-    Timestamp,
+    self, DEADLINE_MS, Erasure, ErasurePage, Erasures, Lookup, Receipt, Receipts, Timestamp,
 };
-use tamsin_office::{Office, Ruling};
+use tamsin_office::Office;
 use tamsin_protocol::overview::PAGE_MAX;
 use tamsin_protocol::{Answer, ErasureOrder, ErasureStatus, Pseudonym, Query};
 use utoipa::IntoParams;
 
-use super::links::link_spellings;
 use crate::admission::Pass;
 use crate::app::App;
-use crate::extract::{Named, Object, Params, Who, check_ids, limit_ids};
+use crate::extract::{Named, Object, Params, limit_ids};
+use crate::pools;
 use crate::problem::{Refusal, Result};
-use crate::review::{Review, link_draft_id};
-use crate::{pools, reference};
+use crate::review::link_draft_id;
 
 const WAIT_MAX: Duration = Duration::from_secs(30);
-
-/// Journald cuts lines at 48 KiB.
-const IDS_PER_LOG_LINE: usize = 500;
 
 /// A reply about more erasures than this is written off the serving threads.
 const MANY: usize = 200;
@@ -38,59 +33,6 @@ pub struct Options {
     /// Hold the reply until every erasure has reached this state, for 30 seconds at most.
     #[param(inline, nullable = false)]
     wait: Option<shapes::State>,
-}
-
-/// Erase patients from every hospital's records and from the model
-///
-/// Asking again for the same patient, at any site, gives the same id. An id that no hospital knows
-/// is accepted too. Every erased id is suppressed from later loads, for good.
-#[utoipa::path(
-    post, path = "/v1/erasures", tag = "erasures", params(Options), request_body = EraseRequest,
-    responses(
-        (status = 202, description = "The requests are durable.", body = Receipts),
-        (status = 409, description = "Nothing was requested: the list needs a second person, and waits as the problem's `draft`."),
-    )
-)]
-pub async fn erase(
-    State(app): State<App>,
-    Who(caller): Who,
-    Params(options): Params<Options>,
-    Object(request, _room): Object<EraseRequest>,
-) -> Result<Response> {
-    let ids = check_ids(request.patient_ids)?;
-    let reference = request.reference.map(|text| reference::check(&text, &ids));
-    let reference = reference.transpose()?;
-    let pseudonyms = app.site.identify(&ids).await?;
-    link_spellings(&app, &caller.name, true, &ids).await?;
-    let review = Review::of_request(&app, pseudonyms, request.reviewed.as_deref()).await?;
-    let patients = review.patients();
-    // Kept before the outcome is known: a request whose sender hangs up may still take effect.
-    let ruling = app
-        .office
-        .request(&caller.name, reference, patients.clone())?;
-    let kept = app.office.sync().await;
-    if let Ruling::Draft(id) = ruling {
-        kept?;
-        return Err(Refusal::ApprovalRequired(id));
-    }
-    log(&caller.name, patients.all()).await;
-    let orders = review.orders(app.site.tag_of(&caller.name));
-    if let Err(error) = kept {
-        // A broken disk here withholds the acknowledgement, but must keep no patient in the model.
-        app.site.erase(orders, None).await?;
-        return Err(error.into());
-    }
-    acknowledge(&app, orders, options).await
-}
-
-async fn log(who: &str, pseudonyms: &[Pseudonym]) {
-    for some in pseudonyms.chunks(IDS_PER_LOG_LINE) {
-        let erasures: Vec<String> = some.iter().map(Pseudonym::to_string).collect();
-        tracing::info!(who, erasures = erasures.join(" "), "erasure requested");
-        if some.len() == IDS_PER_LOG_LINE {
-            tokio::task::yield_now().await;
-        }
-    }
 }
 
 /// Gives the ledger requests that the audit trail has, and makes their 202.

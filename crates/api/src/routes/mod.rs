@@ -1,5 +1,6 @@
 //! Every route of a site, and who may call it.
 
+mod asking;
 mod cds;
 pub mod drafts;
 pub mod erasures;
@@ -49,7 +50,7 @@ pub fn lanes() -> Vec<(Lane, OpenApiRouter<App>)> {
         lane!(&[Load], 256 => records::load, records::load_stays),
         lane!(&[Load, Erase], 256 => links::link, links::withdraw),
         // A storm may come as thousands of single requests, each waiting to be complete.
-        lane!(&[Erase], 8192 => erasures::erase),
+        lane!(&[Erase], 8192 => asking::erase),
         lane!(&[Erase], 256 => preview::preview, drafts::approve, drafts::cancel),
         lane!(&[Erase, Audit], 2048 =>
             erasures::list, erasures::erasure, erasures::lookup, preview::find,
