@@ -40,9 +40,8 @@ pub fn shelving_while_reading<T>(shelf: &Arc<dyn Shelf>, read: impl FnOnce() -> 
 /// An append-only list that is cheap to clone. It is serialized as a plain list.
 #[derive(Clone)]
 pub struct Spool<T: Clone> {
-    /// The first pages.
-    shelved: imbl::Vector<Ticket>,
-    reader: Option<Arc<Reader<T>>>,
+    /// The first pages, and how to read them. Their tickets go to the shelf in turn.
+    shelved: Option<(Box<Spool<Ticket>>, Arc<Reader<T>>)>,
     /// The items after those.
     recent: imbl::Vector<T>,
 }
@@ -61,7 +60,11 @@ impl<T: Copy + Serialize + DeserializeOwned> Spool<T> {
 
     /// How many items.
     pub fn len(&self) -> usize {
-        self.shelved.len() * PAGE_ITEMS + self.recent.len()
+        self.shelved_items() + self.recent.len()
+    }
+
+    fn shelved_items(&self) -> usize {
+        (self.shelved.as_ref()).map_or(0, |(tickets, _)| tickets.len() * PAGE_ITEMS)
     }
 
     /// Whether there are no items.
@@ -71,11 +74,11 @@ impl<T: Copy + Serialize + DeserializeOwned> Spool<T> {
 
     /// The item at `index`, counted from 0.
     pub fn get(&self, index: usize) -> Option<T> {
-        match index.checked_sub(self.shelved.len() * PAGE_ITEMS) {
+        match index.checked_sub(self.shelved_items()) {
             Some(recent) => self.recent.get(recent).copied(),
             None => {
-                let ticket = self.shelved[index / PAGE_ITEMS];
-                Some(self.reader.as_ref()?.item(ticket, index % PAGE_ITEMS))
+                let (tickets, reader) = self.shelved.as_ref()?;
+                Some(reader.item(tickets.get(index / PAGE_ITEMS)?, index % PAGE_ITEMS))
             }
         }
     }
@@ -88,16 +91,17 @@ impl<T: Copy + Serialize + DeserializeOwned> Spool<T> {
     /// Moves full pages to `shelf`, or to the one that this list first used.
     pub fn shelve(&mut self, shelf: &Arc<dyn Shelf>) {
         while self.recent.len() >= PAGE_ITEMS {
-            let reader = self.reader.get_or_insert_with(|| {
+            let (tickets, reader) = self.shelved.get_or_insert_with(|| {
                 let (shelf, cache) = (Arc::clone(shelf), Mutex::default());
-                Arc::new(Reader { shelf, cache })
+                (Box::default(), Arc::new(Reader { shelf, cache }))
             });
             let page = Vec::from_iter(self.recent.iter().take(PAGE_ITEMS));
             let bytes = postcard::to_stdvec(&page).expect("items have a known length");
             let Some(ticket) = reader.shelf.put(&bytes) else {
                 return;
             };
-            self.shelved.push_back(ticket);
+            tickets.push(ticket);
+            tickets.shelve(&reader.shelf);
             (0..PAGE_ITEMS).for_each(|_| _ = self.recent.pop_front());
         }
     }
@@ -122,8 +126,7 @@ impl<T: Copy + DeserializeOwned> Reader<T> {
 impl<T: Clone> Default for Spool<T> {
     fn default() -> Self {
         Self {
-            shelved: imbl::Vector::new(),
-            reader: None,
+            shelved: None,
             recent: imbl::Vector::new(),
         }
     }

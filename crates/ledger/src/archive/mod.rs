@@ -249,9 +249,8 @@ impl Archive {
     /// many bytes were read, or nothing if the anchor is void.
     pub fn check(&self, anchor: Anchor) -> Result<Option<(Anchor, usize)>, Error> {
         let segment = locked(&self.catalog).segment_of(anchor.tip.length).clone();
-        let bytes = segment.load()?;
-        let start = if segment.first <= anchor.tip.length {
-            segment.verify(&bytes, anchor.tip)
+        let verified = if segment.first <= anchor.tip.length {
+            segment.verify(anchor.tip)
         } else {
             Err(Segment::at(&self.dir, 1).damaged(1))
         };
@@ -261,13 +260,8 @@ impl Archive {
         }
         // An index made while the disk misread must not outlast the trouble.
         catalog.older.remove(&segment.first);
-        Ok(Some((
-            Anchor {
-                tip: start?,
-                ..anchor
-            },
-            bytes.len(),
-        )))
+        let (tip, bytes) = verified?;
+        Ok(Some((Anchor { tip, ..anchor }, bytes)))
     }
 
     /// The segment that should have the entry at `log_index`, unchecked.

@@ -53,7 +53,7 @@ pub(super) fn recover(
             };
         }
         if role == Role::Original {
-            newest.verify(&bytes, end.tip)?;
+            newest.verify(end.tip)?;
             // Without a seal, nothing says that the rest was never acknowledged.
             if seal.is_none() && !rest(end).is_empty() {
                 return Err(newest.damaged(end.tip.length + 1));

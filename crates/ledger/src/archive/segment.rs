@@ -99,17 +99,31 @@ impl Segment {
         Ok(bytes)
     }
 
-    /// Checks that the file's `bytes` lead to `end`, and returns the tip that they start from.
-    pub fn verify(&self, bytes: &[u8], end: Tip) -> Result<Tip, Error> {
-        let start = self.start(bytes)?;
-        let (mut tip, mut rest) = (start, &bytes[FIRST_RECORD as usize..]);
+    /// Checks that the file on the disk leads to `end`. Returns the tip that it starts from, and how
+    /// many bytes were read. It holds one record at a time: the allocator would keep a buffer for
+    /// the whole file, once for every thread that ever ran this.
+    pub fn verify(&self, end: Tip) -> Result<(Tip, usize), Error> {
+        let file = self.reader(self.first)?;
+        // The kernel's cache would hide rot on the disk.
+        _ = fadvise(&file, 0, None, Advice::DontNeed);
+        let (mut file, mut bytes_read) = (BufReader::new(file), 0);
+        // What cannot be read is left out, and so found damaged.
+        let mut read_onto = |bytes: &mut Vec<u8>, count: usize| {
+            bytes_read += ((&mut file).take(count as u64).read_to_end(bytes)).unwrap_or(0);
+        };
+        let mut bytes = Vec::new();
+        read_onto(&mut bytes, FIRST_RECORD as usize);
+        let start = self.start(&bytes)?;
+        let mut tip = start;
         while tip.length < end.length {
-            let (entry, next) =
-                parse_record(rest, tip).ok_or_else(|| self.damaged(tip.length + 1))?;
-            (rest, tip) = (&rest[record_bytes(entry.len())..], next);
+            bytes.clear();
+            read_onto(&mut bytes, HEADER_BYTES);
+            let length = entry_length(&bytes, tip.length + 1).unwrap_or(0);
+            read_onto(&mut bytes, length + LINK_BYTES);
+            (_, tip) = parse_record(&bytes, tip).ok_or_else(|| self.damaged(tip.length + 1))?;
         }
         if tip == end {
-            Ok(start)
+            Ok((start, bytes_read))
         } else {
             Err(self.damaged(end.length))
         }

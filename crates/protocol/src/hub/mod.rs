@@ -306,7 +306,7 @@ impl Hub {
             // chance.
             Role::Leading(leader)
                 if self.settings.hubs > 1
-                    && (self.reach.is_outdone(now)
+                    && (self.reach.gives_way(now)
                         || leader.is_isolated(&self.state, now, self.reach.elsewhere())) =>
             {
                 self.follow(now + GRACE_MS);
@@ -363,7 +363,7 @@ impl Hub {
             };
             leader.announce(&written, &mut self.outputs);
         } else {
-            self.reach = Reach::taking_office(now, self.state.lease_ms());
+            self.reach.take_office(now, self.state.lease_ms());
             let links = self.links.keys().copied().collect();
             let leader = LeaderState::new(&self.state, now, links, &self.settings);
             self.witnessed = true;

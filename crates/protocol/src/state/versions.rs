@@ -1,4 +1,5 @@
-//! Where each version was published. There are several a second, so only an index stays in memory.
+//! Where each version was published. There are several a second, so they lie on the shelf, in
+//! chains of which only the ends stay in memory.
 
 use std::sync::Arc;
 
@@ -8,27 +9,35 @@ use tamsin_transparency::{Shelf, Spool};
 use super::paged::Map;
 use crate::{Digest, LogIndex};
 
+/// Names that begin with the same so many bits are in one chain. With 20, the chains' ends take at
+/// most 10 MB, and a year of four versions a second adds 120 steps to the search for an unknown name.
+const CHAIN_BITS: u32 = if cfg!(test) { 6 } else { 20 };
+
+/// An index into [`Versions::published`].
+type Place = u32;
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Versions {
-    published: Spool<(Digest, LogIndex)>,
-    /// The start of each one's name, and how far its place is from the greatest: newest first.
-    places: Map<(u32, u32), ()>,
+    /// Each with the place of the one before it in its chain.
+    published: Spool<(Digest, LogIndex, Option<Place>)>,
+    /// The newest of each chain.
+    places: Map<u32, Place>,
 }
 
 impl Versions {
     pub(super) fn insert(&mut self, name: Digest, log_index: LogIndex) {
-        let place = u32::try_from(self.published.len()).expect("that takes decades of versions");
-        self.places.insert((start_of(name), u32::MAX - place), ());
-        self.published.push((name, log_index));
+        let place = Place::try_from(self.published.len()).expect("that takes decades of versions");
+        let earlier = self.places.get(chain_of(name));
+        self.published.push((name, log_index, earlier));
+        self.places.insert(chain_of(name), place);
     }
 
     /// Where this name was last published.
     pub(super) fn get(&self, name: Digest) -> Option<LogIndex> {
-        let start = start_of(name);
-        (self.places.starting_at((start, 0)))
-            .take_while(|&((other, _), ())| other == start)
-            .filter_map(|((_, distance), ())| self.published.get((u32::MAX - distance) as usize))
-            .find_map(|(other, log_index)| (other == name).then_some(log_index))
+        let at = |place: Option<Place>| self.published.get(place? as usize);
+        let newest = at(self.places.get(chain_of(name)));
+        std::iter::successors(newest, |&(.., earlier)| at(earlier))
+            .find_map(|(other, log_index, _)| (other == name).then_some(log_index))
     }
 
     pub(super) fn shelve(&mut self, shelf: &Arc<dyn Shelf>) {
@@ -36,9 +45,9 @@ impl Versions {
     }
 }
 
-fn start_of(name: Digest) -> u32 {
+fn chain_of(name: Digest) -> u32 {
     let [a, b, c, d, ..] = name.0;
-    u32::from_le_bytes([a, b, c, d])
+    u32::from_be_bytes([a, b, c, d]) >> (u32::BITS - CHAIN_BITS)
 }
 
 #[cfg(test)]
@@ -64,9 +73,7 @@ mod tests {
         }
     }
 
-    /// A known issue: see `journal/hub_growth.md`.
     #[test]
-    #[should_panic(expected = "places of shelved versions stay in memory")]
     fn shelved_versions_leave_no_index_in_memory() {
         const VERSIONS: LogIndex = 4_096;
         let name = |log_index: LogIndex| Digest::of("test", &[&log_index.to_le_bytes()]);
@@ -76,8 +83,16 @@ mod tests {
             versions.insert(name(log_index), log_index);
             versions.shelve(&shelf);
         }
-        assert_eq!(versions.get(name(1)), Some(1));
-        let kept = versions.places.starting_at((0, 0)).count() as LogIndex;
+        versions.insert(name(7), VERSIONS + 1);
+        for log_index in 0..=VERSIONS {
+            let last = if log_index == 7 {
+                VERSIONS + 1
+            } else {
+                log_index
+            };
+            assert_eq!(versions.get(name(log_index)), (last > 0).then_some(last));
+        }
+        let kept = versions.places.starting_at(0).count() as LogIndex;
         assert!(
             kept < VERSIONS / 2,
             "{kept} places of shelved versions stay in memory"

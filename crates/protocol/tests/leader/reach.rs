@@ -44,16 +44,36 @@ fn a_leader_gives_way_to_a_hub_that_two_more_sites_reach() {
     assert!(!keeps_office(&mut script, &[1, 2], 4));
 }
 
-/// A known issue: see `journal/lone_site_stays_cut_off.md`.
-#[test]
-#[should_panic(expected = "a site that reaches a majority of hubs stays without a leader")]
-fn a_leader_gives_way_to_a_hub_that_every_site_reaches() {
-    let mut script = leader_of(4);
+/// For how many seconds the hub goes on leading while site 4 reaches only the other hubs.
+fn seconds_without_one_site(script: &mut Script) -> Option<u64> {
     script.hub.disconnect(4);
+    let since = script.now;
+    (0..600_000 / (10 * LEASE_MS))
+        .find(|_| !keeps_office(script, &[1, 2, 3], 4))
+        .map(|_| (script.now - since) / 1_000)
+}
+
+#[test]
+fn a_leader_gives_way_to_a_hub_that_every_site_reaches() {
+    let seconds = seconds_without_one_site(&mut leader_of(4));
     assert!(
-        !keeps_office(&mut script, &[1, 2, 3], 4),
-        "a site that reaches a majority of hubs stays without a leader"
+        matches!(seconds, Some(60..65)),
+        "a site that reaches a majority of hubs stays without a leader: {seconds:?}"
     );
+}
+
+#[test]
+fn one_site_that_shuns_every_leader_deposes_each_ever_more_rarely() {
+    let mut script = leader_of(4);
+    for least in [60, 120, 240] {
+        let seconds = seconds_without_one_site(&mut script);
+        assert!(seconds.is_some_and(|seconds| seconds >= least));
+        (script.hub).observe(script.now, &[], script.now);
+        while !script.hub.is_leading() {
+            script.pass(50, &[]);
+        }
+        (1..=3).for_each(|site| script.hello(site, 0, None));
+    }
 }
 
 #[test]
@@ -66,6 +86,20 @@ fn a_hub_that_few_sites_reach_is_the_last_to_take_over() {
         (0..LEASE_MS).find(|&now| hub.next_write(now, now).is_some())
     };
     assert!(claims_at(3, 4).unwrap() < claims_at(1, 1).unwrap());
+}
+
+#[test]
+fn a_hub_that_one_site_has_not_reached_for_long_is_the_last_to_take_over() {
+    const START: Millis = 60_000;
+    let claims_at = |index, linked: u16| {
+        let mut hub = hub(index, 3, 4, false);
+        (1..=linked).for_each(|site| hub.connect(site.into(), key(site).verifying_key()));
+        hub.set_sites_linked_elsewhere(0, 4);
+        (0..20).for_each(|heartbeat| hub.observe(START, &[], heartbeat));
+        hub.set_sites_linked_elsewhere(START, 4);
+        (START..START + LEASE_MS).find(|&now| hub.next_write(now, now).is_some())
+    };
+    assert!(claims_at(3, 4).unwrap() < claims_at(1, 3).unwrap());
 }
 
 #[test]
