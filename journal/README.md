@@ -138,6 +138,7 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [A member that is slow to load lets the lease run out](slow_member_lets_the_lease_run_out.md)
 - [One hospital that cannot reach the leader stays cut off](lone_site_stays_cut_off.md)
 - [Notes that could not be read kept a site from starting](unreadable_notes_stop_a_site.md)
+- [Notes that cannot be read keep a site from starting](unreadable_notes_stop_a_site.md)
 - [A member that kept a lost head can open erasures again](lost_head_reopens_erasures.md)
 - [A storm kept new records from being trained](storm_keeps_new_records_from_training.md)
 - [`records_missing` stayed true after a full resend](records_missing_never_clears.md)
@@ -251,6 +252,7 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [The systemd unit hid Ray from its site](unit_hides_ray_and_erasures_stall.md): erasures stalled under the unit alone.
 - [Versions crowded out leases on a narrow link](versions_crowd_out_leases.md): one version at a time, sized to what the links have just carried.
 - [A new leader sent the whole model again](new_leader_resends_the_model.md): sites say which parts they have, and leases are renewed ahead of the welcome.
+- [One hospital that could not reach the leader stayed cut off](lone_site_stays_cut_off.md): after a minute, the leader gives way for one too.
 - [A hub's memory grew with every load](hub_growth.md): what grows with each entry lies in a file.
 - [An old hub backup beat the recovered ledger](hub_backup_from_lost_ledger.md): a ledger is founded from the last epoch first, and by length second.
 - [A removed hospital could not follow a switch of model](removed_hospital_cannot_follow_switch.md)

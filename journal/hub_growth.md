@@ -9,21 +9,14 @@ weeks.
 checksums. Snapshots are written and read page by page. Old versions, proofs and certificates read the pages back. If the disk is full,
 pages stay in memory. If it loses one, the hub exits and rebuilds them at its next start.
 
+That was not enough: an hour's run still grew by 75 MB, and by 66 MB of it within three minutes, when the archive's first 16 MB segment filled. There were three more causes.
+The scrub read each segment whole, and the allocator kept that buffer once for each thread that had run it; it now reads a record at a time. The index of versions took ten bytes for each;
+versions now lie in the file as chains, of which at most a million ends stay in memory (`state/versions.rs`). And each page left its place in the file in memory; those places are now a `Spool` too.
+
 **Test.** `growth::old_entries_take_hardly_any_memory_and_their_versions_and_proofs_are_still_to_be_had`, which measures its own process.
-The index of versions still grows, and `shelved_versions_leave_no_index_in_memory` in `crates/protocol/src/state/versions.rs` is expected to fail until it does not.
+So does `the_scrub_never_has_a_whole_segment_in_memory` in `crates/ledger/tests`. `shelved_versions_leave_no_index_in_memory` is in `crates/protocol/src/state/versions.rs`.
 
 **Cost.** The file takes as much disk as the lists took memory, and `du` does not see it. The snapshot's format changes. Looking up an old
-contribution by its name reads that hospital's history from the file. Memory is not quite level: by count, about ten bytes stay for each version and
-one for each load, which at four versions and 40 loads a second is some 7 MB a day. Patients and erasures stay in memory as before, and the
+contribution by its name reads that hospital's history from the file. The chains' ends grow to about 10 MB over the first weeks. Asking for a version
+that never existed reads about 120 pages for each year of four versions a second. Patients and erasures stay in memory as before, and the
 archive, the snapshot and the time of a restart still grow with every entry.
-
-**What we measured.** In the test an entry with a version takes 13 bytes, where it took 181. A real follower, at 21 loads a second for 19
-minutes, grew by 300 kB in the first minute, by 1.7 MB at once in the eleventh, and by 56 kB a minute over the last six. That last rate is
-80 MB a day, or 47 bytes a load. Over the whole run it is 307 MB a day, and over the first two minutes 370, so a check that demands less than
-100 MB a day of a short run still fails. A hub that is nearly idle shows 98 MB a day over its first three minutes, and the heap in use grew
-far less than the resident memory, so much of this seems to be the allocator's.
-
-A longer run, at 25 loads a second, grew by 5 MB in its first 33 minutes, and by some 50 MB a day at the end of them. Then the archive's first
-16 MB segment filled, and within three minutes the follower grew by 66 MB, as 16 MB in each of four of the allocator's arenas. That looks like a
-segment's read buffer that each arena keeps, which would bound it by the number of threads, but we have not confirmed that.
-Over the last 23 minutes of that hour it grew by 3.4 MB more, and by 75 MB in all, so the check of 100 MB a day fails over an hour too. We have not shown that memory levels off.

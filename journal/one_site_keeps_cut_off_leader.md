@@ -13,5 +13,5 @@ before it takes over.
 with real processes `hub_office::a_leader_that_only_one_site_of_three_reaches_gives_way`.
 
 **Cost.** A silent cut is noticed only when its links time out, so those hospitals refuse predictions for some seconds. A single hospital
-that is cut off from the leader stays so: with a margin of one, any hospital could depose each leader in turn. Two that collude can now
+that is cut off from the leader [waits a minute](lone_site_stays_cut_off.md): with a margin of one, any hospital could otherwise depose each leader in turn. Two that collude can now
 force a change of leader, but [only after it has had time to fence](two_sites_put_off_every_fence.md).

@@ -40,11 +40,13 @@ pub fn shelving_while_reading<T>(shelf: &Arc<dyn Shelf>, read: impl FnOnce() -> 
 /// An append-only list that is cheap to clone. It is serialized as a plain list.
 #[derive(Clone)]
 pub struct Spool<T: Clone> {
-    /// The first pages, and how to read them. Their tickets go to the shelf in turn.
-    shelved: Option<(Box<Spool<Ticket>>, Arc<Reader<T>>)>,
+    shelved: Option<Shelved<T>>,
     /// The items after those.
     recent: imbl::Vector<T>,
 }
+
+/// The first pages, and how to read them. Their tickets go to the shelf in turn.
+type Shelved<T> = (Box<Spool<Ticket>>, Arc<Reader<T>>);
 
 struct Reader<T> {
     shelf: Arc<dyn Shelf>,
