@@ -275,4 +275,5 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [Damaged copies were not fetched again after a recovery](damaged_copies_stay_lost_after_a_recovery.md)
 - [`tamsin missing` blamed a ledger that was never lost](missing_blames_the_ledger.md)
 - [A long list of linked ids stalls the leader](linked_list_stalls_the_leader.md)
+- [Checkpoints on a detached disk escaped their purge](detached_checkpoints_escape_purges.md)
 - [What the fixes after 9c4fe45 cost](what-the-last-fixes-cost.md)

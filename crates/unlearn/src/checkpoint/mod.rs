@@ -12,6 +12,7 @@
 
 pub(crate) mod contributed;
 pub(crate) mod file;
+mod folder;
 pub(crate) mod label;
 pub(crate) mod store;
 

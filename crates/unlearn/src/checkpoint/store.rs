@@ -9,6 +9,7 @@ use tamsin_protocol::{Digest, Layout, Pseudonym, ShardHead};
 use tamsin_store::{Disk, Error, Index, Secret};
 
 use super::file;
+use super::folder::Folder;
 use super::label::{Label, Patients};
 use super::{Body, Checkpoint, digest_of};
 use crate::training_plan::{Ancestry, TrainingPlan};
@@ -145,7 +146,7 @@ impl Inventory {
 pub(crate) struct CheckpointStore {
     disk: Arc<dyn Disk>,
     secret: Secret,
-    folder: PathBuf,
+    folder: Folder,
     inventory: Mutex<Inventory>,
 }
 
@@ -155,7 +156,7 @@ impl CheckpointStore {
         secret: Secret,
         folder: PathBuf,
     ) -> Result<(Arc<Self>, Recovered), Error> {
-        disk.create_folder(&folder)?;
+        let folder = Folder::open(disk.clone(), folder)?;
         // The last process may have died between a deletion and its sync.
         let inventory = Mutex::new(Inventory {
             unsynced: true,
@@ -168,8 +169,8 @@ impl CheckpointStore {
             inventory,
         });
         let mut recovered = Recovered::default();
-        for file_name in checkpoint_store.disk.list(&checkpoint_store.folder)? {
-            let path = checkpoint_store.folder.join(&file_name);
+        for file_name in checkpoint_store.disk.list(&checkpoint_store.folder.path)? {
+            let path = checkpoint_store.folder.path.join(&file_name);
             let length_bytes = checkpoint_store.disk.length(&path)?;
             let label = file::read_label(
                 &*checkpoint_store.disk,
@@ -265,6 +266,7 @@ impl CheckpointStore {
         } = checkpoint.clone();
         let path = self
             .folder
+            .path
             .join(file::file_name(ancestry, checkpoint.digest(), serial));
         let bytes = file::encode(&self.secret, &state, &label);
         let stored = self.handle(path, bytes.len() as u64, Some(label.clone()));
@@ -274,11 +276,7 @@ impl CheckpointStore {
         if !self.inventory.lock().admit(&stored.file) {
             return Ok(None);
         }
-        // Someone short of room may have deleted the whole folder, and the next try would fail as
-        // well.
-        self.disk
-            .write(&stored.file.path, 0, &bytes)
-            .inspect_err(|_| _ = self.disk.create_folder(&self.folder))?;
+        self.folder.write(&stored.file.path, &bytes)?;
         drop(writing);
         Ok(Some(Checkpoint {
             ancestry,
@@ -357,7 +355,7 @@ impl CheckpointStore {
             if let Some(handle) = file.handle.upgrade() {
                 handle.evacuate();
             }
-            let removed = self.disk.remove(&file.path);
+            let removed = self.folder.remove(&file.path);
             let mut inventory = self.inventory.lock();
             inventory.unsynced = true;
             removed.inspect_err(|_| inventory.trash.extend_from_slice(&files))?;
@@ -371,7 +369,7 @@ impl CheckpointStore {
     /// Makes all deletions durable. Only the thread that deletes may call this.
     pub fn sync(&self) -> Result<(), Error> {
         if self.inventory.lock().unsynced {
-            self.disk.sync(&self.folder)?;
+            self.disk.sync(&self.folder.path)?;
             self.inventory.lock().unsynced = false;
         }
         Ok(())

@@ -3,13 +3,16 @@
 
 use std::fs;
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
 
+use tamsin_store::{Secret, SystemDisk};
 use tempfile::TempDir;
 
 use super::rig::Setup;
 use super::toy::{Person, marked, patient, pseudonym};
+use crate::checkpoint::store::CheckpointStore;
 use crate::{Engine, Report};
 
 struct Site {
@@ -128,4 +131,50 @@ fn an_older_folder_beneath_the_mount_point_does_not_pass_for_the_disk() {
         until(|| site.engine.status().idle);
         assert!(site.has_purged() && !has_trace(site.root.path(), 0));
     }
+}
+
+#[test]
+fn an_erasure_waits_for_a_disk_that_has_only_the_checkpoints() {
+    let site = Site::holding_twenty(false);
+    assert!(has_trace(&site.root.path().join("data/checkpoints"), 0));
+    site.without("data/checkpoints", || {
+        site.engine.erase(2, vec![pseudonym(0)]);
+        until(|| {
+            let status = site.engine.status();
+            status.idle || status.trouble.is_some_and(|it| it.contains("checkpoints"))
+        });
+        assert!(!site.has_purged(), "purged without the checkpoints");
+    });
+    until(|| site.engine.status().idle);
+    assert!(site.has_purged() && !has_trace(site.root.path(), 0));
+}
+
+#[test]
+fn a_checkpoint_is_not_deleted_if_the_disk_is_detached_in_the_midst_of_a_purge() {
+    let root = tempfile::tempdir().unwrap();
+    let [data, away] = ["data", "away"].map(|name| root.path().join(name));
+    let (folder, disk) = (data.join("checkpoints"), Arc::new(SystemDisk));
+    let (store, _) = CheckpointStore::open(disk, Secret([9; 32]), folder.clone()).unwrap();
+    fs::write(folder.join("file"), "tainted").unwrap();
+    store.discard(folder.join("file"));
+    fs::rename(&data, &away).unwrap();
+    fs::create_dir(&data).unwrap();
+    assert!(store.delete(store.take_trash()).is_err());
+    fs::rename(&away, &data).unwrap();
+    store.delete(store.take_trash()).unwrap();
+    assert!(!folder.join("file").exists());
+}
+
+#[test]
+fn a_folder_of_checkpoints_that_was_deleted_holds_up_no_erasure_and_is_made_again() {
+    let site = Site::holding_twenty(false);
+    let folder = site.root.path().join("data/checkpoints");
+    fs::remove_dir_all(&folder).unwrap();
+    for (log_index, person) in [(2, 0), (3, 1)] {
+        site.engine.erase(log_index, vec![pseudonym(person)]);
+        until(|| site.has_purged());
+        until(|| site.engine.status().idle);
+        assert!(!has_trace(site.root.path(), person));
+    }
+    assert!(folder.exists());
 }
