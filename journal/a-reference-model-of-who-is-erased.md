@@ -50,3 +50,21 @@ that it does not: each receipt that comes back moves the ledger's clock past its
 
 The worst case has never occurred in a simulation, but it is possible. The simulator's stock seeds also miss the planted bug `the-higher-epoch-wins`,
 which only its scripted test catches. The 1,500 seeds from 10,000 take 45 s of CPU, where they took 42 s at 03f0422.
+
+## Was the model loosened when lists got words of their own?
+
+In five places, as a reader found by comparing it with 9c4fe45. Somebody who had written neither the model nor the product then tightened it.
+
+| what had become looser | now |
+|---|---|
+| The allowances for unclear order covered plain links. | They cover only the order of a restoration and a withdrawal or cancellation. |
+| A repeated withdrawal took whatever position the ledger gave it, and the ledger's word on other lists. | A word may get a new position only if it is a retraction, and only to pass a truly earlier restoration. Any other move is a violation. The model counts the other lists itself. |
+| Words were ordered by the product's `Position::precedes`, and nothing showed that the ledger agreed. | Within one history they are in the true order, and between two in the order that the guarantees state. After each change, the ledger must name the same standing lists. |
+| A cancellation was too late only if its own list stood. | It is too late whenever both ends are erased and any list joins them, with the one exception below. |
+| A reply was not judged if anything was written meanwhile, even the call's own link. | It must be true of some moment between the call and the reply. |
+| An erasure could stop being fenced wherever the product's own code said that a link reached it. | Only when a link that was truly before the request returns from lost entries. |
+| Several hubs never took their first start for a restored one. | They do in every second seed, as hubs on an operator's own etcd do. |
+
+Two things are still allowed that 9c4fe45 forbade, because the promises changed. One is that step back from `fenced`, which replaced an excuse for a linked id that went on serving. The other is a cancellation of a list
+that was taken back before: it changes nothing, and must be safe to send again even after another list has led to an erasure. Without that exception, 7 of the 10,000 seeds with links fail.
+Drafts are now judged for each list instead of each pair. Every standing list must have one, and an approval must be of its first standing word, which a restoration of that list leaves standing.

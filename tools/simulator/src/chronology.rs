@@ -35,6 +35,17 @@ impl Moment {
         self.is_history_before(later) && went_unnoticed && self.clock_misleads(later)
     }
 
+    /// Whether a ledger can tell that `self` is before `other`: in one history by the truth, and
+    /// between two only if the epoch and the clock agree.
+    pub fn is_shown_before(self, other: Self) -> bool {
+        let (one, two) = (self.position, other.position);
+        if self.history == other.history {
+            self.is_before(other)
+        } else {
+            one != two && one.epoch <= two.epoch && one.tick <= two.tick
+        }
+    }
+
     pub fn is_clearly_before(self, other: Self) -> bool {
         self.is_before(other) && !self.is_blurred_with(other)
     }

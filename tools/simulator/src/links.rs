@@ -7,7 +7,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tamsin_protocol::{
-    Identifier, LinkAction, LinkChange, LinkState, Linked, PatientLink, Position, Pseudonym, Tag,
+    Identifier, LinkAction, LinkChange, LinkState, Linked, PatientLink, Position, Pseudonym, State,
+    Tag,
 };
 
 use crate::Patients;
@@ -16,14 +17,22 @@ use crate::persons::{LinkViolation, Verdict, forbid};
 
 pub(crate) type Ends = [Pseudonym; 2];
 
-/// Whether one moment is before another.
-type Order = fn(Moment, Moment) -> bool;
+/// Whether one word is before another.
+type Order = fn(&Word, &Word) -> bool;
 
-/// The order in which a ledger has to take two moments.
-const WRITTEN: Order =
-    |one, other| one.position.precedes(other.position) && one.position != other.position;
-/// The true order, and also its reverse where nothing shows it.
-const POSSIBLE: Order = |one, other| one.is_before(other) || other.is_inverted_with(one);
+const TRUE: Order = |one, other| one.at.is_before(other.at);
+/// The order in which a ledger has to take two words.
+const SHOWN: Order = |one, other| one.at.is_shown_before(other.at);
+/// The true order, but for a restoration that nothing shows to be after a retraction.
+const CLEAR: Order = |one, other| {
+    let is_excused = one.is_retraction() && other.state == LinkState::Restored;
+    TRUE(one, other) && !(is_excused && one.at.is_blurred_with(other.at))
+};
+/// The true order, and its reverse for a restoration that seems to be after a retraction.
+const POSSIBLE: Order = |one, other| {
+    let is_excused = one.is_retraction() && other.state == LinkState::Restored;
+    TRUE(one, other) || (is_excused && other.at.is_inverted_with(one.at))
+};
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) struct Word {
@@ -38,25 +47,26 @@ pub(crate) struct Word {
 }
 
 impl Word {
+    fn is_retraction(&self) -> bool {
+        matches!(self.state, LinkState::Withdrawn | LinkState::Cancelled)
+    }
+
     /// Whether it joins its pair, in spite of the other `words` on that.
-    fn stands(self, words: &[Word], is_before: Order) -> bool {
+    fn stands(&self, words: &[Word], is_before: Order) -> bool {
         use LinkState::{Cancelled, Made, Restored, Withdrawn};
-        let is_reopened = |closed: Moment| {
-            let restorations = words.iter().filter(|word| word.state == Restored);
-            let mut moments = restorations.map(|word| word.at);
-            moments.any(|at| is_before(closed, at) && is_before(at, self.at))
+        let is_reopened = |closed: &Word| {
+            let mut restorations = words.iter().filter(|word| word.state == Restored);
+            restorations.any(|word| is_before(closed, word) && is_before(word, self))
         };
         let is_felled_by = |other: &Word| match (self.state, other.state) {
             (_, Made | Restored) => false,
             (Restored, Cancelled) if other.list != self.list => false,
-            (Restored, _) => !is_before(other.at, self.at),
-            (_, Withdrawn) => !is_reopened(other.at),
+            (Restored, _) => !is_before(other, self),
+            (_, Withdrawn) => !is_reopened(other),
             (_, Cancelled) if other.list == self.list => true,
-            (_, Cancelled) => {
-                other.closes && !is_before(self.at, other.at) && !is_reopened(other.at)
-            }
+            (_, Cancelled) => other.closes && !is_before(self, other) && !is_reopened(other),
         };
-        matches!(self.state, Made | Restored) && !words.iter().any(is_felled_by)
+        !self.is_retraction() && !words.iter().any(is_felled_by)
     }
 }
 
@@ -83,6 +93,8 @@ pub(crate) struct Links {
     calls: BTreeMap<Tag, Sent>,
     /// Every word in any history.
     words: BTreeMap<(Ends, Tag), Word>,
+    /// The retractions that a ledger has said again, in any history, by the position of the repeat.
+    repeats: BTreeMap<(Ends, Tag, Position), Word>,
     /// The words that this history has been told.
     told: BTreeMap<Ends, BTreeSet<Tag>>,
     /// Those that it has written, and those of them that stand.
@@ -138,11 +150,15 @@ impl Links {
     ) -> Verdict {
         let sent = &self.calls[&call];
         let (state, pairs) = (sent.state, &sent.pairs);
+        // The hub may have taken the call at any moment between its sending and its reply.
         let written = || pairs.iter().filter_map(|ends| self.written.get(ends));
-        let is_settled = sent.at.history == now.history
-            && written().flatten().all(|each| each.since < sent.at.order);
-        let is_refused = state == LinkState::Made && written().any(|pair| bars(pair, sent));
-        if is_settled && is_refused == reply.withdrawn.is_empty() {
+        let changes = written().flatten().map(|each| each.since);
+        let meanwhile = changes.filter(|&since| since > sent.at.order);
+        let is_true = meanwhile.chain([sent.at.order]).any(|order| {
+            let is_refused = state == LinkState::Made && written().any(|it| bars(it, sent, order));
+            is_refused != reply.withdrawn.is_empty()
+        });
+        if sent.at.history == now.history && !is_true {
             return Err(LinkViolation::WrongReply(ends_of(pairs.iter())));
         }
         // A repeat needs no word of its own if it is a plain link, or has nobody left to erase.
@@ -188,9 +204,13 @@ impl Links {
             closes: others.is_empty(),
         };
         let word = *self.words.entry((link.ends, call)).or_insert(new);
+        let written = self.written.get(&link.ends).map_or(&[][..], Vec::as_slice);
+        let was_taken_back = own.is_empty() && written.iter().any(|it| it.word.list == list);
+        let is_joined = !(own.is_empty() && others.is_empty());
         let is_too_late = match state {
             LinkState::Withdrawn => late,
-            LinkState::Cancelled => (both - erased).is_empty() && !own.is_empty(),
+            // A list that was taken back before has led to no erasure, whatever another list did.
+            LinkState::Cancelled => (both - erased).is_empty() && is_joined && !was_taken_back,
             LinkState::Made | LinkState::Restored => false,
         };
         if word.at == at && is_too_late {
@@ -199,22 +219,24 @@ impl Links {
         let fresh = self.fresh.entry(link.ends).or_default();
         let is_overruled = |later: &Word| match later.state {
             LinkState::Cancelled => later.list == list && own.is_empty(),
-            _ => own.is_empty() && others.is_empty(),
+            _ => !is_joined,
         };
         let has_returned = word.at != at && state == LinkState::Restored;
         let must_fall = has_returned && fresh.iter().any(is_overruled);
-        let mut word = word;
-        if !link.holds() && word.at == at {
+        if word.is_retraction() && word.at == at {
             fresh.push(word);
-        } else if !link.holds() && word.at.position != link.position {
-            // The ledger says it again, to put it past a restoration that has returned.
-            (word.at.position, word.closes) = (link.position, !link.seconded);
         }
+        let word = if word.at.position == link.position {
+            word
+        } else {
+            self.repeat(link, word, new)
+                .ok_or(LinkViolation::Lost(both))?
+        };
         let (written, since) = (self.written.entry(link.ends).or_default(), now.order);
         written.push(Standing { link, word, since });
         let words = Vec::from_iter(written.iter().map(|each| each.word));
         let mut standing = written.clone();
-        standing.retain(|each| each.word.stands(&words, WRITTEN));
+        standing.retain(|each| each.word.stands(&words, SHOWN));
         // No clock excuses a returned restoration that overrules a word from after the cold start.
         if must_fall && standing.iter().any(|each| each.link == link) {
             return Err(LinkViolation::Lost(both));
@@ -222,6 +244,38 @@ impl Links {
         self.standing.insert(link.ends, standing);
         self.told.entry(link.ends).or_default().insert(call);
         self.check(link.ends)
+    }
+
+    /// The word that `link` is, which has another position than when it was `first` written. A ledger
+    /// may say a retraction `anew` only to put it past a restoration that is truly earlier, and
+    /// that is about to return.
+    fn repeat(&mut self, link: PatientLink, first: Word, anew: Word) -> Option<Word> {
+        let name = (link.ends, link.author.name, link.position);
+        if let Some(&known) = self.repeats.get(&name) {
+            return Some(known);
+        }
+        let mut words = self
+            .words
+            .iter()
+            .filter(|((ends, _), _)| *ends == link.ends);
+        let is_needed = words.any(|(_, word)| {
+            word.state == LinkState::Restored
+                && word.at.history < first.at.history
+                && word.at.is_shown_before(anew.at)
+                && first.at.is_shown_before(word.at)
+        });
+        (first.is_retraction() && is_needed).then(|| *self.repeats.entry(name).or_insert(anew))
+    }
+
+    /// The `ledger` itself must say that exactly the standing lists join each pair.
+    pub fn compare(&self, ledger: &State) -> Verdict {
+        let differs = |(ends, standing): &(&Ends, &Vec<Standing>)| {
+            let list = |link: &PatientLink| self.calls[&link.author.name].list.0;
+            let theirs = BTreeSet::from_iter(ledger.lists_joining(**ends).iter().map(list));
+            theirs != standing.iter().map(|each| each.word.list.0).collect()
+        };
+        let differing = self.standing.iter().filter(differs).map(|(ends, _)| ends);
+        forbid(ends_of(differing), LinkViolation::Lost)
     }
 
     /// A site has shown the ledger these links, or has had every chance to.
@@ -245,10 +299,8 @@ impl Links {
             };
             let is_kept = standing.iter().any(is_copy);
             match is_kept {
-                _ if is_kept == word.stands(&told, Moment::is_before) => {}
-                false if !word.stands(&told, Moment::is_clearly_before) => {
-                    self.lost_restoration = true
-                }
+                _ if is_kept == word.stands(&told, TRUE) => {}
+                false if !word.stands(&told, CLEAR) => self.lost_restoration = true,
                 true if word.stands(&told, POSSIBLE) => self.lost_withdrawal = true,
                 _ => return Err(lost),
             }
@@ -275,8 +327,8 @@ impl Links {
     }
 }
 
-/// Whether the words on a `pair` keep a plain list, `sent` after all of them, from standing.
-fn bars(pair: &[Standing], sent: &Sent) -> bool {
+/// Whether the words that a `pair` had by `order` keep a plain list, `sent` after them, from standing.
+fn bars(pair: &[Standing], sent: &Sent, order: u64) -> bool {
     let position = Position {
         epoch: u32::MAX,
         tick: u64::MAX,
@@ -285,15 +337,17 @@ fn bars(pair: &[Standing], sent: &Sent) -> bool {
         state: LinkState::Made,
         list: sent.list,
         at: Moment {
+            order: u64::MAX,
             position,
             ..sent.at
         },
         late: false,
         closes: false,
     };
-    let words = Vec::from_iter(pair.iter().map(|each| each.word).chain([new]));
+    let earlier = pair.iter().filter(|each| each.since <= order);
+    let words = Vec::from_iter(earlier.map(|each| each.word).chain([new]));
     let mut of_list = words.iter().filter(|word| word.list == sent.list);
-    !of_list.any(|word| word.stands(&words, WRITTEN))
+    !of_list.any(|word| word.stands(&words, SHOWN))
 }
 
 fn ends_of<'a>(pairs: impl Iterator<Item = &'a Ends>) -> Patients {

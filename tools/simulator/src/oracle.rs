@@ -230,6 +230,7 @@ impl Oracle {
 
     pub fn committed(&mut self, entry: &Entry, counts: &mut Counts) {
         let (was_halted, before) = (self.ledger.is_halted(), self.in_ledger());
+        let order = self.persons.order();
         entry
             .events
             .iter()
@@ -241,7 +242,7 @@ impl Oracle {
                 counts.linked += requests.iter().filter(|request| !request.asked).count() as u64;
             }
         }
-        let grown = self.persons.grown_by(entry, &self.ledger);
+        let grown = self.persons.grown_since(order);
         self.apply(entry);
         let after = self.in_ledger();
         self.require(self.persons.check_together(after));

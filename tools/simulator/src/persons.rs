@@ -10,11 +10,11 @@
 //!
 //! The other promises are about single identifiers, and are checked against disks and models.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tamsin_protocol::{
-    Entry, ErasureOrder, ErasureRequest, Event, LinkChange, Linked, PatientLink, Position,
-    Pseudonym, SiteId, State, Tag,
+    ErasureOrder, ErasureRequest, Event, LinkChange, Linked, PatientLink, Position, Pseudonym,
+    SiteId, State, Tag,
 };
 
 use crate::chronology::Moment;
@@ -84,6 +84,9 @@ pub(crate) struct Persons {
     /// Every erasure in any history, and those in this one.
     causes: BTreeMap<(Pseudonym, RequestName), Cause>,
     erased: BTreeMap<Pseudonym, Erased>,
+    /// The links that have joined two erased identifiers in this history. A withdrawal that returns
+    /// does not part such a person.
+    once_joined: BTreeSet<Ends>,
     /// Those who have waited in a draft only for want of a clear order.
     misordered: Patients,
     counts: Counts,
@@ -154,6 +157,7 @@ impl Persons {
         self.history += 1;
         self.links.roll_back();
         self.erased.clear();
+        self.once_joined.clear();
     }
 
     pub fn follow(&mut self, event: &Event) -> Verdict {
@@ -179,25 +183,27 @@ impl Persons {
         self.links.write(link, self.all_erased(), now)
     }
 
-    /// The erased identifiers whose persons may grow by the links that `entry` brings back. Only
-    /// they may stop being fenced.
-    pub fn grown_by(&self, entry: &Entry, before: &State) -> Patients {
-        let links = entry.events.iter().flat_map(|event| match event {
-            Event::Link(links) => &links[..],
-            _ => &[],
-        });
-        let precedes_erasure = |link: &PatientLink, end| {
-            let erasure = before.erasures().get(end);
-            erasure.is_some_and(|erasure| link.is_followed_at(erasure.position))
+    /// How far the model has got, for [`Self::grown_since`].
+    pub fn order(&self) -> u64 {
+        self.order
+    }
+
+    /// The erased persons of whom a link has returned from lost entries since `order`, if it was
+    /// made before the request. Only they may stop being fenced.
+    pub fn grown_since(&self, order: u64) -> Patients {
+        let is_reached = |([from, _], Standing { word, since, .. }): &(Ends, Standing)| {
+            let has_returned = *since > order && word.at.history < self.history;
+            self.erased.get(from).is_some_and(|Erased { cause, .. }| {
+                let precedes = word.at.is_before(cause.at) || cause.at.is_inverted_with(word.at);
+                has_returned && precedes && !word.late
+            })
         };
-        let ends = links.flat_map(|link| link.ends.map(|end| (link, end)));
-        let ends = ends.filter(|&(link, end)| precedes_erasure(link, end));
-        let ends: Patients = ends.map(|(_, end)| end).collect();
-        let waits_for_one = |&id: &Pseudonym| {
-            let person = before.erasures().person(id).map(|(_, members)| members);
-            ends.has(id) || person.into_iter().flatten().any(|member| ends.has(member))
-        };
-        self.erased.keys().copied().filter(waits_for_one).collect()
+        let reached = self.links.ways().filter(is_reached);
+        let ways = self.links.ways().map(|(way, _)| way);
+        let ways = ways.chain(self.once_joined.iter().copied());
+        let among_erased = ways.filter(|[_, to]| self.erased.contains_key(to));
+        let ends = reached.map(|([from, _], _)| from).collect();
+        closure(ends, &Vec::from_iter(among_erased))
     }
 
     fn erase(&mut self, site: SiteId, request: &ErasureRequest, restored: bool) -> Verdict {
@@ -264,7 +270,10 @@ impl Persons {
     ) -> Result<Cause, LinkViolation> {
         let mut leads = Vec::new();
         for ([from, to], Standing { word, .. }) in self.links.ways() {
-            let erased = self.erased.get(&from).filter(|e| e.request == request);
+            let is_its_request = |erased: &&Erased| {
+                erased.request.0 == request.0 && self.causes.contains_key(&(from, request))
+            };
+            let erased = self.erased.get(&from).filter(is_its_request);
             if let Some(&Erased { cause, .. }) = erased.filter(|_| to == pseudonym && !word.late) {
                 let is_in_time = word.at.is_before(cause.at);
                 if is_in_time || cause.at.is_inverted_with(word.at) {
@@ -312,6 +321,7 @@ impl Persons {
     /// The members' offices must list the links that have one erased end, and no others. The status
     /// of every erased identifier of that person must say that a draft waits.
     pub fn check_drafts(&mut self, ledger: &State) -> Verdict {
+        self.links.compare(ledger)?;
         let erased = self.all_erased();
         let blurred = self.due_ways(Moment::is_blurred_with).into_iter();
         self.misordered |= blurred.map(|[_, to]| to).collect::<Patients>() - erased;
@@ -340,6 +350,7 @@ impl Persons {
                 waiting.push(way);
             }
         }
+        self.once_joined.extend(&among_erased);
         let needless = listed.values().flatten().filter(|w| !waiting.contains(w));
         let needless = needless.map(|&[_, to]| to).collect();
         forbid(needless, LinkViolation::FalseDraft)?;

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use itertools::Itertools;
 
 use super::{State, ends};
-use crate::{Preview, Pseudonym, Remainder};
+use crate::{PatientLink, Preview, Pseudonym, Remainder};
 
 /// A [`Remainder`] lists this many drafts, and as many erasures. One reply may have 50,000.
 const LISTED_MAX: usize = 4;
@@ -83,6 +83,11 @@ impl State {
             (work < PREVIEW_WORK_MAX).then(|| self.preview(pseudonym, &mut remainders, &mut work))
         };
         pseudonyms.iter().map_while(preview).collect()
+    }
+
+    /// The first word that stands for each list which joins these two identifiers.
+    pub fn lists_joining(&self, ends: [Pseudonym; 2]) -> Vec<PatientLink> {
+        self.links.pair(ends).lists().collect()
     }
 
     fn preview(&self, asked: Pseudonym, remainders: &mut Remainders, work: &mut usize) -> Preview {
