@@ -59,9 +59,9 @@ class History:
         return any(d["node"] == site and d["lost"] and since < d["t0"] < until for d in self.disks)
 
     def held(self, p, time):
-        """The holders of a patient, but for one that has since lost its disks together with the ledger, and not been sent the patient again."""
-        return {site for site, since in self.holders[p].items()
-                if not any(site == lost and since < loss < time and not any(loss < again < time for again in self.stored[p, site]) for lost, loss in self.forgetful)}
+        """The holders that had been sent a patient by then, but for one that has since lost its disks together with the ledger, and not been sent the patient again."""
+        return {site for site, since in self.holders[p].items() if self.sent_to[p][site] < time
+                and not any(site == lost and since < loss < time and not any(loss < again < time for again in self.stored[p, site]) for lost, loss in self.forgetful)}
 
     def unreadable(self, e):
         """Whether the site's reads were failing, or it had yet to read again what had failed."""
@@ -215,7 +215,7 @@ class History:
         """Statements made while a holder had been out of action ever since the request."""
         outages = {site: self.outages(site) for site in self.terms["sites"]}
         away = {p: [(site, o["t1"]) for q in self.person[p] for site in self.holders[q] for o in outages[site]
-                    if o["t0"] < min(self.may[k] for k in self.kin[p]) < o["t1"] and site in self.held(q, o["t1"])] for p in self.person}
+                    if self.sent_to[q][site] < o["t0"] < min(self.may[k] for k in self.kin[p]) < o["t1"] and site in self.held(q, o["t1"])] for p in self.person}
         return [(e, p, r, site) for e, p, r in self.said if r for site, back in away.get(p, []) if e["t1"] < back]
 
     def scans(self):
@@ -252,9 +252,9 @@ class History:
             removed = sorted([(0, 0)] + [(self.may[p], count) for p, count in rows.items()])
             plus, minus = ([*accumulate(count for _, count in steps)] for steps in (added, removed))
             for e in self.ok("status"):
-                if e["site"] == site and e["got"]["serving"] and self.lost_disk(site, 0, e["t1"]) == after_loss and not self.unreadable(e):
+                if e["site"] == site and e["got"]["serving"] and self.lost_disk(site, 0, e["t1"]) == after_loss:
                     least = plus[bisect(added, (e["t0"],)) - 1] - minus[bisect(removed, (e["t1"],)) - 1]
-                    yield after_loss if e["got"]["records_missing"] else e["got"]["records"] >= least, e, f"it confirmed at least {least} records"
+                    yield after_loss or self.unreadable(e) if e["got"]["records_missing"] else e["got"]["records"] >= least, e, f"it confirmed at least {least} records"
 
 
 @promise(1)
@@ -304,7 +304,8 @@ def times_agree(h):
 def outcome(h):
     for e, p, r in h.said:
         if r and "accepted_at" in r:
-            held, sent = any(h.held(q, h.complete[p]) for q in h.person[p]), any(t < h.must[q] for q in h.kin[p] for t in h.sent_to[q].values())
+            held = any(h.held(q, min(h.must[p], h.complete[p])) or h.held(q, h.complete[p]) for q in h.person[p])  # A loss after the request changes nothing.
+            sent = any(t < h.must[q] for q in h.kin[p] for t in h.sent_to[q].values())
             right = [None] if r["state"] != "complete" else ["erased"] if held else ["erased", "not_found"] if sent else ["not_found"]
             yield r.get("outcome") in right, e, f"{p} has the outcome {r.get('outcome')}, not {right}"
 
@@ -326,7 +327,7 @@ def checkpoints_gone(h):
 @promise(11)
 def suppressed(h):
     for e in h.loads:
-        if least := sum(rows for p, (rows, _) in e["charts"].items() if h.must[p] < e["t0"]):
+        if least := sum(rows for p, (rows, _) in e["charts"].items() if min(h.must[p], h.purged[p]) < e["t0"]):
             yield e["got"]["suppressed"] >= least, e, f"{least} rows were of erased patients"
 
 @promise(14)

@@ -78,6 +78,7 @@ class Run(Scenes):
             "restore-past-withdrawal": (None, lambda: self.only_witness_down("copy", "withdrawal")),
             "roll-back-past-load": (None, lambda: self.only_witness_down("rollback", "load")),
             "roll-back-past-request": (None, lambda: self.only_witness_down("rollback", "request")),
+            "roll-back-past-completion": (None, lambda: self.only_witness_down("rollback", "completion")),
             "restore-past-cancellation": (None, lambda: self.decision_lost("cancel", "approve")),
             "restore-past-approval": (None, lambda: self.decision_lost("approve", "cancel")),
             "read-errors": (None, self.read_errors),

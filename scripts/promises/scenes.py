@@ -119,20 +119,25 @@ class Scenes(Clients):
 
     @contextmanager
     def only_witness_down(self, how, lost):
-        """One site confirms a request, a load or a withdrawal while the others are down. The ledger then loses that while this site is down."""
+        """One site confirms a request, a load or a withdrawal while the others are down, or completes the erasure of its own patient.
+        The ledger then loses that while this site is down."""
         witness, other = self.rng.sample(self.members, 2)
         others = [site for site in self.sites if site != witness]
-        patient, stranger = self.stranger(witness) if lost == "load" else self.patient_at(other), self.patient_at(other)
+        is_erasure = lost in ("request", "completion")
+        patient = self.stranger(witness) if lost == "load" else self.patient_at(witness if lost == "completion" else other)
+        stranger = self.patient_at(other)
         wrong_link = {"links": [[patient, stranger]]}
         if lost == "withdrawal":
             self.insist("link", witness, "/v1/links", wrong_link, who="feed")
-        if lost != "request":
+        if not is_erasure:
             self.close_office()
         with ExitStack() as stack:
             with self.killed(*others):
                 forget = self.stale_survivor() if how == "survivor" else self.back_up(*HUBS) or (lambda: self.replace_ledger(how))
                 if lost == "request":
                     self.request(witness, patient, patience=15), self.follow([patient], [witness], 5, "fenced_at")
+                elif lost == "completion":
+                    self.request(witness, patient, patience=15), self.follow([patient], [witness], 15, "completed_at")
                 elif lost == "load":
                     self.patient_at(witness, patient)
                 else:
@@ -140,9 +145,9 @@ class Scenes(Clients):
                 stack.enter_context(self.killed(witness))
                 forget()
             self.open_office(True)
-            if lost != "request" and not self.request(other, patient, patience=12) and lost == "withdrawal":
+            if not is_erasure and not self.request(other, patient, patience=12) and lost == "withdrawal":
                 self.recover_all(without=witness), self.request(other, patient)
-            self.follow([patient, stranger], [other], 12 if lost == "request" else 5)
+            self.follow([patient, stranger], [other], 12 if is_erasure else 5)
             yield
         self.recover_all()
 
