@@ -12,8 +12,8 @@ use crate::systems::Declaration;
 use crate::trail::TrailMark;
 use crate::{
     Admission, Attestation, Commitment, Completion, Configuration, Coverage, Digest, Endorsement,
-    LogIndex, Manifest, Millis, Origin, PatientLink, Position, Pseudonym, Seal, SignedHead, SiteId,
-    Slot, TrainingPlan,
+    LogIndex, Manifest, Millis, Origin, PairRemark, PatientLink, Position, Pseudonym, Seal,
+    SignedHead, SiteId, Slot, TrainingPlan,
 };
 
 /// The first byte of every entry.
@@ -178,7 +178,8 @@ pub enum Event {
     Person(Vec<Pseudonym>),
     /// Links are made, restored, withdrawn or cancelled.
     Link(Vec<PatientLink>),
-    /// `site` has sent links that were waiting in drafts already, so it lists those drafts too.
+    /// `site` has sent links that were waiting in drafts already, so it lists those drafts too. Only
+    /// earlier releases wrote this, for what is now a [`Remark::Repeated`](crate::Remark::Repeated).
     ShowDrafts {
         site: SiteId,
         links: Vec<[Pseudonym; 2]>,
@@ -246,6 +247,8 @@ pub enum Event {
     Judge(usize),
     /// A site has given back receipts which say that hospitals held these erased identifiers.
     WereHeld(Vec<Pseudonym>),
+    /// Remarks on pairs. They come ahead of the links that they qualify.
+    Remarks(Vec<PairRemark>),
 }
 
 /// The terms on which a federation starts.

@@ -49,6 +49,7 @@ pub struct PatientLink {
     /// Whether it holds.
     pub state: LinkState,
     /// Whether an end was erased already. A recovery can bring the link back without that erasure.
+    /// No erasure follows such a link, so the ledger also shows as late one that may not hold.
     pub late: bool,
     /// Of a cancellation: whether another list still joined the two. Releases that kept one word for
     /// each pair also set it on a link, if some other list had named the pair.

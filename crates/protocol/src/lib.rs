@@ -22,6 +22,7 @@ pub mod overview;
 mod position;
 mod query;
 mod receipt;
+mod remark;
 pub mod sealing;
 pub mod site;
 mod slot;
@@ -59,6 +60,7 @@ pub use names::{
 pub use position::Position;
 pub use query::{Answer, Progress, Query, Wanted};
 pub use receipt::{KeyPrefix, Receipt, ReceiptKey, ReceiptTag, Subject, Turn};
+pub use remark::{PairRemark, Remark};
 pub use slot::{Coverage, Slot};
 pub use state::{Erasure, Erasures, Member, State};
 pub use statement::{

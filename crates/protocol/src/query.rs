@@ -114,7 +114,7 @@ pub enum Answer {
     Preview(Vec<Preview>, Vec<SiteId>),
     /// Oldest first.
     Drafts(Vec<WaitingLink>),
-    /// None if the draft has been decided.
+    /// None if the draft has been decided, other than by its cancellation.
     LinksOfDraft(Vec<PatientLink>),
     /// In order of site.
     Version(Vec<(SiteId, Digest)>),

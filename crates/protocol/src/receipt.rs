@@ -12,7 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::encode;
 use crate::governance::Membership;
-use crate::{Completion, ErasureRequest, Origin, PatientLink, Pseudonym, SiteId};
+use crate::{
+    Completion, ErasureRequest, Origin, PairRemark, PatientLink, Pseudonym, Remark, SiteId,
+};
 
 /// What a receipt is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +29,8 @@ pub enum Subject {
     Attributed(ErasureRequest, Origin),
     /// That some hospital held this erased identifier.
     Held(Pseudonym),
+    /// Something noted on a pair of identifiers.
+    Remark(PairRemark),
 }
 
 impl Subject {
@@ -41,7 +45,11 @@ impl Subject {
             Self::Request(request) | Self::Attributed(request, _) => request.asked_at.as_mut(),
             Self::Link(link) => Some(&mut link.author.site),
             Self::Completion(completion) => completion.holder.as_mut(),
-            Self::Held(_) => None,
+            Self::Remark(PairRemark {
+                remark: Remark::Repeated { site, .. },
+                ..
+            }) => Some(site),
+            Self::Held(_) | Self::Remark(_) => None,
         }
     }
 }
@@ -67,31 +75,23 @@ impl Receipt {
     pub fn request(&self) -> Option<ErasureRequest> {
         match self.subject {
             Subject::Request(request) | Subject::Attributed(request, _) => Some(request),
-            Subject::Link(_) | Subject::Completion(_) | Subject::Held(_) => None,
+            Subject::Link(_) | Subject::Completion(_) | Subject::Held(_) | Subject::Remark(_) => {
+                None
+            }
         }
     }
 
-    /// Its tag, if it is for a link.
+    /// Its tag, if it is for a link or a remark.
     pub fn link_tag(&self) -> Option<ReceiptTag> {
-        self.link().map(|_| self.tag)
-    }
-
-    fn link(&self) -> Option<PatientLink> {
-        match self.subject {
-            Subject::Request(_)
-            | Subject::Attributed(..)
-            | Subject::Completion(_)
-            | Subject::Held(_) => None,
-            Subject::Link(link) => Some(link),
-        }
+        matches!(self.subject, Subject::Link(_) | Subject::Remark(_)).then_some(self.tag)
     }
 
     /// When to give it back.
     pub fn turn(&self) -> Turn {
-        match self.link() {
-            Some(link) if link.holds() => Turn::Links,
-            Some(_) => Turn::Withdrawals,
-            None => Turn::Requests,
+        match self.subject {
+            Subject::Link(link) if link.holds() => Turn::Links,
+            Subject::Link(_) | Subject::Remark(_) => Turn::Withdrawals,
+            _ => Turn::Requests,
         }
     }
 }
@@ -101,7 +101,7 @@ impl Receipt {
 /// links. Within a turn, receipts keep their order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Turn {
-    /// Links that were withdrawn.
+    /// Links that were withdrawn, and remarks.
     Withdrawals,
     /// Links that held.
     Links,

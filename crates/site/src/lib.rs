@@ -98,7 +98,6 @@ pub struct Site {
     scoring: Arc<tokio::sync::Mutex<()>>,
     /// One for each id whose other spellings are being looked for.
     spelling_turns: Arc<tokio::sync::Semaphore>,
-    cancellations: Arc<persons::Cancellations>,
     /// Each sender waits for its reply or is paced by its source, which bounds this queue.
     inputs: mpsc::UnboundedSender<Input>,
 }
@@ -129,7 +128,6 @@ impl Site {
             rows_arriving: Arc::default(),
             scoring: Arc::default(),
             spelling_turns: Arc::new(tokio::sync::Semaphore::new(padding::IDS_IN_FLIGHT)),
-            cancellations: Arc::default(),
             inputs,
         };
         Driver::start(&site, rules, recovery_log, inbox)?;

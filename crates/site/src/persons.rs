@@ -1,8 +1,5 @@
 //! Linking identifiers into persons, and asking what an erasure would find.
 
-use std::collections::BTreeMap;
-use std::sync::{Mutex, MutexGuard};
-
 use tamsin_protocol::hub::CALL_PATIENTS_MAX;
 use tamsin_protocol::site::ClientRequest;
 use tamsin_protocol::{
@@ -14,28 +11,6 @@ use crate::{Error, Site};
 
 /// The leader does nothing else while it takes a call, so a large index goes in many small ones.
 const CALL_LINKS: usize = 10_000;
-
-/// Beyond this many unconfirmed cancellations, that of the oldest draft is forgotten.
-const CANCELLATIONS_MAX: usize = 1_000;
-
-/// The links of each draft whose cancellation was sent and not confirmed. The ledger may have it and
-/// know the draft no more, so only these let a repeat wait for a second member's copy.
-#[derive(Default)]
-pub(crate) struct Cancellations(Mutex<BTreeMap<Position, Vec<PatientLink>>>);
-
-impl Cancellations {
-    fn lock(&self) -> MutexGuard<'_, BTreeMap<Position, Vec<PatientLink>>> {
-        self.0.lock().expect("nothing panics under this lock")
-    }
-
-    fn remember(&self, draft: Position, links: Vec<PatientLink>) {
-        let mut unconfirmed = self.lock();
-        if unconfirmed.len() >= CANCELLATIONS_MAX {
-            unconfirmed.pop_first();
-        }
-        unconfirmed.insert(draft, links);
-    }
-}
 
 impl Site {
     /// Makes, restores or withdraws the links within each list, as `action` says, in the name of
@@ -85,28 +60,24 @@ impl Site {
         }
     }
 
-    /// Cancels the list that a draft came from, unless somebody has decided the draft first.
-    pub async fn cancel_draft(&self, who: &str, draft: Position) -> Result<(), Error> {
-        let links = match self.ask(Query::LinksOfDraft(draft)).await? {
-            Answer::LinksOfDraft(links) => links,
-            other => return Err(other.into()),
-        };
-        let sent_before = || self.cancellations.lock().get(&draft).cloned();
-        let Some(links) = Some(links).filter(|it| !it.is_empty()).or_else(sent_before) else {
-            let refusal = LinkRefusal::Decided;
-            return Err(Error::Link { row: 0, refusal });
-        };
-        self.cancellations.remember(draft, links.clone());
-        let outcome = self.send_links(who, LinkAction::Cancel(links)).await;
-        if matches!(outcome, Ok(_) | Err(Error::Link { .. })) {
-            self.cancellations.lock().remove(&draft);
+    /// The links that cancelling `draft` takes back, or that repeat its cancellation. There are none
+    /// if it was decided otherwise.
+    pub async fn links_of_draft(&self, draft: Position) -> Result<Vec<PatientLink>, Error> {
+        match self.ask(Query::LinksOfDraft(draft)).await? {
+            Answer::LinksOfDraft(links) => Ok(links),
+            other => Err(other.into()),
         }
-        outcome.map(drop)
     }
 
-    /// Whether this run of the site has sent a cancellation of `draft` that is still unconfirmed.
-    pub fn is_cancelling(&self, draft: Position) -> bool {
-        self.cancellations.lock().contains_key(&draft)
+    /// Cancels the list that a draft came from, unless somebody has approved the draft first.
+    pub async fn cancel_draft(&self, who: &str, draft: Position) -> Result<(), Error> {
+        let links = self.links_of_draft(draft).await?;
+        if links.is_empty() {
+            let refusal = LinkRefusal::Decided;
+            return Err(Error::Link { row: 0, refusal });
+        }
+        self.send_links(who, LinkAction::Cancel(links)).await?;
+        Ok(())
     }
 
     /// What stands in the ledger for the caller named `who`. It is the same at every hospital.

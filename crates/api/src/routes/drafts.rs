@@ -338,7 +338,7 @@ async fn cancel_links(app: &App, who: &str, position: Position) -> Result<()> {
     if !links.is_empty() {
         let event = Event::new(Action::DraftCancelled, who).about(waiting_ends(&links));
         app.office.record(event.of_draft(&id)).await?;
-    } else if !app.site.is_cancelling(position) {
+    } else if app.site.links_of_draft(position).await?.is_empty() {
         let approved = app.office.approved_links(&id);
         return Err(approved
             .map_or(Error::UnknownDraft, |_| Error::Approved)

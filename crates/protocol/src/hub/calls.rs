@@ -157,7 +157,7 @@ impl EntryBuilder<'_> {
 
     fn restore(&mut self, site: SiteId, receipts: Vec<Receipt>) -> Outcome {
         let (mut requests, mut links, mut completions) = (Vec::new(), Vec::new(), Vec::new());
-        let mut held = Vec::new();
+        let (mut held, mut remarks) = (Vec::new(), Vec::new());
         for receipt in receipts {
             match self
                 .receipt_key
@@ -170,6 +170,7 @@ impl EntryBuilder<'_> {
                 Some(Subject::Link(link)) => links.push(link),
                 Some(Subject::Completion(completion)) => completions.push(completion),
                 Some(Subject::Held(pseudonym)) => held.push(pseudonym),
+                Some(Subject::Remark(remark)) => remarks.push(remark),
                 None => {}
             }
         }
@@ -182,7 +183,7 @@ impl EntryBuilder<'_> {
         if !held.is_empty() {
             self.events.push(Event::WereHeld(held));
         }
-        self.restore_links(links);
+        self.restore_links(remarks, links);
         self.restore_requests(site, requests)
     }
 

@@ -125,8 +125,6 @@ impl<'a> EntryBuilder<'a> {
         let patients = match &event {
             Event::Erase { requests, .. } => requests.len(),
             Event::Enrol { pseudonyms, .. } => pseudonyms.len(),
-            Event::Link(links) => links.len(),
-            Event::ShowDrafts { links, .. } => links.len(),
             _ => 0,
         };
         let bytes = encoded_bytes(&event) + (1 + patients) * OVERHEAD_BYTES;

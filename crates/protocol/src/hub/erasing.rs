@@ -7,7 +7,9 @@ use itertools::Itertools;
 use super::entry_builder::{EntryBuilder, Outcome, over_quota};
 use super::held_back::{HeldBack, may_follow_links};
 use super::quota::{Priority, Quotas};
-use crate::{ErasureOrder, ErasureRequest, Event, LinkRefusal, Origin, Pseudonym, Reply, SiteId};
+use crate::{
+    ErasureOrder, ErasureRequest, Event, LinkRefusal, LogIndex, Origin, Pseudonym, Reply, SiteId,
+};
 
 /// One entry erases about this many identifiers at most, and its persons list about as many, which
 /// keeps it well under its limit in bytes however many of them each request brings along.
@@ -172,9 +174,18 @@ impl EntryBuilder<'_> {
         };
         let first = request_for(batch, start);
         let mut taken_along = BTreeSet::from([start]);
+        // For each request, the last entry that it is sure to be later than. A new one follows them all.
+        let mut seen = BTreeMap::new();
+        if self.state.erasures().get(start).is_none() {
+            seen.insert(first.position, LogIndex::MAX);
+        }
         self.links.reach(start, |link, to| {
             let from = link.other_end(to).pseudonym;
             let (cause, pair) = (request_for(batch, from), self.links.pair(link.ends));
+            let seen = seen.entry(cause.position).or_default();
+            if let Some(erasure) = self.state.erasures().get(from).filter(|it| !it.restored) {
+                *seen = erasure.accepted.max(*seen);
+            }
             if let Some(other) = self.request_for(batch, to) {
                 // A recovery must not make a request wait for what was linked or approved after it.
                 let was_known = |request: ErasureRequest| {
@@ -184,7 +195,8 @@ impl EntryBuilder<'_> {
                 return was_known(first) || was_known(cause) || was_due;
             }
             let was_shown = || taken_along.contains(&from) && reviewed.contains(&to);
-            let follows = pair.is_followed_at(cause.position) && (!cause.reviewed || was_shown());
+            let follows = pair.is_surely_followed_at(cause.position, *seen)
+                && (!cause.reviewed || was_shown());
             if follows {
                 taken_along.extend(taken_along.contains(&from).then_some(to));
                 let request = ErasureRequest {

@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 
-use super::entry_builder::{EntryBuilder, LinkReply, Outcome};
-use super::quota::{Priority, Quotas};
+use super::entry_builder::{EntryBuilder, LinkReply, Outcome, over_quota};
+use super::quota::{OVERHEAD_BYTES, Priority, Quotas};
 use crate::state::{Graph, ends};
 use crate::{
     Author, Event, Identifier, LinkAction, LinkChange, LinkRefusal, LinkState, ListMark, LogIndex,
-    PERSON_IDENTIFIERS_MAX, PatientLink, Reply, SiteId,
+    PERSON_IDENTIFIERS_MAX, PairRemark, PatientLink, Remark, Reply, SiteId, encoded_bytes,
 };
 
 /// How far back a leader looks for the first sending of a repeated call.
@@ -19,16 +19,39 @@ const RECENT_LINKS_MAX: usize = 100_000;
 struct Attempt<'a> {
     graph: Graph<'a>,
     changed: Vec<PatientLink>,
+    remarks: Vec<PairRemark>,
+    /// That of the entry.
+    log_index: LogIndex,
+    is_in_doubt: bool,
 }
 
 impl Attempt<'_> {
+    /// Adds a word that a client has called for, with the remarks that go with it.
+    fn say_anew(&mut self, link: PatientLink) {
+        let ends = link.ends;
+        let remarks = self.graph.pair(ends).remarks_for(&link, self.is_in_doubt);
+        if self.say(link) {
+            for remark in remarks {
+                self.note(PairRemark { ends, remark });
+            }
+        }
+    }
+
+    fn note(&mut self, new: PairRemark) {
+        let mut pair = self.graph.pair(new.ends);
+        if pair.note(self.log_index, new.remark) {
+            self.graph.set(new.ends, pair);
+            self.remarks.push(new);
+        }
+    }
+
     /// Adds a word to its pair. Returns whether that was news.
     fn say(&mut self, link: PatientLink) -> bool {
         let before = self.graph.pair(link.ends);
         let after = before.with(link);
         let is_news = after != before;
         if is_news {
-            self.graph.set(after);
+            self.graph.set(link.ends, after);
             self.changed.push(link);
         }
         is_news
@@ -93,7 +116,6 @@ impl<'a> EntryBuilder<'a> {
         restores: bool,
     ) -> Result<LinkReply, Reply> {
         let (mut attempt, mut reply) = (self.attempt(), LinkReply::default());
-        let mut repeated_drafts = Vec::new();
         for (row, list) in lists.iter().enumerate() {
             let links = self.links_in(list, author);
             let pairs = Vec::from_iter(links.iter().map(|link| attempt.graph.pair(link.ends)));
@@ -110,14 +132,16 @@ impl<'a> EntryBuilder<'a> {
                     // Written even if the link holds, since the ledger may have lost a withdrawal.
                     _ if restores => {
                         let state = LinkState::Restored;
-                        attempt.say(PatientLink { state, ..link });
+                        attempt.say_anew(PatientLink { state, ..link });
                     }
-                    None => _ = attempt.say(link),
+                    None => attempt.say_anew(link),
                     Some(_) => {}
                 }
                 let known = pair.list_of(&link);
                 if known.is_some_and(|known| self.is_hidden_draft(author.site, known)) {
-                    repeated_drafts.push(link.ends);
+                    let (ends, list, site) = (link.ends, link.list.hash, author.site);
+                    let remark = Remark::Repeated { list, site };
+                    attempt.note(PairRemark { ends, remark });
                 }
                 reply.links.push(link);
             }
@@ -136,11 +160,6 @@ impl<'a> EntryBuilder<'a> {
             }
         }
         self.commit_links(quotas, author.site, attempt, Priority::Ordinary)?;
-        if !repeated_drafts.is_empty() {
-            let (site, links) = (author.site, repeated_drafts);
-            let event = Event::ShowDrafts { site, links };
-            self.charge(quotas, site, event, Priority::Ordinary)?;
-        }
         Ok(reply)
     }
 
@@ -242,7 +261,7 @@ impl<'a> EntryBuilder<'a> {
             if is_cancelled && pair.is_full() && pair.list_of(&link).is_none() {
                 continue;
             }
-            attempt.say(PatientLink {
+            attempt.say_anew(PatientLink {
                 state,
                 seconded: is_cancelled && pair.has_other_list(&link),
                 author,
@@ -255,9 +274,10 @@ impl<'a> EntryBuilder<'a> {
         Ok(reply)
     }
 
-    /// Puts back those of `links` that the ledger lacks.
-    pub(super) fn restore_links(&mut self, links: Vec<PatientLink>) {
+    /// Puts back those of `remarks` and `links` that the ledger lacks.
+    pub(super) fn restore_links(&mut self, remarks: Vec<PairRemark>, links: Vec<PatientLink>) {
         let mut attempt = self.attempt();
+        remarks.into_iter().for_each(|remark| attempt.note(remark));
         for link in links {
             let pair = attempt.graph.pair(link.ends);
             if let Some(retraction) = self.state.wrongly_overruled(&pair, link) {
@@ -273,16 +293,26 @@ impl<'a> EntryBuilder<'a> {
                 self.position = self.position.join(link.position);
             }
         }
+        self.add_attempt(attempt);
+    }
+
+    fn add_attempt(&mut self, attempt: Attempt<'a>) {
+        if !attempt.remarks.is_empty() {
+            self.events.push(Event::Remarks(attempt.remarks));
+        }
         if !attempt.changed.is_empty() {
             self.events.push(Event::Link(attempt.changed));
-            self.links = attempt.graph;
         }
+        self.links = attempt.graph;
     }
 
     fn attempt(&self) -> Attempt<'a> {
         Attempt {
             graph: self.links.clone(),
             changed: Vec::new(),
+            remarks: Vec::new(),
+            log_index: self.state.last_index() + 1,
+            is_in_doubt: self.state.is_in_doubt(),
         }
     }
 
@@ -293,10 +323,13 @@ impl<'a> EntryBuilder<'a> {
         attempt: Attempt<'a>,
         priority: Priority,
     ) -> Outcome {
-        if !attempt.changed.is_empty() {
-            self.charge(quotas, site, Event::Link(attempt.changed), priority)?;
-            self.links = attempt.graph;
+        let count = attempt.changed.len() + attempt.remarks.len();
+        let bytes = encoded_bytes(&(&attempt.changed, &attempt.remarks));
+        let bytes = bytes + (1 + count) * OVERHEAD_BYTES;
+        if count > 0 && !quotas.spend(self.now, site, bytes, priority) {
+            return Err(over_quota());
         }
+        self.add_attempt(attempt);
         Ok(())
     }
 }

@@ -81,14 +81,28 @@ impl Session {
 /// What a confirmation is of.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Confirmed {
-    /// Requests, or links that hold. They are confirmed even if no other member can save them,
-    /// since an erasure must not wait for other hospitals.
-    Addition,
+    /// It is confirmed even if no other member can save it, since an erasure must not wait for
+    /// other hospitals.
+    Request,
+    /// If it were lost, an erasure would be called fenced while a linked identifier serves.
+    Link,
     /// If it were lost, an erasure would cross the link and purge a stranger.
     Withdrawal,
 }
 
-/// A reply that waits until a member other than `site` has saved all that the ledger had then.
+impl Confirmed {
+    /// How many members besides the caller's should have it on disk. A withdrawal thereby outlasts
+    /// the ledger, one member that is away, and one more that has lost its disk or gone back to a
+    /// backup, which no hub can tell from having missed the withdrawal.
+    pub(super) fn other_keepers(self) -> usize {
+        match self {
+            Self::Request | Self::Link => 1,
+            Self::Withdrawal => 2,
+        }
+    }
+}
+
+/// A reply that waits until enough members other than `site` have saved all that the ledger had then.
 pub(super) struct Held {
     pub(super) site: SiteId,
     pub(super) confirmed: Confirmed,

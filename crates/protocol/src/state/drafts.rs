@@ -6,7 +6,7 @@
 use itertools::Itertools;
 
 use super::{Pair, State};
-use crate::{PatientLink, Position, Pseudonym, SiteId, WaitingLink};
+use crate::{LogIndex, PairRemark, PatientLink, Position, Pseudonym, Remark, SiteId, WaitingLink};
 
 /// The rest are shown once these are approved or cancelled.
 const SHOWN_MAX: usize = 50_000;
@@ -30,11 +30,23 @@ impl State {
         })
     }
 
-    /// If `link` waits, shows its draft at `site`, and at the site that took the erased end's request.
-    pub(super) fn file_draft(&mut self, site: SiteId, link: PatientLink) {
+    /// If `link` waits, shows its draft at the sites that sent it, and at the one that took the erased
+    /// end's request.
+    pub(super) fn file_draft(&mut self, pair: &Pair, link: PatientLink) {
         if let Some(waiting) = self.as_waiting(link) {
-            for site in [site, waiting.asked_at] {
+            for site in pair.senders(link).chain([waiting.asked_at]) {
                 self.drafts.insert(key(site, link), ());
+            }
+        }
+    }
+
+    /// Applies an [`Event::ShowDrafts`](crate::Event::ShowDrafts).
+    pub(super) fn show_drafts(&mut self, at: LogIndex, site: SiteId, pairs: &[[Pseudonym; 2]]) {
+        for &ends in pairs {
+            for link in self.links.pair(ends).lists() {
+                let list = link.list.hash;
+                let remark = Remark::Repeated { list, site };
+                self.remark(at, &[PairRemark { ends, remark }]);
             }
         }
     }
@@ -51,12 +63,12 @@ impl State {
             let waits = pair.summary().and_then(|link| self.as_waiting(link));
             waits.map_or_else(Vec::new, |_| pair.lists().collect())
         };
-        let (before, after) = (waiting(before), waiting(after));
-        for &link in before.iter().filter(|link| !after.contains(link)) {
+        let (old, new) = (waiting(before), waiting(after));
+        for &link in old.iter().filter(|link| !new.contains(link)) {
             self.unfile_draft(link);
         }
-        for &link in after.iter().filter(|link| !before.contains(link)) {
-            self.file_draft(link.author.site, link);
+        for &link in new.iter().filter(|link| !old.contains(link)) {
+            self.file_draft(after, link);
         }
     }
 
@@ -106,14 +118,19 @@ impl State {
 
     /// The links that cancelling a draft takes back: those that wait, and the others that the same
     /// list made to the waiting identifiers. If the list was wrong, none of them can be trusted.
+    /// If the draft is cancelled already, they are those that repeat its cancellation.
     pub fn links_of_draft(&self, position: Position) -> Vec<PatientLink> {
         let draft = self.draft(position);
+        if draft.is_empty() {
+            return self.links.cancellation_of(position);
+        }
         let ends = draft.iter().unique_by(|each| each.waiting().pseudonym);
         let of_the_list = ends.flat_map(|each| {
             let pairs = self.links.pairs_of(each.waiting().pseudonym);
             pairs.filter_map(|pair| pair.list_of(&each.link))
         });
-        // An earlier release noted that another list had named the pair, but not which.
+        // An earlier release noted that another list had named the pair, but not which. Such a
+        // link is left for a person to decide, once either end is erased.
         let of_the_list =
             of_the_list.filter(|&link| !link.seconded || self.as_waiting(link).is_some());
         of_the_list.unique_by(|link| link.ends).collect()

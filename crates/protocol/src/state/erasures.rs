@@ -40,6 +40,8 @@ pub struct Erasure {
     pub reviewed: bool,
     /// See [`Origin::requester`]. Earlier releases did not record it.
     pub requester: Option<Tag>,
+    /// Whether the request came back from a lost ledger, and not from a client.
+    pub restored: bool,
     /// The request.
     pub accepted: LogIndex,
     /// The first version that owes nothing to the patient. With no holder, no version ever did,
@@ -260,6 +262,7 @@ impl Erasures {
         log_index: LogIndex,
         taken_at: SiteId,
         request: ErasureRequest,
+        restored: bool,
     ) {
         if let Some(index) = self.indexes.get(request.pseudonym) {
             self.changes.push_back(index);
@@ -278,6 +281,7 @@ impl Erasures {
             position: request.position,
             reviewed: request.reviewed,
             requester: None,
+            restored,
             accepted: log_index,
             cleared: 0,
             fenced: 0,

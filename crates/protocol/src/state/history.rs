@@ -31,7 +31,7 @@ impl State {
             if subjects.len() >= PAGE_SUBJECTS {
                 return (subjects, reach);
             }
-            subjects.extend(self.links.words(ends).into_iter().map(Subject::Link));
+            subjects.extend(self.links.subjects(ends));
             reach.links += 1;
         }
 

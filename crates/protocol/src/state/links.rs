@@ -7,7 +7,10 @@ use serde::{Deserialize, Serialize};
 
 use super::paged::Map;
 use super::pair::Pair;
-use crate::{Author, LinkState, ListMark, LogIndex, PatientLink, Position, Pseudonym, Tag};
+use crate::{
+    Author, LinkState, ListMark, LogIndex, PairRemark, PatientLink, Position, Pseudonym, Remark,
+    Subject, Tag,
+};
 
 /// A [`PatientLink`] without its ends, which are its key.
 type Details = ([Tag; 2], LinkState, [bool; 2], ListMark, Author, Position);
@@ -19,6 +22,12 @@ pub(crate) struct Links {
     by_ends: Map<[Pseudonym; 2], Details>,
     /// All the words of those few pairs that have more than one, numbered.
     words: Map<([Pseudonym; 2], u32), Details>,
+    /// The remarks on each pair, and where each was written.
+    remarks: Map<([Pseudonym; 2], Remark), LogIndex>,
+    /// The list of each link of a cancelled draft, by the draft's position.
+    cancelled: Map<(Position, [Pseudonym; 2]), [u8; 4]>,
+    /// When a list was last taken back from any pair of an identifier.
+    retracted_lists: Map<(Pseudonym, [u8; 4]), Position>,
     /// Those not withdrawn, once from each end.
     neighbours: Map<[Pseudonym; 2], ()>,
     /// Where each changed, oldest first.
@@ -56,9 +65,17 @@ impl Links {
             .summary()
             .expect("a word stands unless one retracts it");
         let ends = link.ends;
-        self.by_ends.insert(ends, details(link));
-        let words = Some(pair.words()).filter(|words| words.len() > 1);
-        let words = words.unwrap_or_default();
+        let (kept, words) = match pair.words() {
+            &[only] => (only, &[][..]),
+            several => (link, several),
+        };
+        self.by_ends.insert(ends, details(kept));
+        for word in pair.words().iter().filter(|word| !word.holds()) {
+            for key in ends.map(|end| (end, word.list.hash)) {
+                let last = self.retracted_lists.get(key).unwrap_or_default();
+                self.retracted_lists.insert(key, last.join(word.position));
+            }
+        }
         for number in words.len()..self.several_words(ends).count() {
             self.words.remove((ends, number as u32));
         }
@@ -74,16 +91,60 @@ impl Links {
         self.changes.push_back((log_index, ends));
     }
 
-    /// The [summary](Pair::summary) of a pair, which says whether it holds.
-    pub(crate) fn get(&self, ends: [Pseudonym; 2]) -> Option<PatientLink> {
-        Some(link(ends, self.by_ends.get(ends)?))
+    pub(super) fn note(&mut self, log_index: LogIndex, PairRemark { ends, remark }: PairRemark) {
+        let known = Vec::from_iter(self.remarks(ends).map(|(known, _)| known));
+        if known.iter().any(|known| known.covers(remark)) {
+            return;
+        }
+        for covered in known.into_iter().filter(|&known| remark.covers(known)) {
+            self.remarks.remove((ends, covered));
+        }
+        self.remarks.insert((ends, remark), log_index);
+        if let Remark::Cancelled { list, draft } = remark {
+            self.cancelled.insert((draft, ends), list);
+        }
+        self.changes.push_back((log_index, ends));
     }
 
-    /// All the words on a pair. Whoever keeps a copy of a link needs them all.
-    pub(crate) fn words(&self, ends: [Pseudonym; 2]) -> Vec<PatientLink> {
+    fn remarks(&self, ends: [Pseudonym; 2]) -> impl Iterator<Item = (Remark, LogIndex)> {
+        let remarks = self.remarks.starting_at((ends, Remark::LEAST));
+        remarks.map_while(move |((found, remark), at)| (found == ends).then_some((remark, at)))
+    }
+
+    /// The words that cancelled the draft at `position`, on the pairs where its list is not restored.
+    pub(super) fn cancellation_of(&self, position: Position) -> Vec<PatientLink> {
+        let all = self.cancelled.starting_at((position, Default::default()));
+        let own = all.take_while(|&((draft, _), _)| draft == position);
+        let word = |((_, ends), list)| {
+            let pair = self.pair(ends);
+            let mut words = pair.words().iter().copied();
+            let word = words.rfind(|it| it.state == LinkState::Cancelled && it.list.hash == list);
+            word.filter(|word| pair.list_of(word).is_none())
+        };
+        own.filter_map(word).collect()
+    }
+
+    /// The [summary](Pair::summary) of a pair, which says whether it holds.
+    pub(crate) fn get(&self, ends: [Pseudonym; 2]) -> Option<PatientLink> {
+        let kept = link(ends, self.by_ends.get(ends)?);
+        // Only these can change a summary after it was written.
+        match kept.seconded || self.remarks(ends).next().is_some() {
+            true => self.pair(ends).summary(),
+            false => Some(kept),
+        }
+    }
+
+    /// All that has been said of a pair, the remarks first. Whoever keeps a copy of a link needs it all.
+    pub(crate) fn subjects(&self, ends: [Pseudonym; 2]) -> impl Iterator<Item = Subject> {
+        let remarks = self.remarks(ends);
+        let remarks = remarks.map(move |(remark, _)| Subject::Remark(PairRemark { ends, remark }));
+        remarks.chain(self.words(ends).into_iter().map(Subject::Link))
+    }
+
+    fn words(&self, ends: [Pseudonym; 2]) -> Vec<PatientLink> {
         let mut words = Vec::from_iter(self.several_words(ends));
         if words.is_empty() {
-            words.extend(self.get(ends));
+            words.extend(self.by_ends.get(ends).map(|only| link(ends, only)));
         }
         words
     }
@@ -94,7 +155,20 @@ impl Links {
     }
 
     pub(crate) fn pair(&self, ends: [Pseudonym; 2]) -> Pair {
-        self.words(ends).into_iter().collect()
+        let mut pair = Pair::from_iter(self.words(ends));
+        pair.remarks.extend(self.remarks(ends));
+        let orphans = pair.words().iter().filter(|word| self.is_orphan(word));
+        pair.orphans = orphans.map(|word| word.position).collect();
+        pair
+    }
+
+    /// See [`Pair::orphans`].
+    fn is_orphan(&self, word: &PatientLink) -> bool {
+        let is_retracted_at = |end| {
+            let last = self.retracted_lists.get((end, word.list.hash));
+            last.is_some_and(|last| !last.precedes(word.position))
+        };
+        word.seconded && word.holds() && word.ends.into_iter().any(is_retracted_at)
     }
 
     /// The pairs of one identifier that hold.
@@ -159,14 +233,13 @@ impl Graph<'_> {
         unwritten.unwrap_or_else(|| self.written.pair(ends))
     }
 
-    pub(crate) fn set(&mut self, pair: Pair) {
-        let link = pair
-            .summary()
-            .expect("a word stands unless one retracts it");
-        self.pairs.insert(link.ends, pair);
-        let [one, other] = link.ends;
-        self.unwritten.insert([one, other], link);
-        self.unwritten.insert([other, one], link);
+    pub(crate) fn set(&mut self, [one, other]: [Pseudonym; 2], pair: Pair) {
+        // A recovery brings back a pair's remarks ahead of its words.
+        if let Some(link) = pair.summary() {
+            self.unwritten.insert([one, other], link);
+            self.unwritten.insert([other, one], link);
+        }
+        self.pairs.insert([one, other], pair);
     }
 
     /// The identifiers that are linked to `of`.

@@ -42,8 +42,8 @@ use crate::governance::{Governance, OpenProposal, Record};
 use crate::systems::Declarations;
 use crate::{
     CompletionTimes, Digest, Entry, ErasureRequest, Event, Fact, Genesis, Header, Incarnation,
-    LogIndex, Millis, PatientLink, Position, Provenance, Pseudonym, Publication, SiteId,
-    SlotChange, TrainingPlans,
+    LogIndex, Millis, PairRemark, PatientLink, Position, Provenance, Pseudonym, Publication,
+    Remark, SiteId, SlotChange, TrainingPlans,
 };
 
 /// Why a leader listens to the members before it acts.
@@ -81,6 +81,8 @@ pub struct State {
     /// The last withdrawal of each pair, and the last cancellation of each of its lists, that were
     /// written since the last cold start while a member was unheard.
     fresh_retractions: OrdMap<([Pseudonym; 2], Option<[u8; 4]>), PatientLink>,
+    /// Whether a hospital was removed that had not been heard since a cold start.
+    has_removed_unheard: bool,
     /// The links that wait in drafts, by site, position and ends.
     drafts: Map<(SiteId, Position, [Pseudonym; 2]), ()>,
     /// No link or request is ahead of this.
@@ -124,6 +126,7 @@ impl State {
             held_earlier: Map::default(),
             links: Links::default(),
             fresh_retractions: OrdMap::new(),
+            has_removed_unheard: false,
             drafts: Map::default(),
             last_position: Position::default(),
             versions: Versions::default(),
@@ -244,13 +247,8 @@ impl State {
                 self.note_earlier_completions(identifiers);
             }
             Event::Link(links) => self.link(log_index, links),
-            Event::ShowDrafts { site, links } => {
-                for &ends in links {
-                    for link in self.links.pair(ends).lists() {
-                        self.file_draft(*site, link);
-                    }
-                }
-            }
+            Event::ShowDrafts { site, links } => self.show_drafts(log_index, *site, links),
+            Event::Remarks(remarks) => self.remark(log_index, remarks),
             Event::WereComplete(completions) => {
                 for &completion in completions {
                     self.restore_completion(completion);
@@ -304,20 +302,32 @@ impl State {
         requests: &[ErasureRequest],
         restored: bool,
     ) {
-        let mut links = Vec::new();
+        let mut pairs = Vec::new();
         for &(mut request) in requests {
             for pair in self.links.pairs_of(request.pseudonym) {
                 // A restored request may meet links that its own history did not have.
                 request.linked |= restored && pair.is_followed_at(request.position);
-                links.extend(pair.lists());
+                pairs.push(pair);
             }
             self.last_position = self.last_position.join(request.position);
-            self.erasures.accept(log_index, site, request);
+            self.erasures.accept(log_index, site, request, restored);
         }
-        for link in links {
-            match self.as_waiting(link) {
-                Some(_) => self.file_draft(link.author.site, link),
-                None => self.unfile_draft(link),
+        for pair in pairs {
+            for link in pair.lists() {
+                match self.as_waiting(link) {
+                    Some(_) => self.file_draft(&pair, link),
+                    None => self.unfile_draft(link),
+                }
+            }
+        }
+    }
+
+    fn remark(&mut self, log_index: LogIndex, remarks: &[PairRemark]) {
+        for &remark in remarks {
+            self.links.note(log_index, remark);
+            if let Remark::Repeated { .. } = remark.remark {
+                let pair = self.links.pair(remark.ends);
+                pair.lists().for_each(|link| self.file_draft(&pair, link));
             }
         }
     }

@@ -7,7 +7,7 @@
 use itertools::Itertools;
 
 use crate::LinkState::{Cancelled, Made, Restored, Withdrawn};
-use crate::{PatientLink, Position};
+use crate::{LogIndex, PatientLink, Position, Remark, SiteId};
 
 /// A pair takes no further list once it has this many words. A person who grows to the limit by one
 /// identifier at a time needs 63.
@@ -16,9 +16,22 @@ const WORDS_MAX: usize = 96;
 /// and only two once the pair is full. One that a list stands by is never dropped.
 const REPEATS_MAX: usize = 16;
 
-/// The words on one pair, the earliest first.
+/// A pair takes no further list either once it has this many remarks.
+const REMARKS_MAX: usize = 1_024;
+/// No more retractions in doubt are noted on one pair. From then on its link is only ever a draft.
+const RETRACTIONS_IN_DOUBT_MAX: usize = 256;
+
+/// The words and remarks on one pair.
 #[derive(Clone, Default, PartialEq)]
-pub(crate) struct Pair(Vec<PatientLink>);
+pub(crate) struct Pair {
+    /// The earliest first.
+    words: Vec<PatientLink>,
+    /// Each with the log index at which this ledger got it.
+    pub(super) remarks: Vec<(Remark, LogIndex)>,
+    /// The words that an earlier release marked as [seconded](PatientLink::seconded), and whose own
+    /// list has been cancelled. Nothing says whether the other list was cancelled too.
+    pub(super) orphans: Vec<Position>,
+}
 
 /// Between two histories, neither of two words may be before the other.
 fn is_before(one: &PatientLink, other: &PatientLink) -> bool {
@@ -43,18 +56,21 @@ impl FromIterator<PatientLink> for Pair {
     fn from_iter<Words: IntoIterator<Item = PatientLink>>(words: Words) -> Self {
         let mut words = Vec::from_iter(words);
         words.sort_by_key(|word| (word.position, word.list.hash, word.state as u8));
-        Self(words)
+        Self {
+            words,
+            ..Self::default()
+        }
     }
 }
 
 impl Pair {
     pub(crate) fn words(&self) -> &[PatientLink] {
-        &self.0
+        &self.words
     }
 
     /// The pair once `new` has been said too.
     pub(crate) fn with(&self, new: PatientLink) -> Self {
-        let mut words = self.0.clone();
+        let mut words = self.words.clone();
         let is_repeat = |word: &PatientLink| word.state == new.state && is_same_list(word, &new);
         let is_copy = |word: &&mut PatientLink| is_repeat(word) && word.position == new.position;
         if let Some(known) = words.iter_mut().find(is_copy) {
@@ -63,9 +79,19 @@ impl Pair {
             words.retain(|word| !is_void(word, &new));
             words.push(new);
         }
-        let pair = Self::from_iter(words);
-        let repeats = pair.0.iter().filter(|word| is_repeat(word)).collect_vec();
-        if repeats.len() <= if self.is_full() { 2 } else { REPEATS_MAX } {
+        let pair = self.with_words(words);
+        let repeats = pair
+            .words
+            .iter()
+            .filter(|word| is_repeat(word))
+            .collect_vec();
+        if repeats.len()
+            <= if self.words.len() >= WORDS_MAX {
+                2
+            } else {
+                REPEATS_MAX
+            }
+        {
             return pair;
         }
         // The first restoration after a cancellation is no mere repeat: other lists stand through it.
@@ -76,24 +102,101 @@ impl Pair {
     }
 
     fn without(&self, word: &PatientLink) -> Self {
-        Self(self.0.iter().copied().filter(|it| it != word).collect())
+        self.with_words(self.words.iter().copied().filter(|it| it != word).collect())
+    }
+
+    fn with_words(&self, words: Vec<PatientLink>) -> Self {
+        Self {
+            remarks: self.remarks.clone(),
+            orphans: self.orphans.clone(),
+            ..Self::from_iter(words)
+        }
+    }
+
+    /// Adds a remark that the entry at `log_index` has. Returns whether it was news.
+    pub(crate) fn note(&mut self, log_index: LogIndex, new: Remark) -> bool {
+        let is_news = !self.remarks().any(|known| known.covers(new));
+        if is_news {
+            self.remarks.retain(|&(known, _)| !new.covers(known));
+            self.remarks.push((new, log_index));
+        }
+        is_news
+    }
+
+    fn remarks(&self) -> impl Iterator<Item = Remark> {
+        self.remarks.iter().map(|&(remark, _)| remark)
+    }
+
+    /// What must be noted when a client's call adds `word` to the pair.
+    pub(crate) fn remarks_for(&self, word: &PatientLink, is_in_doubt: bool) -> Vec<Remark> {
+        let (list, position) = (word.list.hash, word.position);
+        let mut remarks = Vec::new();
+        if word.holds() {
+            let since = position;
+            remarks.extend(is_in_doubt.then_some(Remark::MadeInDoubt { list, since }));
+            // A plain list overrules nothing itself, but stands through another's restoration.
+            let is_sure = |other: PatientLink| !self.may_be_retracted(&other);
+            let retractions = self.retractions_in_doubt(list);
+            if retractions > 0 && (word.state == Restored || self.standing().any(is_sure)) {
+                remarks.push(Remark::Overruled { list, retractions });
+            }
+        } else if is_in_doubt && !self.has_too_many_retractions() {
+            let list = (word.state == Cancelled).then_some(list);
+            remarks.push(Remark::RetractedInDoubt { list, position });
+        }
+        if let Some(cancelled) = self.list_of(word).filter(|_| word.state == Cancelled) {
+            let draft = cancelled.position;
+            remarks.push(Remark::Cancelled { list, draft });
+        }
+        remarks
+    }
+
+    fn has_too_many_retractions(&self) -> bool {
+        let is_retraction = |it: &Remark| matches!(it, Remark::RetractedInDoubt { .. });
+        self.remarks().filter(is_retraction).count() >= RETRACTIONS_IN_DOUBT_MAX
+    }
+
+    /// How many of those are against the list with this hash.
+    fn retractions_in_doubt(&self, hash: [u8; 4]) -> u16 {
+        let is_against = |remark: &Remark| match remark {
+            Remark::RetractedInDoubt { list, .. } => list.is_none_or(|list| list == hash),
+            _ => false,
+        };
+        self.remarks().filter(is_against).count() as u16
+    }
+
+    /// Whether `word` stands only by its position against a retraction that was said in doubt.
+    fn may_be_retracted(&self, word: &PatientLink) -> bool {
+        let (list, retractions) = (word.list.hash, self.retractions_in_doubt(word.list.hash));
+        let overruled = Remark::Overruled { list, retractions };
+        let is_overruled = retractions == 0 || self.remarks().any(|it| it.covers(overruled));
+        !is_overruled || self.has_too_many_retractions()
+    }
+
+    /// The sites that show the draft of `word`, besides that of the erased end's request.
+    pub(super) fn senders(&self, word: PatientLink) -> impl Iterator<Item = SiteId> {
+        let repeaters = self.remarks().filter_map(move |remark| match remark {
+            Remark::Repeated { list, site } if list == word.list.hash => Some(site),
+            _ => None,
+        });
+        repeaters.chain([word.author.site])
     }
 
     /// Whether the list of `link` was cancelled, or the pair withdrawn, and not restored since.
     pub(crate) fn bars(&self, link: PatientLink) -> bool {
-        self.0.iter().any(|word| !word.holds()) && self.with(link).list_of(&link).is_none()
+        self.words.iter().any(|word| !word.holds()) && self.with(link).list_of(&link).is_none()
     }
 
     /// Whether it is too long to be given another list.
     pub(crate) fn is_full(&self) -> bool {
-        self.0.len() >= WORDS_MAX
+        self.words.len() >= WORDS_MAX || self.remarks.len() >= REMARKS_MAX
     }
 
     /// An erasure cannot be undone, while a link can be restored again. So a withdrawal or a
     /// cancellation prevails wherever the order is unclear.
     fn stands(&self, word: &PatientLink, retractions: &[PatientLink]) -> bool {
         let was_restored_after = |retraction: &PatientLink| {
-            self.0.iter().any(|other| {
+            self.words.iter().any(|other| {
                 other.state == Restored
                     && is_before(retraction, other)
                     && other.position.precedes(word.position)
@@ -110,12 +213,18 @@ impl Pair {
     }
 
     fn retractions(&self) -> Vec<PatientLink> {
-        Vec::from_iter(self.0.iter().copied().filter(|word| !word.holds()))
+        Vec::from_iter(self.words.iter().copied().filter(|word| !word.holds()))
     }
 
+    /// The words that stand. One that may truly have fallen is shown as late, so that it leads to a
+    /// draft and never to an erasure.
     fn standing(&self) -> impl Iterator<Item = PatientLink> {
-        let (words, retractions) = (self.0.iter().copied(), self.retractions());
-        words.filter(move |word| self.stands(word, &retractions))
+        let (words, retractions) = (self.words.iter().copied(), self.retractions());
+        let standing = words.filter(move |word| self.stands(word, &retractions));
+        standing.map(|mut word| {
+            word.late |= self.orphans.contains(&word.position) || self.may_be_retracted(&word);
+            word
+        })
     }
 
     /// The first word that stands for each list.
@@ -146,6 +255,19 @@ impl Pair {
 
     /// Whether an erasure of one end, at `position`, takes the other end with it.
     pub(crate) fn is_followed_at(&self, position: Position) -> bool {
-        self.standing().any(|word| word.is_followed_at(position))
+        self.is_surely_followed_at(position, LogIndex::MAX)
+    }
+
+    /// The same for a request that has seen this ledger only up to the entry at `seen`. It may be
+    /// older than a word that was said in doubt, whatever their positions.
+    pub(crate) fn is_surely_followed_at(&self, position: Position, seen: LogIndex) -> bool {
+        let may_be_later = |word: &PatientLink| {
+            let (list, since) = (word.list.hash, word.position);
+            let doubt = Remark::MadeInDoubt { list, since };
+            let mut unseen = self.remarks.iter().filter(|&&(_, noted)| noted > seen);
+            unseen.any(|(remark, _)| remark.covers(doubt))
+        };
+        let mut standing = self.standing();
+        standing.any(|word| word.is_followed_at(position) && !may_be_later(&word))
     }
 }

@@ -29,6 +29,7 @@ impl State {
         }
         if let Change::Remove(site) = proposal.change {
             // It may be gone for good, and nothing has shown a loss. The voters were told.
+            self.has_removed_unheard |= self.erasures.is_unheard(site);
             self.erasures.hear(log_index, site);
         }
         let attached = match (&proposal.change, open.map(|open| open.attachment)) {

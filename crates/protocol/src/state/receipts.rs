@@ -33,8 +33,7 @@ impl State {
                     .map(move |to| ends(from, to))
             },
         );
-        let links = links.flat_map(|ends| self.links.words(ends));
-        let mut subjects: Vec<_> = links.map(Subject::Link).collect();
+        let mut subjects: Vec<_> = links.flat_map(|ends| self.links.subjects(ends)).collect();
         subjects.extend(requests.into_iter().map(|request| self.subject_of(request)));
         subjects
     }

@@ -163,6 +163,11 @@ impl State {
         doubted.filter(|&site| self.belongs(site))
     }
 
+    /// Whether some hospital, even a removed one, may yet bring back links or requests that are lost.
+    pub(crate) fn is_in_doubt(&self) -> bool {
+        self.has_removed_unheard || !self.erasures.unknown_rosters().is_empty()
+    }
+
     /// Whether a member that a recovery went on without is still away.
     pub(crate) fn lacks_a_member(&self) -> bool {
         self.epoch() > 0 && (self.members_in_doubt()).any(|site| !self.erasures.is_unheard(site))

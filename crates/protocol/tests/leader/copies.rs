@@ -235,7 +235,7 @@ fn while_two_members_are_away_a_linked_identifier_stops_serving_and_is_not_purge
         lost.call(1, add(&[&PERSON]));
         (1..=2).for_each(|link| lost.hub.disconnect(link));
         if was_withdrawn {
-            linked(lost.call(3, withdraw(&PERSON)));
+            lost.call(3, withdraw(&PERSON));
         }
         let mut script = with_two_away(&lost);
         script.erase();
@@ -416,36 +416,47 @@ fn an_open_erasure_whose_only_holder_lost_its_disk_with_the_ledger_is_not_called
 }
 
 #[test]
-#[should_panic(expected = "fenced, though the alias serves")]
-fn a_link_that_no_other_member_could_save_is_followed_while_its_sender_is_left_out() {
+fn a_link_that_no_other_member_could_save_is_not_confirmed() {
     let mut lost = Script::founded(3);
     (1..=2).for_each(|link| lost.hub.disconnect(link));
+    lost.said.clear();
+    lost.call(3, add(&[&PERSON]));
+    lost.pass(6_000, &[3]);
+    let said = replies(&mut lost, 3);
+    assert!(matches!(said[..], [Reply::Unavailable(_)]), "{said:?}");
+
+    lost.hello(1, 0, None);
     linked(lost.call(3, add(&[&PERSON])));
     let mut script = recovered(&lost, 1, &[1, 2]);
     script.enrol(1, ALIAS);
     script.erase();
-    assert_eq!(
-        script.stage(),
-        Stage::Accepted,
-        "fenced, though the alias serves"
-    );
+    assert_eq!(script.stage(), Stage::Accepted, "the alias serves");
 }
 
 #[test]
-#[should_panic(expected = "the stranger is erased")]
-fn a_withdrawal_stands_while_one_keeper_is_left_out_and_the_other_has_lost_its_disk() {
-    let mut lost = Script::founded(3);
-    lost.call(1, add(&[&PERSON]));
-    lost.hub.disconnect(1);
-    linked(lost.call(3, withdraw(&PERSON)));
-    // Site 2 takes part, but has no copies to give back.
-    let mut script = recovered(&lost, 1, &[1, 2]);
-    script.erase();
-    assert_eq!(script.status(ALIAS), None, "the stranger is erased");
+fn a_withdrawal_stands_while_one_keeper_is_left_out_and_another_has_lost_its_disk() {
+    for sites in [3, 4] {
+        let mut lost = Script::founded(sites);
+        lost.call(1, add(&[&PERSON]));
+        (1..=sites).for_each(|site| lost.hub.disconnect(site.into()));
+        (2..=3).for_each(|site| lost.hello(site, 0, None));
+        replies(&mut lost, 3);
+        lost.call(3, withdraw(&PERSON));
+        lost.pass(6_000, &[2, 3]);
+        let said = replies(&mut lost, 3);
+        assert!(matches!(said[..], [Reply::Unavailable(_)]), "{said:?}");
+
+        lost.hello(1, 0, None);
+        linked(lost.call(3, withdraw(&PERSON)));
+        // Site 2 takes part, but has no copies to give back.
+        let heard = Vec::from_iter((1..=sites).filter(|&site| site != 3));
+        let mut script = recovered(&lost, 1, &heard);
+        script.erase();
+        assert_eq!(script.status(ALIAS), None, "the stranger is erased");
+    }
 }
 
 #[test]
-#[should_panic(expected = "the site that repeated the link has no draft")]
 fn a_draft_outlives_the_ledger_at_every_site_that_sent_its_link() {
     let mut lost = Script::founded(3);
     lost.call(1, Call::erase([PATIENT]));
@@ -456,12 +467,23 @@ fn a_draft_outlives_the_ledger_at_every_site_that_sent_its_link() {
     assert_eq!([1, 2, 3].map(|site| drafts(&lost, site)), [1; 3]);
 
     let script = recovered(&lost, 3, &[1, 2, 3]);
-    assert_eq!([1, 2].map(|site| drafts(&script, site)), [1; 2]);
-    assert_eq!(
-        drafts(&script, 3),
-        1,
-        "the site that repeated the link has no draft"
-    );
+    let script = recovered(&script, 1, &[1, 2, 3]);
+    assert_eq!([1, 2, 3].map(|site| drafts(&script, site)), [1; 3]);
+}
+
+#[test]
+fn a_cancellation_can_be_repeated_after_the_ledger_is_lost() {
+    let mut lost = Script::founded(3);
+    lost.call(1, Call::erase([PATIENT]));
+    let draft = lost.link_late(2, &[PATIENT, UNHELD]);
+    lost.cancel_whole(draft);
+    let mut script = recovered(&lost, 3, &[1, 2, 3]);
+    let links = |script: &Script| script.hub.state().links_of_draft(draft.link.position);
+    assert_eq!(links(&script).len(), 1);
+    script.cancel_whole(draft);
+
+    script.call(2, change(LinkAction::Restore, &[[PATIENT, UNHELD]]));
+    assert_eq!(links(&script), [], "a repeat would undo the restoration");
 }
 
 #[test]

@@ -50,10 +50,8 @@ fn a_pair_holds_until_every_list_that_names_it_is_cancelled() {
     }
 }
 
-/// See `journal/old_pair_survives_its_lists.md`.
-#[test]
-#[should_panic(expected = "erased across two cancelled lists")]
-fn a_pair_that_an_earlier_release_marked_falls_with_its_lists() {
+/// A list has joined three identifiers, and an earlier release has noted that another named two of them.
+fn with_a_marked_pair() -> Script {
     let mut script = with_alias();
     script.call(HOLDER, add(&[&[UNHELD, ALIAS, STRANGER]]));
     // All that an earlier release wrote on this pair for the second list.
@@ -69,14 +67,47 @@ fn a_pair_that_an_earlier_release_marked_falls_with_its_lists() {
         ..word.unwrap()
     };
     script.call(HOLDER, give_back_link(marked));
-    script.call(HOLDER, add(&[&[OTHER, ALIAS, STRANGER]]));
-    script.call(HOLDER, erase_reviewed(UNHELD, &[]));
-    script.call(HOLDER, erase_reviewed(OTHER, &[]));
-    for draft in script.drafts(HOLDER) {
+    script
+}
+
+#[test]
+fn a_pair_that_an_earlier_release_marked_falls_with_its_lists() {
+    for is_recovered in [false, true] {
+        let mut script = with_a_marked_pair();
+        script.call(HOLDER, add(&[&[OTHER, ALIAS, STRANGER]]));
+        script.call(HOLDER, erase_reviewed(UNHELD, &[]));
+        script.call(HOLDER, erase_reviewed(OTHER, &[]));
+        for draft in script.drafts(HOLDER) {
+            script.cancel_whole(draft);
+        }
+        if is_recovered {
+            let receipts = script.receipts(BYSTANDER);
+            script = later_history();
+            script.call(HOLDER, Call::RestoreRequests(receipts));
+        }
+        assert_eq!(script.hub.state().previews(&[ALIAS])[0].linked, []);
+        let is_erased = script.erases_along(ALIAS, STRANGER);
+        assert!(!is_erased, "erased across two cancelled lists");
+
+        // A right list may have set the mark, so a person decides.
+        let [draft] = script.drafts(HOLDER)[..] else {
+            panic!("the link is lost");
+        };
+        assert_eq!(draft.waiting().pseudonym, STRANGER);
         script.cancel_whole(draft);
+        assert_eq!(script.drafts(HOLDER), []);
     }
-    let is_erased = script.erases_along(ALIAS, STRANGER);
-    assert!(!is_erased, "erased across two cancelled lists");
+}
+
+#[test]
+fn a_marked_pair_is_followed_while_a_list_that_names_it_is_known_to_stand() {
+    assert!(with_a_marked_pair().erases_along(ALIAS, STRANGER));
+
+    let mut script = with_a_marked_pair();
+    script.call(HOLDER, erase_reviewed(UNHELD, &[]));
+    script.cancel_whole(script.drafts(HOLDER)[0]);
+    script.call(HOLDER, add(&[&[ALIAS, STRANGER]]));
+    assert!(script.erases_along(ALIAS, STRANGER));
 }
 
 #[test]

@@ -102,7 +102,7 @@ fn a_restoration_from_a_lost_history_whose_clock_was_ahead_does_not_overrule_a_w
         (1..=3).for_each(|site| lost.hello(site, 0, None));
         linked(lost.call(ABSENT, restore()));
     }
-    linked(script.call(BYSTANDER, withdraw(&PERSON)));
+    script.call(BYSTANDER, withdraw(&PERSON));
     (1..=3).for_each(|site| script.show(lost.memory(site)));
     assert!(script.hub.state().is_halted());
     for receipt in lost.receipts(ABSENT) {
@@ -132,28 +132,108 @@ fn nor_does_it_overrule_the_cancellation_of_its_list() {
 }
 
 #[test]
-fn a_withdrawal_yields_to_a_restoration_that_may_have_seen_it_or_that_this_history_has() {
+fn a_withdrawal_yields_to_a_restoration_that_has_seen_it() {
     for is_restored_here in [false, true] {
         let mut script = restarted(&Script::founded(3));
         script.call(BYSTANDER, withdraw(&PERSON));
-        match is_restored_here {
-            true => _ = script.call(BYSTANDER, restore()),
-            false => script = restarted(&script),
+        let backup = restarted(&script);
+        script.call(BYSTANDER, restore());
+        if !is_restored_here {
+            let receipts = script.readable(BYSTANDER);
+            script = backup;
+            script.call(BYSTANDER, Call::RestoreRequests(receipts));
         }
         script.call(BYSTANDER, give_back(Restored, 0, script.now + 1));
         assert!(erases_the_alias(script));
     }
 }
 
-/// See `journal/clock_orders_two_histories.md`.
+/// Whether the alias is spared, and waits for a person to decide.
+fn alias_waits(script: &Script) -> bool {
+    script.status(ALIAS).is_none() && !script.status(PATIENT).unwrap().drafts.is_empty()
+}
+
+/// A new ledger that is given all that these histories have sent to their sites.
+fn merged(histories: [&Script; 2]) -> Script {
+    let mut script = Script::founded(3);
+    for history in histories {
+        script.call(HOLDER, Call::RestoreRequests(history.receipts(HOLDER)));
+    }
+    script
+}
+
 #[test]
-#[should_panic(expected = "erased across a withdrawal")]
 fn a_withdrawal_outlasts_a_restoration_whose_clock_was_ahead_if_the_hubs_restart_between_them() {
     let mut script = restarted(&Script::founded(3));
     script.call(BYSTANDER, withdraw(&PERSON));
     let mut script = restarted(&script);
     script.call(BYSTANDER, give_back(Restored, 0, AN_HOUR_AHEAD));
-    assert!(!erases_the_alias(script), "erased across a withdrawal");
+    assert_eq!(script.hub.state().previews(&[PATIENT])[0].linked, []);
+    script.erase();
+    assert!(alias_waits(&script), "erased across a withdrawal");
+}
+
+/// A history of three sites whose clock is ahead, in which `call` is made.
+fn ahead(call: Call) -> Script {
+    let mut lost = Script::founded(3);
+    lost.now += AN_HOUR_AHEAD;
+    (1..=3).for_each(|site| lost.hello(site, 0, None));
+    lost.call(HOLDER, call);
+    lost
+}
+
+#[test]
+fn it_does_so_if_the_ledger_is_lost_again_and_until_somebody_restores_the_link() {
+    let lost = ahead(restore());
+    let mut later = restarted(&Script::founded(3));
+    later.call(HOLDER, withdraw(&PERSON));
+    for histories in [[&lost, &later], [&later, &lost]] {
+        let mut script = merged(histories);
+        script.erase();
+        assert!(alias_waits(&script));
+
+        let mut script = merged(histories);
+        script.call(HOLDER, restore());
+        assert!(erases_the_alias(script));
+    }
+}
+
+#[test]
+fn a_request_whose_clock_was_ahead_follows_no_link_that_was_made_after_it() {
+    let lost = ahead(Call::erase([PATIENT]));
+    let mut later = restarted(&Script::founded(3));
+    linked(later.call(HOLDER, add(&[&PERSON])));
+    assert!(alias_waits(&merged([&lost, &later])));
+    assert!(alias_waits(&merged([&later, &lost])));
+
+    // The hubs may go back to the ledger that has the request, too.
+    let mut revived = restarted(&lost);
+    revived.call(HOLDER, Call::RestoreRequests(later.receipts(HOLDER)));
+    assert!(alias_waits(&revived));
+
+    later.call(HOLDER, Call::RestoreRequests(lost.receipts(HOLDER)));
+    assert!(alias_waits(&later));
+}
+
+#[test]
+fn nor_one_that_was_made_after_its_only_keeper_was_removed_unheard() {
+    let lost = ahead(Call::erase([PATIENT]));
+    let mut later = restarted(&Script::founded(3));
+    later.decide(HOLDER, removal(ABSENT));
+    linked(later.call(HOLDER, add(&[&PERSON])));
+    later.call(HOLDER, Call::RestoreRequests(lost.receipts(HOLDER)));
+    assert!(alias_waits(&later));
+}
+
+#[test]
+fn a_link_that_is_made_while_a_member_is_unheard_is_followed_by_later_requests() {
+    let mut script = restarted(&Script::founded(3));
+    script.call(HOLDER, add(&[&PERSON]));
+    script.erase();
+    let recovered = merged([&script, &script]);
+    for script in [script, recovered] {
+        assert_eq!(script.status(PATIENT).unwrap().identifiers, 2);
+    }
 }
 
 /// Either withdrawal may be the last word: the first if the clock went back, the second if the epoch

@@ -240,9 +240,7 @@ async fn the_cancellation_of_a_links_draft_is_safe_to_send_again() {
     cancel_twice(false).await;
 }
 
-/// A known issue: see `journal/repeated_cancellation_is_not_found.md`.
 #[tokio::test]
-#[should_panic(expected = "a cancellation that got 503 cannot be confirmed")]
 async fn the_cancellation_of_a_links_draft_is_safe_to_send_again_after_a_restart() {
     cancel_twice(true).await;
 }

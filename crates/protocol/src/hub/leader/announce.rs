@@ -229,12 +229,12 @@ impl LeaderState {
                 let subjects = state.subjects_for(pseudonyms.iter().copied());
                 self.tell_receipts(state, outputs, site, subjects);
                 let reply = Reply::Accepted(statuses(state, &pseudonyms));
-                return self.confirm(written, site, Confirmed::Addition, id, reply);
+                return self.confirm(written, site, Confirmed::Request, id, reply);
             }
             DeferredReply::Linked(id, reply) => {
                 let confirmed = match reply.withdraws {
                     true => Confirmed::Withdrawal,
-                    false => Confirmed::Addition,
+                    false => Confirmed::Link,
                 };
                 let (subjects, linked) = conclude_linking(state, site, reply);
                 self.tell_receipts(state, outputs, site, subjects);
@@ -361,7 +361,6 @@ fn conclude_linking(state: &State, site: SiteId, reply: LinkReply) -> (Vec<Subje
     let ends = reply.links.iter().flat_map(|link| link.ends);
     let mut subjects = state.subjects_for(ends.filter(|&end| state.erasures().get(end).is_some()));
     let pairs = reply.links.iter().map(|link| link.ends).unique();
-    let words = pairs.flat_map(|ends| state.links().words(ends));
-    subjects.extend(words.map(Subject::Link));
+    subjects.extend(pairs.flat_map(|ends| state.links().subjects(ends)));
     (subjects, linked)
 }

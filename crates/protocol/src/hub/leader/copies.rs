@@ -1,5 +1,5 @@
-//! Sends every member the ledger's history in pages, and holds back each confirmation until a
-//! second member has saved what it confirms.
+//! Sends every member the ledger's history in pages, and holds back each confirmation until
+//! other members have saved what it confirms.
 //!
 //! A site asks for its next page by saying that the last is on its disk. So a slow site has one page
 //! in flight at most, and a new leader goes on where the last one stopped.
@@ -40,7 +40,7 @@ impl LeaderState {
     ) {
         let mut reach = written.state.reach();
         reach.completions = 0;
-        if confirmed == Confirmed::Withdrawal {
+        if confirmed != Confirmed::Request {
             reach.requests = 0;
         }
         self.held.push(Held {
@@ -57,42 +57,50 @@ impl LeaderState {
     pub(super) fn release(&mut self, state: &State, outputs: &mut Vec<Output>, now: Millis) {
         let members = present_members(state);
         for held in std::mem::take(&mut self.held) {
-            let is_saved = self.is_saved_elsewhere(&members, held.site, |bookmark| {
+            let keepers = held.confirmed.other_keepers();
+            let is_saved = self.is_saved_elsewhere(&members, held.site, keepers, |bookmark| {
                 bookmark.reach.covers(held.reach)
             });
             let may_be_saved = || self.keepers(state, now).any(|site| site != held.site);
             let patience_ms = match held.confirmed {
-                Confirmed::Addition if may_be_saved() => PATIENCE_MS,
-                Confirmed::Addition => 0,
-                Confirmed::Withdrawal => DEADLINE_MS,
+                Confirmed::Request if may_be_saved() => PATIENCE_MS,
+                Confirmed::Request => 0,
+                Confirmed::Link | Confirmed::Withdrawal => DEADLINE_MS,
             };
             if !is_saved && now < held.since + patience_ms {
                 self.held.push(held);
                 continue;
             }
-            let reason = "no other hospital has saved this withdrawal yet, so a restored hub could \
-                          lose it; send it again once another hospital's site is running";
+            let refuse = |who| {
+                Reply::Unavailable(format!(
+                    "{who}, so a restored hub could lose it; send it again once more hospitals' \
+                     sites are running"
+                ))
+            };
             let reply = match held.confirmed {
-                Confirmed::Withdrawal if !is_saved => Reply::Unavailable(reason.into()),
+                Confirmed::Link if !is_saved => refuse("no other hospital has saved this link yet"),
+                Confirmed::Withdrawal if !is_saved => {
+                    refuse("too few other hospitals have saved this withdrawal yet")
+                }
                 _ => held.reply,
             };
             self.tell(state, outputs, held.site, ToSite::Reply(held.call, reply));
         }
     }
 
-    /// Whether one of `members` other than `site` has saved enough, or there is no other.
+    /// Whether as many as `keepers` of the `members` other than `site` have saved enough, or all of
+    /// them if there are fewer.
     fn is_saved_elsewhere(
         &self,
         members: &[SiteId],
         site: SiteId,
+        keepers: usize,
         is_enough: impl Fn(Bookmark) -> bool,
     ) -> bool {
-        let mut others = members.iter().filter(|&&other| other != site).peekable();
-        others.peek().is_none()
-            || others.any(|other| {
-                let kept = self.sessions.get(other).and_then(|session| session.kept);
-                kept.is_some_and(&is_enough)
-            })
+        let others = members.iter().filter(|&&other| other != site);
+        let needed = others.clone().take(keepers).count();
+        let kept = others.filter_map(|other| self.sessions.get(other)?.kept);
+        kept.filter(|&kept| is_enough(kept)).take(needed).count() == needed
     }
 
     /// The newcomers whose admission no other member is known to have saved. A restored ledger
@@ -114,7 +122,7 @@ impl LeaderState {
         if witnesses.iter().any(|site| !untested.contains(site)) {
             witnesses.retain(|site| !untested.contains(site));
         }
-        untested.retain(|&site| !self.is_saved_elsewhere(&witnesses, site, has_admissions));
+        untested.retain(|&site| !self.is_saved_elsewhere(&witnesses, site, 1, has_admissions));
         untested
     }
 
@@ -135,8 +143,9 @@ impl LeaderState {
     /// The members that should get a page now, and where each has come to. Those that are furthest
     /// go first, since confirmations wait for them.
     pub(super) fn due_for_pages(&self, state: &State, now: Millis) -> Vec<(Reach, SiteId)> {
-        // One of any two members is not the one that a confirmation is for.
-        let hurried = if self.held.is_empty() { 0 } else { 2 };
+        // One of them may be the member that a confirmation is for.
+        let keepers = self.held.iter().map(|held| held.confirmed.other_keepers());
+        let hurried = keepers.max().map_or(0, |others| others + 1);
         let hurried = self.keepers(state, now).take(hurried).collect_vec();
         let end = state.reach();
         let due = |(&site, session): (&SiteId, &Session)| {

@@ -1,0 +1,69 @@
+//! What the ledger notes on a pair of identifiers, besides whether they are linked.
+//!
+//! Remarks travel with the links, in receipts and sealed copies, and so outlive the ledger. Three of
+//! them keep the hubs' clocks from deciding who is erased. A ledger is *in doubt* while a hospital
+//! that it has not heard may bring back lost entries. Those entries are older than what the ledger
+//! writes meanwhile, yet a clock that was set back gives them the later positions. So an erasure
+//! trusts the position of a word that was said in doubt only where the order was seen and noted.
+//! Anywhere else the link becomes a draft.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Position, Pseudonym, SiteId};
+
+/// A [`Remark`], and the pair that it is on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PairRemark {
+    /// See [`PatientLink::ends`](crate::PatientLink::ends).
+    pub ends: [Pseudonym; 2],
+    /// What is noted.
+    pub remark: Remark,
+}
+
+/// Each `list` is a [`ListMark::hash`](crate::ListMark::hash).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum Remark {
+    /// `site` sent this list while it was waiting in a draft already, and so shows that draft too.
+    Repeated { list: [u8; 4], site: SiteId },
+    /// The list was cancelled while its link had the position `draft`.
+    Cancelled { list: [u8; 4], draft: Position },
+    /// The list's words from `since` on may have been said in doubt. A request follows them only if
+    /// the ledger had this remark when it took the request from a client.
+    MadeInDoubt { list: [u8; 4], since: Position },
+    /// The list was cancelled in doubt; or, if there is none, the pair was withdrawn.
+    RetractedInDoubt {
+        list: Option<[u8; 4]>,
+        position: Position,
+    },
+    /// The list was restored by a ledger that had this many of those retractions against it. If
+    /// there are more, one of them may be the last word.
+    Overruled { list: [u8; 4], retractions: u16 },
+}
+
+impl Remark {
+    /// Ahead of every other in their order.
+    pub(crate) const LEAST: Self = Self::Repeated {
+        list: [0; 4],
+        site: SiteId(0),
+    };
+
+    /// Whether a pair that has this remark need not keep `other`.
+    pub(crate) fn covers(self, other: Self) -> bool {
+        use Remark::{Cancelled, MadeInDoubt, Overruled};
+        match (self, other) {
+            (Cancelled { list, draft }, Cancelled { list: l, draft: d }) => list == l && draft >= d,
+            (MadeInDoubt { list, since }, MadeInDoubt { list: l, since: s }) => {
+                list == l && since.precedes(s)
+            }
+            (
+                Overruled { list, retractions },
+                Overruled {
+                    list: l,
+                    retractions: r,
+                },
+            ) => list == l && retractions >= r,
+            _ => self == other,
+        }
+    }
+}
