@@ -13,6 +13,8 @@ pub(crate) struct Moment {
     pub history: u32,
     /// Whether the hubs' wall clocks had ever jumped back.
     pub clock_went_back: bool,
+    /// Whether the ledger had yet to hear some hospital, which might bring back lost entries.
+    pub in_doubt: bool,
     /// What the ledger wrote on it.
     pub position: Position,
 }

@@ -76,10 +76,8 @@ pub struct Counts {
     pub approvals: u64,
     /// Approvals and cancellations that were refused, because another decision came first.
     pub overtaken: u64,
-    /// Identifiers that were erased across a link that was truly later than the request. That takes
-    /// both a rollback that went unnoticed and a clock that went back.
-    pub misordered_erasures: u64,
-    /// Runs in which a restoration overruled a truly later withdrawal, which takes both too.
+    /// Runs in which a restoration overruled a truly later withdrawal, which takes both a rollback that
+    /// went unnoticed and a clock that went back. Such a link can become a draft, and erases nobody.
     pub misordered_withdrawals: u64,
     /// Identifiers that waited in a draft though their link was truly before the request, because the clock or
     /// the epoch went back between two histories.
@@ -107,7 +105,6 @@ impl std::ops::AddAssign for Counts {
         self.linked += other.linked;
         self.approvals += other.approvals;
         self.overtaken += other.overtaken;
-        self.misordered_erasures += other.misordered_erasures;
         self.misordered_withdrawals += other.misordered_withdrawals;
         self.misordered_drafts += other.misordered_drafts;
         self.misordered_restorations += other.misordered_restorations;

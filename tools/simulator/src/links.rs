@@ -95,6 +95,8 @@ pub(crate) struct Links {
     words: BTreeMap<(Ends, Tag), Word>,
     /// The retractions that a ledger has said again, in any history, by the position of the repeat.
     repeats: BTreeMap<(Ends, Tag, Position), Word>,
+    /// For each restoration, the words on its pair that its own ledger had been told.
+    seen: BTreeMap<(Ends, Tag), BTreeSet<Tag>>,
     /// The words that this history has been told.
     told: BTreeMap<Ends, BTreeSet<Tag>>,
     /// Those that it has written, and those of them that stand.
@@ -204,6 +206,10 @@ impl Links {
             closes: others.is_empty(),
         };
         let word = *self.words.entry((link.ends, call)).or_insert(new);
+        if state == LinkState::Restored && word.at == at {
+            let told = self.told.get(&link.ends).cloned().unwrap_or_default();
+            self.seen.insert((link.ends, call), told);
+        }
         let written = self.written.get(&link.ends).map_or(&[][..], Vec::as_slice);
         let was_taken_back = own.is_empty() && written.iter().any(|it| it.word.list == list);
         let is_joined = !(own.is_empty() && others.is_empty());
@@ -306,6 +312,52 @@ impl Links {
             }
         }
         Ok(())
+    }
+
+    /// Every word on a pair in any history, with its call.
+    fn all_words(&self, ends: Ends) -> impl Iterator<Item = (Tag, &Word)> {
+        let words = self.words.range((ends, Tag::default())..);
+        words.map_while(move |(&(found, call), word)| (found == ends).then_some((call, word)))
+    }
+
+    /// Whether a word that the ledger lets stand does so in the true order too.
+    pub fn truly_stands(&self, Standing { link, word, .. }: &Standing) -> bool {
+        let told = self.told[&link.ends].iter();
+        let told = Vec::from_iter(told.map(|&call| self.words[&(link.ends, call)]));
+        word.stands(&told, TRUE)
+    }
+
+    /// Whether its list was first said, or has been said again, while a ledger was in doubt.
+    pub fn is_from_doubt(&self, Standing { link, word, .. }: &Standing) -> bool {
+        self.all_words(link.ends).any(|(_, other)| {
+            other.list == word.list
+                && other.at.in_doubt
+                && !other.is_retraction()
+                && !word.at.is_shown_before(other.at)
+        })
+    }
+
+    /// Whether it stands through a restoration that had not seen a retraction from a time of doubt.
+    pub fn is_contested(&self, Standing { link, word, .. }: &Standing) -> bool {
+        let has_missed = |call: Tag| {
+            let own = self.seen.get(&(link.ends, link.author.name));
+            let mut seen = self.seen.iter().filter(|((ends, _), _)| *ends == link.ends);
+            match own {
+                Some(own) => !own.contains(&call),
+                None => seen.any(|(&(_, restoration), seen)| {
+                    let restoration = self.words[&(link.ends, restoration)];
+                    !seen.contains(&call)
+                        && restoration.at.history != self.words[&(link.ends, call)].at.history
+                }),
+            }
+        };
+        self.all_words(link.ends).any(|(call, other)| {
+            let is_against = match other.state {
+                LinkState::Cancelled => other.list == word.list,
+                state => state == LinkState::Withdrawn,
+            };
+            is_against && other.at.in_doubt && has_missed(call)
+        })
     }
 
     /// Each word that stands, once from each end.

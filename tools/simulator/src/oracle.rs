@@ -235,6 +235,7 @@ impl Oracle {
             .events
             .iter()
             .for_each(|event| self.judge(event, counts));
+        self.persons.in_doubt = self.ledger.is_in_doubt();
         for event in &entry.events {
             let verdict = self.persons.follow(event);
             self.require(verdict);

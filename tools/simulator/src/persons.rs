@@ -75,6 +75,8 @@ struct Erased {
 #[derive(Default)]
 pub(crate) struct Persons {
     pub clock_went_back: bool,
+    /// See [`Moment::in_doubt`], of the ledger before the entry that is being followed.
+    pub in_doubt: bool,
     order: u64,
     history: u32,
     links: Links,
@@ -114,6 +116,7 @@ impl Persons {
             order: self.order,
             history: self.history,
             clock_went_back: self.clock_went_back,
+            in_doubt: self.in_doubt,
             position: Position::default(),
         }
     }
@@ -269,37 +272,34 @@ impl Persons {
         request: RequestName,
     ) -> Result<Cause, LinkViolation> {
         let mut leads = Vec::new();
-        for ([from, to], Standing { word, .. }) in self.links.ways() {
-            let is_its_request = |erased: &&Erased| {
-                erased.request.0 == request.0 && self.causes.contains_key(&(from, request))
-            };
-            let erased = self.erased.get(&from).filter(is_its_request);
-            if let Some(&Erased { cause, .. }) = erased.filter(|_| to == pseudonym && !word.late) {
-                let is_in_time = word.at.is_before(cause.at);
-                if is_in_time || cause.at.is_inverted_with(word.at) {
-                    leads.push((cause.shown_at_most.has(pseudonym), is_in_time, cause));
-                }
+        for ([from, to], standing @ Standing { word, .. }) in self.links.ways() {
+            let erased = self.erased.get(&from).filter(|e| e.request == request);
+            if let Some(&Erased { cause, .. }) = erased.filter(|_| to == pseudonym && !word.late)
+                && word.at.is_before(cause.at)
+                && self.links.truly_stands(&standing)
+            {
+                leads.push((cause.shown_at_most.has(pseudonym), cause));
             }
         }
-        let best = leads.iter().max_by_key(|lead| (lead.0, lead.1));
-        match best {
+        match leads.iter().max_by_key(|lead| lead.0) {
             None => Err(LinkViolation::Stranger([pseudonym].into_iter().collect())),
-            Some((false, ..)) => Err(LinkViolation::NotShown([pseudonym].into_iter().collect())),
-            Some(&(true, is_in_time, cause)) => {
-                self.counts.misordered_erasures += u64::from(!is_in_time);
-                Ok(cause)
-            }
+            Some((false, _)) => Err(LinkViolation::NotShown([pseudonym].into_iter().collect())),
+            Some(&(true, cause)) => Ok(cause),
         }
     }
 
     /// The links that lead from an erased identifier to one that must go with it, if `is_before`
     /// puts the link before the request.
     fn due_ways(&self, is_before: fn(Moment, Moment) -> bool) -> Vec<Ends> {
-        let is_due = |([from, to], Standing { word, since, .. }): &(Ends, Standing)| {
+        let is_due = |([from, to], standing @ Standing { word, since, .. }): &(Ends, Standing)| {
             self.erased.get(from).is_some_and(|erased| {
                 let shown = erased.cause.shown_at_least;
                 let is_covered = shown == EVERYONE || (shown.has(*to) && *since < erased.taken);
-                is_covered && !word.late && is_before(word.at, erased.cause.at)
+                // Only a clock could say that a request is later than a word from a time of doubt,
+                // unless this ledger had the word when it took the request.
+                let rests_on_clock = (self.links.is_from_doubt(standing) && *since >= erased.taken)
+                    || self.links.is_contested(standing);
+                is_covered && !word.late && !rests_on_clock && is_before(word.at, erased.cause.at)
             })
         };
         let ways = self.links.ways().filter(is_due);

@@ -164,7 +164,7 @@ impl State {
     }
 
     /// Whether some hospital, even a removed one, may yet bring back links or requests that are lost.
-    pub(crate) fn is_in_doubt(&self) -> bool {
+    pub fn is_in_doubt(&self) -> bool {
         self.has_removed_unheard || !self.erasures.unknown_rosters().is_empty()
     }
 

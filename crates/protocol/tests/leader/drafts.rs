@@ -319,8 +319,7 @@ fn a_late_link_is_a_draft_at_every_site_that_sends_it_until_one_decides() {
         assert_eq!(drafts(&script), [1, 1, 1, 0]);
         assert_eq!(send(&mut script), [draft; 2]);
         let events = script.entries.iter().flat_map(|entry| &entry.events);
-        let links =
-            events.filter(|event| matches!(event, Event::Link(_) | Event::Remarks(_)));
+        let links = events.filter(|event| matches!(event, Event::Link(_) | Event::Remarks(_)));
         assert_eq!(links.count(), 2, "each site's repetition writes nothing");
         script.call(2, decide(draft));
         assert_eq!(drafts(&script), [0; 4]);
