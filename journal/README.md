@@ -123,8 +123,13 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [A pair from an earlier release survives its lists](old_pair_survives_its_lists.md)
 - [A withdrawal is missed when both its keepers fail with the ledger](withdrawal_lost_with_both_keepers.md)
 - [The clock orders two histories of one epoch](clock_orders_two_histories.md)
+- [A vendor's URI joins two hospitals' patients](fhir_vendors_uri_joins_hospitals.md)
+- [An id without its spaces misses records that were stored with them](trimmed_id_misses_padded_records.md)
+- [A pair from an earlier release survived its lists](old_pair_survives_its_lists.md)
+- [A withdrawal was missed when both its keepers failed with the ledger](withdrawal_lost_with_both_keepers.md)
+- [The clock ordered two histories of one epoch](clock_orders_two_histories.md)
 - [Records that are lost together with the ledger are not missed](records_lost_with_the_ledger_are_not_missed.md)
-- [After a lost ledger, a repeated late link is no longer a draft where it was repeated](repeated_late_link_loses_its_draft.md)
+- [After a lost ledger, a repeated late link was no longer a draft where it was repeated](repeated_late_link_loses_its_draft.md)
 - [At the end of a recovery, a linked identifier waits for its erasure](linked_id_waits_at_a_recoverys_end.md)
 - [A site without a mirror loses references and drafts with its disk](lone_disk_takes_the_trail.md)
 - [A storm cost eleven points, in silence](storm_loses_accuracy_silently.md)
@@ -142,7 +147,7 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [A member that kept a lost head can open erasures again](lost_head_reopens_erasures.md)
 - [A storm kept new records from being trained](storm_keeps_new_records_from_training.md)
 - [`records_missing` stayed true after a full resend](records_missing_never_clears.md)
-- [A cancellation that got 503 gets 404 when it is sent again](repeated_cancellation_is_not_found.md)
+- [A cancellation that got 503 got 404 when it was sent again](repeated_cancellation_is_not_found.md)
 - [Which limits have no fix, and why?](limits-without-a-fix.md)
 
 ### Suspects, and attacks on the fixes

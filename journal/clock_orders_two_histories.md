@@ -1,28 +1,26 @@
-# The clock orders two histories of one epoch
+# The clock ordered two histories of one epoch
 
-**This is narrowed, and still open.** A link is restored, and the hubs are then rolled back unnoticed, with a clock that is behind the lost entries. The link is
+**How it showed.** A link was restored, and the hubs were then rolled back unnoticed, with a clock that was behind the lost entries. The link was
 withdrawn. When a site gave the restoration back, it had the later position and overruled the withdrawal, and an erasure crossed the link. In the
-same way a request that returns can follow a link that was made after it, which should have been a draft.
+same way a request that returned could follow a link that was made after it.
 
 **The cause.** Two histories that nobody has told apart have one epoch, so only the clock orders their positions.
 
-**What is fixed.** A ledger loses entries only across a cold start, so what it has written since its last one is later than anything that a site can give back. While
-a member is unheard, the state remembers the withdrawals and cancellations of that time (`state/retractions.rs`). If a restoration returns that would overrule one, the leader
-first writes that word again, at a position past the restoration. Every later recovery then finds the two in the right order.
-The tests are `lost_links::a_restoration_from_a_lost_history_whose_clock_was_ahead_does_not_overrule_a_withdrawal` and the two after it, in `crates/protocol`.
+**The fix.** A ledger that has heard every hospital since it started has been shown any loss. So a position can mislead only if it was given *in doubt*: while a hospital was unheard or left out,
+or after one was removed unheard. The ledger notes that with each word that it writes in doubt (`remark.rs`), and the remark goes wherever the word goes, into receipts and sealed copies. Two rules then need no clock:
 
-**What it cost.** Snapshots have one more field. It holds one word for each link that is withdrawn while a member is unheard, until all are heard or the hubs restart.
-If [one hub's disk goes back unseen](../docs/ledger.md#when-a-disk-goes-back-in-time) in that time and no survey follows, such a withdrawal can prevail over a restoration that truly came later.
+- A withdrawal or a cancellation that was said in doubt is overruled only by a restoration whose ledger had it. Each restoration notes how many it had seen.
+- A link that was made in doubt is followed only by a request that the ledger took from a client while it had the link. Those that such a request took with it come back by their own receipts.
 
-**What is left.** A request that returns can still follow a later link. A restoration can still win if the hubs start cold again, or lose the ledger again, between the
-withdrawal and the restoration's return. `lost_links::a_withdrawal_outlasts_a_restoration_whose_clock_was_ahead_if_the_hubs_restart_between_them` shows that, and is expected to
-fail. The simulator no longer excuses the case that is fixed. It counts the others as `misordered_withdrawals` and `misordered_erasures`, and still excuses them.
+Where the positions say that a link is to be followed and these rules do not, the link is a draft.
 
-**What was weighed.** None of these was built.
+An earlier, narrower fix stays (`state/retractions.rs`). If the hubs have not restarted since the withdrawal, they know that it is the later word, and the link stays withdrawn with no draft.
 
-- *Remembering withdrawals across cold starts.* The ledger may then come from a backup that has the withdrawal, and the restoration may truly have followed it. That would lose
-  a confirmed link with every clock right.
-- *A new epoch at each cold start with an unheard site.* Both histories can count to the same number.
-- *Never letting a returned restoration overrule a withdrawal of its own epoch.* That would undo every restoration at every recovery.
-- *Having each restoration name the withdrawals that it had seen,* and each request the history of the links that it may follow. The first needs a larger receipt, and
-  a restoration would no longer overrule a withdrawal that the ledger had lost. The second changes what certificates hash.
+**The tests.** `lost_links::a_withdrawal_outlasts_a_restoration_whose_clock_was_ahead_if_the_hubs_restart_between_them` and the four after it, in `crates/protocol`.
+The simulator no longer excuses any erasure across a link in the wrong order. It allows a draft in the two cases above instead.
+
+**What it cost.** Some links that would rightly have been followed after a second fault now need an approval: one that was made in doubt, lost, and given back after its request; or whose request was lost before it had crossed.
+Restoring a contested link again settles it. After 256 withdrawals in doubt, a pair is only ever a draft. A word that is written in doubt takes up to twice the room in the ledger and in copies. A hospital that is removed unheard leaves the ledger in doubt for good.
+The ledger has a new event and receipts a new subject, and snapshots and messages have new formats. Words that earlier releases wrote have no remarks, and are ordered as they were.
+
+**What was weighed.** A new epoch at each cold start fails because both histories can count to the same number. Letting the withdrawal prevail wherever the order is unknown would lose confirmed links with every clock right.

@@ -11,6 +11,12 @@ An erasure that gains an identifier is `accepted` until that one is fenced too.
 **The tests.** `a_link_that_a_bystander_kept_is_followed_while_its_sender_is_left_out` in `protocol/tests/leader/copies.rs`, and
 `an_erasure_is_not_fenced_while_an_identifier_whose_link_came_back_still_serves` in `links.rs`. Two tests there had demanded the false `fenced`.
 
-**What is left.** A link is confirmed even if no other member is connected. If the ledger is lost before one returns, and is recovered without the sender, nobody else knows of the link.
-An erasure is then `fenced` for the identifiers that the ledger knows, names the absent site in `waiting_for`, and steps back to `accepted` when the link returns.
-`a_link_that_no_other_member_could_save_*` shows that, and is expected to fail. Closing it would refuse every link, and so every FHIR load with one, at a hospital whose peers are all down.
+**A second way.** A link was still confirmed when no other member was connected. If the ledger was lost before one returned, and was recovered without the sender, nobody knew of the link, and the erasure was `fenced` as before.
+A link is now confirmed only once a second member has saved it, unless there is only one, and gets 503 otherwise. `a_link_that_no_other_member_could_save_is_not_confirmed` shows that.
+
+Both keepers can be left out of a recovery, too. So while two or more members are left out, an erasure takes its steps but is not called `fenced`, until all but one are back or removed.
+`no_erasure_is_called_fenced_while_both_keepers_of_a_link_may_be_left_out` shows that.
+
+**What that cost.** After a recovery `--without` two hospitals, new erasures say `accepted`. A hospital whose peers are all down cannot have a link confirmed, nor finish a FHIR load that has one. The link takes effect all the same, and sending it again is safe.
+
+A request is still acknowledged by its own site alone, since an erasure must not wait for other hospitals. [That has a limit.](limits-without-a-fix.md#the-only-copies-are-at-hospitals-that-a-recovery-leaves-out)

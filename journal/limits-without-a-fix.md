@@ -9,6 +9,16 @@ Nothing can bring it back, or even miss it. More copies make that rarer, but any
 
 So keep hubs and mirrors apart, and keep the requests and the records at their sources. Sending either again is harmless.
 
+## The only copies are at hospitals that a recovery leaves out
+
+A hospital whose peers are all down still has its requests acknowledged, since an erasure must not wait for them. Until one of them is back, only the ledger and that hospital have such a request.
+If the ledger is lost just then, and operators recover `--without` that hospital, the others have the same bytes as if it had never been sent. The same holds for a link that only two hospitals saved, if one is left out and the other has lost its disk too, which nobody can tell from its having missed the link.
+
+Nothing completes meanwhile, and what the hospital kept takes effect when it returns. But until then the patient of such a request serves, and an erasure can be `fenced` without such a link.
+The only ways to rule that out are to refuse requests while the other hospitals are down, or to serve nothing until every hospital is back. A recovery does the latter unless it is told `--without`.
+
+So after such a recovery, send that hospital's latest requests and links again.
+
 ## A hospital whose roster is unknown has lost its keys
 
 A hospital that never started, or that a recovery left out, may hold anyone. The others see the same whether its disks are destroyed, or are sound and out of reach with the patient on them.

@@ -9,7 +9,7 @@ A halt is not enough, because an operator can recover `--without` the only site 
 **The fix** has two halves.
 
 - A withdrawal, or the cancellation of a link's draft, is confirmed only once a second member has it on disk, unless there is only one member. After five seconds
-  the caller gets 503, and may send it again (`hub/leader/copies.rs`). So with at most one member unheard, the ledger has every confirmed withdrawal.
+  the caller gets 503, and may send it again (`hub/leader/copies.rs`). So with at most one member unheard, the ledger has every confirmed withdrawal. It has since been [raised to three members](withdrawal_lost_with_both_keepers.md).
 - With two or more unheard, an erasure takes no linked identifier yet (`hub/held_back.rs`). The identifier that was asked for is purged, and the erasure stays `accepted`.
   The hospitals that hold the linked identifiers are left out of the model meanwhile. It goes on by itself when all but one are heard or removed.
   A request that rests on a review of linked identifiers gets 503 for that time, because the ledger does not keep what was shown.

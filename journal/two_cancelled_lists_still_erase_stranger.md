@@ -19,5 +19,5 @@ now count once.
 simulator's reference model (`links.rs`) now follows overlapping lists too.
 
 **What it cost.** A second list for a pair is now written to the ledger, and has a receipt. A pair takes no new list once it has 96 words, and keeps
-16 repeats of one restoration. Old ledgers are read as before; a pair that has the old bit [still survives](old_pair_survives_its_lists.md) a cancellation, since nothing says which
+16 repeats of one restoration. Old ledgers are read as before; a pair that has the old bit [becomes a draft](old_pair_survives_its_lists.md) after a cancellation, since nothing says which
 list set it. Snapshots and messages have new formats.

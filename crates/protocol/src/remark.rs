@@ -24,7 +24,7 @@ pub struct PairRemark {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Remark {
-    /// `site` sent this list while it was waiting in a draft already, and so shows that draft too.
+    /// `site` sent this list after another site had, and so also shows any draft that comes of it.
     Repeated { list: [u8; 4], site: SiteId },
     /// The list was cancelled while its link had the position `draft`.
     Cancelled { list: [u8; 4], draft: Position },

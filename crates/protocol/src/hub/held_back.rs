@@ -1,9 +1,8 @@
 //! The linked identifiers that an erasure may not take yet.
 //!
 //! A withdrawal is confirmed once three members have saved it, and one of those may lose its disk
-//! unnoticed. While two members are unheard, the
-//! ledger may therefore lack one, and following a link could purge a stranger for good. The erasure
-//! then stays *accepted*, and the hospitals that hold its linked identifiers are left out of the
+//! unnoticed. While two members are unheard, the ledger may therefore lack one, and following a link
+//! could purge a stranger for good. The erasure then stays *accepted*, and the hospitals that hold its linked identifiers are left out of the
 //! model until it can go on.
 
 use std::collections::BTreeSet;

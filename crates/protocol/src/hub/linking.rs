@@ -138,7 +138,7 @@ impl<'a> EntryBuilder<'a> {
                     Some(_) => {}
                 }
                 let known = pair.list_of(&link);
-                if known.is_some_and(|known| self.is_hidden_draft(author.site, known)) {
+                if !is_spent && known.is_some_and(|known| known.author.site != author.site) {
                     let (ends, list, site) = (link.ends, link.list.hash, author.site);
                     let remark = Remark::Repeated { list, site };
                     attempt.note(PairRemark { ends, remark });
@@ -161,12 +161,6 @@ impl<'a> EntryBuilder<'a> {
         }
         self.commit_links(quotas, author.site, attempt, Priority::Ordinary)?;
         Ok(reply)
-    }
-
-    /// Whether `link` waits in a draft that the privacy office at `site` does not see.
-    fn is_hidden_draft(&self, site: SiteId, link: PatientLink) -> bool {
-        let [one, other] = link.ends.map(|end| self.is_erased(end));
-        one != other && link.author.site != site && !self.state.shows_draft(site, link)
     }
 
     fn withdraw(

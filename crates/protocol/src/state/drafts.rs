@@ -67,13 +67,9 @@ impl State {
         for &link in old.iter().filter(|link| !new.contains(link)) {
             self.unfile_draft(link);
         }
-        for &link in new.iter().filter(|link| !old.contains(link)) {
+        for link in new {
             self.file_draft(after, link);
         }
-    }
-
-    pub(crate) fn shows_draft(&self, site: SiteId, link: PatientLink) -> bool {
-        self.drafts.get(key(site, link)).is_some()
     }
 
     /// Not only members: a recovery can bring back a link of a hospital whose admission is lost.

@@ -122,6 +122,11 @@ pub struct Erasures {
     /// Those of them that were merely not heard after a cold start, each with how many erasures had
     /// been assigned by then. Those gained no holder in any lost entry, so they do not wait.
     unheard: BTreeMap<SiteId, usize>,
+    /// The members that a recovery went on without, and that have not come back since.
+    left_out: BTreeSet<SiteId>,
+    /// Since when those are two or more. A confirmed link may have no other keepers, so what is fenced
+    /// meanwhile is not called so: it may have an identifier that the ledger lacks.
+    lacks_links_since: Option<LogIndex>,
     /// For each erasure that has holders and awaits a fence, how many slots stand in its way.
     tainted_slots: BTreeMap<usize, u16>,
     /// Cleared but not fenced, oldest first.
@@ -228,6 +233,22 @@ impl Erasures {
     pub(super) fn doubt_roster(&mut self, site: SiteId) {
         self.unknown_rosters.insert(site);
         self.unheard.remove(&site);
+    }
+
+    pub(super) fn leave_out(&mut self, log_index: LogIndex, site: SiteId) {
+        // It may have vouched earlier in the same entry.
+        if self.unknown_rosters.contains(&site) {
+            self.left_out.insert(site);
+        }
+        if self.left_out.len() > 1 {
+            self.lacks_links_since.get_or_insert(log_index);
+        }
+    }
+
+    /// `site` has come back, or is removed.
+    pub(super) fn stop_leaving_out(&mut self, site: SiteId) {
+        self.left_out.remove(&site);
+        self.lacks_links_since.take_if(|_| self.left_out.len() <= 1);
     }
 
     /// A survey has not heard `site`.
@@ -553,7 +574,8 @@ impl Erasures {
 
     /// How far the erasure of the whole person has come.
     pub fn stage(&self, pseudonym: Pseudonym) -> Option<Stage> {
-        let is_fenced = |(_, member): &(_, Erasure)| member.fenced != 0;
+        let sure = 1..self.lacks_links_since.unwrap_or(LogIndex::MAX);
+        let is_fenced = |(_, member): &(_, Erasure)| sure.contains(&member.first_fenced);
         let index = self.indexes.get(pseudonym)? as usize;
         Some(if self.all[index].1.completed != 0 {
             Stage::Complete

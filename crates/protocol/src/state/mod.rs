@@ -274,7 +274,10 @@ impl State {
             Event::Reinstate(configuration) => self.reinstate(configuration),
             Event::Doubt { site } => self.erasures.doubt_roster(*site),
             Event::Vouch { site } => self.vouch(log_index, *site),
-            Event::Excuse { site } => self.excuse(*site),
+            Event::Excuse { site } => {
+                self.excuse(*site);
+                self.erasures.leave_out(log_index, *site);
+            }
             Event::Assign(count) => {
                 self.erasures.judges_in_steps = true;
                 self.assign_restored(log_index, *count);

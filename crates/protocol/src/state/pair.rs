@@ -179,7 +179,9 @@ impl Pair {
             Remark::Repeated { list, site } if list == word.list.hash => Some(site),
             _ => None,
         });
-        repeaters.chain([word.author.site])
+        // Two histories may each have a first sender.
+        let copies = self.standing().filter(move |it| is_same_list(it, &word));
+        repeaters.chain(copies.map(|copy| copy.author.site))
     }
 
     /// Whether the list of `link` was cancelled, or the pair withdrawn, and not restored since.

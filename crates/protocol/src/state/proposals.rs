@@ -31,6 +31,7 @@ impl State {
             // It may be gone for good, and nothing has shown a loss. The voters were told.
             self.has_removed_unheard |= self.erasures.is_unheard(site);
             self.erasures.hear(log_index, site);
+            self.erasures.stop_leaving_out(site);
         }
         let attached = match (&proposal.change, open.map(|open| open.attachment)) {
             (_, Some(Attachment::Plan(plan))) => Some(plan),

@@ -52,6 +52,7 @@ impl State {
 
     pub(super) fn vouch(&mut self, log_index: LogIndex, site: SiteId) {
         self.excuse(site);
+        self.erasures.stop_leaving_out(site);
         self.erasures.trust_roster(log_index, site);
         self.settle_retractions();
     }
@@ -89,7 +90,10 @@ impl State {
         // The halt does not wait for a hospital that turns out to have been removed, but erasures
         // do. It may have enrolled patients in some history that had lost its removal.
         let removed: Vec<SiteId> = sites.into_iter().filter(|&it| !self.belongs(it)).collect();
-        removed.into_iter().for_each(|site| self.excuse(site));
+        for site in removed {
+            self.excuse(site);
+            self.erasures.stop_leaving_out(site);
+        }
         for (declaration, by) in shown.systems.iter() {
             self.systems.add(declaration, by);
         }

@@ -434,6 +434,26 @@ fn a_link_that_no_other_member_could_save_is_not_confirmed() {
 }
 
 #[test]
+fn no_erasure_is_called_fenced_while_both_keepers_of_a_link_may_be_left_out() {
+    for is_linked in [true, false] {
+        let mut lost = Script::founded(4);
+        (1..=2).for_each(|link| lost.hub.disconnect(link));
+        if is_linked {
+            linked(lost.call(3, add(&[&PERSON])));
+        }
+        let mut script = with_two_away(&lost);
+        script.erase();
+        let status = script.status(PATIENT).unwrap();
+        assert_eq!((status.stage, status.fenced_ms), (Stage::Accepted, None));
+
+        script.show(lost.memory(4));
+        script.call(4, Call::RestoreCopies(lost.copies(4)));
+        vouch(&mut script, 4, &[]);
+        assert_eq!(script.stage() == Stage::Fenced, !is_linked);
+    }
+}
+
+#[test]
 fn a_withdrawal_stands_while_one_keeper_is_left_out_and_another_has_lost_its_disk() {
     for sites in [3, 4] {
         let mut lost = Script::founded(sites);

@@ -326,6 +326,17 @@ fn a_late_link_is_a_draft_at_every_site_that_sends_it_until_one_decides() {
     }
 }
 
+#[test]
+fn a_link_that_becomes_a_draft_later_is_one_at_every_site_that_had_sent_it() {
+    let mut script = Script::founded(4);
+    for site in [2, 3] {
+        script.call(site, add(&[&[PATIENT, UNHELD]]));
+    }
+    script.call(1, erase_reviewed(PATIENT, &[]));
+    let drafts = [1, 2, 3, 4].map(|site| script.waiting(site).len());
+    assert_eq!(drafts, [1, 1, 1, 0]);
+}
+
 /// The receipts that the holder keeps of `call`, in a history that is then lost.
 pub fn lost(call: Call) -> Call {
     let mut lost = with_alias();

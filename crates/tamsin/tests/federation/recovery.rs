@@ -321,9 +321,9 @@ async fn a_request_outlives_the_ledger_and_the_site_that_took_it_at_a_site_that_
     region.kill("site-2");
     let ids = erase(region.site(1), patients).await?;
     fenced(region.site(3), ids[0]).await?;
-    // A withdrawal is confirmed only once the bystander has saved the page that has it.
-    let wrong = [crate::links::ids(&["one", "other"])];
-    retry(PATIENCE, || region.site(1).withdraw_links(&wrong)).await?;
+    // A link is confirmed only once the bystander has saved the page that has it.
+    let person = [crate::links::ids(&["one", "other"])];
+    retry(PATIENCE, || region.site(1).link(&person)).await?;
     for file in ["notes", "copies"] {
         let kept = fs::read(region.data("site-3").join("recovery-log").join(file))?;
         assert!(!kept.windows(16).any(|bytes| bytes == ids[0].0));
