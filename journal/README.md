@@ -131,13 +131,13 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [Records that are lost together with the ledger are not missed](records_lost_with_the_ledger_are_not_missed.md)
 - [After a lost ledger, a repeated late link was no longer a draft where it was repeated](repeated_late_link_loses_its_draft.md)
 - [At the end of a recovery, a linked identifier waits for its erasure](linked_id_waits_at_a_recoverys_end.md)
-- [A site without a mirror loses references and drafts with its disk](lone_disk_takes_the_trail.md)
+- [A site without a mirror lost references and drafts with its disk](lone_disk_takes_the_trail.md)
 - [A storm cost eleven points, in silence](storm_loses_accuracy_silently.md)
 - [A model that has seen no sepsis is served without a warning](model_without_sepsis_is_served.md)
 - [Empty rows can silence `too_small_to_hide`](empty_rows_hide_a_small_hospital.md)
 - [An audit that passes only in part exits with 0](audit_in_part_exits_with_0.md)
 - [A detached disk escaped its purges](detached_disk_escapes_purges.md)
-- [A removed hospital cannot be audited](removed_hospital_cannot_be_audited.md)
+- [A removed hospital could not be audited](removed_hospital_cannot_be_audited.md)
 - [A version that only lost entries named cannot be traced](lost_version_cannot_be_traced.md)
 - [One large message on a narrow link can outlast a lease](large_message_outlasts_a_lease.md)
 - [A member that is slow to load lets the lease run out](slow_member_lets_the_lease_run_out.md)

@@ -6,5 +6,5 @@
 | Restoring from a backup of the trail alone leaves a site that cannot start. | **Fixed with [the runbook](restore_runbook_discards_trail.md),** which now gives all that it unpacks to the folder's owner. By reading, the old commands left a `data/` that belonged to root. `tests/test_disks.py` restores the trail alone, but runs as one user, so it does not show the ownership. |
 | A frame over 4 GiB wraps its length. | **Real by reading.** The store now refuses an append that would pass 4 GiB. It was not reproduced, and has no test. |
 | An I/O error in `recovery-log/notes` keeps a site from starting. | **True, and [fixed](unreadable_notes_stop_a_site.md).** The file may have the only copy of a request, and the error [may pass](passing_read_error_destroys_records.md). Each file now has a spare. |
-| A site with no mirror loses references and drafts with its disk. | **True, and has [no fix at the site](lone_disk_takes_the_trail.md):** they had one copy, and must not leave the hospital. The gap is marked, and a restore now brings back all that any backup has. |
+| A site with no mirror loses references and drafts with its disk. | **True, and [fixed](lone_disk_takes_the_trail.md):** the ledger keeps a copy that only the site can read. |
 | With `threads = 1`, a storm in one shard keeps another from training. | **True for new records only, and [fixed](storm_keeps_new_records_from_training.md).** Erasures take the thread oldest first, and now leave loads a share. |

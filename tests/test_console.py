@@ -7,7 +7,7 @@ import shutil
 from datetime import UTC, datetime, timedelta
 
 import pytest
-from federation import PATIENCE_SECONDS, ROOT, tamsin
+from federation import PATIENCE_SECONDS, ROOT, eventually, tamsin
 from playwright.sync_api import expect, sync_playwright
 
 expect.set_options(timeout=1000 * PATIENCE_SECONDS)
@@ -560,6 +560,12 @@ def test_a_registrys_columns_say_whose_patients_are_erased(page, local, tmp_path
 
 
 def test_the_trail_shows_a_gap_and_who_erased_this_hospitals_patients(page, local):
+    # With a mirror, the site deposits no more of its trail in the ledger. This one is lost with `data/`.
+    local.kill("site-1")
+    settings = local.folder / "site-1/site.toml"
+    settings.write_text('mirror = "data/mirror"\n' + settings.read_text())
+    local.start("site-1")
+    eventually(lambda: local.persist("site-1", "/v1/audit-trail/latest")["is_witnessed"])
     local.erase("site-2", ["B-77120"], wait="complete")
     local.kill("site-1")
     shutil.rmtree(local.folder / "site-1/data")

@@ -54,7 +54,8 @@ class Runbook:
         home.mkdir()
 
     def follow(self, block, **variables):
-        self.net.kill("site-1")
+        if "site-1" in self.net.processes:
+            self.net.kill("site-1")
         script = "systemctl() { :; }\n" + block.replace("/var/lib/tamsin", str(self.net.folder))
         variables |= {"NODE": "site-1", "PATH": os.environ["PATH"]}
         done = subprocess.run(["bash", "-c", script], cwd=self.home, env=variables, umask=0o022)
@@ -72,7 +73,9 @@ def references(net):
 
 @pytest.mark.parametrize("kept", ["all", "trail"])
 def test_a_restore_joins_the_old_trail_with_the_new(federation, tmp_path, kept):
-    net = federation(1, "--lease", "1s").start()
+    net = federation(1, "--lease", "1s")
+    set_mirror(net, tmp_path / "mirror")  # or else the ledger would give the trail back
+    net.start()
     runbook = Runbook(net, tmp_path / "backups")
     ask(net, "DSR-1")
     assert runbook.follow(runbook.back_up) == 0
@@ -81,8 +84,11 @@ def test_a_restore_joins_the_old_trail_with_the_new(federation, tmp_path, kept):
 
     net.kill("site-1")
     shutil.rmtree(net.folder / "site-1/data")
+    shutil.rmtree(tmp_path / "mirror")
     net.start("site-1")
     ask(net, "DSR-2")
+    net.kill("site-1")
+    shutil.rmtree(tmp_path / "mirror")
     assert runbook.follow(runbook.restore) == 0
     assert references(net) == {"DSR-1", "DSR-2"}
     assert not any(path.stat().st_mode & 0o077 for path in runbook.home.iterdir())
@@ -121,7 +127,6 @@ def test_a_restore_costs_no_records_that_lie_on_another_disk(federation, tmp_pat
     assert is_restored == (layout == "linked data")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/lone_disk_takes_the_trail.md")
 def test_a_site_without_a_mirror_keeps_a_reference_when_it_loses_its_disk(federation):
     net = federation(1, "--lease", "1s").start()
     ask(net, "DSR-1")

@@ -11,6 +11,7 @@ use tamsin_records::Columns;
 use tamsin_site::Site;
 use tokio::sync::{Mutex, watch};
 
+use crate::deposits::Deposits;
 use crate::metrics::Requests;
 use crate::sign_in::SignIn;
 
@@ -20,6 +21,7 @@ pub type App = Arc<AppState>;
 pub struct AppState {
     pub site: Site,
     pub office: Office,
+    pub deposits: Deposits,
     /// The links in the drafts that the ledger keeps for this site, as last heard.
     pub waiting_links: watch::Sender<Vec<WaitingLink>>,
     /// How far this process has copied the ledger's erasures into the audit trail.

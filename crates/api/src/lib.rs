@@ -8,6 +8,7 @@ mod admission;
 mod app;
 mod authors;
 mod console;
+mod deposits;
 mod error;
 mod extract;
 mod hub;
@@ -64,6 +65,7 @@ pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
         (config.oidc.as_ref()).map(|settings| SignIn::new(config, settings, office.clone()));
     let app = Arc::new(AppState {
         sign_in: sign_in.transpose()?.map(Arc::new),
+        deposits: deposits::Deposits::new(site.clone(), office.clone()),
         office,
         waiting_links: Default::default(),
         trail_place: Default::default(),

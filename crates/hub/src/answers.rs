@@ -5,13 +5,17 @@ use tamsin_ledger::Ledger;
 use tamsin_node::clock;
 use tamsin_protocol::hub::Hub;
 use tamsin_protocol::{
-    Answer, CallId, Digest, Entry, Millis, Query, Reply, SiteId, State, encoded_bytes,
+    Answer, CallId, Digest, Entry, Event, LogIndex, Millis, Query, Reply, SiteId, State,
+    encoded_bytes,
 };
 
 use crate::changeover::Reports;
 
 /// No query is held longer than this.
 const WAIT_MAX_MS: Millis = 30_000;
+/// One answer reads this many entries for their deposits, or fewer once it has read this much.
+const DEPOSITS_MAX: usize = 64;
+const DEPOSITS_READ_BYTES: usize = 1 << 20;
 
 /// A query that has not been answered yet.
 pub(crate) struct Question {
@@ -106,6 +110,11 @@ impl Question {
             }
             Query::Within(range) => Ok(Some(Answer::Within(state.erasures().within(range)))),
             &Query::Trail(after) => Ok(state.trail_page(self.site, after).map(Answer::Trail)),
+            Query::Deposited => {
+                let member = state.member(self.site);
+                Ok(member.map(|member| Answer::Deposited(member.deposited)))
+            }
+            &Query::Deposits(log_index) => deposits(state, ledger, self.site, log_index),
             Query::Backlog => Ok(Some(Answer::Backlog(overview().backlog()))),
             Query::Network => Ok(Some(Answer::Network(overview().network()))),
             &Query::Page { offset, limit } => {
@@ -147,4 +156,32 @@ fn manifest(
     };
     let read = |log_index| Ok::<_, crate::Error>(Entry::from_bytes(&ledger.archived(log_index)?)?);
     Ok(Entry::manifest_at(log_index, site, read)?.map(|it| Answer::Contribution(it.into())))
+}
+
+/// Follows the asker's deposits back from the one at `log_index`.
+fn deposits(
+    state: &State,
+    ledger: &dyn Ledger,
+    asker: SiteId,
+    mut log_index: LogIndex,
+) -> Result<Option<Answer>, crate::Error> {
+    let (mut deposits, mut read_bytes) = (Vec::new(), 0);
+    while (1..=state.last_index()).contains(&log_index)
+        && deposits.len() < DEPOSITS_MAX
+        && read_bytes < DEPOSITS_READ_BYTES
+    {
+        let bytes = ledger.archived(log_index)?;
+        read_bytes += bytes.len();
+        let if_own = |event| match event {
+            Event::Deposit { site, deposit } if site == asker => Some(deposit),
+            _ => None,
+        };
+        let events = Entry::from_bytes(&bytes)?.events;
+        let Some(deposit) = events.into_iter().find_map(if_own) else {
+            break;
+        };
+        log_index = deposit.after.log_index;
+        deposits.push(deposit);
+    }
+    Ok(Some(Answer::Deposits(deposits)))
 }

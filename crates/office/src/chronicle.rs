@@ -69,6 +69,7 @@ impl Chronicle {
         }
         let mut kept = std::mem::take(&mut self.ids_at_start);
         kept.retain(|&id| id <= witnessed.last_id);
+        kept.sort_unstable();
         // An old backup may be longer than the trail that it replaces, but lacks its last event.
         let lacks_last = witnessed.events > 0 && kept.last() != Some(&witnessed.last_id);
         let missing = witnessed.events.saturating_sub(kept.len() as u64);

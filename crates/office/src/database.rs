@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, params, params_from_iter};
 use rustix::fs::{FallocateFlags, fallocate, statvfs};
+use serde::{Deserialize, Serialize};
 use tamsin_client::shapes::Event;
 use tamsin_protocol::Pseudonym;
 
@@ -81,7 +82,8 @@ pub(crate) enum Span {
     Before { id: i64, limit: u32 },
 }
 
-/// An event as it is stored.
+/// An event as it is stored, and as it is deposited.
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Row {
     /// Grows with each event, and is the same in every copy.
     pub id: i64,

@@ -4,9 +4,11 @@
 //! Only the trail is stored. The rest, the `register`, follows from it, so nothing can be asked for
 //! or approved that the trail does not show. A `writer` thread keeps the trail's `replicas`, each a
 //! SQLite `database`. The `chronicle` compares the trail with the ledger, and fills in what it lacks.
+//! A site without a mirror has its second copy in the ledger, as `deposits`.
 
 mod chronicle;
 mod database;
+mod deposits;
 mod error;
 mod patients;
 mod register;
@@ -23,6 +25,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
 
 use chronicle::Chronicle;
 use database::Span;
+pub use deposits::{Batch, Undeposited};
 pub use error::Error;
 pub use patients::Patients;
 use register::Register;

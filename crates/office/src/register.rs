@@ -55,6 +55,8 @@ pub enum ListStage {
 #[derive(Default)]
 pub(crate) struct Register {
     pub approval: Option<Approval>,
+    /// While another register is being built to replace this one, the events that it will lack.
+    pub meanwhile: Option<Vec<Event>>,
     /// Nearly every erasure is asked for once, so the first request has a map of its own.
     first: HashMap<Pseudonym, Arc<Request>>,
     later: HashMap<Pseudonym, Vec<Arc<Request>>>,
@@ -83,6 +85,9 @@ impl Register {
     }
 
     pub(crate) fn apply(&mut self, event: &Event) {
+        if let Some(events) = &mut self.meanwhile {
+            events.push(event.clone());
+        }
         match event.action {
             Action::Started => self.opened_since_start.clear(),
             Action::Gap | Action::Unwitnessed => self.doubt_lists(event.action),

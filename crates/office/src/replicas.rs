@@ -1,7 +1,7 @@
 //! The audit trail's copies, one under `data/` and one in the mirror, and what each has yet to be
 //! given. Events never change, so copies are mended by giving each what the other has.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -78,6 +78,8 @@ pub(crate) struct Replicas {
     last_id: i64,
     /// The original events that some copy has, or has in its backlog.
     queued: TrailMark,
+    /// Their ids.
+    pub(crate) originals: BTreeSet<i64>,
     /// Those that are durable in one copy.
     pub(crate) mark: watch::Sender<TrailMark>,
     /// Events that no copy had room for, and that the trail has yet to own up to.
@@ -105,6 +107,7 @@ impl Replicas {
             replicas: disks.iter().map(replica).collect(),
             last_id: 0,
             queued: TrailMark::default(),
+            originals: BTreeSet::new(),
             mark: watch::Sender::default(),
             dropped: 0,
             dropped_awaited: false,
@@ -146,6 +149,7 @@ impl Replicas {
                     self.last_id = self.last_id.max(row.id);
                     if is_original(&event) {
                         self.queued.add(self.queued.last_id.max(row.id));
+                        self.originals.insert(row.id);
                     }
                     replay(row.id, event);
                 }
@@ -187,9 +191,25 @@ impl Replicas {
         }
         if is_queued && is_counted {
             self.queued.add(row.id);
+            self.originals.insert(row.id);
         }
         self.dropped += u64::from(!is_queued);
         self.dropped_awaited |= !is_queued && urgency == Urgency::Awaited;
+    }
+
+    /// Queues an original event that the trail once had, under its old id.
+    pub(crate) fn push_again(&mut self, row: Row) {
+        self.last_id = self.last_id.max(row.id);
+        self.queued.add(self.queued.last_id.max(row.id));
+        self.originals.insert(row.id);
+        if let Some(known) = &mut self.known {
+            known.insert(row.id);
+        }
+        let row = Arc::new(row);
+        for replica in &mut self.replicas {
+            replica.backlog_bytes += row.bytes();
+            replica.backlog.push((row.clone(), Urgency::Awaited));
+        }
     }
 
     /// Succeeds if every awaited event so far is durable in some copy. A copy that fails keeps its
@@ -225,19 +245,23 @@ impl Replicas {
 
     /// The first events of `span`, and the id of the last.
     pub(crate) fn page(&self, span: &Span) -> Result<Page, Error> {
-        let read = |database: &Database| {
+        self.read(|database| {
             let rows = database.page(span)?;
-            Ok::<_, Fault>(Page {
+            Ok(Page {
                 last_id: rows.last().map(|row| row.id),
                 events: rows.iter().map(Row::event).collect::<Result<_, _>>()?,
             })
-        };
+        })
+    }
+
+    /// Tries `read` on each copy that has every event.
+    pub(crate) fn read<T>(&self, read: impl Fn(&Database) -> Result<T, Fault>) -> Result<T, Error> {
         // A copy with a backlog would give an account with holes in it.
         let whole = self.replicas.iter().filter_map(Replica::whole);
         let mut failure = self.failure();
         for database in whole {
             match read(database) {
-                Ok(page) => return Ok(page),
+                Ok(found) => return Ok(found),
                 Err(fault) => failure = Error::Disk(format!("{fault}; a restart mends it")),
             }
         }

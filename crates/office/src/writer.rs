@@ -24,6 +24,8 @@ pub(crate) enum Task {
     /// Answers once every awaited event before it is durable.
     Sync(oneshot::Sender<Result<(), Error>>),
     Read(Span, oneshot::Sender<Result<Page, Error>>),
+    /// Is run once the events before it are queued, and none after it.
+    With(Box<dyn FnOnce(&mut Replicas) + Send>),
 }
 
 pub(crate) fn run(
@@ -50,6 +52,7 @@ pub(crate) fn run(
                 Task::Append(event, urgency) => replicas.push(*event, urgency),
                 Task::Sync(reply) => syncs.push(reply),
                 Task::Read(span, reply) => reads.push((span, reply)),
+                Task::With(work) => work(&mut replicas),
             }
         }
         let period_is_over = period_began.elapsed() >= PERIOD;

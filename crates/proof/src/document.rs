@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tamsin_founding::Trust;
 use tamsin_protocol::SiteId;
-use tamsin_protocol::governance::Record;
+use tamsin_protocol::governance::{Governance, Record};
 
 use crate::encoding::encode;
 use crate::invalid::require;
@@ -19,6 +19,11 @@ pub trait Content: Serialize + DeserializeOwned {
 
     /// The hospitals' approvals of the sites that are not founders.
     fn membership(&self) -> &[Record];
+
+    /// Whether it says that its issuer was removed, which those approvals must then show.
+    fn claims_removal(&self) -> bool {
+        false
+    }
 
     /// Checks all that lies inside the envelope, and says what it shows.
     fn check(&self, issuer: SiteId, trust: &Trust) -> Result<Explanation, Invalid>;
@@ -82,7 +87,12 @@ impl<T: Content> Signed<T> {
             ..
         } = self;
         require(*origin == trust.origin, Invalid::Origin(origin.clone()))?;
-        let trust = &with_newcomers(trust, content.membership())?;
+        let decided = trust.governance().replay(content.membership())?;
+        require(
+            !content.claims_removal() || decided.membership().is_removed(*issuer),
+            Invalid::Unproven("its issuer was removed"),
+        )?;
+        let trust = &with_newcomers(trust, &decided);
         let signed = key(trust, *issuer)?
             .verify_strict(&Self::statement(origin, *issuer, content), signature);
         require(
@@ -100,12 +110,11 @@ impl<T: Content> Signed<T> {
 }
 
 /// Extends `founders` by each site whose invitation enough earlier ones approved.
-fn with_newcomers(founders: &Trust, records: &[Record]) -> Result<Trust, Invalid> {
-    let decided = founders.governance().replay(records)?;
+fn with_newcomers(founders: &Trust, decided: &Governance) -> Trust {
     let mut trust = founders.clone();
     trust.sites = decided.membership().all().map(|(_, &key)| key).collect();
     trust.names.extend(decided.names());
-    Ok(trust)
+    trust
 }
 
 /// A founder's name is part of the federation's own, and a newcomer's is signed with its key, so

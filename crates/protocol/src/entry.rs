@@ -9,7 +9,7 @@ use tamsin_transparency::{Hash, Tree, leaf_hash};
 use crate::encoding::encode;
 use crate::governance::{Approval, Attachment, Ballot, Governance, OpenProposal, Proposal};
 use crate::systems::Declaration;
-use crate::trail::TrailMark;
+use crate::trail::{Deposit, TrailMark};
 use crate::{
     Admission, Attestation, Commitment, Completion, Configuration, Coverage, Digest, Endorsement,
     LogIndex, Manifest, Millis, Origin, PairRemark, PatientLink, Position, Pseudonym, Seal,
@@ -249,6 +249,8 @@ pub enum Event {
     WereHeld(Vec<Pseudonym>),
     /// Remarks on pairs. They come ahead of the links that they qualify.
     Remarks(Vec<PairRemark>),
+    /// Some of the audit trail of `site`, which only that site can read.
+    Deposit { site: SiteId, deposit: Deposit },
 }
 
 /// The terms on which a federation starts.

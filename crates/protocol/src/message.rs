@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tamsin_transparency::Hash;
 
 use crate::sealing::{KeyCopy, Keyring, SealedContribution};
-use crate::trail::TrailMark;
+use crate::trail::{Deposit, TrailMark};
 use crate::{
     Admitted, Answer, Application, Attestation, Bookmark, Commitment, ConfigChange, Denial,
     Endorsement, ErasureOrder, ErasureStatus, Incarnation, LinkChange, LinkRefusal, Linked,
@@ -130,6 +130,8 @@ pub enum Call {
     Reconfigure(ConfigChange),
     /// Says how far the site's audit trail has come.
     MarkTrail(TrailMark),
+    /// Has the ledger keep some of that trail. It is answered as [`Query::Deposited`] is.
+    Deposit(Deposit),
     /// Puts back requests and links that the ledger may have lost.
     RestoreRequests(Vec<Receipt>),
     /// The same, from the site's sealed copies.

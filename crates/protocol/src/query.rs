@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::governance::OpenProposal;
 use crate::overview::{Backlog, Bookmark, Feed, Network, Received};
 use crate::sealing::{Sample, Sampling};
-use crate::trail::{TrailPage, TrailPlace};
+use crate::trail::{Deposit, Deposited, TrailPage, TrailPlace};
 use crate::{
     Digest, ErasureStatus, LogIndex, Manifest, Millis, PatientLink, Position, Preview, Pseudonym,
     SiteId, Stage, WaitingLink,
@@ -84,6 +84,10 @@ pub enum Query {
     Within(RangeInclusive<Pseudonym>),
     /// What the asking site's audit trail should have, from the start or from where it left off.
     Trail(Option<TrailPlace>),
+    /// How far the asking site's deposits have come.
+    Deposited,
+    /// Its deposit in this entry, and some of those before it.
+    Deposits(LogIndex),
     /// Something that can be checked without trusting the hub.
     Proof(Wanted),
 }
@@ -144,6 +148,10 @@ pub enum Answer {
     Within(Vec<Pseudonym>),
     /// The next page of that.
     Trail(TrailPage),
+    /// That place.
+    Deposited(Deposited),
+    /// Newest first.
+    Deposits(Vec<Deposit>),
     /// In the encoding of the proof crate, which the rules need not read.
     Proof(Bytes),
     /// The erasure is not complete.

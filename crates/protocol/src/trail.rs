@@ -1,9 +1,11 @@
 //! What the ledger can tell a site about its audit trail: the erasures that the trail should show,
-//! and how long the trail once was. The trail itself never leaves the site.
+//! and how long the trail once was. A site without a mirror also *deposits* the trail's events
+//! there, encrypted with a key that only it has.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Pseudonym, SiteId, Tag};
+use crate::{LogIndex, Pseudonym, SiteId, Tag};
 
 /// How far an audit trail has come. A trail with fewer events up to `last_id` has lost some.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,4 +63,39 @@ pub struct TrailPage {
     pub reached: TrailPlace,
     /// Whether the ledger has later erasures.
     pub has_more: bool,
+}
+
+/// Names the set of a trail's events up to some id.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TrailPrefix {
+    /// The id of the last of them.
+    pub last_id: i64,
+    /// A hash of all their ids.
+    pub digest: u64,
+}
+
+/// How far a site's deposits have come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deposited {
+    /// The entry that has the last of them, or zero.
+    pub log_index: LogIndex,
+    /// They have at least these events.
+    pub prefix: TrailPrefix,
+}
+
+/// Some of a trail, for the ledger to keep. Each names the one before it, so a hub need remember
+/// only a site's last.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deposit {
+    /// The ledger takes it only if the site's deposits stand here.
+    pub after: Deposited,
+    /// What they have with this one.
+    pub prefix: TrailPrefix,
+    /// See [`seal_batch`](crate::sealing::seal_batch).
+    pub piece: Bytes,
+}
+
+impl Deposit {
+    /// The most that a piece may take.
+    pub const BYTES_MAX: usize = 512 << 10;
 }

@@ -10,7 +10,7 @@ use tokio::sync::{Mutex, OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
-use crate::{Error, Site};
+use crate::{Error, Site, Status};
 
 /// How long the site is given to train and publish the loads that came before the pause.
 const SETTLING: Duration = Duration::from_secs(2);
@@ -52,7 +52,10 @@ impl Site {
         spawn_blocking(move || engine.wipe_superseded())
             .await
             .map_err(|_| Error::stopping())??;
-        let patience = if pause_loads {
+        // A removed hospital publishes nothing, and is at rest whenever its engine is.
+        let is_removed = self.with_rules(|rules| rules.is_removed()).await?;
+        let is_at_rest = |status: &Status| status.settled || is_removed && status.engine.idle;
+        let patience = if pause_loads && !is_removed {
             SETTLING
         } else {
             Duration::ZERO
@@ -79,7 +82,7 @@ impl Site {
             annex,
             layout,
             learner,
-            settled: before.settled && after.settled,
+            settled: is_at_rest(&before) && is_at_rest(&after),
         })
     }
 }

@@ -388,7 +388,7 @@ impl Driver {
 
 /// What a removed hospital trains. Nothing of its serves, and no switch asks what it can run, so it
 /// drops every other learner's checkpoints and keeps to the one that each site has built in.
-fn stand_in_for(plan: TrainingPlan) -> TrainingPlan {
+pub fn stand_in_for(plan: TrainingPlan) -> TrainingPlan {
     if plan.spec.learner == ModelSpec::BASE_LEARNER {
         return plan;
     }

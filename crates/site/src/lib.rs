@@ -38,6 +38,7 @@ use arc_swap::ArcSwap;
 pub use candidate::Trial;
 pub use combining::LeftOut;
 use driver::Driver;
+pub use driver::stand_in_for;
 pub use error::{Error, StartError};
 pub use extent::Extent;
 pub use identifiers::Names;
@@ -55,7 +56,7 @@ use tamsin_learn::Model;
 use tamsin_node::SiteConfig;
 use tamsin_protocol::hub::CALL_PATIENTS_MAX;
 use tamsin_protocol::site::{self as rules, ClientRequest, Outcome};
-use tamsin_protocol::trail::TrailMark;
+use tamsin_protocol::trail::{Deposit, Deposited, TrailMark};
 use tamsin_protocol::{
     Answer, ConfigChange, Digest, ErasureOrder, ErasureStatus, Incarnation, Pseudonym, Query,
     Reply, SiteId, Stage,
@@ -239,6 +240,14 @@ impl Site {
     /// Has the ledger remember how far this site's audit trail has come.
     pub async fn mark_trail(&self, mark: TrailMark) -> Result<(), Error> {
         self.done(ClientRequest::MarkTrail(mark)).await
+    }
+
+    /// Has the ledger keep some of that trail, and says where the site's deposits then stand.
+    pub async fn deposit(&self, deposit: Deposit) -> Result<Deposited, Error> {
+        match self.call(ClientRequest::Deposit(deposit)).await? {
+            Reply::Answer(Answer::Deposited(deposited)) => Ok(deposited),
+            other => Err(other.into()),
+        }
     }
 
     /// Consents to going on with a ledger that was rolled back, without the `excused` sites.

@@ -48,6 +48,7 @@ pub async fn erase(
     let kept = app.office.sync().await;
     if let Ruling::Draft(id) = ruling {
         kept?;
+        app.deposits.deposit_briefly().await;
         return Err(Refusal::ApprovalRequired(id));
     }
     log(&caller.name, patients.all()).await;

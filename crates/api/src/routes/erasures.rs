@@ -42,7 +42,8 @@ pub async fn acknowledge(
     options: Options,
 ) -> Result<Response> {
     let wait = options.wait.map(|state| (state.into(), WAIT_MAX));
-    let statuses = app.site.erase(orders, wait).await?;
+    let (statuses, ()) = tokio::join!(app.site.erase(orders, wait), app.deposits.deposit_briefly());
+    let statuses = statuses?;
     let reply = reply(statuses.len(), move || Receipts {
         erasures: statuses.iter().map(receipt).collect(),
     });
@@ -67,6 +68,7 @@ pub fn receipt(status: &ErasureStatus) -> Receipt {
     )
 )]
 pub async fn erasure(State(app): State<App>, Named(id): Named<Pseudonym>) -> Result<Json<Erasure>> {
+    app.deposits.await_first_fetch().await;
     let status = app.site.lookup(vec![id]).await?.pop().flatten();
     if status.is_none() {
         require_every_member_heard(&app).await?;
@@ -107,6 +109,7 @@ pub async fn lookup(
     limit_ids(ids.len())?;
     let pseudonyms: Vec<Option<Pseudonym>> = ids.iter().map(|id| id.parse().ok()).collect();
     let named = pseudonyms.iter().flatten().copied().collect();
+    app.deposits.await_first_fetch().await;
     let found = app.site.lookup(named).await?;
     if found.contains(&None) {
         require_every_member_heard(&app).await?;

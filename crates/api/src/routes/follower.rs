@@ -47,6 +47,8 @@ pub async fn witness(app: &App) -> Result<()> {
     let witnessed = catch_up(app, &mut place).await?;
     // A new mark replaces the evidence of a gap. Catching up has made the gap's own line durable.
     let mark = *app.office.marks().borrow();
+    // Events that cannot be deposited, as when the quota is used up, must still be missed.
+    _ = app.deposits.deposit().await;
     if mark != witnessed {
         app.site.mark_trail(mark).await?;
     }
@@ -64,6 +66,7 @@ async fn catch_up(app: &App, place: &mut Option<TrailPlace>) -> Result<TrailMark
     let (site, office) = (&app.site, &app.office);
     // A trail that could not be opened yet would seem to lack everything.
     office.sync().await?;
+    app.deposits.fetch().await?;
     let names = site.names().await?;
     loop {
         let page = match site.ask(Query::Trail(*place)).await? {

@@ -66,6 +66,9 @@ pub enum Scope {
     Sample,
     /// Those where this erasure's patient belongs.
     Erasure(Pseudonym),
+    /// Every one of a removed hospital. The ledger has none of its checkpoints, so retraining shows
+    /// only which files it may keep.
+    Removed,
 }
 
 /// One scan of the site's files, set against the ledger.
@@ -166,7 +169,10 @@ impl Reading {
         self.extract.extract.committed(replay.shard) == Some(replay.head)
     }
 
-    fn faults(&self) -> Vec<String> {
+    fn faults(&self, scope: Scope) -> Vec<String> {
+        if scope == Scope::Removed {
+            return self.files.faults();
+        }
         let differing = self.replays.iter().filter(|replay| !self.agrees(replay));
         let differs = |replay: &Replay| {
             format!(
@@ -212,7 +218,7 @@ impl Report {
                 .fold(0, |sum: usize, it| sum.saturating_add(it.rows as usize))
         };
         let chosen = match self.scope {
-            Scope::All => "all of them".into(),
+            Scope::All | Scope::Removed => "all of them".into(),
             Scope::Sample => "drawn at random".into(),
             Scope::Erasure(id) => format!("where the patient of erasure {id} belongs"),
         };
@@ -232,6 +238,11 @@ impl Report {
                      still have used an erased patient. To check the members, bring the learner \
                      with `tamsin audit --worker COMMAND`."
                 )
+            } else if self.scope == Scope::Removed {
+                format!(
+                    "Retrained {shards} ({chosen}) from nothing, on {records}, to learn which \
+                     checkpoints it may keep. The ledger has none of its in the model."
+                )
             } else {
                 format!(
                     "Retrained {shards} ({chosen}) from nothing, on {records}: {agreeing} gave the \
@@ -242,7 +253,8 @@ impl Report {
     }
 
     fn explain(&self, site: SiteId, last: &Reading) -> Explanation {
-        let mut checked: Vec<String> = self.readings.iter().flat_map(Reading::faults).collect();
+        let faults = |reading: &Reading| reading.faults(self.scope);
+        let mut checked: Vec<String> = self.readings.iter().flat_map(faults).collect();
         let favourable = checked.is_empty();
         checked.extend(self.explain_retraining(false));
         let mut trusted = Vec::from_iter(self.explain_retraining(true));
@@ -259,7 +271,8 @@ impl Report {
              and the labels of checkpoints) hides no records."
                 .into(),
         );
-        if self.scope != Scope::All {
+        let is_removed = self.scope == Scope::Removed;
+        if self.scope != Scope::All && !is_removed {
             trusted.push("Any shard that was not retrained is what its records give.".into());
         }
         if !last.files.on_trust.is_empty() {
@@ -284,8 +297,11 @@ impl Report {
             ));
             let extras = [
                 (
-                    last.contribution.is_some(),
-                    "Its contribution to the model is made of those checkpoints.",
+                    last.contribution.is_some() || is_removed,
+                    match is_removed {
+                        true => "It has no contribution to the model.",
+                        false => "Its contribution to the model is made of those checkpoints.",
+                    },
                 ),
                 (
                     compared_checkpoints && !is_of_erasure,
@@ -308,12 +324,20 @@ impl Report {
             head.size,
             timestamp(time_ms)
         ));
-        let is_thorough = last.contribution.is_some() && last.files.stray_checkpoints.is_some();
-        let checks_skipped = favourable && self.scope == Scope::All && !is_thorough;
+        let is_thorough =
+            (last.contribution.is_some() || is_removed) && last.files.stray_checkpoints.is_some();
+        let checks_skipped = favourable && (self.scope == Scope::All || is_removed) && !is_thorough;
         let verdict = if favourable && self.members_on_trust {
             format!(
                 "Passed in part: nothing differs at {site}, but its members are taken on trust."
             )
+        } else if checks_skipped && is_removed {
+            format!(
+                "Passed in part: nothing erased was found at {site}, which was removed, but the \
+                 audit could not judge all its checkpoints. That takes one reading."
+            )
+        } else if favourable && is_removed {
+            format!("Passed: {site}, which was removed, has kept nothing of an erased patient.")
         } else if checks_skipped {
             format!(
                 "Passed in part: every shard agrees at {site}, but the audit could not judge all \
@@ -349,6 +373,10 @@ impl Content for Report {
         &self.membership
     }
 
+    fn claims_removal(&self) -> bool {
+        self.scope == Scope::Removed
+    }
+
     fn check(&self, issuer: SiteId, trust: &Trust) -> Result<Explanation, Invalid> {
         let last = self
             .readings
@@ -362,6 +390,10 @@ impl Content for Report {
             require(
                 extract.extract.site == issuer,
                 Invalid::Unproven("those digests are the audited site's"),
+            )?;
+            require(
+                self.scope != Scope::Removed || extract.extract.slot.is_none(),
+                Invalid::Unproven("the removed hospital is out of the model"),
             )?;
         }
         let explanation = self.explain(issuer, last);

@@ -51,6 +51,19 @@ fn passes(change: fn(&mut Reading)) -> Result<bool, Invalid> {
 }
 
 #[test]
+fn a_member_cannot_have_itself_judged_as_a_removed_hospital() {
+    let report = Report {
+        scope: Scope::Removed,
+        ..report()
+    };
+    let verdict = crate::verify(issue(report).to_json().as_bytes(), &trust());
+    assert_eq!(
+        verdict.err(),
+        Some(Invalid::Unproven("its issuer was removed"))
+    );
+}
+
+#[test]
 fn the_verdict_is_worked_out_from_the_findings() {
     assert_eq!(passes(|_| ()), Ok(true));
     assert_eq!(

@@ -6,9 +6,10 @@ use itertools::Itertools;
 
 use super::entry_builder::{DeferredReply, EntryBuilder, Outcome, over_quota};
 use super::quota::{Priority, Quotas};
+use crate::trail::Deposit;
 use crate::{
     Call, CallId, Commitment, Endorsement, ErasureOrder, Event, Pseudonym, Query, Receipt, Reply,
-    SiteId, Subject,
+    SiteId, Subject, Wanted,
 };
 
 /// The most patients, or links, in one call.
@@ -87,6 +88,10 @@ impl EntryBuilder<'_> {
                 let event = Event::MarkTrail { site, mark };
                 self.charge(quotas, site, event, Priority::Ordinary)
             }
+            Call::Deposit(deposit) => match self.deposit(quotas, site, deposit) {
+                Ok(()) => return DeferredReply::Answer(id, Query::Deposited),
+                refused => refused,
+            },
             Call::Vouch { excused } => self.vouch(quotas, site, &excused),
             Call::Endorse(endorsement) => self.endorse(quotas, site, endorsement),
         };
@@ -123,7 +128,9 @@ impl EntryBuilder<'_> {
                         && member.roster.len() + pseudonyms.len() <= quotas.patients_max()
                 }
                 // It goes on erasing its patients, so its audit trail must go on showing that.
-                Call::Query(Query::Trail(_)) => true,
+                Call::Query(Query::Trail(_) | Query::Deposited | Query::Deposits(_)) => true,
+                // Its attestations must stay open to audit.
+                Call::Query(Query::Proof(Wanted::Extract { .. })) => true,
                 // The versions that it had a part in must stay traceable.
                 Call::Query(Query::Contribution(_)) => true,
                 other => matches!(
@@ -236,6 +243,26 @@ impl EntryBuilder<'_> {
         )
     }
 
+    /// A site's deposits form one chain, with at most one in an entry.
+    fn deposit(&mut self, quotas: &mut Quotas, site: SiteId, deposit: Deposit) -> Outcome {
+        if deposit.piece.len() > Deposit::BYTES_MAX {
+            return Err(Reply::Forbidden("the deposit is too large".into()));
+        }
+        let is_rival =
+            |event: &Event| matches!(event, Event::Deposit { site: by, .. } if *by == site);
+        let deposited = self.state.member(site).map(|member| member.deposited);
+        if deposited != Some(deposit.after) || self.events.iter().any(is_rival) {
+            let reason = "the deposit does not follow this site's last";
+            return Err(Reply::Unavailable(reason.into()));
+        }
+        self.charge(
+            quotas,
+            site,
+            Event::Deposit { site, deposit },
+            Priority::Ordinary,
+        )
+    }
+
     /// One endorsement is kept for each epoch. Only its site relies on the signature.
     fn endorse(&mut self, quotas: &mut Quotas, site: SiteId, endorsement: Endorsement) -> Outcome {
         let (state, head) = (self.state, endorsement.head);
@@ -286,7 +313,11 @@ impl Call {
             Self::RestoreRequests(requests) => requests.len(),
             Self::RestoreCopies(copies) => copies.len(),
             Self::Vouch { excused } => excused.len(),
-            Self::Query(_) | Self::Reconfigure(_) | Self::MarkTrail(_) | Self::Endorse(_) => 0,
+            Self::Query(_)
+            | Self::Reconfigure(_)
+            | Self::MarkTrail(_)
+            | Self::Deposit(_)
+            | Self::Endorse(_) => 0,
         }
     }
 }

@@ -12,6 +12,7 @@
 //!
 //! Names are made of the plain bytes and never of these ciphertexts, so twins agree on them.
 
+mod deposit;
 mod identity;
 mod keyring;
 mod opener;
@@ -22,6 +23,7 @@ pub(crate) mod tests;
 
 use chacha20poly1305::aead::Aead;
 use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Tag};
+pub use deposit::{open_batches, seal_batch};
 use ed25519_dalek::{Signature, VerifyingKey};
 pub use identity::{Credentials, Identity, WrappedKey};
 pub(crate) use keyring::KeyringTree;

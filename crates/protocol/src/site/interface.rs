@@ -11,7 +11,7 @@ use crate::governance::{Governance, Unsound};
 #[cfg(doc)]
 use crate::hub::CALL_PATIENTS_MAX;
 use crate::sealing::{Credentials, Identity, Members};
-use crate::trail::TrailMark;
+use crate::trail::{Deposit, TrailMark};
 use crate::{
     CallId, ConfigChange, Digest, ErasureOrder, Holding, Incarnation, LinkChange, LogIndex, Millis,
     Page, Pseudonym, Query, Receipt, Reply, Seal, SealedReceipt, SignedConfiguration, SignedHead,
@@ -74,6 +74,8 @@ pub enum ClientRequest {
     Reconfigure(ConfigChange),
     /// Says how far the site's audit trail has come.
     MarkTrail(TrailMark),
+    /// Has the ledger keep some of that trail.
+    Deposit(Deposit),
 }
 
 /// How a client request ended.

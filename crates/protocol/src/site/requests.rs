@@ -31,6 +31,7 @@ impl Session {
                 ClientRequest::Query(query) => (id, Call::Query(query.clone())),
                 ClientRequest::Reconfigure(change) => (id, Call::Reconfigure(change.clone())),
                 ClientRequest::MarkTrail(mark) => (id, Call::MarkTrail(*mark)),
+                ClientRequest::Deposit(deposit) => (id, Call::Deposit(deposit.clone())),
             });
         }
         self.requests_sent = core.last_call;
@@ -99,7 +100,8 @@ impl Session {
             (Some(ClientRequest::Erase(_)), Reply::Accepted(_))
             | (Some(ClientRequest::Link(_)), Reply::Linked(_))
             | (Some(ClientRequest::Confirm(_) | ClientRequest::Reconfigure(_)), Reply::Done)
-            | (Some(ClientRequest::MarkTrail(_)), Reply::Done) => {}
+            | (Some(ClientRequest::MarkTrail(_)), Reply::Done)
+            | (Some(ClientRequest::Deposit(_)), Reply::Answer(_)) => {}
             (Some(ClientRequest::Confirm(_)) | None, Reply::Unavailable(_)) => {
                 self.ends_at.get_or_insert(now + LINGER_MS);
                 return;

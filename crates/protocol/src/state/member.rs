@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use tamsin_transparency::{Roster, Spool};
 
 use super::timeline::as_of;
-use crate::trail::TrailMark;
+use crate::trail::{Deposited, TrailMark};
 use crate::{Commitment, Digest, Endorsement, LogIndex, SiteId, Slot};
 
 /// What the ledger knows of one site.
@@ -26,6 +26,8 @@ pub struct Member {
     pub contributions: Spool<(LogIndex, Option<Digest>)>,
     /// How far its audit trail had come when it last said so.
     pub trail: TrailMark,
+    /// How much of that trail the ledger keeps.
+    pub deposited: Deposited,
     /// Its acceptance of the latest epoch that it has recovered into.
     pub endorsement: Option<Endorsement>,
 }

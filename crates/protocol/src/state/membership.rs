@@ -78,6 +78,7 @@ impl State {
             slot,
             contributions: Spool::default(),
             trail: Default::default(),
+            deposited: Default::default(),
             endorsement: None,
         });
         SiteId(self.members.len() as u16)

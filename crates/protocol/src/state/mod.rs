@@ -40,6 +40,7 @@ use versions::Versions;
 
 use crate::governance::{Governance, OpenProposal, Record};
 use crate::systems::Declarations;
+use crate::trail::Deposited;
 use crate::{
     CompletionTimes, Digest, Entry, ErasureRequest, Event, Fact, Genesis, Header, Incarnation,
     LogIndex, Millis, PairRemark, PatientLink, Position, Provenance, Pseudonym, Publication,
@@ -285,6 +286,10 @@ impl State {
             Event::Judge(count) => self.erasures.judge(log_index, *count),
             Event::Resume => self.resume(log_index),
             Event::MarkTrail { site, mark } => self.member_mut(*site).trail = *mark,
+            Event::Deposit { site, deposit } => {
+                let prefix = deposit.prefix;
+                self.member_mut(*site).deposited = Deposited { log_index, prefix };
+            }
             Event::Survey => self.begin_survey(self.survey.unwrap_or(Survey::Cold)),
             Event::Restored => self.begin_survey(Survey::Restored),
             Event::Surveyed { unheard } => self.end_survey(unheard),

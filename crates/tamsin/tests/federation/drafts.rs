@@ -18,7 +18,15 @@ const NUMBERS: [&str; 4] = ["A", "B", "C", "D"];
 
 /// Hospitals with local ids. At the first, one person may erase `alone` identifiers, if that is set.
 async fn hospitals(sites: usize, alone: Option<u32>) -> Result<Cluster> {
+    hospitals_with(sites, alone, "").await
+}
+
+/// With this, the first site deposits no trail in the ledger, and so can lose every copy of it.
+const MIRROR_IN_DATA: &str = "mirror = \"data/mirror\"\n";
+
+async fn hospitals_with(sites: usize, alone: Option<u32>, setting: &str) -> Result<Cluster> {
     let cluster = Cluster::init(crate::TAMSIN, Spec::new(sites).with(["--ids=local"]))?;
+    cluster.edit("site-1", "site.toml", |rest| format!("{setting}{rest}"))?;
     if let Some(above) = alone {
         let approval = format!("\n[approval]\nabove = {above}\n");
         cluster.edit("site-1", "site.toml", |settings| settings + &approval)?;
@@ -68,7 +76,7 @@ async fn approve(site: &Client, draft: &str, review: Option<&str>) -> Result<()>
 
 #[tokio::test]
 async fn nobody_approves_her_own_link_even_if_the_trail_has_lost_her_name() -> Result<()> {
-    let cluster = hospitals(2, Some(0)).await?;
+    let cluster = hospitals_with(2, Some(0), MIRROR_IN_DATA).await?;
     let mallory = caller(&cluster, 1, "mallory", Role::Erase)?;
     erase(cluster.site(2), &ids(&["A"])).await?;
     let reply = link(&mallory, &["site-2|A", "decoy", "site-2|B", "site-2|C"]).await?;
@@ -169,7 +177,7 @@ async fn nobody_passes_her_limit_by_leaving_links_out_of_a_review_and_approving_
 
 #[tokio::test]
 async fn a_later_asker_does_not_stand_in_for_a_reviewer_whom_the_trail_has_lost() -> Result<()> {
-    let cluster = hospitals(2, Some(1)).await?;
+    let cluster = hospitals_with(2, Some(1), MIRROR_IN_DATA).await?;
     let (site, patients) = (cluster.site(1), ids(&["A"]));
     let mallory = caller(&cluster, 1, "mallory", Role::Erase)?;
     link(site, &["A", "site-2|A", "site-2|B"]).await?;

@@ -13,7 +13,7 @@ use tamsin_testbed::{Cluster, PATIENCE, Spec, complete, erase, eventually, load,
 
 use crate::TAMSIN;
 use crate::keys::refuses;
-use crate::support::{stays, tamsin};
+use crate::support::{MLP, SMALL_LAYOUT, stays, tamsin};
 
 /// Invites, joins and starts `site-{number}`, on a port that site 1 has and does not use.
 async fn admit(cluster: &Cluster, inviter: &str, number: u16) -> Result<Client> {
@@ -259,29 +259,47 @@ async fn a_removed_hospital_stops_serving_and_its_erasures_wait_for_it() -> Resu
     Ok(())
 }
 
-/// A known issue: see `journal/removed_hospital_cannot_be_audited.md`.
 #[tokio::test]
-#[should_panic(expected = "a removed hospital cannot be audited")]
-async fn a_removed_hospital_can_be_audited() {
-    let cluster = Cluster::launch(TAMSIN, Spec::new(2)).await.unwrap();
-    let leaving = cluster.site(2);
-    for site in [cluster.site(1), leaving] {
-        load(site, &stays(10)).await.unwrap();
+async fn a_removed_hospital_can_be_audited() -> Result<()> {
+    for learner in [&[][..], &MLP[..]] {
+        let spec = Spec::new(2)
+            .with(SMALL_LAYOUT)
+            .with(learner.iter().copied());
+        let cluster = Cluster::launch(TAMSIN, spec).await?;
+        let (staying, leaving, stays) = (cluster.site(1), cluster.site(2), stays(10));
+        for site in [staying, leaving] {
+            load(site, &stays).await?;
+        }
+        cluster.settle().await?;
+        let records = cluster.data("site-2").join("records");
+        let segment = fs::read_dir(records)?.next().unwrap()?.path();
+        let old_records = fs::read(&segment)?;
+
+        tamsin(cluster.dir(), "remove site-1 site-2 --yes").succeeds();
+        eventually("the removal to take effect", PATIENCE, || async {
+            ensure!(slots(staying).await? == ["site-1"] && !leaving.status().await?.serving);
+            Ok(())
+        })
+        .await?;
+        complete(staying, &erase(staying, &[stays[0].patient.clone()]).await?).await?;
+        let verdict = tamsin(cluster.dir(), "audit site-2").succeeds();
+        assert!(
+            verdict.contains("Passed: site-2, which was removed"),
+            "{verdict}"
+        );
+
+        let kept = segment.with_file_name(format!("{}{:016x}", prefix_of(&segment), 1));
+        fs::write(kept, old_records)?;
+        let audit = tamsin(cluster.dir(), "audit site-2");
+        assert!(audit.code == 1 && audit.out.contains("whom it attested it had erased"));
     }
-    cluster.settle().await.unwrap();
-    tamsin(cluster.dir(), "remove site-1 site-2 --yes").succeeds();
-    eventually("the removal to take effect", PATIENCE, || async {
-        ensure!(slots(cluster.site(1)).await? == ["site-1"] && !leaving.status().await?.serving);
-        Ok(())
-    })
-    .await
-    .unwrap();
-    let audit = tamsin(cluster.dir(), "audit site-2");
-    assert!(
-        audit.code == 0,
-        "a removed hospital cannot be audited: {}",
-        audit.err
-    );
+    Ok(())
+}
+
+/// A segment's name without its number.
+fn prefix_of(segment: &Path) -> String {
+    let name = segment.file_name().unwrap().to_string_lossy();
+    name[..name.len() - 16].into()
 }
 
 #[tokio::test]

@@ -93,6 +93,63 @@ async fn who_asked_survives_a_kill_and_the_loss_of_either_disk() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_site_without_a_mirror_takes_its_trail_back_from_the_ledger() -> Result<()> {
+    let cluster = with_settings(1, above_two).await?;
+    let (site, ann) = (cluster.site(1), person(&cluster, "annabel", Role::Erase)?);
+    let [first, second] = ids(["MRN-4711", "MRN-4712"]);
+    // It takes several deposits.
+    let list = (0..40_000).map(|number| PatientId::new(format!("L-{number}")).unwrap());
+    let list = Vec::from_iter(list);
+    cluster.kill("site-1");
+    let backup = cluster.backup("site-1")?;
+    crash(&cluster).await?;
+    let id = ask(&ann, "DSR-4242", &first).await?;
+    let waiting = draft(&ann, &list).await;
+    eventually("the ledger to have the whole trail", PATIENCE, || async {
+        ensure!(site.latest_events(None).await?.is_witnessed);
+        Ok(())
+    })
+    .await?;
+
+    for is_emptied in [true, false] {
+        cluster.kill("site-1");
+        match is_emptied {
+            true => cluster.wipe("site-1")?,
+            false => cluster.roll_back("site-1", &backup)?,
+        }
+        crash(&cluster).await?;
+        ask(site, "DSR-4343", &first).await?;
+        assert_eq!(site.latest_events(None).await?.gaps, []);
+        let erasure = site.erasure(id).await?;
+        assert_eq!(erasure.reference.as_deref(), Some("DSR-4242"));
+        assert_eq!(erasure.requested_by.as_deref(), Some("annabel"));
+        assert_eq!(erasure.later_requests.len(), 1);
+        let [draft] = &site.drafts().await?[..] else {
+            panic!("expected the list to wait")
+        };
+        assert_eq!((&draft.id, draft.patients), (&waiting, 40_000));
+    }
+
+    // A ledger that is lost is given the trail again.
+    cluster.kill("hub-1");
+    cluster.wipe("hub-1")?;
+    cluster.start("hub-1")?;
+    cluster.operate("recover site-1").await?;
+    ask(site, "DSR-4444", &second).await?;
+    eventually("the ledger to have the trail again", PATIENCE, || async {
+        ensure!(site.latest_events(None).await?.is_witnessed);
+        Ok(())
+    })
+    .await?;
+    cluster.kill("site-1");
+    cluster.wipe("site-1")?;
+    crash(&cluster).await?;
+    assert!(site.latest_events(None).await?.gaps.is_empty());
+    assert_eq!(site.search("DSR-4242").await?.erasures, [id]);
+    Ok(())
+}
+
+#[tokio::test]
 async fn an_export_has_the_events_that_were_stamped_while_the_clock_was_ahead() -> Result<()> {
     let cluster = with_settings(1, |settings| settings).await?;
     cluster.kill("site-1");

@@ -275,10 +275,15 @@ async fn a_gap_is_marked_when_no_copy_has_the_events_and_only_then() -> Result<(
     for has_mirror in [false, true] {
         let cluster = Cluster::init(TAMSIN, Spec::new(1))?;
         let mirror = cluster.dir().join("site-1/second-disk");
-        if has_mirror {
-            let with_mirror = |text| format!("mirror = \"second-disk\"\n{text}");
-            cluster.edit("site-1", "site.toml", with_mirror)?;
-        }
+        // A site without any would deposit its trail in the ledger. One inside `data/` is lost with it.
+        let place = if has_mirror {
+            "second-disk"
+        } else {
+            "data/mirror"
+        };
+        cluster.edit("site-1", "site.toml", |text| {
+            format!("mirror = \"{place}\"\n{text}")
+        })?;
         cluster.start_all().await?;
         let site = cluster.site(1);
         let gaps = async || events(site, Action::Gap).await;

@@ -249,6 +249,7 @@ fn answering_bytes(entry: &EntryBuilder, site: SiteId, call: &Call) -> usize {
             | Query::Feed { .. }
             | Query::Received { .. }
             | Query::Trail(_)
+            | Query::Deposits(_)
             | Query::Contribution(_),
         ) => SHARE_BYTES / SCANS_MAX,
         Call::Erase(orders) => bytes(links(

@@ -16,7 +16,7 @@ use indicatif::ProgressBar;
 use tamsin_client::{Client, retry};
 use tamsin_learn::budget;
 use tamsin_node::SiteConfig;
-use tamsin_proof::audit::{Challenge, Files, Reading, Replay, Report, Scope, Statement};
+use tamsin_proof::audit::{Annex, Challenge, Files, Reading, Replay, Report, Scope, Statement};
 use tamsin_protocol::{Digest, Layout, Pseudonym, ShardId};
 use tamsin_unlearn::{Inspection, Retrained, TrainingPlan};
 use tamsin_worker::Launch;
@@ -115,6 +115,7 @@ impl Auditor<'_> {
     pub async fn audit(&self) -> Result<Report> {
         let statement = self.challenge(false).await?;
         let (annex, layout) = (statement.annex, statement.layout);
+        let is_removed = self.is_removed(&annex)?;
         let needs_workers = annex.spec.learner == tamsin_worker::LEARNER;
         let learner = match self.worker.as_ref().filter(|_| needs_workers) {
             Some(worker) => tamsin_worker::brought_learner(&annex.spec, worker)
@@ -127,7 +128,10 @@ impl Auditor<'_> {
             learner,
             layout,
         };
-        let (scope, mut pending) = self.choice.shards(&plan)?;
+        let (scope, mut pending) = match is_removed {
+            true => (Scope::Removed, plan.shards()),
+            false => self.choice.shards(&plan)?,
+        };
         let settings = tamsin_site::engine_settings(self.config);
         let rows_held = Inspection::read(&settings, plan.clone(), &[])?.rows;
         let rows_of = |shard: &ShardId| match shard {
@@ -186,7 +190,7 @@ impl Auditor<'_> {
             nonce: random()?,
             pause_loads,
         };
-        let statement: Statement =
+        let mut statement: Statement =
             retry(PATIENCE, || self.site.post("/v1/audit", &challenge)).await?;
         let (signed, extract) = (&statement.extract, &statement.extract.extract);
         let expected = (self.config.id, challenge.nonce, statement.annex.digest());
@@ -196,7 +200,26 @@ impl Auditor<'_> {
             "{} answered with an extract of the ledger that no hub signed for this audit",
             self.config.id
         );
+        if self.is_removed(&statement.annex)? {
+            ensure!(
+                extract.slot.is_none(),
+                Exit::TryAgain("the hospital's removal is still taking effect".into())
+            );
+            // It trains a stand-in for the federation's model, and no candidate.
+            let annex = &mut statement.annex;
+            let stand_in = tamsin_site::stand_in_for(tamsin_protocol::TrainingPlan {
+                spec: annex.spec.clone(),
+                layout: statement.layout,
+                budget: annex.budget,
+            });
+            (annex.spec, annex.has_candidate) = (stand_in.spec, false);
+        }
         Ok(statement)
+    }
+
+    fn is_removed(&self, annex: &Annex) -> Result<bool> {
+        let decided = self.config.trust.governance().replay(&annex.membership)?;
+        Ok(decided.membership().is_removed(self.config.id))
     }
 
     /// How many places on its cluster the site's erasures need now. A site that does not answer is

@@ -1,0 +1,183 @@
+//! The trail's events as batches for the ledger to keep, and taking lost ones back from those.
+//!
+//! Only original events are deposited, since the ledger can give the others again.
+
+use std::collections::{BTreeMap, HashSet};
+use std::sync::{Arc, Mutex};
+
+use tamsin_protocol::trail::TrailPrefix;
+use tokio::sync::oneshot;
+
+use crate::chronicle::Chronicle;
+use crate::database::{Database, Fault, Row, Span};
+use crate::register::Register;
+use crate::replicas::Replicas;
+use crate::writer::Task;
+use crate::{Error, Office, lock};
+
+/// The first byte of every batch.
+const FORMAT: u8 = 1;
+
+/// The events that the ledger lacks: those after an id, but for some that it is known to have.
+#[derive(Clone, Default)]
+pub struct Undeposited {
+    after: i64,
+    except: Arc<HashSet<i64>>,
+}
+
+/// Some events for the ledger to keep.
+pub struct Batch {
+    /// The events, which are not encrypted yet.
+    pub bytes: Vec<u8>,
+    /// What the ledger has once it has them.
+    pub prefix: TrailPrefix,
+    /// What it then lacks.
+    pub rest: Undeposited,
+    /// Whether the trail had no later event.
+    pub is_last: bool,
+}
+
+/// The trail's copy in the ledger.
+impl Office {
+    /// What a ledger with this `prefix` lacks. Nothing if the trail has other events up to there,
+    /// and so must [take back](Self::take_back) the ledger's before it can tell.
+    pub async fn undeposited(&self, prefix: TrailPrefix) -> Result<Option<Undeposited>, Error> {
+        self.with_replicas(move |replicas| {
+            // A trail that could not be opened yet would seem to lack everything.
+            replicas.write()?;
+            let is_shared = prefix_through(replicas, prefix.last_id) == prefix;
+            Ok(is_shared.then(|| Undeposited {
+                after: prefix.last_id,
+                except: Arc::default(),
+            }))
+        })
+        .await
+    }
+
+    /// The first of those events, once they are durable here. A ledger that has them all, but
+    /// another `prefix` than they make, is given an empty batch.
+    pub async fn next_batch(
+        &self,
+        undeposited: Undeposited,
+        prefix: TrailPrefix,
+    ) -> Result<Option<Batch>, Error> {
+        self.with_replicas(move |replicas| {
+            replicas.write()?;
+            let Undeposited { after, except } = undeposited;
+            let later = || replicas.originals.range(after + 1..).copied();
+            let (mut rows, mut last_id) = (Vec::new(), later().next_back().unwrap_or(after));
+            if let Some(first) = later().find(|id| !except.contains(id)) {
+                rows = replicas.read(|database| sound_rows_from(database, first))?;
+                last_id = rows.last().map_or(first, |row| row.id);
+                rows.retain(|row| {
+                    replicas.originals.contains(&row.id) && !except.contains(&row.id)
+                });
+            }
+            // A prefix never shrinks, or an old backup could pass for having all that is deposited.
+            let reached = match last_id >= prefix.last_id {
+                true => prefix_through(replicas, last_id),
+                false => prefix,
+            };
+            let is_news = !rows.is_empty() || reached != prefix;
+            Ok(is_news.then(|| Batch {
+                bytes: postcard::to_stdvec(&(FORMAT, rows)).expect("rows are plain data"),
+                prefix: reached,
+                is_last: later().next_back() <= Some(last_id),
+                rest: Undeposited {
+                    after: last_id,
+                    except,
+                },
+            }))
+        })
+        .await
+    }
+
+    /// Gives the trail what it lacks of all the ledger's `batches`, and says what those lack. Calls
+    /// must not overlap.
+    pub async fn take_back(&self, batches: Vec<Vec<u8>>) -> Result<Undeposited, Error> {
+        let (register, chronicle) = (self.register.clone(), self.chronicle.clone());
+        let (reply, outcome) = oneshot::channel();
+        let work = move |replicas: &mut Replicas| {
+            let except = merge(replicas, &chronicle, batches);
+            // Who asked first, and how far a list has come, depend on the order of all the events.
+            let approval = lock(&register).approval;
+            let rebuilt = replicas
+                .write()
+                .and_then(|()| replicas.read(|database| replay(database, Register::new(approval))));
+            let mut register = lock(&register);
+            let meanwhile = register.meanwhile.take().unwrap_or_default();
+            _ = reply.send(rebuilt.map(|mut rebuilt| {
+                meanwhile.iter().for_each(|event| rebuilt.apply(event));
+                *register = rebuilt;
+                let except = Arc::new(except);
+                Undeposited { after: 0, except }
+            }));
+        };
+        {
+            let mut register = lock(&self.register);
+            register.meanwhile = Some(Vec::new());
+            _ = self.tasks.send(Task::With(Box::new(work)));
+        }
+        (outcome.await).expect("the writer answers every task, and a panic ends the process")
+    }
+
+    async fn with_replicas<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Replicas) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        self.ask(|reply| Task::With(Box::new(|replicas| _ = reply.send(work(replicas)))))
+            .await
+    }
+}
+
+fn prefix_through(replicas: &Replicas, last_id: i64) -> TrailPrefix {
+    let add = |prefix: TrailPrefix, &id: &i64| TrailPrefix {
+        last_id: id,
+        // The step of FNV-1a. Only accidents must be told apart, and this runs over the whole trail.
+        digest: (prefix.digest ^ id as u64).wrapping_mul(0x100_0000_01b3),
+    };
+    let ids = replicas.originals.range(..=last_id);
+    ids.fold(TrailPrefix::default(), add)
+}
+
+/// A page of rows that begins with `first`.
+fn sound_rows_from(database: &Database, first: i64) -> Result<Vec<Row>, Fault> {
+    let rows = database.page(&Span::After {
+        id: first - 1,
+        period_ms: 0..u64::MAX,
+    })?;
+    let is_sound = rows.first().map(|row| row.id) == Some(first) && rows.iter().all(Row::is_sound);
+    is_sound.then_some(rows).ok_or(Fault::Checksum)
+}
+
+/// Queues the rows of `batches` that the trail lacks, and returns the ids of them all.
+fn merge(
+    replicas: &mut Replicas,
+    chronicle: &Mutex<Chronicle>,
+    batches: Vec<Vec<u8>>,
+) -> HashSet<i64> {
+    let decode = |batch: Vec<u8>| match postcard::from_bytes::<(u8, Vec<Row>)>(&batch) {
+        Ok((FORMAT, rows)) => rows,
+        _ => Vec::new(),
+    };
+    let rows = batches.into_iter().flat_map(decode);
+    let rows = BTreeMap::from_iter(rows.map(|row| (row.id, row)));
+    let ids = rows.keys().copied().collect();
+    for (id, row) in rows {
+        if !replicas.originals.contains(&id)
+            && let Ok(event) = row.event()
+        {
+            lock(chronicle).replay(id, &event);
+            replicas.push_again(row);
+        }
+    }
+    ids
+}
+
+fn replay(database: &Database, mut register: Register) -> Result<Register, Fault> {
+    database.scan(|rows| {
+        let mut events = rows.iter().map(Row::event);
+        events.try_for_each(|event| event.map(|event| register.apply(&event)))
+    })?;
+    Ok(register)
+}

@@ -1,0 +1,81 @@
+//! Batches of an audit trail's events, as pieces that only their own site can read.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+
+use super::{Key, decrypt, encrypt};
+use crate::Digest;
+use crate::encoding::encode;
+use crate::trail::Deposit;
+
+/// A piece is padded to a multiple of this, so that its size does not give away a name's length.
+const PADDING_BYTES: usize = 1_024;
+/// Leaves room for a piece's header and padding.
+const CONTENT_BYTES_MAX: usize = Deposit::BYTES_MAX - 2 * PADDING_BYTES;
+
+/// The batch's name, the piece's number in it, and its content.
+type Piece = (Digest, u32, Vec<u8>);
+
+/// Cuts a batch into pieces that each fit a [`Deposit`], and encrypts them with the site's secret.
+pub fn seal_batch(secret: &Key, batch: &[u8]) -> Vec<Bytes> {
+    let name = name_of(batch);
+    let seal = |(content, number): (&[u8], u32)| {
+        let mut plain = encode(&(name, number, content));
+        plain.resize(plain.len().next_multiple_of(PADDING_BYTES), 0);
+        let salt = Digest::of("tamsin deposit salt 1", &[secret, &plain]).0;
+        Bytes::from([&salt[..], &encrypt(&key(secret, &salt), &plain)].concat())
+    };
+    batch.chunks(CONTENT_BYTES_MAX).zip(0..).map(seal).collect()
+}
+
+/// The batches of which `pieces` has every piece, in any order and however often.
+pub fn open_batches(secret: &Key, pieces: impl IntoIterator<Item = Bytes>) -> Vec<Vec<u8>> {
+    let open = |piece: Bytes| {
+        let (salt, sealed) = piece.split_first_chunk()?;
+        postcard::from_bytes::<Piece>(&decrypt(&key(secret, salt), sealed)?).ok()
+    };
+    let mut batches = BTreeMap::<Digest, BTreeMap<u32, Vec<u8>>>::new();
+    for (name, number, content) in pieces.into_iter().filter_map(open) {
+        batches.entry(name).or_default().insert(number, content);
+    }
+    let if_whole = |(name, contents): (Digest, BTreeMap<u32, Vec<u8>>)| {
+        let batch = Vec::from_iter(contents.into_values().flatten());
+        (name_of(&batch) == name).then_some(batch)
+    };
+    batches.into_iter().filter_map(if_whole).collect()
+}
+
+fn name_of(batch: &[u8]) -> Digest {
+    Digest::of("tamsin deposit batch 1", &[batch])
+}
+
+fn key(secret: &Key, salt: &Key) -> Key {
+    Digest::of("tamsin deposit key 1", &[secret, salt]).0
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_batch_opens_only_whole_and_only_at_its_own_site() {
+        let batch = b"DSR-42".repeat(Deposit::BYTES_MAX / 2);
+        let mut pieces = seal_batch(&[1; 32], &batch);
+        for piece in &pieces {
+            assert!(piece.len() <= Deposit::BYTES_MAX);
+            assert!(!piece.windows(6).any(|bytes| bytes == b"DSR-42"));
+        }
+        pieces.reverse();
+        assert!(open_batches(&[2; 32], pieces.clone()).is_empty());
+        assert!(open_batches(&[1; 32], pieces[1..].to_vec()).is_empty());
+        pieces.push(pieces[0].clone());
+        assert!(open_batches(&[1; 32], pieces) == [batch]);
+    }
+
+    #[test]
+    fn a_piece_hides_how_long_a_name_is() {
+        let size = |name: &[u8]| seal_batch(&[1; 32], name)[0].len();
+        assert_eq!(size(b"ann"), size(b"bartholomew"));
+    }
+}
