@@ -188,6 +188,7 @@ async fn approve_list(
     let requester = app.site.tag_of(&list.request.requested_by);
     let reply = acknowledge(app, review.orders(requester), options).await?;
     app.office.submitted(id, who);
+    app.deposits.deposit_briefly().await;
     Ok(reply)
 }
 

@@ -282,7 +282,12 @@ async fn cancel_twice(restarts: bool) {
 
 #[tokio::test]
 async fn an_executed_list_that_a_restored_trail_brings_back_cannot_be_cancelled() -> Result<()> {
-    let cluster = hospitals(1, Some(0)).await?;
+    cancel_after_a_restore(MIRROR_IN_DATA).await?;
+    cancel_after_a_restore("").await
+}
+
+async fn cancel_after_a_restore(setting: &str) -> Result<()> {
+    let cluster = hospitals_with(1, Some(0), setting).await?;
     let (site, ann) = (cluster.site(1), caller(&cluster, 1, "ann", Role::Erase)?);
     let refused = ann.erase(&ids(&["A"]), State::Accepted).await.unwrap_err();
     let id = refused.draft().unwrap();
