@@ -2,7 +2,8 @@
 //!
 //! Each lane has bounds of its own, so a flood of loads cannot crowd out an erasure, nor a storm of
 //! erasures a prediction. Within a lane, a body has room only for the bytes that it has sent, and
-//! one that comes slowly keeps its place only until somebody else wants it.
+//! one that comes slowly keeps its place only until somebody else wants it. Only where
+//! [memory](crate::memory) is short do large requests wait for those of other lanes.
 
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -17,6 +18,7 @@ use tokio::sync::{AcquireError, OwnedSemaphorePermit, Semaphore, SemaphorePermit
 use tokio::task::unconstrained;
 use tokio::time::timeout;
 
+use crate::memory::{MEMORY, Memory, Promise};
 use crate::pools;
 use crate::problem::{Refusal, Result};
 
@@ -30,6 +32,10 @@ pub const ITEM_BYTES: usize = 128;
 /// The room that a lane's bodies share as they arrive, and the most of it that one may take.
 const SHARED_BYTES: usize = 32 << 20;
 const SHARE_BYTES_MAX: usize = 12 << 20;
+
+/// The most memory that a request was found to use for each byte of its room, and with the [`TURN`].
+const MEMORY_A_ROOM_BYTE: usize = 7;
+const TURN_MEMORY_BYTES: usize = 1_800 << 20;
 
 /// A room of this size passes to the next request only once its memory has gone back to the system.
 const TRIMMED_BYTES: usize = 16 << 20;
@@ -53,6 +59,7 @@ pub struct Lane {
     reserve: Arc<Semaphore>,
     /// How many requests wait for a place or for room.
     waiting: watch::Sender<usize>,
+    memory: &'static Memory,
 }
 
 /// A request's place in its lane, and its share of the lane's memory. Both are given back when the
@@ -65,6 +72,7 @@ struct Occupied {
     /// Every request starts with enough for a small body, and no share.
     share: Mutex<Option<OwnedSemaphorePermit>>,
     turn: Mutex<Option<SemaphorePermit<'static>>>,
+    promise: Promise,
     is_abandoned: AtomicBool,
 }
 
@@ -86,6 +94,7 @@ impl Room {
     /// Passes on the turn, if the request has it, so that nobody waits for the reply's reader.
     pub fn end_turn(&self) {
         if let Some(turn) = self.turn().take() {
+            self.0.promise.try_resize(self.bytes() * MEMORY_A_ROOM_BYTE);
             pools::detached(move || {
                 return_freed_memory();
                 drop(turn);
@@ -134,6 +143,7 @@ impl Lane {
             shared: Arc::new(Semaphore::new(SHARED_BYTES)),
             reserve: Arc::new(Semaphore::new(BODY_BYTES_MAX)),
             waiting: watch::Sender::new(0),
+            memory: &MEMORY,
         }
     }
 
@@ -149,6 +159,7 @@ impl Lane {
             _place: self.wait(PLACE_PATIENCE, place).await?,
             share: Mutex::default(),
             turn: Mutex::default(),
+            promise: Promise::new(self.memory),
             is_abandoned: AtomicBool::new(false),
         })))
     }
@@ -173,14 +184,22 @@ impl Lane {
         };
         let share = self.wait(ROOM_PATIENCE, grow).await?;
         *room.share() = Some(share);
-        Ok(())
+        self.promise(room, room.bytes() * MEMORY_A_ROOM_BYTE).await
     }
 
     /// Waits for the [`TURN`]. Its holder must need no more room.
     pub async fn take_turn(&self, room: &Room) -> Result<()> {
         let turn = self.wait(ROOM_PATIENCE, TURN.acquire()).await?;
         *room.turn() = Some(turn);
-        Ok(())
+        self.promise(room, TURN_MEMORY_BYTES).await
+    }
+
+    async fn promise(&self, room: &Room, bytes: usize) -> Result<()> {
+        let promised = async {
+            room.0.promise.resize(bytes).await;
+            Ok(())
+        };
+        self.wait(ROOM_PATIENCE, promised).await
     }
 
     /// Returns once some request is waiting for a place or for room.
@@ -229,5 +248,40 @@ impl<'a> Waiting<'a> {
 impl Drop for Waiting<'_> {
     fn drop(&mut self) {
         self.0.send_modify(|count| *count -= 1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn the_largest_request_shares_the_site_only_if_there_is_memory_for_both() {
+        static SHORT: Memory = Memory::new(|| 2 << 30);
+        static AMPLE: Memory = Memory::new(|| 8 << 30);
+        for (memory, is_ample) in [(&SHORT, false), (&AMPLE, true)] {
+            let [loads, batches] = [(); 2].map(|()| Lane {
+                memory,
+                ..Lane::new(&[], 2)
+            });
+            let full = async |lane: &Lane| {
+                let room = lane.enter().await?;
+                lane.widen(&room, BODY_BYTES_MAX).await.map(|()| room)
+            };
+            let (largest, other) = (full(&loads).await.ok(), full(&batches).await.ok());
+            let largest = largest.unwrap();
+            let mut turn = pin!(loads.take_turn(&largest));
+            assert_eq!(poll!(&mut turn).is_ready(), is_ample);
+            drop(other);
+            if !is_ample {
+                assert!(turn.await.is_ok());
+                assert!(full(&batches).now_or_never().is_none());
+            }
+            largest.end_turn();
+            assert!(full(&batches).await.is_ok());
+            drop(TURN.acquire().await);
+        }
     }
 }

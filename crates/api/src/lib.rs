@@ -14,6 +14,7 @@ mod extract;
 mod hub;
 mod lane;
 pub mod list;
+mod memory;
 mod metrics;
 mod openapi;
 mod outbound;

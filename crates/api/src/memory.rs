@@ -1,0 +1,111 @@
+//! Lets large requests run together only while the machine has memory for them all.
+//!
+//! Each lane is bounded, but the bounds add up to more than a small machine has. So a request is
+//! promised the most that it may come to use. What the others use already is counted twice, as a
+//! promise and as memory that is gone, which errs towards waiting.
+
+use std::fs;
+use std::path::Path;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Mutex, PoisonError};
+use std::time::Duration;
+
+/// Promises up to this much in all are made without a look at the machine.
+const UNCHECKED_BYTES: usize = 256 << 20;
+/// Nothing announces that memory has become free, so a waiting request looks this often.
+const LOOK_PERIOD: Duration = Duration::from_millis(50);
+
+/// The memory of this process, which all its lanes share.
+pub static MEMORY: Memory = Memory::new(spare_bytes);
+
+pub struct Memory {
+    promised_bytes: Mutex<usize>,
+    spare_bytes: fn() -> usize,
+}
+
+impl Memory {
+    pub const fn new(spare_bytes: fn() -> usize) -> Self {
+        Self {
+            promised_bytes: Mutex::new(0),
+            spare_bytes,
+        }
+    }
+}
+
+/// What one request may come to use. It ends when it is dropped.
+pub struct Promise {
+    memory: &'static Memory,
+    /// Changed only under the lock of `memory`.
+    bytes: AtomicUsize,
+}
+
+impl Promise {
+    pub fn new(memory: &'static Memory) -> Self {
+        let bytes = AtomicUsize::new(0);
+        Self { memory, bytes }
+    }
+
+    /// Waits until the promise can be of this size.
+    pub async fn resize(&self, bytes: usize) {
+        while !self.try_resize(bytes) {
+            tokio::time::sleep(LOOK_PERIOD).await;
+        }
+    }
+
+    /// A request that is alone is never held back, since few use all that they are promised.
+    pub fn try_resize(&self, bytes: usize) -> bool {
+        let promised = self.memory.promised_bytes.lock();
+        let mut promised = promised.unwrap_or_else(PoisonError::into_inner);
+        let others = *promised - self.bytes.load(Ordering::Relaxed);
+        let total = others + bytes;
+        let fits = others == 0
+            || total <= UNCHECKED_BYTES.max(*promised)
+            || total <= (self.memory.spare_bytes)();
+        if fits {
+            *promised = total;
+            self.bytes.store(bytes, Ordering::Relaxed);
+        }
+        fits
+    }
+}
+
+impl Drop for Promise {
+    fn drop(&mut self) {
+        self.try_resize(0);
+    }
+}
+
+/// How much more this process can take, by the machine's memory, by its own limits and by those of
+/// its control groups. Whatever the system does not tell counts as endless.
+fn spare_bytes() -> usize {
+    let read = |path: &Path| fs::read_to_string(path).unwrap_or_default();
+    let [machine, status, limits, groups] =
+        ["meminfo", "self/status", "self/limits", "self/cgroup"]
+            .map(|name| read(&Path::new("/proc").join(name)));
+    let kilobytes = |text, label| Some(number_after(text, label)? << 10);
+    let under_limit = |(limit, used)| {
+        Some(number_after(&limits, limit)?.saturating_sub(kilobytes(&status, used)?))
+    };
+    let in_group = |group: &Path| {
+        let limit: usize = read(&group.join("memory.max")).trim().parse().ok()?;
+        // Cached files give way when memory is short.
+        let used = number_after(&read(&group.join("memory.stat")), "anon ")?;
+        Some(limit.saturating_sub(used))
+    };
+    let group = groups.lines().find_map(|line| line.strip_prefix("0::/"));
+    let group = Path::new("/sys/fs/cgroup").join(group.unwrap_or_default());
+    let own = [
+        ("Max address space", "VmSize:"),
+        ("Max data size", "VmData:"),
+    ];
+    let spare = own.into_iter().filter_map(under_limit);
+    let spare = spare.chain(group.ancestors().filter_map(in_group));
+    let spare = spare.chain(kilobytes(&machine, "MemAvailable:"));
+    spare.min().unwrap_or(usize::MAX)
+}
+
+/// The first word after `label`, on the line that begins with it, if that is a number.
+fn number_after(text: &str, label: &str) -> Option<usize> {
+    let rest = text.lines().find_map(|line| line.strip_prefix(label))?;
+    rest.split_whitespace().next()?.parse().ok()
+}
