@@ -12,6 +12,12 @@ That finds one late row among thousands, and a handful in a stay of a few days. 
 
 **Cost.** A load takes a few milliseconds more for each long-staying patient whose records are still missing. No format changed.
 
-**What remains.** Many late rows, scattered over a long stay, are still not recognised. There are more than 2^128 ways to choose 50 late rows among 600, so some choice matches a 128-bit
-checksum by chance, and a search that always succeeded would prove nothing. A cure needs a note in the ledger that grows with the stay, and its size would tell the hubs how long that is.
+**What remains, and why it has no fix.** Many late rows, scattered over a long stay, are still not recognised. Suppose that some note let a site tell, of every resend, whether it has all the lost rows.
+Then sending every hour of the stay but one would show whether that hour was lost, and so the note would spell out which hours the stay had. That takes a bit for each hour, whatever the encoding or the search.
+A note of 128 bits can therefore not do it for 600 hours: some choice of late rows matches it by chance.
+
+So the note must grow with the stay. With the site's disk gone it must lie elsewhere, where its size tells how long the stay was, which [hubs must not learn](../docs/security.md#what-each-party-can-learn-and-forge).
+Padding every note to the 250,000 records that a patient may have would take over 30 kB for each patient in each load, in place of 51 bytes, and a day's quota would end after some 6,000 patients.
+Any smaller size only moves the limit.
+
 The error is on the safe side, and an operator can [write the records off](../docs/guides/runbooks.md#send-lost-records-again).

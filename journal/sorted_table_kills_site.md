@@ -11,4 +11,16 @@ before its reply is read. The ids of one request may take 128 MiB, a quarter as 
 **The tests.** `stays_that_come_hour_by_hour_have_little_spare_room` in `crates/records`, and `bounds::the_largest_tables_take_turns_although_they_are_in_different_lanes`, which took 2,702 MiB before and 1,020 MiB after.
 
 **The cost.** A table with under 64 bytes to a row is begun again, four times at most. One of over a million rows can get 503 while another is worked on. Over 850,000 stays, or fewer with long ids, in one request get 413.
-The worst single request that was found still takes 1.7 GiB, so a site needs more than 2 GiB to spare if it is to survive that with every other lane full.
+
+## The largest request beside many others
+
+**How it showed.** The worst single request that was found takes 1.7 GiB. A site with 2 GiB to spare survived one like it alone, and aborted when other tables filled the lanes meanwhile.
+
+**The cause.** Each lane was bounded, but the bounds added up to more than the machine had.
+
+**The fix.** A request that takes room is now promised the most that it may use, and waits until the machine has memory for all the promises (`api/src/memory.rs`). The site reads what it can spare
+from the system, its own limits and those of its control groups (version 2). A request that is alone never waits, and nor do small ones.
+
+**The test.** `the_largest_request_shares_the_site_only_if_there_is_memory_for_both` in `crates/api`.
+
+**The cost.** None where memory is ample. Where it is short, large requests wait for those of other lanes, and get 503 after 20 seconds. A site still needs 2 GiB to spare for the largest request alone.

@@ -2,6 +2,7 @@
 
 Every guarded route is in a lane (`api/src/routes/mod.rs`), which has a number of places and 96 MiB of room. A request keeps its place and its room until its work has ended and its reply has been read.
 A body has 64 MiB at most. Room is a measure for taking turns, and the memory in use is several times as much.
+Where memory is short, large requests [wait for each other across lanes](sorted_table_kills_site.md#the-largest-request-beside-many-others).
 
 | routes | what bounds them besides |
 |---|---|
