@@ -19,7 +19,8 @@ before its reply is read. The ids of one request may take 128 MiB, a quarter as 
 **The cause.** Each lane was bounded, but the bounds added up to more than the machine had.
 
 **The fix.** A request that takes room is now promised the most that it may use, and waits until the machine has memory for all the promises (`api/src/memory.rs`). The site reads what it can spare
-from the system, its own limits and those of its control groups (version 2). A request that is alone never waits, and nor do small ones.
+from the system, its own limits and those of its control groups (version 2). A request that is alone never waits, and small ones seldom do.
+At first a waiting request kept its promise, and on a short machine they all waited for each other. It now gives that up meanwhile.
 
 **The test.** `the_largest_request_shares_the_site_only_if_there_is_memory_for_both` in `crates/api`.
 

@@ -182,6 +182,7 @@ impl Lane {
                 all = reserve => all,
             }
         };
+        room.0.promise.suspend();
         let share = self.wait(ROOM_PATIENCE, grow).await?;
         *room.share() = Some(share);
         self.promise(room, room.bytes() * MEMORY_A_ROOM_BYTE).await
@@ -189,6 +190,7 @@ impl Lane {
 
     /// Waits for the [`TURN`]. Its holder must need no more room.
     pub async fn take_turn(&self, room: &Room) -> Result<()> {
+        room.0.promise.suspend();
         let turn = self.wait(ROOM_PATIENCE, TURN.acquire()).await?;
         *room.turn() = Some(turn);
         self.promise(room, TURN_MEMORY_BYTES).await
@@ -256,6 +258,16 @@ mod tests {
     use futures_util::FutureExt;
 
     use super::*;
+
+    #[tokio::test]
+    async fn requests_that_each_want_more_memory_do_not_wait_for_each_other() {
+        static EXHAUSTED: Memory = Memory::new(|| 0);
+        let [first, second] = [(); 2].map(|()| Promise::new(&EXHAUSTED));
+        first.resize(100 << 20).await;
+        second.resize(100 << 20).await;
+        assert!(first.resize(400 << 20).now_or_never().is_none());
+        assert!(second.resize(400 << 20).now_or_never().is_some());
+    }
 
     #[tokio::test]
     async fn the_largest_request_shares_the_site_only_if_there_is_memory_for_both() {

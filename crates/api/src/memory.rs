@@ -12,6 +12,10 @@ use std::time::Duration;
 
 /// Promises up to this much in all are made without a look at the machine.
 const UNCHECKED_BYTES: usize = 256 << 20;
+/// Beside promises of this much in all, a request counts as alone.
+const NEGLIGIBLE_BYTES: usize = 64 << 20;
+/// A promise is made at once if this many like it would fit.
+const SMALL_PROMISES: usize = 64;
 /// Nothing announces that memory has become free, so a waiting request looks this often.
 const LOOK_PERIOD: Duration = Duration::from_millis(50);
 
@@ -45,9 +49,15 @@ impl Promise {
         Self { memory, bytes }
     }
 
+    /// Ends the promise for now. A request does that before it waits, or two could wait for each other.
+    pub fn suspend(&self) {
+        self.try_resize(0);
+    }
+
     /// Waits until the promise can be of this size.
     pub async fn resize(&self, bytes: usize) {
         while !self.try_resize(bytes) {
+            self.suspend();
             tokio::time::sleep(LOOK_PERIOD).await;
         }
     }
@@ -58,9 +68,9 @@ impl Promise {
         let mut promised = promised.unwrap_or_else(PoisonError::into_inner);
         let others = *promised - self.bytes.load(Ordering::Relaxed);
         let total = others + bytes;
-        let fits = others == 0
+        let fits = others <= NEGLIGIBLE_BYTES
             || total <= UNCHECKED_BYTES.max(*promised)
-            || total <= (self.memory.spare_bytes)();
+            || total.min(SMALL_PROMISES * bytes) <= (self.memory.spare_bytes)();
         if fits {
             *promised = total;
             self.bytes.store(bytes, Ordering::Relaxed);
@@ -71,7 +81,7 @@ impl Promise {
 
 impl Drop for Promise {
     fn drop(&mut self) {
-        self.try_resize(0);
+        self.suspend();
     }
 }
 
