@@ -139,6 +139,7 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [A detached disk escaped its purges](detached_disk_escapes_purges.md)
 - [A removed hospital could not be audited](removed_hospital_cannot_be_audited.md)
 - [A version that only lost entries named cannot be traced](lost_version_cannot_be_traced.md)
+- [A removed hospital cannot be audited](removed_hospital_cannot_be_audited.md)
 - [One large message on a narrow link can outlast a lease](large_message_outlasts_a_lease.md)
 - [A member that is slow to load lets the lease run out](slow_member_lets_the_lease_run_out.md)
 - [One hospital that cannot reach the leader stays cut off](lone_site_stays_cut_off.md)
@@ -258,6 +259,7 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [Versions crowded out leases on a narrow link](versions_crowd_out_leases.md): one version at a time, sized to what the links have just carried.
 - [A new leader sent the whole model again](new_leader_resends_the_model.md): sites say which parts they have, and leases are renewed ahead of the welcome.
 - [One hospital that could not reach the leader stayed cut off](lone_site_stays_cut_off.md): after a minute, the leader gives way for one too.
+- [A version that only lost entries named could not be traced](lost_version_cannot_be_traced.md): each site notes the versions that it serves.
 - [A hub's memory grew with every load](hub_growth.md): what grows with each entry lies in a file.
 - [An old hub backup beat the recovered ledger](hub_backup_from_lost_ledger.md): a ledger is founded from the last epoch first, and by length second.
 - [A removed hospital could not follow a switch of model](removed_hospital_cannot_follow_switch.md)

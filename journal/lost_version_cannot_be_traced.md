@@ -1,12 +1,18 @@
-# A version that only lost entries named cannot be traced
+# A version that only lost entries named could not be traced
 
-**This is open.**
+**How it showed.** After a recovery, `GET /v1/versions/{model_version}` was 404 for a version that was published only in the lost entries, though predictions had carried its name.
 
-**How it shows.** After a recovery, `GET /v1/versions/{model_version}` is 404 for a version that was published only in the lost entries.
+**Cause.** Only the ledger said which contributions made up a version, and which checkpoints made up a contribution.
 
-**Cause.** Only the ledger says which contributions made up a version. Sites keep models in memory, and no receipts for them.
+**Fix.** Each site appends to `data/served-versions` every version that it installs: the contributions' names, and the checkpoints of its own, as changes to the version before (`site/src/served_log.rs`).
+If the hubs do not know a name and the ledger has ever been recovered, the site looks there. So the hospital that gave a prediction can trace its version, and each hospital its own contribution.
+We did not have the sites give their versions back to the ledger, since a recovery would then take longer with every load.
 
-**What was tried.** Nothing was built. Sites would have to save every version's list and manifests before serving it, and a storm makes several versions a second.
-No erasure and no risk depends on the answer.
+**Tests.** `recovery::a_version_that_only_lost_entries_named_can_be_traced`, with real processes, replaces an expected failure of the same name that looked for the version at the hub.
+`damage_or_a_torn_end_hides_some_versions_and_falsifies_none` tests the file.
 
-**Test.** `doubts::a_version_that_only_lost_entries_named_can_be_traced` in `crates/protocol/tests/leader` is expected to fail.
+**Cost.** The file grows for good, by about 50 bytes for each version and 40 for each contribution or own checkpoint that changes: some 150 MB a day if 40 hospitals each load once a second.
+It may be deleted while the site is stopped, as long as the ledger has its versions. After a recovery, a name that the hubs do not know makes the site read the whole file, one search at a time; others get 503 after two seconds.
+
+The file is a second copy, and serving never waits for it. A version is gone if the ledger is lost and the site's copy is too: with its disk, on a full disk, or in the last second before a power cut.
+Versions that were served before this release have no such copy.

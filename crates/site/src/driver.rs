@@ -24,6 +24,7 @@ use crate::combining::{Combining, ServingPlan};
 use crate::input::{Input, LinkId, Waiter};
 use crate::log_writer::{self, LogTask};
 use crate::recovery_log::{self, RecoveryLog};
+use crate::served_log::{self, Lineage};
 use crate::serving::{Installed, Installer, Serving};
 use crate::systems::Systems;
 use crate::withheld::Withheld;
@@ -53,6 +54,7 @@ pub(crate) struct Driver {
     installer: Installer,
     serving: Arc<Serving>,
     log_tasks: std::sync::mpsc::Sender<LogTask>,
+    served_log: std::sync::mpsc::SyncSender<Lineage>,
     config: Arc<SiteConfig>,
     systems: Arc<ArcSwap<Systems>>,
     leader: Option<(LinkId, mpsc::Sender<ToHub>)>,
@@ -92,6 +94,7 @@ impl Driver {
             )?,
             serving: Arc::clone(&site.serving),
             log_tasks: log_writer::start(recovery_log, site.inputs.clone())?,
+            served_log: served_log::start(&site.config.data_dir)?,
             config: Arc::clone(&site.config),
             systems: Arc::clone(&site.systems),
             leader: None,
@@ -258,6 +261,7 @@ impl Driver {
                     watermark,
                     until,
                 } => {
+                    _ = (self.served_log).try_send(Lineage::of(version.name, &members));
                     let plan = self.begin_serving(version.spec);
                     self.installer
                         .install(version, members, plan, watermark, until);

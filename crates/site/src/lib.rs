@@ -16,6 +16,7 @@ mod extent;
 mod identifiers;
 mod input;
 mod layout;
+mod lineage;
 mod links;
 mod log_writer;
 mod padding;
@@ -25,6 +26,7 @@ mod proofs;
 mod proposals;
 mod records;
 mod recovery_log;
+mod served_log;
 mod serving;
 mod status;
 mod systems;
@@ -97,6 +99,8 @@ pub struct Site {
     /// Held while the candidate is scored. Each scoring loads all its members, and the budget has
     /// memory for them once.
     scoring: Arc<tokio::sync::Mutex<()>>,
+    /// Held while the versions that this site has served are searched, which reads them all.
+    searching: Arc<tokio::sync::Mutex<()>>,
     /// One for each id whose other spellings are being looked for.
     spelling_turns: Arc<tokio::sync::Semaphore>,
     /// Each sender waits for its reply or is paced by its source, which bounds this queue.
@@ -128,6 +132,7 @@ impl Site {
             whole_stays_turn: Arc::default(),
             rows_arriving: Arc::default(),
             scoring: Arc::default(),
+            searching: Arc::default(),
             spelling_turns: Arc::new(tokio::sync::Semaphore::new(padding::IDS_IN_FLIGHT)),
             inputs,
         };

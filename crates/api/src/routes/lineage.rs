@@ -5,7 +5,7 @@ use axum::extract::State;
 use tamsin_client::shapes::{
     Chain, Checkpoint, Contribution, Shard, ShardOverview, ShardState, Shards, Slot, Version,
 };
-use tamsin_protocol::{Answer, Digest, Query, ShardHead};
+use tamsin_protocol::{Digest, ShardHead};
 
 use crate::app::App;
 use crate::extract::Named;
@@ -21,10 +21,7 @@ use crate::problem::{Refusal, Result};
     )
 )]
 pub async fn version(State(app): State<App>, Named(name): Named<Digest>) -> Result<Json<Version>> {
-    let slots = match app.site.ask(Query::Version(name)).await? {
-        Answer::Version(slots) => slots,
-        other => return Err(other.into()),
-    };
+    let slots = app.site.version(name).await?;
     let sites = slots.into_iter().map(|(site, contribution)| Slot {
         site: site.to_string(),
         contribution,
@@ -46,10 +43,7 @@ pub async fn contribution(
     State(app): State<App>,
     Named(name): Named<Digest>,
 ) -> Result<Json<Contribution>> {
-    let manifest = match app.site.ask(Query::Contribution(name)).await? {
-        Answer::Contribution(manifest) => manifest,
-        other => return Err(other.into()),
-    };
+    let [shards, base] = app.site.contribution(name).await?;
     let listed = |heads: &[ShardHead]| {
         let shard = |(head, shard): (&ShardHead, u32)| Shard {
             shard,
@@ -59,8 +53,8 @@ pub async fn contribution(
         heads.iter().zip(0..).map(shard).collect()
     };
     Ok(Json(Contribution {
-        shards: listed(&manifest.shards),
-        base: listed(&manifest.base),
+        shards: listed(&shards),
+        base: listed(&base),
     }))
 }
 

@@ -13,6 +13,8 @@ use crate::{Contribution, Digest, Part, SiteId, Version};
 /// What a site makes its model of.
 #[derive(Clone, Debug, Default)]
 pub struct Members {
+    /// The name of each hospital's contribution, in order of site.
+    pub contributions: Vec<(SiteId, Digest)>,
     /// Its own contribution, unless the version goes without that.
     pub own: Option<Arc<Contribution>>,
     /// The other hospitals' shared members, in order of site.
@@ -83,6 +85,7 @@ impl Opener {
         let (mut members, mut opened) = (Members::default(), BTreeMap::new());
         for (cover, name, sealed) in contributions {
             let site = cover.site;
+            members.contributions.push((site, name));
             if site == this_site {
                 // Members that stay at home are nowhere else. A site that has just started makes
                 // them again, or offers others.

@@ -215,26 +215,3 @@ fn a_hub_that_was_rolled_back_in_place_serves_no_fenced_patient() {
         "a site is leased a version that saw a fenced patient"
     );
 }
-
-#[test]
-#[should_panic(expected = "a version that was served cannot be traced")]
-fn a_version_that_only_lost_entries_named_can_be_traced() {
-    let lost = Script::new();
-    let served = lost.said.iter().rev().find_map(|(_, said)| match said {
-        ToSite::Version { version, .. } => Some(version.name),
-        _ => None,
-    });
-    let mut script = Script::started(2, &[], false);
-    for site in [HOLDER, BYSTANDER] {
-        script.show(lost.memory(site));
-    }
-    for site in [HOLDER, BYSTANDER] {
-        vouch(&mut script, site, &[]);
-    }
-    script.pass(LEASE_MS, &[]);
-    assert!(!script.hub.state().is_halted());
-    assert!(
-        script.hub.state().version(served.unwrap()).is_some(),
-        "a version that was served cannot be traced"
-    );
-}

@@ -53,6 +53,33 @@ pub async fn waits_for(site: &Client, id: Pseudonym, absent: &str) -> Result<()>
 }
 
 #[tokio::test]
+async fn a_version_that_only_lost_entries_named_can_be_traced() -> Result<()> {
+    let region = Region::launch(Spec::new(2)).await?;
+    region.settle().await?;
+    let name = region.site(1).status().await?.model_version.unwrap();
+    let trace = async || {
+        let version = retry(PATIENCE, || region.site(1).version(name)).await?;
+        let contribution = version.sites[1].contribution;
+        let heads = retry(PATIENCE, || region.site(2).contribution(contribution)).await?;
+        anyhow::Ok(serde_json::to_value((version, heads))?)
+    };
+    let traced = trace().await?;
+    // Names recur with their checkpoints, so these must change for good.
+    let ids = erase(region.site(1), &region.held_by(&[2])[..1]).await?;
+    complete(region.site(1), &ids).await?;
+
+    lose_the_ledger(&region)?;
+    tamsin(region.dir(), "recover .").succeeds();
+    assert_eq!(trace().await?, traced);
+    let unknown = region.site(1).version(Default::default()).await;
+    assert_eq!(unknown.err().and_then(|error| error.status()), Some(404));
+    let theirs = serde_json::from_value(traced[0]["sites"][1]["contribution"].clone())?;
+    let foreign = region.site(1).contribution(theirs).await;
+    assert_eq!(foreign.err().and_then(|error| error.status()), Some(404));
+    Ok(())
+}
+
+#[tokio::test]
 async fn erasures_wait_for_a_site_that_a_recovery_left_out() -> Result<()> {
     let region = Region::launch(Spec::new(3)).await?;
     let patients = [
