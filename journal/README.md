@@ -284,3 +284,4 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [A long list of linked ids stalls the leader](linked_list_stalls_the_leader.md)
 - [Checkpoints on a detached disk escaped their purge](detached_checkpoints_escape_purges.md)
 - [What the fixes after 9c4fe45 cost](what-the-last-fixes-cost.md)
+- [A repeated `tamsin join` had a holder taken for empty](repeated_join_passes_for_empty.md)

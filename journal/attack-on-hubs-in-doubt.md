@@ -7,7 +7,7 @@ A reader who had not written these fixes tried to break them.
 - [A hub that was frozen completed an erasure early.](frozen_hub_completes_early.md) It is fixed.
 - [A holder with only its mirror current passed for heard.](mirror_holder_passes_for_heard.md) It is fixed.
 - [A member that kept a lost head can open erasures again.](lost_head_reopens_erasures.md) It was admitted, and had no test. It is open.
-- [Records that are lost together with the ledger](records_lost_with_the_ledger_are_not_missed.md) were a known issue. An empty site now says so.
+- [Records that are lost together with the ledger](records_lost_with_the_ledger_are_not_missed.md) were a known issue. An empty or restored site now says so.
 
 ## What held
 
@@ -18,9 +18,7 @@ With real processes, on one hub and on three:
 - The same old backups are restored twice in a row. Each recovery ends with every erasure complete.
 - The hubs are restored with nothing lost and a site down. They name it, and go on with no operator once it is back.
 
-The changes to `tamsin join` were only read. One doubt is left: a `join` that is killed between writing its folder and deleting `pending.key` can be run again after that site has held patients.
-If the ledger was lost meanwhile and the application is refused, the hub takes the site's roster for empty until the site shows its head.
-`recovery::a_repeated_join_does_not_have_a_holder_taken_for_empty` in `crates/protocol/tests/leader` has since shown the hub's part in that, and is expected to fail.
+The changes to `tamsin join` were only read. One doubt was left, about a `join` that is run again after its site has held patients. It was real, and [is fixed](repeated_join_passes_for_empty.md).
 
 ## The tests that changed
 

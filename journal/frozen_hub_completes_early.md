@@ -15,5 +15,16 @@ A time limit on a hub's absence would have been simpler. But one short enough fo
 **Cost.** If the quorum was lost and returns while a hub is still down, leadership takes about two seconds longer, and erasures wait for any hospital that is down too. What hubs tell each other
 without a quorum has two more fields, so upgrade them together.
 
-**What is left.** A write that the leader began before it was warned can still land. Nobody is warned by a machine that is resumed with its memory, or by an external etcd. Of five hubs, one that is out of reach
-for the warning can still be the next to lead. These are by reading, and were not reproduced.
+## With an external etcd, or five hubs
+
+An external etcd warns nobody, and of five hubs one can be out of reach for the warning and lead next. A write that the leader had begun before the warning was also tried again until it landed. These were found by reading.
+
+**Fix.** A hub that never saw the lost entries was out of touch from before they were written until etcd was back. So in those two arrangements, a hub that has not been level with etcd for four seconds counts as warned.
+One of five that starts its member unchecked first waits that long. A busy leader is not affected, since its heartbeats go on. A write is given up once there is a warning.
+
+**Tests.** `faults::a_hub_that_was_out_of_touch_*` and `faults::one_of_five_hubs_doubts_*` in `crates/ledger`. They show the warning, and the tests above show what a warned hub does. No test gives up a write.
+
+**Cost.** In those arrangements, an outage of etcd of four seconds is a cold start. Five hubs that start while one is down take four seconds longer.
+
+**What it assumes.** An external etcd that is restored stays down for four seconds. A hub is not frozen between its last look for a warning and the sending of a write, for the whole of a rollback.
+[No machine is resumed with its memory.](limits-without-a-fix.md#a-hub-is-resumed-from-a-snapshot-of-its-memory)

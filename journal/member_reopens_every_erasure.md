@@ -9,6 +9,8 @@ head from a lost history. A member that a cold start has not heard may name thos
 
 **Tests.** `recovery::a_member_whose_roster_is_known_*` in `crates/protocol/tests/leader`. The test of a holder that turns up late relied on the hole; its holder now shows a lost head.
 
-**Cost.** Records that turn up without the recovery log that belongs to them are purged, but the certificate does not gain that holder.
-`recovery::a_holder_whose_records_turn_up_without_its_recovery_log_is_certified` shows that, and is expected to fail.
-After a real loss of the ledger, a member that has kept a lost head [can still claim to hold anyone](lost_head_reopens_erasures.md).
+**What that broke.** Records that turned up after a lost ledger without their recovery log were purged, but the certificate did not gain that holder. So once a ledger has been recovered, a site whose hello says that it has
+such records may name erased patients too. `recovery::a_holder_whose_records_turn_up_without_its_recovery_log_is_certified` shows that.
+
+**Cost.** A ledger that has never lost an entry refuses as before.
+After a real loss of the ledger, a member [can still claim to hold anyone](lost_head_reopens_erasures.md).

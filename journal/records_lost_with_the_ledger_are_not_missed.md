@@ -1,6 +1,6 @@
 # Records that are lost together with the ledger are not missed
 
-**This is fixed for a site that comes back empty, and open for one that comes back from a backup.**
+**This is fixed for a site that comes back empty or from a backup, and open for one whose disk is rolled back in place.**
 
 **How it showed.** A site and the ledger both lost their disks. After the recovery the site served with no records, and `records_missing` was false.
 
@@ -13,8 +13,18 @@
 
 **Cost.** No resend clears that flag, since nobody knows what would be all. A hospital that has never run raises it too, if a ledger that was recovered is unsure of its roster. The recovery log has a new kind of note.
 
-**What is open.** A site that comes back from a backup looks like one that was merely down. So does an empty one that the hubs welcomed before any other site had shown the loss.
-The others could keep a sealed copy of every confirmation, but then each hospital would store every other's loads. `recovery::a_site_that_went_back_to_a_backup_*` is expected to fail.
+## Backups, early welcomes and a second loss
 
-Only the site notes the loss, so it forgets it if it loses its disk again before the records are sent. The ledger would have to keep that note.
-`recovery::a_site_that_lost_its_disk_with_the_ledger_and_then_again_still_says_so` is expected to fail.
+**How it showed.** A site that came back from a backup looked like one that was merely down. So did an empty one that the hubs had welcomed before any other site showed the loss. And a site that lost its disk again forgot its note.
+
+**Fix.** A site now stamps `data/` as a hub does, so it knows an empty folder or a copy. It stamps only once a hub has said that every member is heard, since only then has the disk been set against a whole ledger.
+A site without a current stamp that meets a recovery notes the loss. It also has the ledger keep that note, and every welcome repeats it until an operator writes off all.
+
+**Tests.** `recovery::a_site_that_went_back_to_a_backup_*`, `recovery::an_empty_site_that_was_welcomed_*` and `recovery::a_site_that_lost_its_disk_with_the_ledger_and_then_again_*`.
+
+**Cost.** A site without a current stamp raises the flag in a recovery even if it lacks nothing: one whose backup or mirror was current, or that has not served with every member heard since it was founded, moved or upgraded.
+A site writes its stamp every five seconds. The ledger has a new kind of event, and the wire three messages. Writing off all needs the hubs.
+
+**What is open.** A snapshot keeps the stamp. A site that is rolled back in place while the ledger is lost has the same bytes as one that was down since the snapshot, and so does every other node if it took the loads alone.
+Only a flag at every site after every recovery would cover that, and it would then say nothing. Delete `data/stamp` before you start a site from a snapshot.
+`recovery::a_site_that_was_rolled_back_in_place_*` is expected to fail.

@@ -49,6 +49,8 @@ pub(crate) struct Driver {
     /// Stamps that folder, from when a restart need no longer take it for a copy.
     stamping: JoinSet<()>,
     reading: bool,
+    /// Whether a write is in flight. It then looks for the ledger's warnings itself.
+    writing: bool,
     caught_up: bool,
     /// Whether the last read brought entries. Applying them may have taken long, and that time says
     /// nothing of the leader, so a follower reads again before it takes over.
@@ -91,9 +93,13 @@ impl Driver {
         let shelf: Arc<dyn Shelf> = Arc::new(FileShelf::new(config.data_dir.clone()));
         let restoring =
             ledger_io::restore(Arc::clone(&ledger), snapshot.clone(), Arc::clone(&shelf));
+        let mut rules = Hub::new(settings, state, clock::now());
+        if config.waits_for_all_sites {
+            rules.take_cold_starts_for_copies();
+        }
         let driver = Self {
             snapshot_writer: SnapshotWriter::new(snapshot, Arc::clone(&ledger)),
-            rules: Hub::new(settings, state, clock::now()),
+            rules,
             origin: config.trust.origin.clone(),
             proofs: ProofQueue::open(
                 Arc::clone(&ledger),
@@ -110,6 +116,7 @@ impl Driver {
             data_dir: config.data_dir.clone(),
             stamping: JoinSet::new(),
             reading: true,
+            writing: false,
             caught_up: false,
             has_just_applied: false,
             written_length: 0,
@@ -169,13 +176,17 @@ impl Driver {
                 (self.reading, self.caught_up) = (false, self.rules.state().last_index() >= length);
             }
             Input::Written => {
+                self.writing = false;
                 self.rules.set_hubs_voting(self.ledger.voting());
                 self.rules.written(now);
                 self.carry_out();
             }
-            Input::Overtaken => {
+            Input::Overtaken | Input::Warned => {
+                if matches!(input, Input::Warned) {
+                    self.rules.doubt_ledger();
+                }
                 self.rules.overtaken(now);
-                self.caught_up = false;
+                (self.writing, self.caught_up) = (false, false);
             }
             Input::Proven((link, call), reply) => self.send(link, ToSite::Reply(call, *reply)),
             Input::Inspect(look) => look(&self.rules),
@@ -223,7 +234,7 @@ impl Driver {
     fn advance(&mut self) {
         self.compare_links();
         self.rules.set_relaying(self.is_relaying());
-        if self.ledger.take_warning() {
+        if !self.writing && self.ledger.take_warning() {
             self.rules.doubt_ledger();
         }
         if self.caught_up
@@ -232,7 +243,7 @@ impl Driver {
             && let Some(write) = self.rules.next_write(clock::now(), clock::wall_ms())
         {
             let (Write::Append(length, _) | Write::Touch(length)) = write;
-            self.written_length = length;
+            (self.writing, self.written_length) = (true, length);
             self.spawn(ledger_io::write(Arc::clone(&self.ledger), write));
         }
         if self.rules.is_following() && !self.reading {
@@ -248,7 +259,7 @@ impl Driver {
         }
         if !self.rules.is_unmarked_copy() && self.stamping.is_empty() {
             self.stamping
-                .spawn(ledger_io::keep_stamping(self.data_dir.clone()));
+                .spawn(tamsin_ledger::keep_stamping(self.data_dir.clone()));
         }
         if self.leading != self.rules.is_leading() {
             self.leading = !self.leading;

@@ -31,6 +31,8 @@ pub(crate) enum Input {
     Written,
     /// The write in flight lost to another hub's.
     Overtaken,
+    /// The write was given up, because the ledger may have lost entries since it was worked out.
+    Warned,
     Proven(Caller, Box<Reply>),
     Inspect(Box<dyn FnOnce(&Hub) + Send>),
     Failed(Error),

@@ -20,7 +20,6 @@ use crate::snapshots::Snapshot;
 /// How often a follower reads. `Ledger` offers no way to wait for a change.
 const POLL: Duration = Duration::from_millis(50);
 const RETRY: Duration = Duration::from_millis(50);
-const STAMP_EVERY: Duration = Duration::from_secs(5);
 /// A ledger that keeps failing is logged once in this many tries.
 const TRIES_PER_WARNING: u32 = 100;
 
@@ -96,29 +95,25 @@ pub(crate) async fn read(
 }
 
 pub(crate) async fn write(ledger: Arc<dyn Ledger>, write: Write) -> Result<Input, crate::Error> {
-    let outcome = match write {
-        Write::Touch(length) => persist(|| ledger.touch(length)).await,
-        Write::Append(log_index, entry) => {
-            let bytes = Bytes::from(entry.to_bytes());
-            persist(|| ledger.append(log_index, bytes.clone())).await
-        }
+    let (length, bytes) = match write {
+        Write::Touch(length) => (length, None),
+        Write::Append(log_index, entry) => (log_index, Some(Bytes::from(entry.to_bytes()))),
     };
-    Ok(match outcome? {
-        Outcome::Written => Input::Written,
-        Outcome::Overtaken => Input::Overtaken,
-    })
-}
-
-/// Keeps `data_dir` distinguishable from every backup of it but those of the last moments.
-pub(crate) async fn keep_stamping(data_dir: PathBuf) {
-    loop {
-        let dir = data_dir.clone();
-        if let Ok(Err(error)) = spawn_blocking(move || tamsin_ledger::stamp_as_current(&dir)).await
-        {
-            tracing::debug!(%error, "cannot stamp this hub's folder");
+    let attempt = || async {
+        // It was worked out before the warning, so it must not land on a ledger that went back.
+        if ledger.take_warning() {
+            return Ok(Input::Warned);
         }
-        sleep(STAMP_EVERY).await;
-    }
+        let outcome = match &bytes {
+            None => ledger.touch(length).await?,
+            Some(bytes) => ledger.append(length, bytes.clone()).await?,
+        };
+        Ok(match outcome {
+            Outcome::Written => Input::Written,
+            Outcome::Overtaken => Input::Overtaken,
+        })
+    };
+    Ok(persist(attempt).await?)
 }
 
 async fn persist<T, F: Future<Output = Result<T, Error>>>(

@@ -24,7 +24,7 @@ pub use error::Error;
 use etcd::Etcd;
 pub use scrub::Integrity;
 pub use settings::{Address, Backend, External, Member, Settings, Tls};
-pub use stamp::{is_stamped_current, stamp_as_current};
+pub use stamp::{is_stamped_current, keep_stamping, stamp_as_current};
 
 /// The longest entry that a ledger accepts. A longer one gets [`Error::TooLarge`], and nothing is
 /// written.
@@ -83,7 +83,8 @@ pub trait Ledger: Send + Sync {
     fn voting(&self) -> u32;
 
     /// Whether, since the last call, a hub has begun to make a quorum with this one although nobody
-    /// could check that its disk is current. The log may then lack entries that this hub never saw.
+    /// could check that its disk is current, or this hub was out of touch for so long that one may have.
+    /// The log may then lack entries that this hub never saw.
     fn take_warning(&self) -> bool {
         false
     }

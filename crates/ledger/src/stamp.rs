@@ -11,16 +11,17 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
-use std::time::UNIX_EPOCH;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
 
 use crate::archive::sync;
 use crate::error::At;
-use crate::{Error, checked};
+use crate::{Error, blocking, checked};
 
 const NAME: &str = "stamp";
+const STAMP_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(PartialEq, Eq, Serialize, Deserialize)]
 struct Identity {
@@ -53,6 +54,17 @@ pub fn stamp_as_current(dir: &Path) -> Result<(), Error> {
             raft_index: 0,
         },
     )
+}
+
+/// Keeps `dir` distinguishable from every backup of it but those of the last moments.
+pub async fn keep_stamping(dir: PathBuf) {
+    loop {
+        let dir = dir.clone();
+        if let Err(error) = blocking(move || stamp_as_current(&dir)).await {
+            tracing::debug!(%error, "cannot stamp this node's folder");
+        }
+        tokio::time::sleep(STAMP_EVERY).await;
+    }
 }
 
 /// What was last [stamped](renew), if `dir` is that very folder.

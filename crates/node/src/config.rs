@@ -233,6 +233,8 @@ pub struct HubConfig {
     pub receipt_key: ReceiptKey,
     /// How much one site may add to the ledger in a day.
     pub quota_bytes: u64,
+    /// Whether every cold start is taken for a start from a copy.
+    pub waits_for_all_sites: bool,
     /// What the federation learns until the ledger says otherwise.
     pub plan: TrainingPlan,
     /// Where it keeps the ledger.
@@ -319,6 +321,7 @@ impl HubConfig {
                 .map_or(tamsin_protocol::hub::QUOTA_BYTES_DEFAULT, |mib| {
                     u64::from(mib.get()) << 20
                 }),
+            waits_for_all_sites: settings.wait_for_all_sites,
             plan,
             ledger: ledger(&folder, settings.ledger),
             https_listen: settings.https.listen,

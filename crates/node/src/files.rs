@@ -107,6 +107,11 @@ impl NewFolder {
         self.files.push((path.into(), text.into(), 0o600));
     }
 
+    /// Leaves out a file that gets there in another way.
+    pub fn omit(&mut self, omitted: &Path) {
+        self.files.retain(|(path, ..)| path != omitted);
+    }
+
     /// The name and text of each file so far.
     pub fn files(&self) -> impl Iterator<Item = (&str, &str)> {
         self.files

@@ -155,9 +155,17 @@ pub async fn join(
     if folder.exists() && !folder.join(files::DATA).exists() {
         new_folder.remove_from(dir);
     }
+    // The key moves in last, in one step, so that no site can run with a key that still applies.
+    let identity_key = Path::new(&node.name).join(files::IDENTITY_KEY);
+    new_folder.omit(&identity_key);
     new_folder.add_to(dir)?;
     let pending = dir.join(PENDING_KEY);
-    fs::remove_file(&pending).map_err(Error::file(&pending))?;
+    let move_in = || {
+        fs::rename(&pending, dir.join(identity_key))?;
+        fs::File::open(&folder)?.sync_all()?;
+        fs::File::open(dir)?.sync_all()
+    };
+    move_in().map_err(Error::file(&pending))?;
     Ok(directory)
 }
 
@@ -189,7 +197,7 @@ async fn gain_admission(
             SigningKey::from_bytes(&keys::read(&pending)?),
             AtomicU32::new(0),
         );
-        match apply_at_every_hub(invitation, ticket, &identity, &sent).await? {
+        match apply_at_every_hub(dir, invitation, ticket, &identity, &sent).await? {
             Ok(admitted) => return Ok((identity, admitted)),
             Err(Denial::Removed(site)) if !is_new => {
                 let aside = dir.join(format!("{REMOVED_KEY}{site}.key"));
@@ -203,6 +211,16 @@ async fn gain_admission(
     }
 }
 
+/// Whether a site in `dir` may have run with this key. An earlier release left a key pending if it
+/// was killed just after it had written the folder.
+fn has_site_with(dir: &Path, identity: &SigningKey) -> bool {
+    let has_key = |site: fs::DirEntry| {
+        let key = keys::read(&site.path().join(files::IDENTITY_KEY));
+        key.is_ok_and(|key: [u8; 32]| key == *identity.as_bytes())
+    };
+    fs::read_dir(dir).map_or(true, |sites| sites.flatten().any(has_key))
+}
+
 fn has_only_old_keys(dir: &Path) -> bool {
     let is_old_key =
         |file: fs::DirEntry| file.file_name().to_string_lossy().starts_with(REMOVED_KEY);
@@ -212,13 +230,16 @@ fn has_only_old_keys(dir: &Path) -> bool {
 /// The first decision of any hub. Which of them leads is not known, so all are asked at once.
 /// Counts the applications in `sent`.
 async fn apply_at_every_hub(
+    dir: &Path,
     invitation: &InvitationFile,
     ticket: &Ticket,
     identity: &SigningKey,
     sent: &AtomicU32,
 ) -> Result<Result<Admitted, Denial>, Error> {
     let (origin, name) = (&invitation.trust.origin, invitation.name.clone());
-    let application = &ToHub::Apply(ticket.application(origin, &identity.verifying_key(), name));
+    let mut application = ticket.application(origin, &identity.verifying_key(), name);
+    application.has_never_run = !has_site_with(dir, identity);
+    let application = &ToHub::Apply(application);
     let hubs = invitation.hubs.iter().zip(&invitation.trust.hubs);
     let attempts = hubs.map(|(address, &hub)| {
         Box::pin(async move {

@@ -138,6 +138,8 @@ pub struct Hub {
     #[serde(with = "humantime_serde")]
     pub lease: Duration,
     pub site_quota_mib: Option<NonZero<u32>>,
+    #[serde(default)]
+    pub wait_for_all_sites: bool,
     pub founding: Founding,
     pub ledger: Backend,
     pub https: Https,

@@ -25,6 +25,7 @@ impl Ticket {
             signature: self.0.sign(&statement(origin, key.as_bytes(), &name)),
             name,
             ticket: self.0.verifying_key().to_bytes(),
+            has_never_run: false,
         }
     }
 
@@ -70,6 +71,8 @@ pub struct Application {
     name: Option<HospitalName>,
     pub(crate) ticket: [u8; 32],
     signature: Signature,
+    /// The applicant's word that no site has run with its key, and so that it holds nobody.
+    pub has_never_run: bool,
 }
 
 impl Application {

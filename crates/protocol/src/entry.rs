@@ -251,6 +251,8 @@ pub enum Event {
     Remarks(Vec<PairRemark>),
     /// Some of the audit trail of `site`, which only that site can read.
     Deposit { site: SiteId, deposit: Deposit },
+    /// `site` has lost records together with the ledger, or its operator has written those off.
+    UnknownLoss { site: SiteId, stands: bool },
 }
 
 /// The terms on which a federation starts.

@@ -137,7 +137,8 @@ pub enum Call {
     /// The same, from the site's sealed copies.
     RestoreCopies(Vec<SealedReceipt>),
     /// Like [`Call::Enrol`], for patients whom the site has had already. The erasures among them
-    /// wait for it anew. It may name the erased only while the ledger does not know the roster.
+    /// wait for it anew. It may name the erased only while the ledger does not know the roster,
+    /// or after a recovery if the hello has spoken of unnoted records.
     RestoreRoster {
         pseudonyms: Vec<Pseudonym>,
         commitment: Commitment,
@@ -147,6 +148,8 @@ pub enum Call {
     Vouch { excused: Vec<SiteId> },
     /// Has the ledger remember that the site accepted its epoch.
     Endorse(Endorsement),
+    /// Has the ledger remember whether the site may lack records that nobody can name.
+    NoteUnknownLoss(bool),
 }
 
 /// The outcome of a [`Call`].
@@ -230,8 +233,13 @@ pub enum ToSite {
     Reply(CallId, Reply),
     /// The outcome of an application, after which the link closes.
     Decision(Result<Admitted, Denial>),
-    /// The ledger was taken from a copy, and nobody is welcomed until these members are heard.
+    /// Before a welcome: the ledger was taken from a copy, and nobody is welcomed until these
+    /// members are heard. In place of a grant: too many have not been heard since a cold start.
     Awaiting(Vec<SiteId>),
+    /// Every member has been heard, so the welcome had all that the site ever confirmed.
+    Whole,
+    /// The site has said [`Call::NoteUnknownLoss`], and no operator has written that off.
+    UnknownLoss,
 }
 
 impl ToSite {

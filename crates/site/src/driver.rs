@@ -18,6 +18,7 @@ use tamsin_protocol::{
 use tamsin_unlearn::{Engine, Report};
 use tamsin_worker::Custody;
 use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::combining::{Combining, ServingPlan};
@@ -73,6 +74,8 @@ pub(crate) struct Driver {
     installed_budget: Budget,
     logged_trouble: Option<Trouble>,
     unsaved_configuration: Option<Arc<SignedConfiguration>>,
+    /// Stamps the data folder, from when a restart need no longer take it for an old one.
+    stamping: JoinSet<()>,
 }
 
 impl Driver {
@@ -110,6 +113,7 @@ impl Driver {
             installed_budget: Budget::NONE,
             logged_trouble: None,
             unsaved_configuration: None,
+            stamping: JoinSet::new(),
         };
         let runtime = tokio::runtime::Handle::current();
         std::thread::Builder::new()
@@ -131,6 +135,10 @@ impl Driver {
             self.carry_out();
             self.signal_if_settled();
             self.log_new_trouble();
+            if !self.rules.may_be_old() && self.stamping.is_empty() {
+                let data_dir = self.config.data_dir.clone();
+                self.stamping.spawn(tamsin_ledger::keep_stamping(data_dir));
+            }
         }
     }
 

@@ -115,7 +115,8 @@ impl Site {
         let engine = Engine::open(engine_settings(&config), move |report| {
             _ = reports.send(Input::Report(report))
         })?;
-        let (recovery_log, memory) = RecoveryLog::open(&config.data_dir)?;
+        let (recovery_log, mut memory) = RecoveryLog::open(&config.data_dir)?;
+        memory.may_be_old = !tamsin_ledger::is_stamped_current(&config.data_dir);
         let settings = rules_settings(&config, getrandom::u64().map_err(StartError::Random)?);
         let serving = Arc::new(Serving::new());
         let rules = rules::Site::new(settings, memory);

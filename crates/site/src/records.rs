@@ -146,7 +146,7 @@ impl Site {
 
     /// Gives up whatever the site may still lack of that loss.
     pub async fn write_off_unknown_loss(&self) -> Result<(), Error> {
-        (self.with_rules(|rules| rules.write_off_unknown_loss())).await
+        self.done(ClientRequest::WriteOffUnknownLoss).await
     }
 
     /// Gives up for good what is missing of these patients. Says how many lacked

@@ -4,6 +4,7 @@
 //! An archive may be empty, old, or from a history that the other hubs have abandoned. So an entry
 //! is handed out only once the hash chain has *verified* it: a tip at or after it was seen in etcd.
 
+mod absence;
 mod catch_up;
 mod client;
 mod loan;
@@ -28,6 +29,7 @@ use crate::{
     Address, Dialect, Error, External, Fingerprint, Integrity, Ledger, Member, Outcome, Page, Tls,
     blocking, check_size, locked,
 };
+use absence::Absence;
 use client::Client;
 use loss::Losses;
 use member::{Signals, Supervisor};
@@ -64,6 +66,7 @@ struct View {
     /// The most that `verified` has been since catching up: the caller may have built on these.
     handed_out: u64,
     rewound: bool,
+    absence: Absence,
     heartbeat: u64,
     voting: u32,
     /// This hub's last report of its sites, and when it was made.
@@ -212,8 +215,10 @@ impl Ledger for Etcd {
     }
 
     fn take_warning(&self) -> bool {
-        let member = self.replica.member.as_ref();
-        member.is_some_and(|member| member.is_warned.swap(false, Ordering::SeqCst))
+        let (hubs, member) = (self.replica.hubs, self.replica.member.as_ref());
+        let may_miss_warning = hubs > if member.is_some() { 3 } else { 1 };
+        let was_absent = may_miss_warning && self.replica.view().absence.take();
+        member.is_some_and(|member| member.is_warned.swap(false, Ordering::SeqCst)) || was_absent
     }
 
     fn report_sites_linked(&self, sites: u32) {
@@ -242,8 +247,10 @@ impl Replica {
             link: [0xff; 32],
         });
         let to = entry.as_ref().map_or(from, |entry| from.after(entry));
+        let began_at = absence::now();
         let head = match self.store.swap(from, to, entry.clone()).await? {
             Swap::Done(head) => {
+                self.view().absence.level(began_at);
                 self.wrote(from, head, entry).await?;
                 return Ok(Outcome::Written);
             }

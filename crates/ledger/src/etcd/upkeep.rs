@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use super::Replica;
+use super::absence;
 use super::catch_up::CatchUp;
 use super::loss::{archived_epoch, mark_cut};
 use super::store::{Epoch, HubStatus, Survey};
@@ -89,6 +90,7 @@ impl Upkeep {
     async fn round(&mut self) -> Result<(), Error> {
         let replica = &*self.replica.clone();
         let status = self.status().await?;
+        let began_at = absence::now();
         let mut survey = replica.store.survey(replica.hub, status).await?;
         self.listen(&survey);
         // Trouble with a peer's request must not hold up this hub's own repair.
@@ -105,6 +107,7 @@ impl Upkeep {
                     .await?;
                 if self.at_head && replica.verify(head.tip).await? {
                     mark_cut(replica, head.tip).await?;
+                    replica.view().absence.level(began_at);
                     replica.view().caught_up = true;
                 }
                 self.dissolve_if_unreachable(head.tip).await?;

@@ -223,6 +223,40 @@ async fn an_etcd_that_went_back_or_was_lost_while_the_hubs_were_stopped_gets_a_m
     }
 }
 
+/// Entries may have been written and lost again meanwhile, and nobody is there to warn of that.
+#[tokio::test]
+async fn a_hub_that_was_out_of_touch_with_an_external_etcd_doubts_it() {
+    let (mut hubs, mut log) = (Hubs::with_external(3).await, Vec::new());
+    grow(&hubs, 0, &mut log, "entry", 1).await;
+    hubs.expect_everywhere(&log).await;
+    hubs.stop_external();
+    let is_warned = async || hubs.get(0).take_warning().then_some(());
+    until("the hub to doubt", is_warned).await;
+    until("the next to doubt", async || {
+        hubs.get(1).take_warning().then_some(())
+    })
+    .await;
+    hubs.start_external();
+    grow(&hubs, 1, &mut log, "later", 1).await;
+    assert!(
+        hubs.get(1).take_warning(),
+        "the end of an absence counts too"
+    );
+    let is_calm = async || (!hubs.get(1).take_warning()).then_some(());
+    until("the doubt to end", is_calm).await;
+}
+
+#[tokio::test]
+async fn one_of_five_hubs_doubts_a_quorum_that_it_was_out_of_touch_with() {
+    let mut hubs = Hubs::with_members(5).await;
+    grow(&hubs, 0, &mut Vec::new(), "entry", 1).await;
+    for hub in 1..5 {
+        hubs.stop(hub).await;
+    }
+    let is_warned = async || hubs.get(0).take_warning().then_some(());
+    until("the hub to doubt", is_warned).await;
+}
+
 #[tokio::test]
 async fn a_damaged_entry_is_fetched_again() {
     let (hubs, mut log) = (Hubs::with_external(3).await, Vec::new());

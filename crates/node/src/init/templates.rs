@@ -118,6 +118,10 @@ listen = "{listen}"
 # How long a site may serve without hearing from a hub. Fixed at the founding.
 lease = "{lease}"
 
+# After the hubs have all been down, serve nothing until every hospital is heard or left out. Set it at every
+# hub if their disks can be rolled back in place, as a virtual machine's can.
+# wait_for_all_sites = true
+
 # How much one site may add to the ledger in a day, which is what keeps any from filling this hub.
 # A patient or a request counts for about 150 bytes.
 # site_quota_mib = 256

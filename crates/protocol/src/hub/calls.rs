@@ -65,7 +65,9 @@ impl EntryBuilder<'_> {
                 commitment,
             } => {
                 // Or any member could open every erasure again, by claiming to hold its patient.
-                let is_settled = |&id: &Pseudonym| !self.state.erasures().may_turn_up(site, id);
+                let is_settled = |&id: &Pseudonym| {
+                    !self.unnoted.contains(&site) && !self.state.erasures().may_turn_up(site, id)
+                };
                 let settled = pseudonyms.iter().copied().filter(is_settled).collect_vec();
                 (self.refuse_the_erased(&settled)).and_then(|()| {
                     self.enrol(quotas, site, pseudonyms, commitment, Priority::Vital)
@@ -92,6 +94,11 @@ impl EntryBuilder<'_> {
                 Ok(()) => return DeferredReply::Answer(id, Query::Deposited),
                 refused => refused,
             },
+            Call::NoteUnknownLoss(stands) if stands == self.state.has_unknown_loss(site) => Ok(()),
+            Call::NoteUnknownLoss(stands) => {
+                let event = Event::UnknownLoss { site, stands };
+                self.charge(quotas, site, event, Priority::Vital)
+            }
             Call::Vouch { excused } => self.vouch(quotas, site, &excused),
             Call::Endorse(endorsement) => self.endorse(quotas, site, endorsement),
         };
@@ -135,7 +142,10 @@ impl EntryBuilder<'_> {
                 Call::Query(Query::Contribution(_)) => true,
                 other => matches!(
                     other,
-                    Call::RestoreRequests(_) | Call::RestoreCopies(_) | Call::Vouch { .. }
+                    Call::RestoreRequests(_)
+                        | Call::RestoreCopies(_)
+                        | Call::Vouch { .. }
+                        | Call::NoteUnknownLoss(_)
                 ),
             };
             return allowed.then_some(()).ok_or(Reply::Removed);
@@ -146,6 +156,14 @@ impl EntryBuilder<'_> {
                           could lose it; try again once another hospital's site is running";
             return Err(Reply::Unavailable(reason.into()));
         }
+        // The second is how a load begins that enrols nobody.
+        let begins_load = matches!(call, Call::Enrol { .. })
+            || matches!(call, Call::Confirm(seals) if seals.is_empty());
+        if begins_load && state.too_many_unheard().is_some() {
+            let reason = "too few hospitals have been heard since the hubs restarted, so the ledger \
+                          may lack erasures; try again once most sites are running";
+            return Err(Reply::Unavailable(reason.into()));
+        }
         let restores = matches!(
             call,
             Call::RestoreRequests(_)
@@ -153,6 +171,7 @@ impl EntryBuilder<'_> {
                 | Call::RestoreRoster { .. }
                 | Call::Vouch { .. }
                 | Call::Endorse(_)
+                | Call::NoteUnknownLoss(_)
         );
         match state.is_halted() && !restores {
             true => Err(Reply::Unavailable(
@@ -317,7 +336,8 @@ impl Call {
             | Self::Reconfigure(_)
             | Self::MarkTrail(_)
             | Self::Deposit(_)
-            | Self::Endorse(_) => 0,
+            | Self::Endorse(_)
+            | Self::NoteUnknownLoss(_) => 0,
         }
     }
 }

@@ -64,6 +64,9 @@ pub(super) struct EntryBuilder<'a> {
     pub(super) links: Graph<'a>,
     /// The newcomers of whom no other member may know yet.
     pub(super) unwitnessed: BTreeSet<SiteId>,
+    /// The members whose records may be of patients whom only a lost history enrolled, though they
+    /// have no head to show for it.
+    pub(super) unnoted: BTreeSet<SiteId>,
     /// The sound copies that the last call gave back in a halt.
     pub(super) taken_back: Vec<CopyName>,
     pub(super) enrolling: BTreeSet<SiteId>,
@@ -91,6 +94,7 @@ impl<'a> EntryBuilder<'a> {
             listed: 0,
             links: state.links().graph(),
             unwitnessed: BTreeSet::new(),
+            unnoted: BTreeSet::new(),
             taken_back: Vec::new(),
             enrolling: BTreeSet::new(),
             vouching: BTreeSet::new(),

@@ -72,6 +72,8 @@ pub struct Hub {
     witnessed: bool,
     /// Whether that has ceased to count, which takes effect once no write is in flight.
     is_doubting: bool,
+    /// See [`Hub::take_cold_starts_for_copies`].
+    waits_for_all_sites: bool,
     /// Changes of heartbeat seen since the last [`Event::Lead`].
     heartbeats_seen: u32,
     links: BTreeMap<LinkId, VerifyingKey>,
@@ -93,6 +95,7 @@ impl Hub {
             },
             witnessed: false,
             is_doubting: false,
+            waits_for_all_sites: false,
             heartbeats_seen: 0,
             links: BTreeMap::new(),
             in_flight: None,
@@ -126,6 +129,12 @@ impl Hub {
     /// started cold.
     pub fn doubt_ledger(&mut self) {
         self.is_doubting = true;
+    }
+
+    /// After any cold start, nothing is served or answered until every member is heard or left out.
+    /// Only that is safe against every rollback in place.
+    pub fn take_cold_starts_for_copies(&mut self) {
+        self.waits_for_all_sites = true;
     }
 
     /// Whether the driver should read the ledger and call [`Hub::observe`].
@@ -336,7 +345,7 @@ impl Hub {
             // A first start is no copy. It begins with every roster unknown, which is all that
             // can be done for a ledger that no site remembers.
             events.extend([Event::Genesis(self.settings.genesis.clone()), Event::Survey]);
-        } else if self.is_unmarked_copy() {
+        } else if self.is_unmarked_copy() || (self.waits_for_all_sites && !self.witnessed) {
             events.push(Event::Restored);
         } else if !self.witnessed {
             events.push(Event::Survey);

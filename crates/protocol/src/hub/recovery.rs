@@ -51,6 +51,11 @@ impl RollbackEvidence {
             .map(|head| head.epoch)
             .filter(|&epoch| epoch >= state.epoch());
         self.lost_epoch = self.lost_epoch.max(unnoticed.max());
+        // To go on without so many members is to take their entries for lost.
+        let consents = hello.recovering && site.is_some_and(|site| state.belongs(site));
+        if consents && !state.is_surveying() && state.too_many_unheard().is_some() {
+            self.lost_epoch = self.lost_epoch.max(Some(state.epoch()));
+        }
         if let Some(signed) = configuration
             && state.has_lost_part_of(&signed.configuration)
             && !self.configurations.contains(signed)

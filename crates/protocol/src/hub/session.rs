@@ -33,6 +33,10 @@ pub(super) struct Session {
     pub(super) told: LogIndex,
     /// The last [`ToSite::Awaiting`](crate::ToSite::Awaiting) sent.
     pub(super) told_awaited: Vec<SiteId>,
+    /// Whether [`ToSite::Whole`](crate::ToSite::Whole) was sent.
+    pub(super) told_whole: bool,
+    /// As its hello said.
+    pub(super) has_unnoted_records: bool,
     /// How far the site has this history's copies on its disk.
     pub(super) kept: Option<Bookmark>,
     /// Whether it waits for the page that follows those.
@@ -46,6 +50,7 @@ impl Session {
         Self {
             link,
             incarnation: hello.incarnation,
+            has_unnoted_records: hello.has_unnoted_records,
             hello: Some(hello),
             asked_at: None,
             renewing_at: None,
@@ -54,6 +59,7 @@ impl Session {
             attesting: BTreeSet::new(),
             told: 0,
             told_awaited: Vec::new(),
+            told_whole: false,
             kept: None,
             wants_page: false,
             paced_until: 0,

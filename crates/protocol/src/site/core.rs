@@ -159,6 +159,12 @@ impl Core {
         }
     }
 
+    pub(super) fn set_unknown_loss(&mut self, stands: bool) {
+        if std::mem::replace(&mut self.memory.has_unknown_loss, stands) != stands {
+            self.save(vec![Note::UnknownLoss(stands)]);
+        }
+    }
+
     pub(super) fn save(&mut self, notes: Vec<Note>) {
         self.saved = self.memory.head;
         self.outputs
@@ -195,7 +201,7 @@ impl Core {
         let blocker = self
             .trouble
             .clone()
-            .filter(|trouble| *trouble != Trouble::Removed);
+            .filter(|trouble| !matches!(trouble, Trouble::Removed | Trouble::TooFewHeard(_)));
         let expired = self
             .requests
             .iter()

@@ -43,6 +43,18 @@ fn may_have_lost_roster(welcome: &Welcome) -> bool {
     !welcome.vouched && (welcome.halted || was_left_out)
 }
 
+/// Whether the site's disk may have gone back, and the ledger has lost what would show how far.
+fn may_have_lost_records(core: &Core, welcome: &Welcome, has_records: bool) -> bool {
+    let Some(own) = core.memory.head else {
+        // Records without a head are those of a mirror.
+        return !has_records && may_have_lost_roster(welcome);
+    };
+    let endorsed = welcome.endorsement.as_ref().map(|(it, _)| it.head.epoch);
+    let known_epoch = own.head.epoch.max(endorsed.unwrap_or(0));
+    let was_left_out = !welcome.vouched && known_epoch < welcome.head.head.epoch;
+    core.memory.may_be_old && !core.is_removed() && (welcome.halted || was_left_out)
+}
+
 impl History {
     /// Checks a welcome, and saves what it tells.
     pub(super) fn open(core: &mut Core, welcome: &Welcome, has_records: bool) -> Verdict<Self> {
@@ -54,6 +66,9 @@ impl History {
         if !(consistent || endorsed || core.recovery.is_some() || core.is_removed()) {
             return Err(Some(Trouble::Forked));
         }
+        let has_unknown_loss = may_have_lost_records(core, welcome, has_records);
+        // The records of a mirror are current, so there is nothing to check.
+        core.memory.may_be_old &= own.is_some() || !has_records;
         let mut history = Self {
             head: welcome.head,
             consistent,
@@ -61,7 +76,7 @@ impl History {
         };
         history.accept(core, welcome.head);
         let mut notes = core.enrol(welcome.roster.iter().map(|&(pseudonym, _)| pseudonym));
-        if own.is_none() && !has_records && may_have_lost_roster(welcome) {
+        if has_unknown_loss {
             core.memory.has_unknown_loss = true;
             notes.push(Note::UnknownLoss(true));
         }

@@ -76,6 +76,8 @@ pub enum ClientRequest {
     MarkTrail(TrailMark),
     /// Has the ledger keep some of that trail.
     Deposit(Deposit),
+    /// Has the ledger forget that the site lost records together with it.
+    WriteOffUnknownLoss,
 }
 
 /// How a client request ended.
@@ -182,11 +184,18 @@ pub enum Trouble {
     Renumbered(SiteId),
     /// The ledger was taken from a copy, and these members may know what it lacks.
     #[error(
-        "the hubs were restored from a copy, and wait to hear from {names}; start what is down, or \
-         else go on with `tamsin recover --without {names}`",
+        "the hubs may have been restored from a copy, and wait to hear from {names}; start what is \
+         down, or else go on with `tamsin recover --without {names}`",
         names = .0.iter().join(",")
     )]
     Awaiting(Vec<SiteId>),
+    /// Too many members have not been heard since a cold start. Only erasures go on.
+    #[error(
+        "the hubs have restarted, and wait to hear from {names}; nothing is served or loaded until \
+         most sites run, so start what is down, or else go on with `tamsin recover --without {names}`",
+        names = .0.iter().join(",")
+    )]
+    TooFewHeard(Vec<SiteId>),
     /// Another site found the ledger rolled back.
     #[error("the ledger was rolled back, and waits for every site to vouch; see `tamsin recover`")]
     Halted,

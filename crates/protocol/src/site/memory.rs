@@ -25,9 +25,11 @@ pub struct Memory {
     /// What was confirmed of the patients whose records it lacks. Otherwise only the ledger would
     /// know.
     pub losses: Vec<(Pseudonym, Seal)>,
-    /// Whether it began empty on a ledger that had lost entries, so that nobody knows what it had
-    /// confirmed. Only an operator ends that.
+    /// Whether it began empty or from a backup on a ledger that had lost entries, so that nobody
+    /// knows what it had confirmed. Only an operator ends that.
     pub has_unknown_loss: bool,
+    /// Whether the disk was empty or a copy, and has not been set against a whole ledger since.
+    pub may_be_old: bool,
 }
 
 impl Memory {

@@ -359,11 +359,9 @@ impl Site {
         self.core.memory.has_unknown_loss
     }
 
-    /// An operator gives up whatever the site may still lack of that loss.
-    pub fn write_off_unknown_loss(&mut self) {
-        if std::mem::take(&mut self.core.memory.has_unknown_loss) {
-            self.core.save(vec![Note::UnknownLoss(false)]);
-        }
+    /// See [`Memory::may_be_old`].
+    pub fn may_be_old(&self) -> bool {
+        self.core.memory.may_be_old
     }
 
     /// The patients of whom the disk lacks something, given what it has `held`. Only a session can

@@ -30,6 +30,7 @@ pub(super) struct Recovery {
     roster: Roster,
     /// What is yet to be restored.
     endorsement: Option<Endorsement>,
+    has_unknown_loss: bool,
     patients: Vec<Pseudonym>,
     step: Step,
 }
@@ -59,6 +60,7 @@ impl Recovery {
             history,
             halted,
             roster,
+            has_unknown_loss: core.memory.has_unknown_loss,
             patients: strays,
             step: Step::Requests(restoring),
         }
@@ -80,6 +82,7 @@ impl Recovery {
     pub(super) fn receive(&mut self, core: &mut Core, message: ToSite) -> Verdict {
         match (message, &self.step) {
             (ToSite::Head { head, proof }, _) => return self.history.extend(core, head, &proof),
+            (ToSite::UnknownLoss, _) => core.set_unknown_loss(true),
             (ToSite::Configured(signed), _) => core.configure(signed)?,
             (ToSite::Erase { requests, .. } | ToSite::Receipts(requests), _) => {
                 core.save_receipts(requests)
@@ -115,6 +118,8 @@ impl Recovery {
         self.step = Step::Restoring(id);
         let call = if let Some(endorsement) = self.endorsement.take() {
             Call::Endorse(endorsement)
+        } else if std::mem::take(&mut self.has_unknown_loss) {
+            Call::NoteUnknownLoss(true)
         } else if !self.patients.is_empty() {
             let pseudonyms = take_some(&mut self.patients);
             self.roster.extend(

@@ -32,6 +32,7 @@ impl Session {
                 ClientRequest::Reconfigure(change) => (id, Call::Reconfigure(change.clone())),
                 ClientRequest::MarkTrail(mark) => (id, Call::MarkTrail(*mark)),
                 ClientRequest::Deposit(deposit) => (id, Call::Deposit(deposit.clone())),
+                ClientRequest::WriteOffUnknownLoss => (id, Call::NoteUnknownLoss(false)),
             });
         }
         self.requests_sent = core.last_call;
@@ -102,6 +103,7 @@ impl Session {
             | (Some(ClientRequest::Confirm(_) | ClientRequest::Reconfigure(_)), Reply::Done)
             | (Some(ClientRequest::MarkTrail(_)), Reply::Done)
             | (Some(ClientRequest::Deposit(_)), Reply::Answer(_)) => {}
+            (Some(ClientRequest::WriteOffUnknownLoss), Reply::Done) => core.set_unknown_loss(false),
             (Some(ClientRequest::Confirm(_)) | None, Reply::Unavailable(_)) => {
                 self.ends_at.get_or_insert(now + LINGER_MS);
                 return;

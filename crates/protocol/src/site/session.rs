@@ -133,7 +133,7 @@ impl Session {
                 watermark,
                 hubs_voting,
             } => {
-                core.hubs_voting = hubs_voting;
+                (core.hubs_voting, core.trouble) = (hubs_voting, None);
                 core.serving
                     .grant(&mut core.outputs, asked_at, self.lease_ms, watermark);
                 // The newer the heads that sites have saved, the smaller a rollback that they can
@@ -142,6 +142,10 @@ impl Session {
                     core.save(Vec::new());
                 }
             }
+            ToSite::Awaiting(_) if self.removed => {}
+            ToSite::Awaiting(sites) => core.trouble = Some(Trouble::TooFewHeard(sites)),
+            ToSite::Whole => core.memory.may_be_old = false,
+            ToSite::UnknownLoss => core.set_unknown_loss(true),
             ToSite::Erase {
                 log_index,
                 requests,
@@ -199,7 +203,6 @@ impl Session {
             ToSite::Greeting
             | ToSite::Renewal { .. }
             | ToSite::Welcome(_)
-            | ToSite::Awaiting(_)
             | ToSite::Diverged
             | ToSite::Renumbered(_)
             | ToSite::Decision(_) => {

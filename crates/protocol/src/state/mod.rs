@@ -97,6 +97,10 @@ pub struct State {
     halt: Option<BTreeSet<SiteId>>,
     /// The survey that a leader has begun, and that whoever leads must finish.
     survey: Option<Survey>,
+    /// Where the last survey ended that did not hear every member.
+    unheard_at: LogIndex,
+    /// The sites that lost records together with the ledger, until their operators write those off.
+    unknown_losses: BTreeSet<SiteId>,
     tree: Tree,
     times_ms: Spool<u64>,
     /// Each log index at which [`Header::rosters`] changed, and to what.
@@ -136,6 +140,8 @@ impl State {
             epochs: Spool::default(),
             halt: None,
             survey: None,
+            unheard_at: 0,
+            unknown_losses: BTreeSet::new(),
             tree: Tree::default(),
             times_ms: Spool::default(),
             rosters_roots: Spool::default(),
@@ -292,7 +298,8 @@ impl State {
             }
             Event::Survey => self.begin_survey(self.survey.unwrap_or(Survey::Cold)),
             Event::Restored => self.begin_survey(Survey::Restored),
-            Event::Surveyed { unheard } => self.end_survey(unheard),
+            Event::Surveyed { unheard } => self.end_survey(log_index, unheard),
+            Event::UnknownLoss { site, stands } => self.note_unknown_loss(*site, *stands),
             Event::Heard { site } => {
                 self.erasures.hear(log_index, *site);
                 self.settle_retractions();

@@ -22,9 +22,42 @@ impl State {
         self.fresh_retractions = Default::default();
     }
 
-    pub(super) fn end_survey(&mut self, unheard: &[SiteId]) {
+    pub(super) fn end_survey(&mut self, log_index: LogIndex, unheard: &[SiteId]) {
         self.survey = None;
-        unheard.iter().for_each(|&site| self.erasures.miss(site));
+        for &site in unheard {
+            self.erasures.miss(site);
+            self.unheard_at = log_index;
+        }
+    }
+
+    /// The log index of the oldest version that a new lease covers. A site may still have one in
+    /// memory from before a cold start, with the shards of a member that has not been heard since.
+    /// Lost entries may have had that member erase a patient from them.
+    pub(crate) fn leased_from(&self) -> LogIndex {
+        self.watermark.max(self.unheard_at)
+    }
+
+    /// The members that have not been heard since a cold start, if they are too many for the others
+    /// to serve or take loads: at least half, and more than one. So an erasure that half the members
+    /// have seen is never unknown to all that serve, and one hospital that is down stops no other.
+    pub(crate) fn too_many_unheard(&self) -> Option<Vec<SiteId>> {
+        let unheard = self.members_in_doubt();
+        let unheard = Vec::from_iter(unheard.filter(|&site| self.erasures.is_unheard(site)));
+        let sites = self.members().map(|(site, _)| site);
+        let heard = sites.filter(|&site| self.belongs(site) && self.knows_roster(site));
+        (unheard.len() > 1 && unheard.len() >= heard.count()).then_some(unheard)
+    }
+
+    pub(super) fn note_unknown_loss(&mut self, site: SiteId, stands: bool) {
+        match stands {
+            true => self.unknown_losses.insert(site),
+            false => self.unknown_losses.remove(&site),
+        };
+    }
+
+    /// See [`Memory::has_unknown_loss`](crate::site::Memory).
+    pub(crate) fn has_unknown_loss(&self, site: SiteId) -> bool {
+        self.unknown_losses.contains(&site)
     }
 
     pub(super) fn halt(&mut self, log_index: LogIndex, epoch: u32) {

@@ -194,6 +194,83 @@ fn a_hub_that_saw_heartbeats_while_it_replayed_finishes_the_survey_of_the_last_l
     assert!(!is_welcomed(&script, HOLDER));
 }
 
+/// The oldest version that the newest lease of `site` covers, if it has been granted one.
+fn leased_from(script: &Script, site: u16) -> Option<LogIndex> {
+    script.said.iter().rev().find_map(|said| match said {
+        (to, ToSite::Grant { watermark, .. }) if *to == site => Some(*watermark),
+        _ => None,
+    })
+}
+
+/// The log index of the newest version that was sent.
+fn newest_version(script: &Script) -> Option<LogIndex> {
+    script.said.iter().rev().find_map(|(_, said)| match said {
+        ToSite::Version { version, .. } => Some(version.log_index),
+        _ => None,
+    })
+}
+
+/// Lost entries may have completed an erasure at the holder, while the bystander was cut off.
+#[test]
+fn no_lease_covers_a_version_with_the_shards_of_a_site_that_was_not_heard() {
+    let before = Script::new();
+    let mut script = Script::started(2, &before.entries, false);
+    script.hello(BYSTANDER, 0, Some(before.head(99)));
+    script.pass(LEASE_MS + 500, &[]);
+    script.offer(BYSTANDER, 0, "without");
+    script.pass(500, &[BYSTANDER]);
+    let leased_from = leased_from(&script, BYSTANDER);
+    assert!(newest_version(&before) < leased_from, "the old one serves");
+    assert!(leased_from <= newest_version(&script) && !script.is_included(HOLDER));
+}
+
+/// A hub has started cold on a ledger of four sites, and has heard only the first two.
+fn started_with_half_the_sites() -> (Script, Script) {
+    let mut before = Script::founded(4);
+    before.enrol(HOLDER, PATIENT);
+    let mut script = Script::started(4, &before.entries, false);
+    (1..=2).for_each(|site| script.hello(site, 0, Some(before.head(99))));
+    script.pass(LEASE_MS + 500, &[]);
+    script.pass(LEASE_MS, &[1, 2]);
+    (before, script)
+}
+
+#[test]
+fn nothing_is_served_or_loaded_after_a_cold_start_until_most_members_are_heard() {
+    let (before, mut script) = started_with_half_the_sites();
+    let newcomer = Pseudonym([8; 16]);
+    assert_eq!(leased_from(&script, HOLDER), None);
+    let refusals = [
+        script.enrol(HOLDER, newcomer),
+        script.call(HOLDER, Call::Confirm(Vec::new())),
+    ];
+    for refusal in refusals {
+        assert!(matches!(refusal, Some(Reply::Unavailable(_))));
+    }
+    script.erase();
+    script.pass(3 * LEASE_MS, &[BYSTANDER]);
+    assert_eq!(script.stage(), Stage::Fenced);
+
+    script.hello(3, 0, Some(before.head(99)));
+    script.pass(500, &[BYSTANDER]);
+    assert!(leased_from(&script, BYSTANDER).is_some());
+    assert_eq!(script.enrol(BYSTANDER, newcomer), Some(Reply::Done));
+}
+
+#[test]
+fn operators_can_go_on_without_most_members() {
+    let (_, mut script) = started_with_half_the_sites();
+    script.show(script.memory(HOLDER));
+    assert!(script.hub.state().is_halted());
+    script.hello(BYSTANDER, 0, None);
+    (1..=2).for_each(|site| vouch(&mut script, site, &[3, 4]));
+    script.pass(LEASE_MS + 500, &[]);
+    script.hello(HOLDER, 0, None);
+    script.pass(500, &[HOLDER]);
+    assert!(leased_from(&script, HOLDER).is_some());
+}
+
+/// A known issue: see `journal/rollback_in_place_serves_fenced_patient.md`.
 #[test]
 #[should_panic(expected = "a site is leased a version that saw a fenced patient")]
 fn a_hub_that_was_rolled_back_in_place_serves_no_fenced_patient() {

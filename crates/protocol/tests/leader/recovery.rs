@@ -408,9 +408,7 @@ fn a_member_that_kept_a_lost_head_cannot_open_an_erasure_again() {
     );
 }
 
-/// A known issue: see `journal/member_reopens_every_erasure.md`.
 #[test]
-#[should_panic(expected = "the certificate lacks a holder")]
 fn a_holder_whose_records_turn_up_without_its_recovery_log_is_certified() {
     // The holder's disk was empty when it vouched.
     let (mut script, memory) = recovered_without_the_holder();
@@ -439,9 +437,7 @@ fn a_holder_whose_records_turn_up_without_its_recovery_log_is_certified() {
     );
 }
 
-/// A known issue: see `journal/attack-on-hubs-in-doubt.md`.
 #[test]
-#[should_panic(expected = "a repeated join completed an erasure without its holder")]
 fn a_repeated_join_does_not_have_a_holder_taken_for_empty() {
     const NEWCOMER: u16 = 3;
     let (ticket, key) = (Ticket(key(103)), key(NEWCOMER).verifying_key());

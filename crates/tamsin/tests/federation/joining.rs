@@ -73,6 +73,22 @@ async fn an_admission_that_cannot_be_finished_holds_up_no_erasure() -> Result<()
     Ok(())
 }
 
+/// An earlier release could leave the key pending beside a whole folder.
+#[tokio::test]
+async fn a_join_beside_a_site_that_may_have_run_does_not_say_that_it_holds_nobody() -> Result<()> {
+    let cluster = Cluster::launch(TAMSIN, Spec::new(2).with(["--approvals=1"])).await?;
+    let run = |line: &str| tamsin(cluster.dir(), line);
+    let key = cut_short(&cluster, "site-3").await?;
+    fs::write(cluster.scratch().join("whole/pending.key"), key)?;
+    recover_without(&cluster, "site-3").await?;
+    run("remove site-1 site-3 --yes").succeeds();
+
+    run("invite site-1 --new --output ../second").succeeds();
+    assert_ne!(run("join ../whole --invitation ../second").code, 0);
+    let erased = erase(cluster.site(1), &ids(&["1"])).await?;
+    crate::recovery::waits_for(cluster.site(1), erased[0], "site-3").await
+}
+
 #[tokio::test]
 async fn a_join_that_was_killed_while_it_wrote_the_folder_can_be_repeated() -> Result<()> {
     let cluster = Cluster::launch(TAMSIN, Spec::new(1)).await?;

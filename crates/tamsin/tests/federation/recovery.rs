@@ -183,6 +183,44 @@ async fn a_restored_hub_answers_nothing_while_the_only_site_that_knows_better_is
 }
 
 #[tokio::test]
+async fn a_hub_that_is_set_to_wait_for_all_sites_serves_nothing_after_a_rollback_in_place()
+-> Result<()> {
+    let region = Region::launch(Spec::new(2)).await?;
+    let patients = &region.held_by(&[1])[..1];
+    region.kill_all();
+    let settings = region.dir().join("hub-1/hub.toml");
+    let rest = fs::read_to_string(&settings)?;
+    fs::write(settings, format!("wait_for_all_sites = true\n{rest}"))?;
+    let snapshot = region.backup("hub-1")?;
+    region.roll_back("hub-1", &snapshot)?;
+    region.start("hub-1")?;
+    region.start("site-1")?;
+    hubs_wait_for(region.site(1), "site-2").await?;
+
+    region.start("site-2")?;
+    region.forget(patients).await
+}
+
+#[tokio::test]
+async fn a_site_that_is_alone_after_a_cold_start_names_the_others_and_can_go_on() -> Result<()> {
+    let region = Region::launch(Spec::new(3)).await?;
+    region.kill_all();
+    region.start("hub-1")?;
+    region.start("site-1")?;
+    hubs_wait_for(region.site(1), "site-2,site-3").await?;
+    let ids = erase(region.site(1), &region.held_by(&[1])[..1]).await?;
+    fenced(region.site(1), ids[0]).await?;
+
+    tamsin(region.dir(), "recover site-1 --without site-2,site-3").succeeds();
+    eventually("the site to serve", PATIENCE, || async {
+        let status = region.site(1).status().await?;
+        ensure!(status.serving && status.trouble.is_none());
+        Ok(())
+    })
+    .await
+}
+
+#[tokio::test]
 async fn the_command_that_a_restored_hub_advises_ends_its_wait() -> Result<()> {
     let region = Region::launch(Spec::new(2)).await?;
     region.kill_all();
@@ -424,9 +462,7 @@ async fn a_site_that_lost_its_disk_together_with_the_ledger_says_so() -> Result<
     Ok(())
 }
 
-/// A known issue: see `journal/records_lost_with_the_ledger_are_not_missed.md`.
 #[tokio::test]
-#[should_panic(expected = "the site has forgotten that it lacks records")]
 async fn a_site_that_lost_its_disk_with_the_ledger_and_then_again_still_says_so() {
     let says_so = async || -> Result<bool> {
         let region = Region::launch(Spec::new(2)).await?;
@@ -444,9 +480,7 @@ async fn a_site_that_lost_its_disk_with_the_ledger_and_then_again_still_says_so(
     );
 }
 
-/// A known issue: see `journal/records_lost_with_the_ledger_are_not_missed.md`.
 #[tokio::test]
-#[should_panic(expected = "the site does not say that it lacks records")]
 async fn a_site_that_went_back_to_a_backup_together_with_the_ledger_says_so() {
     let says_so = async || -> Result<bool> {
         let region = Region::launch(Spec::new(2)).await?;
@@ -466,6 +500,67 @@ async fn a_site_that_went_back_to_a_backup_together_with_the_ledger_says_so() {
         says_so().await.unwrap(),
         "the site does not say that it lacks records"
     );
+}
+
+/// A known issue: see `journal/records_lost_with_the_ledger_are_not_missed.md`.
+#[tokio::test]
+#[should_panic(expected = "the site does not say that it lacks records")]
+async fn a_site_that_was_rolled_back_in_place_while_the_ledger_was_lost_says_so() {
+    let says_so = async || -> Result<bool> {
+        let region = Region::launch(Spec::new(2)).await?;
+        is_stamped(&region, "site-2").await?;
+        region.kill("site-2");
+        let snapshot = region.backup("site-2")?;
+        region.start("site-2")?;
+        load(region.site(2), &[region.population.arrival(0).1]).await?;
+        region.kill("site-2");
+        region.roll_back("site-2", &snapshot)?;
+        lose_the_ledger(&region)?;
+        region.start("site-2")?;
+        tamsin(region.dir(), "recover .").succeeds();
+        region.answers(region.site(2)).await?;
+        Ok(region.site(2).status().await?.records_missing)
+    };
+    assert!(
+        says_so().await.unwrap(),
+        "the site does not say that it lacks records"
+    );
+}
+
+async fn is_stamped(region: &Region, site: &str) -> Result<()> {
+    eventually("the site's folder to be stamped", PATIENCE, || async {
+        ensure!(region.data(site).join("stamp").exists());
+        Ok(())
+    })
+    .await
+}
+
+#[tokio::test]
+async fn an_empty_site_that_was_welcomed_before_the_loss_was_shown_says_so() -> Result<()> {
+    let region = Region::launch(Spec::new(2)).await?;
+    is_stamped(&region, "site-1").await?;
+    region.kill_all();
+    for node in ["hub-1", "site-2"] {
+        region.wipe(node)?;
+        region.start(node)?;
+    }
+    // An answer shows that it has been welcomed.
+    retry(PATIENCE, || region.site(2).proposals()).await?;
+    region.kill("site-2");
+    region.start("site-2")?;
+    region.start("site-1")?;
+    tamsin(region.dir(), "recover .").succeeds();
+    region.answers(region.site(2)).await?;
+    assert!(region.site(2).status().await?.records_missing);
+    assert!(!region.site(1).status().await?.records_missing);
+
+    // The ledger forgets the loss too.
+    tamsin(region.dir(), "missing site-2 --write-off-all").succeeds();
+    region.kill("site-2");
+    region.start("site-2")?;
+    region.answers(region.site(2)).await?;
+    assert!(!region.site(2).status().await?.records_missing);
+    Ok(())
 }
 
 #[tokio::test]

@@ -11,6 +11,7 @@ use tokio::time::{sleep, timeout};
 use super::generations::Generations;
 use super::lobby::Presence;
 use super::{ASK_LIMIT, MAJORITY_LOST, POLL_EVERY, Supervisor};
+use crate::etcd::absence::ABSENCE;
 use crate::etcd::store::{encode, sound, under};
 use crate::etcd::wire::{Op, Status, Txn};
 use crate::stamp::{self, Stamp};
@@ -61,6 +62,10 @@ impl Supervisor {
         if (timeout(GRACE, until(Generations::heard, hubs)).await).is_err() {
             self.generations.send_modify(|it| it.set_warning(true));
             until(Generations::warned, majority(hubs)).await;
+            if hubs > 3 {
+                // A hub that the warning has missed then knows by the time that has passed.
+                sleep(ABSENCE).await;
+            }
         }
     }
 

@@ -207,10 +207,14 @@ impl LeaderState {
             }
             DeferredReply::Grant(incarnation, asked_at) => {
                 self.leases.grant(incarnation, now);
-                ToSite::Grant {
-                    asked_at,
-                    watermark: state.watermark(),
-                    hubs_voting,
+                self.tell_if_whole(state, outputs, site);
+                match state.too_many_unheard() {
+                    Some(unheard) => ToSite::Awaiting(unheard),
+                    None => ToSite::Grant {
+                        asked_at,
+                        watermark: state.leased_from(),
+                        hubs_voting,
+                    },
                 }
             }
             DeferredReply::Renewal(incarnation, asked_at) => {
@@ -242,6 +246,17 @@ impl LeaderState {
             }
         };
         self.tell(state, outputs, site, message);
+    }
+
+    /// Says so once in each session, as soon as no member can show a loss any more.
+    fn tell_if_whole(&mut self, state: &State, outputs: &mut Vec<Output>, site: SiteId) {
+        if let Some(session) = self.sessions.get_mut(&site)
+            && !session.told_whole
+            && state.members_in_doubt().next().is_none()
+        {
+            session.told_whole = true;
+            self.tell(state, outputs, site, ToSite::Whole);
+        }
     }
 
     /// In as many messages as it takes.

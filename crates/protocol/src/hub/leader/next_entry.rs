@@ -74,6 +74,13 @@ impl LeaderState {
             self.add_applications(&mut entry);
         }
         entry.unwitnessed = self.unwitnessed(state);
+        if state.epoch() > 0 {
+            let unnoted = self
+                .sessions
+                .iter()
+                .filter(|(_, it)| it.has_unnoted_records);
+            entry.unnoted = unnoted.map(|(&site, _)| site).collect();
+        }
         self.add_calls(&mut entry);
         // Leases ride on writes that happen anyway, so many sites cost no more writes than few.
         let is_idle = entry.events.is_empty()
@@ -135,9 +142,10 @@ impl LeaderState {
                 entry.events.push(Event::Admit(admission.clone()));
                 entry.sealed = true;
             }
-            // A site that can never be started could never say that it holds nobody. Its applying
-            // says so, since a hospital applies only while it has no folder to run.
+            // A site that can never be started could never say that it holds nobody. So its
+            // application may say that.
             if let Err(Denial::AdmittedWithOtherIds(site) | Denial::Removed(site)) = verdict
+                && application.has_never_run
                 && !entry.state.knows_roster(site)
                 && (entry.state.member(site)).is_some_and(|member| member.roster.is_empty())
             {

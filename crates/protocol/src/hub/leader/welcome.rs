@@ -49,6 +49,9 @@ impl LeaderState {
         };
         self.welcomes.charge(now, site, welcome.roster.len());
         outputs.push(Output::Send(link, ToSite::Welcome(Box::new(welcome))));
+        if state.has_unknown_loss(site) {
+            outputs.push(Output::Send(link, ToSite::UnknownLoss));
+        }
         let keyrings = self.slots.current().map(|relay| relay.keyrings.clone());
         self.tell_version(state, outputs, site, &keyrings.unwrap_or_default());
     }
