@@ -133,7 +133,6 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [At the end of a recovery, a linked identifier waits for its erasure](linked_id_waits_at_a_recoverys_end.md)
 - [A site without a mirror lost references and drafts with its disk](lone_disk_takes_the_trail.md)
 - [A storm cost eleven points, in silence](storm_loses_accuracy_silently.md)
-- [A model that has seen no sepsis is served without a warning](model_without_sepsis_is_served.md)
 - [Empty rows can silence `too_small_to_hide`](empty_rows_hide_a_small_hospital.md)
 - [An audit that passes only in part exits with 0](audit_in_part_exits_with_0.md)
 - [A detached disk escaped its purges](detached_disk_escapes_purges.md)
@@ -218,6 +217,7 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [The audited site chose its own audit](site_switches_off_its_audit.md)
 - [An issuer could backdate a completion](issuer_backdates_completion.md)
 - [A shard that had never trained counted as serving](untrained_shards_count_as_serving.md)
+- [A model that had seen no sepsis was served without a warning](model_without_sepsis_is_served.md): members did not say whether they had.
 - [A hospital was ready for a learner that it could not start](ready_without_the_learner.md)
 - [`evaluate` found a difference where there was none](retrained_differs_from_served.md)
 - [`evaluate` took strangers for one patient](evaluate_merges_strangers.md)

@@ -14,6 +14,13 @@ Ray's own word that a node is dead was rejected as proof, since it says the same
 **Cost.** Availability: a machine or a container that never returns keeps its patients' erasures from `complete` until an operator writes it off. Other lost workers on Ray delay them by a sweep.
 Each step on another machine waits for a small file to be synced. The status has a new field, the trail a new action, and `data/` a new folder.
 
+**A wrapper that copies.** A wrapper such as `ssh` or a pipeline sees every record, and served one run after another. A worker now names the two ends that it reads and writes. Unless both are the site's own socket,
+the worker and its wrapper are ended with each run, and the run stays in custody until then. Such a worker pays for its imports in every run. A daemon that outlives the command, such as a shared `ssh` master, is beyond the site's reach.
+`test_a_wrapper_that_has_copied_a_run_is_gone_before_its_patients_erasure_is_complete` in `tests/test_custody.py` shows it.
+
 **What is left.** A site without a mirror loses its notes with `data/`, and then does not wait. `test_a_site_that_loses_its_only_disk_still_knows_of_a_machine_that_is_away` is expected to fail for that.
 A node may write nowhere else, and Ray's list of dead nodes is lost with its head, so the notes would have to go into the ledger. That has not been tried.
-No erasure waits for `tamsin audit` or its workers. Nor is a wrapper that copies a worker's input, such as `ssh`, ended between two runs.
+
+No erasure waits for `tamsin audit` or its workers, and `test_an_audit_that_has_read_a_patient_is_over_before_the_erasure_is_complete` is expected to fail for that. There are two ways to end it, and each breaks a promise, so neither was built.
+If the erasure waits, an audit that takes days holds it past its 72 hours, and `test_audits_that_fill_the_cluster_give_way_to_an_erasure_and_then_pass` forbids that.
+If the audit gives up each shard that an erasure touches, it never finishes a shard that takes longer to train than the gap between two erasures. A stopped audit would have to be killed, too, and it may be another user's.

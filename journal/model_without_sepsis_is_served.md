@@ -1,13 +1,13 @@
-# A model that has seen no sepsis is served without a warning
+# A model that had seen no sepsis was served without a warning
 
-**This is open.**
+**How it showed.** A hospital had loaded no septic hour, and served `mlp` members of its own without a base. Its predictions had no warning, although the model could not know what sepsis looks like. Nor had those of `ridge`.
 
-**How it shows.** A hospital has loaded no septic hour, and serves `mlp` members of its own without a base. Its predictions have no warning, although the model cannot know what sepsis looks like.
+**Cause.** A site judged a member only by its risks on the probe, and [left it out](suspects-risks.md) if all of them were below 1e-12. A learner whose risks are less extreme passed.
 
-**Cause.** A site judges a member only by its risks on the probe, and [leaves it out](suspects-risks.md) if all of them are below 1e-12. A learner whose risks are less extreme passes.
+**Fix.** Every member says in one bit whether it has learned from a septic hour. That follows from its checkpoints, so it is as exact under erasure as the rest. If nothing that a site serves has the bit,
+each prediction, batch and card has the warning `no_sepsis_seen`. It is a warning and no refusal, since a new federation is in this state until its first septic patient.
 
-**Why it is open.** A site would have to know whether any member that it serves has seen a septic hour. Contributions do not say so, and adding that was not tried.
+**Test.** `depleted::a_model_warns_for_as_long_as_no_hospital_has_taught_it_a_septic_hour` in the federation tests.
 
-**Meanwhile.** Check a model with `tamsin evaluate` on held-out patients before you rely on it.
-
-**Test.** `depleted::a_model_that_has_seen_no_septic_hour_warns_or_refuses` in the federation tests is expected to fail.
+**Cost.** Checkpoints of `mlp` and of Python learners have one more byte, so those members train again from nothing after the upgrade, to the same weights. Other hospitals learn whether a hospital,
+or a shard that shares its member, has any septic hour. One septic hour ends the warning, though it makes no good model: `tamsin evaluate` must still judge that.

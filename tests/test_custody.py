@@ -5,11 +5,12 @@ import json
 import os
 import shutil
 import signal
+import subprocess
 import sys
 from pathlib import Path
 
 import pytest
-from federation import ROOT, eventually, tamsin
+from federation import ROOT, TAMSIN, eventually, tamsin
 from puppetry import PATIENTS, Show, puppet
 from test_workers import hold, living, strings
 
@@ -145,6 +146,47 @@ def test_a_site_that_loses_its_only_disk_still_knows_of_a_machine_that_is_away(f
     shutil.rmtree(show.site / "data")
     show.net.start("site-1")
     assert show.status()["workers_away"]
+
+
+@pytest.mark.parametrize("line", ["relay | {}", "{} | relay"])
+def test_a_wrapper_that_has_copied_a_run_is_gone_before_its_patients_erasure_is_complete(
+    federation, tmp_path, strings, line
+):
+    show = Show(federation, tmp_path)
+    relay = """relay() { sh -c 'touch "$STRINGS/relay-$$"; exec cat'; }"""
+    (tmp_path / "start").write_text(f"#!/bin/sh\n{relay}\n" + line.format(f'{sys.executable} "$@"'))
+    (tmp_path / "start").chmod(0o755)
+    show.edit("workers.toml", f'"{sys.executable}"', f'"{tmp_path / "start"}"')
+    show.begin().settled_version()
+    relays = {int(file.name.removeprefix("relay-")) for file in strings.glob("relay-*")}
+    show.complete(PATIENTS[:1])
+    assert relays and not relays & living()
+
+
+def test_a_worker_that_has_the_sites_own_socket_serves_run_after_run(federation, tmp_path, strings):
+    note = 'Path(os.environ["STRINGS"], f"supervisor-{os.getppid()}").touch()'
+    show = Show(federation, tmp_path, f"if data.count > 1: {note}")
+    checkers = set(strings.glob("supervisor-*"))
+    show.begin().settled_version()
+    # Each of the four shards has had a run.
+    assert len(set(strings.glob("supervisor-*")) - checkers) < 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no erasure waits for an audit, or stops it")
+def test_an_audit_that_has_read_a_patient_is_over_before_the_erasure_is_complete(federation, tmp_path, strings):
+    show = Show(federation, tmp_path)
+    show.begin().settled_version()
+    (strings / "hold").touch()
+    audit = subprocess.Popen([TAMSIN, "audit", show.site])
+    try:
+        eventually(lambda: list(strings.glob("held-*")))
+        audit.send_signal(signal.SIGSTOP)
+        (strings / "hold").unlink()
+        show.complete(PATIENTS[:1])
+        assert audit.poll() is not None
+    finally:
+        audit.kill()
+        audit.wait()
 
 
 def test_the_systemd_unit_hides_neither_rays_sockets_nor_gpus():

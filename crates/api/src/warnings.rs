@@ -32,6 +32,20 @@ pub fn of_table(doubts: &[Doubts], columns: &Columns) -> Vec<Warning> {
     places_of_each(doubts, columns).map(warn).collect()
 }
 
+/// The warning of every risk, if the model cannot know what sepsis looks like.
+pub fn of_no_sepsis(extent: Extent) -> Option<Warning> {
+    (!extent.has_seen_sepsis).then(|| Warning {
+        code: "no_sepsis_seen".into(),
+        detail: "The model has learned from no septic patient, so a low risk means nothing.".into(),
+        ..Warning::default()
+    })
+}
+
+/// The same for a table of so many rows.
+pub fn of_no_sepsis_in_rows(extent: Extent, rows: usize) -> Option<Warning> {
+    of_no_sepsis(extent).map(|warning| at_rows(&Vec::from_iter(0..rows), warning))
+}
+
 /// The warning of a risk that comes from only some of the model.
 pub fn of_partial_model(extent: Extent) -> Warning {
     Warning {

@@ -172,6 +172,8 @@ pub struct Combined {
     pub refused: Vec<(usize, Error)>,
     /// How each member of the remaining hospitals fares, if the model is an ensemble.
     pub members: Vec<MemberStatus>,
+    /// Whether any member of the model has learned from a septic hour.
+    pub has_seen_sepsis: bool,
 }
 
 /// Makes one hospital's model of a version. It may keep what the last call read, and nothing older,

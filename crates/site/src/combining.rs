@@ -137,7 +137,9 @@ impl Combining {
                 "there is no model, because its members are left out; the site's status says why"
             })
         })?;
-        Ok((model, self.extent(version, &**learner).without(0)?))
+        let mut extent = self.extent(version, &**learner).without(0)?;
+        extent.has_seen_sepsis = combined.has_seen_sepsis;
+        Ok((model, extent))
     }
 
     fn extent(&self, version: &Version, learner: &dyn Learner) -> Extent {

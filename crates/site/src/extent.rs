@@ -39,6 +39,8 @@ pub struct Extent {
     pub shards_serving: u32,
     /// The shards that it would serve, were none withdrawn or left out.
     pub shards_total: u32,
+    /// Whether any member that it serves, of the base or over it, has learned from a septic hour.
+    pub has_seen_sepsis: bool,
     /// The share of a hospital's base that is served, as a mean over those that have patients. Each
     /// counts alike, so none can change it much by what it claims. Nothing if there is no base.
     base_share: Option<f64>,

@@ -173,7 +173,7 @@ impl Learner for Sleeper {
     }
 
     fn tally(&self) -> Box<dyn Tally> {
-        ensemble::tally(|checkpoint| Ok((1, checkpoint.to_vec())))
+        ensemble::tally(|checkpoint| Ok((1, true, checkpoint.to_vec())))
     }
 
     fn combiner(&self) -> Box<dyn Combiner> {

@@ -4,12 +4,13 @@ use tamsin_learn::Error;
 
 use crate::process::Origin;
 
-const FORMAT: &[u8; 4] = b"wrk1";
+const FORMAT: &[u8; 4] = b"wrk2";
 
 /// Until a shard has rows, its `state` is its seed and it has no model, so that empty shards need
 /// no worker.
 pub struct Checkpoint<'a> {
     pub rows: u64,
+    pub has_seen_sepsis: bool,
     pub state: &'a [u8],
     /// See [`Export`](crate::export::Export).
     pub export: &'a [u8],
@@ -21,6 +22,7 @@ impl<'a> Checkpoint<'a> {
         [
             FORMAT.as_slice(),
             &self.rows.to_le_bytes(),
+            &[u8::from(self.has_seen_sepsis)],
             &state_bytes,
             self.state,
             self.export,
@@ -31,16 +33,18 @@ impl<'a> Checkpoint<'a> {
     pub fn decode(bytes: &'a [u8]) -> Result<Self, Error> {
         let decode = || {
             let (rows, rest) = bytes.strip_prefix(FORMAT)?.split_first_chunk()?;
+            let (has_seen_sepsis, rest) = rest.split_first()?;
             let (state_bytes, rest) = rest.split_first_chunk()?;
             let (state, export) =
                 rest.split_at_checked(u64::from_le_bytes(*state_bytes) as usize)?;
             Some(Self {
                 rows: u64::from_le_bytes(*rows),
+                has_seen_sepsis: *has_seen_sepsis != 0,
                 state,
                 export,
             })
         };
-        decode().ok_or_else(|| Error::Malformed("checkpoint: not format wrk1".into()))
+        decode().ok_or_else(|| Error::Malformed("checkpoint: not format wrk2".into()))
     }
 
     pub fn origin(&self) -> Origin<'a> {

@@ -15,7 +15,7 @@ use crate::pool::{Pool, Workers};
 use crate::run::WorkerRun;
 use crate::serving::Form;
 
-const CODE_VERSION: &str = "tamsin worker 4";
+const CODE_VERSION: &str = "tamsin worker 5";
 
 pub struct WorkerLearner {
     identity: Digest,
@@ -50,6 +50,7 @@ impl Learner for WorkerLearner {
     fn start(&self, seed: Seed) -> Result<Vec<u8>, Error> {
         Ok(Checkpoint {
             rows: 0,
+            has_seen_sepsis: false,
             state: &seed,
             export: &[],
         }
@@ -83,7 +84,8 @@ impl Learner for WorkerLearner {
 
     fn tally(&self) -> Box<dyn Tally> {
         let tally = ensemble::tally(|bytes| {
-            Checkpoint::decode(bytes).map(|head| (head.rows, head.export.to_vec()))
+            let head = Checkpoint::decode(bytes)?;
+            Ok((head.rows, head.has_seen_sepsis, head.export.to_vec()))
         });
         if self.form.shared {
             tally

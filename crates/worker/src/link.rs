@@ -3,8 +3,10 @@
 //! Each message is three fields, each after its length as a little-endian `u64`: a JSON header, the
 //! learner's state, and a payload.
 
+use std::fs::File;
 use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
 use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::UnixStream;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
@@ -37,7 +39,11 @@ pub enum Audience {
 }
 
 /// A program on this machine. Dropping it ends it and all that it has started.
-pub struct Process(Child);
+pub struct Process {
+    child: Child,
+    /// Of the socket that it was given, as `name_of` in python/src/tamsin/machine.py gives it.
+    pub socket_name: String,
+}
 
 impl Process {
     /// Runs the learner's command, with a socket as its standard input and output. Unlike a pipe,
@@ -54,6 +60,7 @@ impl Process {
             let (ours, theirs) = UnixStream::pair()?;
             ours.set_read_timeout(Some(launch.timeout))?;
             ours.set_write_timeout(Some(launch.timeout))?;
+            let socket_name = name_of(&theirs)?;
             let child = Command::new(program)
                 .args(arguments)
                 .args(flags)
@@ -65,18 +72,21 @@ impl Process {
                     Audience::Site => Stdio::null(),
                 })
                 .spawn()?;
-            io::Result::Ok((Self(child), ours))
+            io::Result::Ok((Self { child, socket_name }, ours))
         };
         spawn().map_err(|error| Error::Training(format!("cannot run {program:?}: {error}")))
     }
 
     /// Whether the program has not ended, and none of its processes is frozen.
     pub fn is_running(&mut self) -> bool {
-        !self.has_ended() && !family(Pid::from_child(&self.0)).into_iter().any(is_frozen)
+        !self.has_ended()
+            && !family(Pid::from_child(&self.child))
+                .into_iter()
+                .any(is_frozen)
     }
 
     fn has_ended(&mut self) -> bool {
-        !matches!(self.0.try_wait(), Ok(None))
+        !matches!(self.child.try_wait(), Ok(None))
     }
 }
 
@@ -86,14 +96,20 @@ impl Drop for Process {
         while !self.has_ended() {
             if Instant::now() > deadline {
                 // The command may only wrap the worker. These calls fail only for what has gone.
-                for process in family(Pid::from_child(&self.0)) {
+                for process in family(Pid::from_child(&self.child)) {
                     _ = kill_process(process, Signal::KILL);
                 }
-                _ = self.0.wait();
+                _ = self.child.wait();
             }
             thread::sleep(Duration::from_millis(2));
         }
     }
+}
+
+fn name_of(socket: &UnixStream) -> io::Result<String> {
+    let status = File::from(OwnedFd::from(socket.try_clone()?)).metadata()?;
+    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+    Ok(format!("{} {} {}", boot.trim(), status.dev(), status.ino()))
 }
 
 /// A process and its descendants.

@@ -112,11 +112,11 @@ impl Pool {
         })
     }
 
-    /// Keeps a worker that says within `patience` that its trainer has ended, and ends any
-    /// other.
+    /// Keeps a worker that says within `patience` that its trainer has ended, unless a wrapper has
+    /// copied its records. Ends any other.
     pub fn give_back(&self, lease: Lease, patience: Duration) {
         let mut worker = lease.worker;
-        if worker.is_there() && worker.forget(patience).is_ok() {
+        if worker.is_there() && worker.forget(patience).is_ok() && !worker.is_relayed {
             lock(&self.idle).push(worker);
         }
     }

@@ -66,6 +66,9 @@ pub struct Greeting {
     pub hardware: String,
     /// The same of its processor alone.
     pub processor: String,
+    /// The names of what it reads from and writes to.
+    #[serde(default)]
+    ends: [String; 2],
 }
 
 /// A message that answers no request.
@@ -137,6 +140,9 @@ pub struct Worker {
     charge: Option<Charge>,
     run: Option<Whereabouts>,
     is_swept: bool,
+    /// Whether a wrapper, such as `ssh`, copies what passes. Freed memory is not cleared, so such a
+    /// worker is ended with its run.
+    pub is_relayed: bool,
     greeting: Option<Greeting>,
     timeout: Duration,
     slice_limit: Duration,
@@ -156,6 +162,7 @@ impl Worker {
             charge: None,
             run: None,
             is_swept: false,
+            is_relayed: false,
             greeting: None,
             timeout: launch.timeout,
             slice_limit: launch.slice_limit,
@@ -187,6 +194,10 @@ impl Worker {
         self.greeting = Some(serde_json::from_value(greeting).map_err(|error| {
             Error::Training(format!("the learner's class attributes are wrong: {error}"))
         })?);
+        if let Keeper::Local(process) = &self.keeper {
+            let ends = &self.greeting().ends;
+            self.is_relayed = ends.iter().any(|end| *end != process.socket_name);
+        }
         Ok(())
     }
 
@@ -255,7 +266,8 @@ impl Worker {
                     self.link = link;
                 }
                 self.link.silence = usual_silence;
-                self.charge.take().into_iter().for_each(Charge::clear);
+                self.charge.iter_mut().for_each(Charge::clear);
+                self.charge.take_if(|_| !self.is_relayed);
                 return Ok(());
             }
         }
@@ -405,7 +417,7 @@ impl Drop for Worker {
     /// A supervisor in a container cannot be swept once it has ended, so its last word is awaited.
     /// On Ray that word would not cover the tunnel.
     fn drop(&mut self) {
-        if self.charge.as_ref().is_none_or(Charge::is_within_reach) {
+        if self.charge.as_ref().is_none_or(Charge::needs_no_last_word) {
             return;
         }
         self.link.hang_up();
@@ -417,10 +429,9 @@ impl Drop for Worker {
         {
             self.is_swept = matches!(serde_json::from_slice(&header), Ok(Pulse::Swept));
         }
-        self.charge
-            .take_if(|_| self.is_swept)
-            .into_iter()
-            .for_each(Charge::clear);
+        if self.is_swept {
+            self.charge.iter_mut().for_each(Charge::clear);
+        }
     }
 }
 

@@ -137,6 +137,7 @@ impl Run for WorkerRun {
         self.release_if_done();
         let after = Checkpoint {
             rows: before.rows + self.newest_rows,
+            has_seen_sepsis: self.read.iter().any(|slice| slice.has_sepsis),
             state: &state,
             export: &export,
         };

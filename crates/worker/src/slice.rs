@@ -14,6 +14,7 @@ use crate::{directions, export};
 /// The labelled records of some stays, without the hours in which nothing was measured.
 pub struct Slice {
     pub rows: u64,
+    pub has_sepsis: bool,
     /// An Arrow stream with the columns `stay` (numbered within the slice), `inputs` and `label`.
     /// Its metadata has the inputs' names and directions, and the [probe](export::probe).
     pub arrow: Vec<u8>,
@@ -34,6 +35,7 @@ impl Slice {
         let rows = labels.len() as u64;
         Self {
             rows,
+            has_sepsis: labels.contains(&1.0),
             arrow: encode(features, numbers, inputs, labels).expect("the columns have one length"),
         }
     }

@@ -35,6 +35,12 @@ def whereabouts() -> dict[str, str]:
     }
 
 
+def name_of(file: int) -> str:
+    """A name for an open socket that no other has, on any machine."""
+    status = os.fstat(file)
+    return f"{whereabouts()['boot']} {status.st_dev} {status.st_ino}"
+
+
 def call(function: str, *arguments: int | bytes) -> int:
     """Calls a function of the C library that reports a failure as -1."""
     words = [ctypes.c_long(argument) if isinstance(argument, int) else argument for argument in arguments]

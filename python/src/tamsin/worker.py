@@ -71,7 +71,8 @@ def main() -> None:
     processor, gpu = machine.processor(), kind.gpu() if kind.gpus else None
     hardware = f"{gpu} with {processor}" if gpu else processor
     trainer = Trainer(kind, "cuda" if gpu else "cpu")
-    replies.send({"protocol": PROTOCOL, "identity": identity, "hardware": hardware, "processor": processor})
+    greeting = {"protocol": PROTOCOL, "identity": identity, "hardware": hardware, "processor": processor}
+    replies.send(greeting | {"ends": [machine.name_of(end.fileno()) for end in (requests, output)]})
     while answer(trainer, file, requests, replies):
         pass
 

@@ -70,6 +70,7 @@ pub async fn assess(app: App, mut stay: Vec<Row>, explain: bool) -> Result<Predi
             .is_partial()
             .then(|| warnings::of_partial_model(extent)),
     );
+    warnings.extend(warnings::of_no_sepsis(extent));
     let shown = |driver: tamsin_learn::Driver| Driver {
         measurement: driver.measurement,
         effect: driver.effect,
@@ -125,6 +126,7 @@ pub async fn predict_batch(State(app): State<App>, request: Request) -> Result<R
         let risks = Vec::from_iter(votes.iter().map(|vote| vote.risk));
         require_known(&risks)?;
         warnings.extend(warnings::of_partial_rows(served.extent, &votes)?);
+        warnings.extend(warnings::of_no_sepsis_in_rows(served.extent, votes.len()));
         Ok(Json(BatchPrediction {
             model_version: served.version,
             risks,

@@ -97,7 +97,7 @@ pub const WARNING_ROWS_MAX: usize = 1000;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Warning {
     /// `impossible_value`, `unreadable_value`, `outside_population`, `missing_history`,
-    /// `no_measurements` or `partial_model`. More may be added.
+    /// `no_measurements`, `partial_model` or `no_sepsis_seen`. More may be added.
     pub code: String,
     /// For people. It quotes no id and no value.
     pub detail: String,

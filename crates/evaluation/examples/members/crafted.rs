@@ -36,6 +36,7 @@ pub fn measure(lab: &Lab, world: &World) -> Result<Figures> {
             let directed = weights.iter().zip(lab.inspector.directions());
             let crafted = Member {
                 records: u64::MAX,
+                has_seen_sepsis: true,
                 weights: directed.map(|(weight, way)| way.confine(*weight)).collect(),
                 habits: own.habits.clone(),
             };

@@ -269,6 +269,7 @@ fn average(members: &[Member]) -> Member {
     };
     Member {
         records: members[0].records,
+        has_seen_sepsis: members[0].has_seen_sepsis,
         weights: average(|member| &member.weights),
         habits: average(|member| &member.habits),
     }

@@ -224,6 +224,7 @@ impl Combiner for Blender {
             model,
             refused,
             members: members.members,
+            has_seen_sepsis: base.has_seen_sepsis || members.has_seen_sepsis,
         }
     }
 }

@@ -42,6 +42,7 @@ pub struct MemberStatus {
     /// Why it is left out of the model altogether, if it is.
     pub refusal: Option<Error>,
     shard: u32,
+    has_seen_sepsis: bool,
     has_failed: Arc<AtomicBool>,
 }
 
@@ -145,6 +146,7 @@ impl<R: Runtime> Assembler<R> {
                 part: part.digest(),
                 refusal: outcome.as_ref().err().cloned(),
                 shard: member.shard,
+                has_seen_sepsis: member.has_seen_sepsis,
                 has_failed: Arc::clone(&known.has_failed),
             });
         }
@@ -169,7 +171,9 @@ impl<R: Runtime> Combiner for Assembler<R> {
         let hospitals = others.len() as u32 + u32::from(all.own.is_some());
         let runs_max = self.runs_max(&members, all.budget.times(hospitals).memory_bytes);
         let (has_members, ballot) = (!loaded.is_empty(), Ballot::new(own, others));
+        let mut served = members.iter().filter(|member| member.refusal.is_none());
         Combined {
+            has_seen_sepsis: served.any(|member| member.has_seen_sepsis),
             model: has_members.then(|| self.runtime.ensemble(loaded, ballot, runs_max)),
             refused,
             members,

@@ -25,6 +25,9 @@ const REACH: f64 = 1.5;
 /// No shard is this large, and the weights of any number of members add up safely below it.
 const ROWS_MAX: u64 = 1 << 40;
 
+/// The bit beside the shard's number which says that a member has learned from no septic hour.
+const NO_SEPSIS: u32 = 1 << 31;
+
 /// What a member's part holds.
 #[derive(Clone, Copy)]
 pub struct Member<'a> {
@@ -32,6 +35,8 @@ pub struct Member<'a> {
     pub rows: u64,
     /// Which of its hospital's shards it is.
     pub shard: u32,
+    /// Whether any of its records was septic.
+    pub has_seen_sepsis: bool,
     /// The model, in its learner's own format.
     pub model: &'a [u8],
 }
@@ -39,7 +44,8 @@ pub struct Member<'a> {
 impl Member<'_> {
     /// The part that [`read_member`] reads.
     pub fn part(self) -> Part {
-        let (rows, shard) = (self.rows.to_le_bytes(), self.shard.to_le_bytes());
+        let shard = self.shard | if self.has_seen_sepsis { 0 } else { NO_SEPSIS };
+        let (rows, shard) = (self.rows.to_le_bytes(), shard.to_le_bytes());
         Part::new([&rows[..], &shard, self.model].concat())
     }
 }
@@ -50,18 +56,26 @@ pub fn read_member(part: &Part) -> Result<Member<'_>, Error> {
         let (rows, rest) = part.bytes().split_first_chunk()?;
         let (shard, model) = rest.split_first_chunk()?;
         let (rows, shard) = (u64::from_le_bytes(*rows), u32::from_le_bytes(*shard));
-        (1..ROWS_MAX)
-            .contains(&rows)
-            .then_some(Member { rows, shard, model })
+        (1..ROWS_MAX).contains(&rows).then_some(Member {
+            rows,
+            shard: shard & !NO_SEPSIS,
+            has_seen_sepsis: shard & NO_SEPSIS == 0,
+            model,
+        })
     };
     read().ok_or_else(|| Error::Malformed("ensemble member: impossible number of rows".into()))
 }
 
 /// What a shared member with this model costs in all, given what it takes to serve.
 pub fn shared_cost(model: &[u8], serving: Budget) -> Budget {
-    let (rows, shard) = (1, 0);
+    let member = Member {
+        rows: 1,
+        shard: 0,
+        has_seen_sepsis: true,
+        model,
+    };
     Budget {
-        relay_bytes: Member { rows, shard, model }.part().relayed_bytes(),
+        relay_bytes: member.part().relayed_bytes(),
         ..serving
     }
 }
@@ -138,10 +152,10 @@ impl Ballot {
     }
 }
 
-/// A tally whose parts are the shards' members, in order. `export` gives a checkpoint's rows and
-/// model. A shard without rows has nothing to say, and no member.
+/// A tally whose parts are the shards' members, in order. `export` gives a checkpoint's rows, whether
+/// any was septic, and its model. A shard without rows has nothing to say, and no member.
 pub fn tally(
-    export: impl Fn(&[u8]) -> Result<(u64, Vec<u8>), Error> + Send + 'static,
+    export: impl Fn(&[u8]) -> Result<(u64, bool, Vec<u8>), Error> + Send + 'static,
 ) -> Box<dyn Tally> {
     Box::new(Exports {
         export,
@@ -154,12 +168,17 @@ struct Exports<F> {
     by_shard: BTreeMap<u32, Part>,
 }
 
-impl<F: Fn(&[u8]) -> Result<(u64, Vec<u8>), Error> + Send> Tally for Exports<F> {
+impl<F: Fn(&[u8]) -> Result<(u64, bool, Vec<u8>), Error> + Send> Tally for Exports<F> {
     fn insert(&mut self, shard: u32, checkpoint: &[u8]) -> Result<(), Error> {
-        let (rows, ref model) = (self.export)(checkpoint)?;
+        let (rows, has_seen_sepsis, ref model) = (self.export)(checkpoint)?;
         if rows > 0 {
-            self.by_shard
-                .insert(shard, Member { rows, shard, model }.part());
+            let member = Member {
+                rows,
+                shard,
+                has_seen_sepsis,
+                model,
+            };
+            self.by_shard.insert(shard, member.part());
         }
         Ok(())
     }

@@ -59,7 +59,13 @@ impl Model for Vote {
 pub fn hospital(members: &[(u64, f32)]) -> Parts {
     let part = |(shard, &(rows, output)): (u32, &(u64, f32))| {
         let model = &output.to_le_bytes();
-        Member { rows, shard, model }.part()
+        Member {
+            rows,
+            shard,
+            has_seen_sepsis: true,
+            model,
+        }
+        .part()
     };
     Parts {
         shared: (0..).zip(members).map(part).collect(),

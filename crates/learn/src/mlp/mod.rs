@@ -23,7 +23,7 @@ use crate::features::Features;
 use crate::{Combiner, Error, Learner, Model, Run, Seed, Tally, ensemble};
 
 /// Changes whenever the arithmetic does, so that old checkpoints are retrained and not continued.
-const CODE_VERSION: &str = "tamsin mlp 4";
+const CODE_VERSION: &str = "tamsin mlp 5";
 
 /// The settings that ship with the learner.
 pub const DEFAULT_SETTINGS: &str = include_str!("settings.toml");
@@ -118,7 +118,8 @@ impl Learner for Mlp {
         let shape = self.shape;
         ensemble::tally(move |checkpoint| {
             let state = State::decode(checkpoint, shape.weight_count())?;
-            Ok((state.rows, serving::quantise(shape, &state.weights)))
+            let model = serving::quantise(shape, &state.weights);
+            Ok((state.rows, state.has_seen_sepsis, model))
         })
     }
 

@@ -3,7 +3,7 @@
 use super::Settings;
 use crate::Error;
 
-const FORMAT: &[u8; 4] = b"mlp1";
+const FORMAT: &[u8; 4] = b"mlp2";
 const MOMENTUM_DECAY: f32 = 0.9;
 const VARIANCE_DECAY: f32 = 0.999;
 const EPSILON: f32 = 1e-4;
@@ -14,6 +14,8 @@ pub const WEIGHT_MAX: f32 = 64.0;
 pub struct State {
     /// Records trained on, each counted once.
     pub rows: u64,
+    /// Whether any of them was septic.
+    pub has_seen_sepsis: bool,
     steps: u64,
     pub weights: Vec<f32>,
     momentum: Vec<f32>,
@@ -25,6 +27,7 @@ impl State {
         let zeros = vec![0.0; weights.len()];
         Self {
             rows: 0,
+            has_seen_sepsis: false,
             steps: 0,
             momentum: zeros.clone(),
             variance: zeros,
@@ -56,6 +59,7 @@ impl State {
         let mut bytes = [
             FORMAT.as_slice(),
             &self.rows.to_le_bytes(),
+            &[u8::from(self.has_seen_sepsis)],
             &self.steps.to_le_bytes(),
         ]
         .concat();
@@ -68,6 +72,7 @@ impl State {
     pub fn decode(bytes: &[u8], weight_count: usize) -> Result<Self, Error> {
         let decode = || {
             let (rows, rest) = bytes.strip_prefix(FORMAT)?.split_first_chunk()?;
+            let (has_seen_sepsis, rest) = rest.split_first()?;
             let (steps, rest) = rest.split_first_chunk()?;
             let vector_bytes = weight_count * size_of::<f32>();
             let vector = |index: usize| {
@@ -79,6 +84,7 @@ impl State {
             };
             (rest.len() == 3 * vector_bytes).then(|| Self {
                 rows: u64::from_le_bytes(*rows),
+                has_seen_sepsis: *has_seen_sepsis != 0,
                 steps: u64::from_le_bytes(*steps),
                 weights: vector(0),
                 momentum: vector(1),
@@ -86,7 +92,7 @@ impl State {
             })
         };
         decode().ok_or_else(|| {
-            Error::Malformed("checkpoint: not format mlp1 of this model spec's size".into())
+            Error::Malformed("checkpoint: not format mlp2 of this model spec's size".into())
         })
     }
 }

@@ -81,7 +81,7 @@ fn golden_digests_pin_the_arithmetic() {
         .map(|bytes| format!("{:?}", Digest::of("golden", &[&bytes])));
     assert_eq!(
         digests,
-        ["d2f152b5", "126bf01a"],
+        ["11b2c174", "126bf01a"],
         "if this change is meant, change CODE_VERSION too"
     );
 }

@@ -87,7 +87,8 @@ impl Run for Training {
         let mut random = ChaCha8Rng::from_seed(seed);
         let mut hidden = vec![[0.0; BLOCK]; shape.width / BLOCK];
         let mut gradient = vec![0.0; shape.weight_count()];
-        let rows = self.slice(self.ends.len() - 1).len();
+        let newest = &self.examples[self.slice(self.ends.len() - 1)];
+        let rows = newest.len();
         for _ in 0..(rows * settings.epochs as usize).div_ceil(settings.batch_rows) {
             for _ in 0..settings.batch_rows {
                 stop.check()?;
@@ -98,6 +99,7 @@ impl Run for Training {
             state.step(&mut gradient, &settings);
         }
         state.rows += rows as u64;
+        state.has_seen_sepsis |= newest.iter().any(|example| example.label);
         Ok(state.encode())
     }
 }

@@ -46,6 +46,10 @@ impl Combiner for Weigher {
             model: (!seats.is_empty()).then(model),
             refused,
             members: Vec::new(),
+            has_seen_sepsis: own
+                .iter()
+                .chain(&others)
+                .any(|member| member.has_seen_sepsis),
         }
     }
 }

@@ -26,6 +26,7 @@ const ROUNDS_MAX: usize = 200;
 pub(super) struct Fit<'a> {
     form: &'a Form,
     records: u64,
+    has_seen_sepsis: bool,
     /// The summed weight of the records.
     weight: f64,
     habits: Vec<f64>,
@@ -60,6 +61,7 @@ impl<'a> Fit<'a> {
         Self {
             form,
             records,
+            has_seen_sepsis: product(label, 0) > 0.0,
             weight,
             habits: form
                 .habits
@@ -75,6 +77,7 @@ impl<'a> Fit<'a> {
     pub fn exact(&self) -> Member {
         Member {
             records: self.records,
+            has_seen_sepsis: self.has_seen_sepsis,
             weights: self.weights(self.whitened.clone(), 0.0),
             habits: self.habits.clone(),
         }
@@ -93,6 +96,7 @@ impl<'a> Fit<'a> {
         let dropped_bits = (self.records.ilog2() + 1).saturating_sub(RECORDS_BITS);
         Member {
             records: self.records >> dropped_bits << dropped_bits,
+            has_seen_sepsis: self.has_seen_sepsis,
             weights: self.weights(blur(&self.whitened, deviation), deviation),
             habits: blur(&self.habits, deviation * HABIT_NOISE / self.weight),
         }

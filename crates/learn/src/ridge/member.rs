@@ -10,6 +10,8 @@ use super::basis::ONE;
 use crate::Error;
 
 const FORMAT: [u8; 8] = *b"ridge-01";
+/// Takes the place of [`FORMAT`] in a member that has learned from no septic hour.
+const FORMAT_WITHOUT_SEPSIS: [u8; 8] = *b"ridge-0n";
 
 /// Far beyond any weight that records produce, since scores lie mostly between 0 and 1.
 const WEIGHT_MAX: f32 = 100.0;
@@ -19,6 +21,8 @@ const WEIGHT_MAX: f32 = 100.0;
 pub struct Member {
     /// How many records it learned from, or claims to have.
     pub records: u64,
+    /// Whether any of them was septic.
+    pub has_seen_sepsis: bool,
     /// One for each term.
     pub weights: Vec<f64>,
     /// The mean of each term that tells when and how often something is measured. Hospitals that
@@ -36,8 +40,13 @@ impl Member {
         let step = (largest as f32).clamp(1e-9, WEIGHT_MAX) / f32::from(i8::MAX);
         let weights = self.weights.iter().map(|weight| weight / f64::from(step));
         let habits = self.habits.iter().map(|habit| habit * f64::from(ONE));
+        let format = if self.has_seen_sepsis {
+            FORMAT
+        } else {
+            FORMAT_WITHOUT_SEPSIS
+        };
         let mut bytes = [
-            &FORMAT[..],
+            &format[..],
             &self.records.to_le_bytes(),
             &step.to_le_bytes(),
         ]
@@ -57,6 +66,8 @@ impl Member {
             return Err(refusal("it must have one part"));
         };
         let rest = part.bytes().strip_prefix(&FORMAT);
+        let has_seen_sepsis = rest.is_some();
+        let rest = rest.or(part.bytes().strip_prefix(&FORMAT_WITHOUT_SEPSIS));
         let rest = rest.ok_or_else(|| refusal("its format is unknown to this release"))?;
         let split = || {
             let (records, rest) = rest.split_first_chunk()?;
@@ -84,6 +95,7 @@ impl Member {
         }
         Ok(Self {
             records,
+            has_seen_sepsis,
             weights,
             habits,
         })

@@ -8,7 +8,7 @@ use tamsin_client::{Client, retry};
 use tamsin_learn::metrics::areas;
 use tamsin_records::Stay;
 use tamsin_testbed::synth::{Population, Settings};
-use tamsin_testbed::{Cluster, PATIENCE, Spec, erase, eventually, load, load_population};
+use tamsin_testbed::{Cluster, PATIENCE, Spec, complete, erase, eventually, load, load_population};
 
 use crate::TAMSIN;
 use crate::changeover::model;
@@ -118,19 +118,30 @@ async fn by_default_no_answer_in_a_storm_is_over_a_point_worse() {
     assert!(lost <= 1.0, "a storm cost more than a point: {lost:.1}");
 }
 
-/// A known issue: see `journal/model_without_sepsis_is_served.md`.
 #[tokio::test]
-#[should_panic(expected = "a model that has seen no sepsis gives no warning")]
-async fn a_model_that_has_seen_no_septic_hour_warns_or_refuses() {
-    let spec = Spec::new(1).with(SMALL_LAYOUT).with(MLP);
-    let cluster = Cluster::launch(TAMSIN, spec.with(["--no-base"])).await;
-    let (cluster, mut healthy) = (cluster.unwrap(), stays(100));
-    healthy.retain(|stay| stay.rows.iter().all(|row| row.label == Some(false)));
-    load(cluster.site(1), &healthy).await.unwrap();
-    cluster.settle().await.unwrap();
-    let reply = retry(PATIENCE, || cluster.site(1).predict(&healthy[0].rows)).await;
-    assert!(
-        !reply.is_ok_and(|served| served.warnings.is_empty()),
-        "a model that has seen no sepsis gives no warning"
-    );
+async fn a_model_warns_for_as_long_as_no_hospital_has_taught_it_a_septic_hour() -> Result<()> {
+    let alone = [&MLP[..], &["--no-base"]].concat();
+    for learner in [&[][..], &MLP, &alone] {
+        let spec = Spec::new(2)
+            .with(SMALL_LAYOUT)
+            .with(learner.iter().copied());
+        let cluster = Cluster::launch(TAMSIN, spec).await?;
+        let is_septic = |stay: &Stay| stay.rows.iter().any(|row| row.label == Some(true));
+        let (septic, healthy): (Vec<_>, Vec<_>) = stays(100).into_iter().partition(is_septic);
+        let site = cluster.site(1);
+        let warns = async || -> Result<[bool; 2]> {
+            cluster.settle().await?;
+            let single = retry(PATIENCE, || site.predict(&healthy[0].rows)).await?;
+            let batch = retry(PATIENCE, || site.predict_stays(&healthy[..1])).await?;
+            let all = [single.warnings, batch.warnings];
+            Ok(all.map(|warnings| warnings.iter().any(|it| it.code == "no_sepsis_seen")))
+        };
+        load(site, &healthy).await?;
+        assert_eq!(warns().await?, [true; 2], "{learner:?}");
+        load(cluster.site(2), &septic[..1]).await?;
+        assert_eq!(warns().await?, [false; 2], "{learner:?}");
+        complete(site, &erase(site, &[septic[0].patient.clone()]).await?).await?;
+        assert_eq!(warns().await?, [true; 2], "{learner:?}");
+    }
+    Ok(())
 }

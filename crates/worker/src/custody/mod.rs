@@ -220,13 +220,14 @@ impl Charge {
         Ok(())
     }
 
-    /// Whether the site or its Ray cluster can sweep the run without the learner's command.
-    pub fn is_within_reach(&self) -> bool {
-        self.whereabouts.on_ray || self.whereabouts.is_here()
+    /// Whether the run is clean, or the site or its Ray cluster can sweep it without the learner's
+    /// command.
+    pub fn needs_no_last_word(&self) -> bool {
+        self.is_clean || self.whereabouts.on_ray || self.whereabouts.is_here()
     }
 
-    /// Nothing is left of the run.
-    pub fn clear(mut self) {
+    /// Nothing is left of the run, so it leaves custody once this is dropped.
+    pub fn clear(&mut self) {
         self.is_clean = true;
     }
 }

@@ -9,6 +9,7 @@ fn constant(learner: &Ridge, records: u64, score: f64, habit: f64) -> Parts {
     weights[0] = score;
     let member = Member {
         records,
+        has_seen_sepsis: true,
         weights,
         habits: vec![habit; learner.form.habits.len()],
     };

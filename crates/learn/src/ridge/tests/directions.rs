@@ -49,6 +49,7 @@ fn crafted(learner: &Ridge, random: &mut ChaCha8Rng) -> Parts {
     let member = Member {
         weights: learner.form.basis.directions().iter().map(weight).collect(),
         records: 1 << (random.next_u32() % 20),
+        has_seen_sepsis: true,
         habits: vec![0.0; learner.form.habits.len()],
     };
     Parts {
