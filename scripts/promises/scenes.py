@@ -123,16 +123,16 @@ class Scenes(Clients):
         The ledger then loses that while this site is down."""
         witness, other = self.rng.sample(self.members, 2)
         others = [site for site in self.sites if site != witness]
-        is_erasure = lost in ("request", "completion")
         patient = self.stranger(witness) if lost == "load" else self.patient_at(witness if lost == "completion" else other)
         stranger = self.patient_at(other)
         wrong_link = {"links": [[patient, stranger]]}
         if lost == "withdrawal":
             self.insist("link", witness, "/v1/links", wrong_link, who="feed")
-        if not is_erasure:
+        if lost != "request":
             self.close_office()
         with ExitStack() as stack:
-            with self.killed(*others):
+            # Only sites that keep running still have the holder's part of the model.
+            with self.cut(others, HUBS) if lost == "completion" else self.killed(*others):
                 forget = self.stale_survivor() if how == "survivor" else self.back_up(*HUBS) or (lambda: self.replace_ledger(how))
                 if lost == "request":
                     self.request(witness, patient, patience=15), self.follow([patient], [witness], 5, "fenced_at")
@@ -144,10 +144,12 @@ class Scenes(Clients):
                     self.insist("withdraw", witness, "/v1/links/withdraw", wrong_link, who="feed", patience=8)
                 stack.enter_context(self.killed(witness))
                 forget()
+            if lost == "completion":  # Any new request would take the unheard holder out of the model.
+                until(lambda: self.serving(but=witness), 10), self.linger(2)
             self.open_office(True)
-            if not is_erasure and not self.request(other, patient, patience=12) and lost == "withdrawal":
+            if lost in ("load", "withdrawal") and not self.request(other, patient, patience=12) and lost == "withdrawal":
                 self.recover_all(without=witness), self.request(other, patient)
-            self.follow([patient, stranger], [other], 12 if is_erasure else 5)
+            self.follow([patient, stranger], [other], 12 if lost == "request" else 5)
             yield
         self.recover_all()
 
