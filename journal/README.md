@@ -168,6 +168,7 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [An attack on the fixes for hubs in doubt](attack-on-hubs-in-doubt.md)
 - [An attack on the sealed copies, and on upgrading](attack-on-copies-and-upgrades.md)
 - [An attack on the last small fixes](attack-on-the-last-fixes.md)
+- [An attack on six late fixes, and a second reading of the audit tests](attack-on-six-late-fixes.md)
 
 ### Fixed
 

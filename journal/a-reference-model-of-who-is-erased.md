@@ -67,4 +67,7 @@ In five places, as a reader found by comparing it with 9c4fe45. Somebody who had
 
 Two things are still allowed that 9c4fe45 forbade, because the promises changed. One is that step back from `fenced`, which replaced an excuse for a linked id that went on serving. The other is a cancellation of a list
 that was taken back before: it changes nothing, and must be safe to send again even after another list has led to an erasure. Without that exception, 7 of the 10,000 seeds with links fail.
+The tightened model passed 20,000 new seeds (8,000,000 on), and 18,000 with twelve patients and only rollbacks, jumps of the clock and crashes of sites (8,112,000 on). Earlier seeds of that second kind showed
+one false alarm of the model, now corrected: it did not recognise a request that had been made twice, once it had taken the earlier time. Five planted bugs of links were tried again, and all were caught in the same words.
+
 Drafts are now judged for each list instead of each pair. Every standing list must have one, and an approval must be of its first standing word, which a restoration of that list leaves standing.

@@ -13,8 +13,9 @@ a ledger lost together with a site, a newcomer, a list decided and then restored
 The clerks also send overlapping rows, cancel them, restore links and load eight shapes of FHIR export, and one stay is scored with and without its empty hours.
 At 9c4fe45 it breaks 30 of the 42 promises.
 
-The judge lost no rule. It has two allowances, both for new faults. While a site's reads fail, its counts of records are not judged, but it must be whole within 40 s afterwards, with nothing sent again.
-A site that lost its disks together with the ledger no longer counts as a holder, though it must still say that records are missing.
+The judge lost no rule. It has two allowances, both for new faults, which were narrowed after [a review](attack-on-hubs.md#the-judge-of-the-promises). While a site's reads fail, it may say that records are missing,
+and may store a row again that it had. It may not lack records silently, and it must be whole within 40 s afterwards, with nothing sent again. A site that lost its disks together with the ledger is no longer
+waited for as a holder. It must still say that records are missing, and an erasure that was acknowledged before the loss must still say `erased`.
 
 ## The runs
 
@@ -54,6 +55,12 @@ Where a run has few faults, they were chosen with `--faults`. A number in bracke
 | aabbf5c | 61507 | 3 | 47 | 339,080 | 4,590 | none |
 | aabbf5c, `mlp` | 61508 | 3 | 47 | 287,487 | 4,048 | 17 (106) |
 | aabbf5c, `mlp-alone` | 61509 | 3 | 47 | 334,551 | 4,515 | none |
+| aabbf5c | 62001 | 3 | 47 | 309,069 | 4,077 | 7 (6) |
+| aabbf5c, `mlp` | 62002 | 3 | 47 | 295,355 | 3,891 | 17 (69), 39 (1) |
+| aabbf5c, `mlp-alone` | 62003 | 1 | 37 | 253,238 | 3,334 | 11 (3), 17 (46), 18 (1,844) |
+| aabbf5c | 62004 | 3 | 3 | 106,704 | 1,923 | 1 (23), 7 (2), 11 (5), 18 (1,772), 37 (23) |
+| aabbf5c | 62005 | 3 | 1 | 30,377 | 318 | none |
+| aabbf5c | 62006 | 3 | 1 | 56,315 | 406 | none |
 
 \* The checker's own mistake. It gave the twin a newcomer too, whose noise comes from another key. The newcomer is now audited and then removed.
 
@@ -79,7 +86,21 @@ The nine runs of aabbf5c are three new seeds for each learner. One violation is 
 which strikes [the rollback in place that is still open](rollback_in_place_serves_fenced_patient.md). The three runs that kept every promise do not show that it is closed.
 
 Seed 61506 counts an erasure as complete too early. Its record shows otherwise: the patient's only holder had purged them, and a second site first stored them 2.5 s after the completion, while the rolled-back
-hub knew of no erasure. That load is the open bug, and promises 9 and 11 count it. The judge's `held` takes a later holder for an earlier one, and we have left it so.
+hub knew of no erasure. That load is the open bug, and promises 9 and 11 count it. The judge took a later holder for an earlier one. A site now counts as a holder only once it has been sent the patient,
+and promise 11 also counts a load that is stored after `purged_at`, whether or not the request was ever acknowledged.
+
+## A rollback past a completion
+
+The 48th fault, `roll-back-past-completion`, lets a site complete the erasure of its own patient while the others are away. The hubs are then rolled back in place while that holder is down.
+No version that saw that patient was served again: a new leader leaves out a hospital that it has not heard.
+
+Every violation of seeds 62001 to 62004 began in one of the two rollbacks in place. In 62003 and 62004 the new fault still left the offices open, so it also lost other patients' requests and links, as `roll-back-past-request` does.
+In 62005 the offices were closed, and in 62006 the other sites were cut off instead of killed, so that they kept the old model. That is its present form. Two violations were new in kind:
+
+- **Seed 62002, promise 39.** Two sites sent the same link while the ledger had lost the request. When that came back, the draft was listed only at the first sender and at the site that took the request.
+- **Seed 62004, promises 1 and 37.** The ledger had lost three links. A request for one of their ids then came to a site with a limit, which reviews every request by itself. When the links came back they became drafts, and the erasure was complete without the other ids.
+
+The present judge and the one before it found the same violations in the records of 62001 to 62003.
 
 ## Two mistakes of the check
 

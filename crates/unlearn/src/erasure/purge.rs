@@ -46,10 +46,9 @@ impl PurgeJob {
 
     /// Logs what was retired first, since nothing else remembers once the files are gone.
     fn delete_checkpoints(&mut self) -> Result<(), Error> {
-        let noted = self
-            .retirement_log
-            .write(take(&mut self.notes))
-            .or_else(|error| {
+        self.retirement_log.add(take(&mut self.notes));
+        let note = |()| {
+            self.retirement_log.write().or_else(|error| {
                 tracing::warn!(%error, "cannot note which checkpoints were retired");
                 // Once the log's reserve is used up, erasing matters more than being able to name,
                 // after a crash, what was retired.
@@ -58,10 +57,11 @@ impl PurgeJob {
                 } else {
                     Err(error)
                 }
-            });
+            })
+        };
         let trash = take(&mut self.trash);
-        // On a disk that is not mounted, every deletion would seem to succeed.
-        match self.resources.store.ensure_present().and(noted) {
+        // While the disk is not mounted, a note would be written beneath its mount point.
+        match self.resources.store.ensure_present().and_then(note) {
             Ok(()) => self.resources.checkpoint_store.delete(trash),
             Err(error) => {
                 self.resources.checkpoint_store.put_back(trash);

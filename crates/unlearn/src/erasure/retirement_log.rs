@@ -56,9 +56,13 @@ impl RetirementLog {
         Ok((retirement_log, recovered))
     }
 
-    /// Makes `notes` durable, and any that an earlier call could not.
-    pub fn write(&mut self, notes: Vec<Arc<Purge>>) -> Result<(), Error> {
+    /// Takes in notes for the next [`Self::write`].
+    pub fn add(&mut self, notes: Vec<Arc<Purge>>) {
         self.notes.extend(notes.iter().map(Arc::downgrade));
+    }
+
+    /// Makes all the notes durable.
+    pub fn write(&mut self) -> Result<(), Error> {
         if self.notes[self.written..]
             .iter()
             .all(|note| note.strong_count() == 0)

@@ -178,3 +178,26 @@ fn a_folder_of_checkpoints_that_was_deleted_holds_up_no_erasure_and_is_made_agai
     }
     assert!(folder.exists());
 }
+
+#[test]
+fn what_an_erasure_retires_is_not_noted_beneath_the_mount_point() {
+    let site = Site::holding_twenty(false);
+    site.without("data", || {
+        let older = site.root.path().join("data/retired");
+        fs::create_dir(&older).unwrap();
+        site.engine.erase(2, vec![pseudonym(0)]);
+        let is_troubled = |it: String| it.contains("records");
+        until(|| site.engine.status().trouble.is_some_and(is_troubled));
+        fs::remove_dir(older).expect("a note there is lost once the disk is back");
+    });
+    until(|| site.has_purged());
+    assert!(
+        site.root
+            .path()
+            .join("data/retired/v1")
+            .metadata()
+            .unwrap()
+            .len()
+            > 0
+    );
+}
