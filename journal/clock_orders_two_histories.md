@@ -14,13 +14,16 @@ or after one was removed unheard. The ledger notes that with each word that it w
 
 Where the positions say that a link is to be followed and these rules do not, the link is a draft.
 
-An earlier, narrower fix stays (`state/retractions.rs`). If the hubs have not restarted since the withdrawal, they know that it is the later word, and the link stays withdrawn with no draft.
+An earlier, narrower fix stays (`state/retractions.rs`). If the hubs have not restarted since the withdrawal, they know that it is the later word, and the link stays withdrawn with no draft. It now applies in every kind of doubt, and not only while a member is unheard.
 
 **The tests.** `lost_links::a_withdrawal_outlasts_a_restoration_whose_clock_was_ahead_if_the_hubs_restart_between_them` and the four after it, in `crates/protocol`.
-The simulator no longer excuses any erasure across a link in the wrong order. It allows a draft in the two cases above instead.
+The simulator no longer excuses any erasure across a link in the wrong order. It allows a draft in the two cases above instead, and `unseen_rollbacks_with_wrong_clocks_erase_no_stranger` strikes there.
+That found a fault in the first version, which noted only when a list was first said in doubt: a request that was held back lost its link when an older copy of the list returned. Each word is now noted.
 
 **What it cost.** Some links that would rightly have been followed after a second fault now need an approval: one that was made in doubt, lost, and given back after its request; or whose request was lost before it had crossed.
 Restoring a contested link again settles it. After 256 withdrawals in doubt, a pair is only ever a draft. A word that is written in doubt takes up to twice the room in the ledger and in copies. A hospital that is removed unheard leaves the ledger in doubt for good.
 The ledger has a new event and receipts a new subject, and snapshots and messages have new formats. Words that earlier releases wrote have no remarks, and are ordered as they were.
+
+**What it assumes.** A hospital that is heard shows the lost entries that it has seen. If all that saw them have lost their disks as well, nothing is in doubt, and a copy that turns up later is ordered by epoch and clock as before.
 
 **What was weighed.** A new epoch at each cold start fails because both histories can count to the same number. Letting the withdrawal prevail wherever the order is unknown would lose confirmed links with every clock right.

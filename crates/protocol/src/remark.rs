@@ -28,9 +28,9 @@ pub enum Remark {
     Repeated { list: [u8; 4], site: SiteId },
     /// The list was cancelled while its link had the position `draft`.
     Cancelled { list: [u8; 4], draft: Position },
-    /// The list's words from `since` on may have been said in doubt. A request follows them only if
-    /// the ledger had this remark when it took the request from a client.
-    MadeInDoubt { list: [u8; 4], since: Position },
+    /// The list's word at `position` was said in doubt. A request follows it only if the ledger had
+    /// this remark when it took the request from a client.
+    MadeInDoubt { list: [u8; 4], position: Position },
     /// The list was cancelled in doubt; or, if there is none, the pair was withdrawn.
     RetractedInDoubt {
         list: Option<[u8; 4]>,
@@ -50,12 +50,9 @@ impl Remark {
 
     /// Whether a pair that has this remark need not keep `other`.
     pub(crate) fn covers(self, other: Self) -> bool {
-        use Remark::{Cancelled, MadeInDoubt, Overruled};
+        use Remark::{Cancelled, Overruled};
         match (self, other) {
             (Cancelled { list, draft }, Cancelled { list: l, draft: d }) => list == l && draft >= d,
-            (MadeInDoubt { list, since }, MadeInDoubt { list: l, since: s }) => {
-                list == l && since.precedes(s)
-            }
             (
                 Overruled { list, retractions },
                 Overruled {

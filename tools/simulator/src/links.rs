@@ -327,16 +327,6 @@ impl Links {
         word.stands(&told, TRUE)
     }
 
-    /// Whether its list was first said, or has been said again, while a ledger was in doubt.
-    pub fn is_from_doubt(&self, Standing { link, word, .. }: &Standing) -> bool {
-        self.all_words(link.ends).any(|(_, other)| {
-            other.list == word.list
-                && other.at.in_doubt
-                && !other.is_retraction()
-                && !word.at.is_shown_before(other.at)
-        })
-    }
-
     /// Whether it stands through a restoration that had not seen a retraction from a time of doubt.
     pub fn is_contested(&self, Standing { link, word, .. }: &Standing) -> bool {
         let has_missed = |call: Tag| {

@@ -213,10 +213,11 @@ impl Persons {
         let (pseudonym, name) = (request.pseudonym, (request.position, request.accepted_ms));
         if request.asked && !self.asked.has(pseudonym) {
             return Err(LinkViolation::Stranger([pseudonym].into_iter().collect()));
-        } else if let Some(erased) = self.erased.get(&pseudonym) {
+        } else if let Some(erased) = self.erased.get_mut(&pseudonym) {
             // A request that was made twice takes the earlier time, and can come back under that.
             if erased.request.0 == request.position {
                 self.causes.entry((pseudonym, name)).or_insert(erased.cause);
+                erased.request = erased.request.min(name);
             }
             return Ok(());
         }
@@ -297,7 +298,7 @@ impl Persons {
                 let is_covered = shown == EVERYONE || (shown.has(*to) && *since < erased.taken);
                 // Only a clock could say that a request is later than a word from a time of doubt,
                 // unless this ledger had the word when it took the request.
-                let rests_on_clock = (self.links.is_from_doubt(standing) && *since >= erased.taken)
+                let rests_on_clock = (word.at.in_doubt && *since >= erased.taken)
                     || self.links.is_contested(standing);
                 is_covered && !word.late && !rests_on_clock && is_before(word.at, erased.cause.at)
             })
@@ -335,7 +336,7 @@ impl Persons {
             })
             .collect();
         let (mut waiting, mut among_erased) = (Vec::new(), Vec::new());
-        for (way @ [from, to], Standing { link, .. }) in self.links.ways() {
+        for (way @ [from, to], standing @ Standing { link, .. }) in self.links.ways() {
             if erased.has(from) && erased.has(to) {
                 among_erased.push(way);
             } else if erased.has(from) && self.links.is_first_of_list(&link) {
@@ -344,7 +345,9 @@ impl Persons {
                     None => listed.values().all(|others| others.contains(&way)),
                 };
                 let draft = ledger.draft(link.position);
-                if !is_listed || !draft.iter().any(|each| each.link == link) {
+                let late = link.late || self.links.is_contested(&standing);
+                let forms = [link, PatientLink { late, ..link }];
+                if !is_listed || !draft.iter().any(|each| forms.contains(&each.link)) {
                     return Err(LinkViolation::NoDraft([to].into_iter().collect()));
                 }
                 waiting.push(way);

@@ -134,3 +134,22 @@ fn rollbacks_whose_witnesses_stay_down_keep_every_promise() {
         }
     }
 }
+
+/// Only the hubs' clocks order the links and requests of two such histories.
+#[test]
+fn unseen_rollbacks_with_wrong_clocks_erase_no_stranger() {
+    for seed in 10_000..10_500 {
+        let scenario = Scenario {
+            faults: vec![
+                Fault::CrashSite,
+                Fault::RollBackUnseen,
+                Fault::JumpWallClock,
+            ],
+            always_serving: false,
+            ..Scenario::of(seed)
+        };
+        if let Err(failure) = run(scenario, None) {
+            panic!("{failure}");
+        }
+    }
+}

@@ -80,7 +80,7 @@ pub struct State {
     held_earlier: Map<Pseudonym, ()>,
     links: Links,
     /// The last withdrawal of each pair, and the last cancellation of each of its lists, that were
-    /// written since the last cold start while a member was unheard.
+    /// written in doubt since the last cold start.
     fresh_retractions: OrdMap<([Pseudonym; 2], Option<[u8; 4]>), PatientLink>,
     /// Whether a hospital was removed that had not been heard since a cold start.
     has_removed_unheard: bool,

@@ -20,6 +20,8 @@ const REPEATS_MAX: usize = 16;
 const REMARKS_MAX: usize = 1_024;
 /// No more retractions in doubt are noted on one pair. From then on its link is only ever a draft.
 const RETRACTIONS_IN_DOUBT_MAX: usize = 256;
+/// No more words in doubt are noted for one list. From then on any of its words may be one.
+const WORDS_IN_DOUBT_MAX: usize = 64;
 
 /// The words and remarks on one pair.
 #[derive(Clone, Default, PartialEq)]
@@ -132,8 +134,9 @@ impl Pair {
         let (list, position) = (word.list.hash, word.position);
         let mut remarks = Vec::new();
         if word.holds() {
-            let since = position;
-            remarks.extend(is_in_doubt.then_some(Remark::MadeInDoubt { list, since }));
+            if is_in_doubt && !self.has_too_many_in_doubt(list) {
+                remarks.push(Remark::MadeInDoubt { list, position });
+            }
             // A plain list overrules nothing itself, but stands through another's restoration.
             let is_sure = |other: PatientLink| !self.may_be_retracted(&other);
             let retractions = self.retractions_in_doubt(list);
@@ -149,6 +152,11 @@ impl Pair {
             remarks.push(Remark::Cancelled { list, draft });
         }
         remarks
+    }
+
+    fn has_too_many_in_doubt(&self, hash: [u8; 4]) -> bool {
+        let is_own = |it: &Remark| matches!(it, Remark::MadeInDoubt { list, .. } if *list == hash);
+        self.remarks().filter(is_own).count() >= WORDS_IN_DOUBT_MAX
     }
 
     fn has_too_many_retractions(&self) -> bool {
@@ -264,10 +272,12 @@ impl Pair {
     /// older than a word that was said in doubt, whatever their positions.
     pub(crate) fn is_surely_followed_at(&self, position: Position, seen: LogIndex) -> bool {
         let may_be_later = |word: &PatientLink| {
-            let (list, since) = (word.list.hash, word.position);
-            let doubt = Remark::MadeInDoubt { list, since };
-            let mut unseen = self.remarks.iter().filter(|&&(_, noted)| noted > seen);
-            unseen.any(|(remark, _)| remark.covers(doubt))
+            let (list, position) = (word.list.hash, word.position);
+            let doubt = Remark::MadeInDoubt { list, position };
+            match self.remarks.iter().find(|(remark, _)| *remark == doubt) {
+                Some(&(_, noted)) => noted > seen,
+                None => seen != LogIndex::MAX && self.has_too_many_in_doubt(list),
+            }
         };
         let mut standing = self.standing();
         standing.any(|word| word.is_followed_at(position) && !may_be_later(&word))

@@ -11,16 +11,15 @@ impl State {
     pub(super) fn note_retraction(&mut self, link: PatientLink) {
         // Sites give words back in a halt, or later from an epoch that a halt has ended.
         let is_fresh = !self.is_halted() && link.position.epoch >= self.epoch();
-        let is_unheard = |site| self.erasures.is_unheard(site);
-        if !link.holds() && is_fresh && self.members_in_doubt().any(is_unheard) {
+        if !link.holds() && is_fresh && self.is_in_doubt() {
             let list = (link.state == Cancelled).then_some(link.list.hash);
             self.fresh_retractions.insert((link.ends, list), link);
         }
     }
 
-    /// Once every member has been heard, nothing is left to be given back.
+    /// Once every hospital has been heard, nothing is left to be given back.
     pub(super) fn settle_retractions(&mut self) {
-        if self.members_in_doubt().next().is_none() {
+        if !self.is_in_doubt() {
             self.fresh_retractions = Default::default();
         }
     }

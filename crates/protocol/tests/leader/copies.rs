@@ -259,6 +259,23 @@ fn while_two_members_are_away_a_linked_identifier_stops_serving_and_is_not_purge
 }
 
 #[test]
+fn a_request_that_was_held_back_follows_a_link_that_was_made_in_doubt_before_it() {
+    let lost = Script::founded(4);
+    let mut other = with_two_away(&lost);
+    other.call(1, add(&[&PERSON]));
+    let mut script = with_two_away(&lost);
+    script.pass(1_000, &[1, 2]);
+    script.call(1, add(&[&PERSON]));
+    script.erase();
+
+    // The same list was sent in doubt in a history that the request has not seen, too.
+    script.call(1, Call::RestoreCopies(other.copies(1)));
+    script.show(lost.memory(4));
+    vouch(&mut script, 4, &[]);
+    assert!(script.status(ALIAS).is_some());
+}
+
+#[test]
 fn while_two_members_are_away_a_review_of_linked_identifiers_is_not_carried_out() {
     let mut lost = Script::founded(4);
     lost.call(1, add(&[&PERSON]));
