@@ -34,3 +34,10 @@ In the second, only the time passes, and A stops. Then the hubs and the other si
 
 **What was tried.** We made `Fence` wait for the signatures of half the members, unless every holder had signed. With rule 2 that keeps `fenced` true among three or more hospitals. But then hospitals that hold nothing of a patient can
 put off a fence for good, which [was a bug of its own](two_sites_put_off_every_fence.md), and six tests that demand such a fence failed. It would not have kept the patient from being stored again either.
+
+**The outside check, after the fix.** Both runs had seed 62001, a debug build and the default setting, and both failed.
+
+| faults | requests | kept | broken |
+|---|---|---|---|
+| `roll-back-past-completion`, four times | 54,357 | 16 and 17 | 7, 8, 9, 11 and 18. The first violations of 8, 9, 11 and 18 were for requests that only the absent site had seen. |
+| `roll-back-past-request` three times, and `lose-ledger-and-site` twice | 54,873 | 16, 17, 18 and 33 | 1, 7, 11, 37 and 39. Also 27, since the audit did not know a site's new stamp, which is fixed. |
