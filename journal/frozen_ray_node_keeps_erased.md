@@ -18,9 +18,12 @@ Each step on another machine waits for a small file to be synced. The status has
 the worker and its wrapper are ended with each run, and the run stays in custody until then. Such a worker pays for its imports in every run. A daemon that outlives the command, such as a shared `ssh` master, is beyond the site's reach.
 `test_a_wrapper_that_has_copied_a_run_is_gone_before_its_patients_erasure_is_complete` in `tests/test_custody.py` shows it.
 
-**What is left.** A site without a mirror loses its notes with `data/`, and then does not wait. `test_a_site_that_loses_its_only_disk_still_knows_of_a_machine_that_is_away` is expected to fail for that.
-A node may write nowhere else, and Ray's list of dead nodes is lost with its head, so the notes would have to go into the ledger. That has not been tried.
+**A lost disk.** A site without a mirror lost its notes with `data/`, and then did not wait. So the ledger now lists the name of each run on another machine, from before its first record until it is gone (`crates/site/src/runs.rs`).
+A site with a Python learner attests no retraining after a start until it has read that list. A run that only the ledger knows is away, and may have anyone.
+`test_a_site_that_loses_its_only_disk_still_knows_of_a_machine_that_is_away` in `tests/test_custody.py` shows it, for an empty disk and for a backup.
+That costs two ledger writes for each such run, so none begins while the hubs are out of reach. Hubs learn the machines' addresses. The ledger has a new event, and the wire and the snapshots new fields.
+A removed hospital can add nothing to the ledger, and relies on its notes, as does a site whose ledger has lost the entry.
 
-No erasure waits for `tamsin audit` or its workers, and `test_an_audit_that_has_read_a_patient_is_over_before_the_erasure_is_complete` is expected to fail for that. There are two ways to end it, and each breaks a promise, so neither was built.
+**What is left.** No erasure waits for `tamsin audit` or its workers, and `test_an_audit_that_has_read_a_patient_is_over_before_the_erasure_is_complete` is expected to fail for that. There are two ways to end it, and each breaks a promise, so neither was built.
 If the erasure waits, an audit that takes days holds it past its 72 hours, and `test_audits_that_fill_the_cluster_give_way_to_an_erasure_and_then_pass` forbids that.
 If the audit gives up each shard that an erasure touches, it never finishes a shard that takes longer to train than the gap between two erasures. A stopped audit would have to be killed, too, and it may be another user's.

@@ -30,7 +30,8 @@ These are two hospitals' figures, from real federations. Gains are in points of 
 Rules 2 and 3 were measured from outside, and not built into the site, since the bold figures rule them out.
 
 **What is left to try.** For shared members, a site could score its records with the other hospitals' members alone. It would have to remember that figure through a storm and a restart, and be told by the hub
-that a storm is under way. That cannot help members that stay at home. For those, only held-out patients can tell, which an operator has.
+that a storm is under way. A hospital with several shards could do the same for members that stay at home, by scoring each shard's patients with its other shards' members. With one shard, only held-out patients can tell, which an operator has.
+Neither has been built or measured. The figure would itself owe something to the erased patients, and a slow model whose members matter would be refused on most ordinary days.
 
 **The tests.** In `depleted`, `every_route_says_that_the_members_are_missing` and `a_site_can_refuse_rather_than_answer_over_a_point_worse` pass.
 `by_default_no_answer_in_a_storm_is_over_a_point_worse` is expected to fail. `base::with_every_member_tainted_the_base_serves_as_if_it_were_alone` now leaves `min_serving_share` unset, which is the old behaviour.

@@ -137,15 +137,27 @@ def test_a_supervisor_that_has_swept_its_crashed_trainer_is_not_away(federation,
     eventually(lambda: show.progress()["state"] == "complete")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without a mirror, the note is lost with data/")
-def test_a_site_that_loses_its_only_disk_still_knows_of_a_machine_that_is_away(federation, tmp_path, strings):
+@pytest.mark.parametrize("disk", ["is lost", "goes back to a backup"])
+def test_a_site_that_loses_its_only_disk_still_knows_of_a_machine_that_is_away(
+    federation, tmp_path, strings, disk
+):
     show = Elsewhere(federation, tmp_path, strings)
+    show.net.kill("site-1")
+    shutil.copytree(show.site / "data", tmp_path / "backup")
+    show.net.start("site-1")
+    show.settled_version()
     show.lose("supervisor")
     eventually(lambda: show.status()["workers_away"])
     show.net.kill("site-1")
     shutil.rmtree(show.site / "data")
+    if disk == "goes back to a backup":
+        (tmp_path / "backup").rename(show.site / "data")
     show.net.start("site-1")
-    assert show.status()["workers_away"]
+    eventually(lambda: [away["host"] for away in show.status()["workers_away"]] == ["a"])
+    eventually(lambda: show.progress()["purged_at"] and show.progress()["state"] == "fenced")
+
+    show.go_to("a")
+    eventually(lambda: show.progress()["state"] == "complete")
 
 
 @pytest.mark.parametrize("line", ["relay | {}", "{} | relay"])

@@ -115,6 +115,9 @@ impl Question {
                 Ok(member.map(|member| Answer::Deposited(member.deposited)))
             }
             &Query::Deposits(log_index) => deposits(state, ledger, self.site, log_index),
+            Query::Runs => Ok(state
+                .member(self.site)
+                .map(|member| Answer::Runs(member.runs.iter().cloned().collect()))),
             Query::Backlog => Ok(Some(Answer::Backlog(overview().backlog()))),
             Query::Network => Ok(Some(Answer::Network(overview().network()))),
             &Query::Page { offset, limit } => {

@@ -8,6 +8,7 @@ use tamsin_transparency::{Hash, Tree, leaf_hash};
 
 use crate::encoding::encode;
 use crate::governance::{Approval, Attachment, Ballot, Governance, OpenProposal, Proposal};
+use crate::runs::RunNews;
 use crate::systems::Declaration;
 use crate::trail::{Deposit, TrailMark};
 use crate::{
@@ -253,6 +254,8 @@ pub enum Event {
     Deposit { site: SiteId, deposit: Deposit },
     /// `site` has lost records together with the ledger, or its operator has written those off.
     UnknownLoss { site: SiteId, stands: bool },
+    /// What has become of some runs that `site` has on other machines.
+    NoteRuns { site: SiteId, news: RunNews },
 }
 
 /// The terms on which a federation starts.

@@ -23,6 +23,7 @@ mod position;
 mod query;
 mod receipt;
 mod remark;
+pub mod runs;
 pub mod sealing;
 pub mod site;
 mod slot;

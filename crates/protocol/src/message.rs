@@ -6,6 +6,7 @@ use ed25519_dalek::VerifyingKey;
 use serde::{Deserialize, Serialize};
 use tamsin_transparency::Hash;
 
+use crate::runs::RunNews;
 use crate::sealing::{KeyCopy, Keyring, SealedContribution};
 use crate::trail::{Deposit, TrailMark};
 use crate::{
@@ -150,6 +151,8 @@ pub enum Call {
     Endorse(Endorsement),
     /// Has the ledger remember whether the site may lack records that nobody can name.
     NoteUnknownLoss(bool),
+    /// Says what has become of some runs that the site has on other machines.
+    NoteRuns(RunNews),
 }
 
 /// The outcome of a [`Call`].

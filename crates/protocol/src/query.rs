@@ -90,6 +90,8 @@ pub enum Query {
     Deposits(LogIndex),
     /// Something that can be checked without trusting the hub.
     Proof(Wanted),
+    /// The runs that the asking site has on other machines.
+    Runs,
 }
 
 /// The proofs that a hub gives.
@@ -158,4 +160,6 @@ pub enum Answer {
     NotComplete,
     /// The ledger has no such thing.
     NotFound,
+    /// The names of those runs.
+    Runs(Vec<String>),
 }

@@ -26,6 +26,7 @@ mod proofs;
 mod proposals;
 mod records;
 mod recovery_log;
+mod runs;
 mod served_log;
 mod serving;
 mod status;
@@ -121,7 +122,10 @@ impl Site {
         let serving = Arc::new(Serving::new());
         let rules = rules::Site::new(settings, memory);
         let systems = Systems::of(&config, rules.governance(), rules.declarations());
-        let custody = Custody::open(&config.folder, &config.data_dir, config.mirror.as_deref());
+        let has_news = Arc::new(tokio::sync::Notify::new());
+        let (mirror, news) = (config.mirror.as_deref(), Arc::clone(&has_news));
+        let on_news = move || news.notify_one();
+        let custody = Custody::open(&config.folder, &config.data_dir, mirror, on_news);
         let site = Self {
             custody: custody.map_err(StartError::Workers)?,
             systems: Arc::new(ArcSwap::from_pointee(systems)),
@@ -140,6 +144,7 @@ impl Site {
         Driver::start(&site, rules, recovery_log, inbox)?;
         links::start(&site.config, &site.inputs);
         layout::watch(&site.config, &site.inputs);
+        tokio::spawn(runs::keep_listed(site.clone(), has_news));
         tokio::spawn(changeover::report_progress(site.clone()));
         tokio::spawn(records::scrub(Arc::clone(&site.engine)));
         Ok(site)

@@ -212,7 +212,7 @@ impl Worker {
         patients: &BTreeSet<Pseudonym>,
     ) -> Result<(), Error> {
         if let Some(charge) = &mut self.charge {
-            return charge.add(patients);
+            return charge.add(patients, &self.stop);
         }
         let (address, cluster) = match &self.keeper {
             Keeper::Local(_) => (None, None),
@@ -222,7 +222,9 @@ impl Worker {
             let why = "the worker does not say where it runs; install this release's tamsin package for it";
             Error::Training(why.into())
         })?;
-        self.charge.insert(custody.take(run, cluster)).add(patients)
+        self.charge
+            .insert(custody.take(run, cluster))
+            .add(patients, &self.stop)
     }
 
     /// Hands over the shard's next slice that has rows. After any error, here or below, the worker

@@ -6,6 +6,7 @@ use itertools::Itertools;
 
 use super::entry_builder::{DeferredReply, EntryBuilder, Outcome, over_quota};
 use super::quota::{Priority, Quotas};
+use crate::runs::RunNews;
 use crate::trail::Deposit;
 use crate::{
     Call, CallId, Commitment, Endorsement, ErasureOrder, Event, Pseudonym, Query, Receipt, Reply,
@@ -99,6 +100,7 @@ impl EntryBuilder<'_> {
                 let event = Event::UnknownLoss { site, stands };
                 self.charge(quotas, site, event, Priority::Vital)
             }
+            Call::NoteRuns(news) => self.note_runs(quotas, site, news),
             Call::Vouch { excused } => self.vouch(quotas, site, &excused),
             Call::Endorse(endorsement) => self.endorse(quotas, site, endorsement),
         };
@@ -140,6 +142,8 @@ impl EntryBuilder<'_> {
                 Call::Query(Query::Proof(Wanted::Extract { .. })) => true,
                 // The versions that it had a part in must stay traceable.
                 Call::Query(Query::Contribution(_)) => true,
+                // It answers for the runs that it had, and these calls can only shorten that list.
+                Call::Query(Query::Runs) | Call::NoteRuns(RunNews::Gone(_)) => true,
                 other => matches!(
                     other,
                     Call::RestoreRequests(_)
@@ -282,6 +286,21 @@ impl EntryBuilder<'_> {
         )
     }
 
+    fn note_runs(&mut self, quotas: &mut Quotas, site: SiteId, news: RunNews) -> Outcome {
+        let member = self.state.member(site).expect("only sites have sessions");
+        let news = news.beyond(&member.runs);
+        let news = news.map_err(|why| Reply::Unavailable(why.into()))?;
+        if news.names().is_empty() {
+            return Ok(());
+        }
+        self.charge(
+            quotas,
+            site,
+            Event::NoteRuns { site, news },
+            Priority::Vital,
+        )
+    }
+
     /// One endorsement is kept for each epoch. Only its site relies on the signature.
     fn endorse(&mut self, quotas: &mut Quotas, site: SiteId, endorsement: Endorsement) -> Outcome {
         let (state, head) = (self.state, endorsement.head);
@@ -332,6 +351,7 @@ impl Call {
             Self::RestoreRequests(requests) => requests.len(),
             Self::RestoreCopies(copies) => copies.len(),
             Self::Vouch { excused } => excused.len(),
+            Self::NoteRuns(news) => news.names().len(),
             Self::Query(_)
             | Self::Reconfigure(_)
             | Self::MarkTrail(_)

@@ -10,6 +10,7 @@ use super::{Memory, Site};
 use crate::governance::{Governance, Unsound};
 #[cfg(doc)]
 use crate::hub::CALL_PATIENTS_MAX;
+use crate::runs::RunNews;
 use crate::sealing::{Credentials, Identity, Members};
 use crate::trail::{Deposit, TrailMark};
 use crate::{
@@ -78,6 +79,8 @@ pub enum ClientRequest {
     Deposit(Deposit),
     /// Has the ledger forget that the site lost records together with it.
     WriteOffUnknownLoss,
+    /// Says what has become of some runs that the site has on other machines.
+    NoteRuns(RunNews),
 }
 
 /// How a client request ended.

@@ -31,6 +31,7 @@ impl Session {
                 ClientRequest::Query(query) => (id, Call::Query(query.clone())),
                 ClientRequest::Reconfigure(change) => (id, Call::Reconfigure(change.clone())),
                 ClientRequest::MarkTrail(mark) => (id, Call::MarkTrail(*mark)),
+                ClientRequest::NoteRuns(news) => (id, Call::NoteRuns(news.clone())),
                 ClientRequest::Deposit(deposit) => (id, Call::Deposit(deposit.clone())),
                 ClientRequest::WriteOffUnknownLoss => (id, Call::NoteUnknownLoss(false)),
             });
@@ -101,7 +102,7 @@ impl Session {
             (Some(ClientRequest::Erase(_)), Reply::Accepted(_))
             | (Some(ClientRequest::Link(_)), Reply::Linked(_))
             | (Some(ClientRequest::Confirm(_) | ClientRequest::Reconfigure(_)), Reply::Done)
-            | (Some(ClientRequest::MarkTrail(_)), Reply::Done)
+            | (Some(ClientRequest::MarkTrail(_) | ClientRequest::NoteRuns(_)), Reply::Done)
             | (Some(ClientRequest::Deposit(_)), Reply::Answer(_)) => {}
             (Some(ClientRequest::WriteOffUnknownLoss), Reply::Done) => core.set_unknown_loss(false),
             (Some(ClientRequest::Confirm(_)) | None, Reply::Unavailable(_)) => {

@@ -1,5 +1,7 @@
 //! One site, as the ledger knows it.
 
+use std::collections::BTreeSet;
+
 use ed25519_dalek::VerifyingKey;
 use serde::{Deserialize, Serialize};
 use tamsin_transparency::{Roster, Spool};
@@ -26,6 +28,8 @@ pub struct Member {
     pub contributions: Spool<(LogIndex, Option<Digest>)>,
     /// How far its audit trail had come when it last said so.
     pub trail: TrailMark,
+    /// The [runs](crate::runs) that it has on other machines.
+    pub runs: BTreeSet<String>,
     /// How much of that trail the ledger keeps.
     pub deposited: Deposited,
     /// Its acceptance of the latest epoch that it has recovered into.

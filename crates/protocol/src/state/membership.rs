@@ -78,6 +78,7 @@ impl State {
             slot,
             contributions: Spool::default(),
             trail: Default::default(),
+            runs: Default::default(),
             deposited: Default::default(),
             endorsement: None,
         });

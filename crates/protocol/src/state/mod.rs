@@ -292,6 +292,7 @@ impl State {
             Event::Judge(count) => self.erasures.judge(log_index, *count),
             Event::Resume => self.resume(log_index),
             Event::MarkTrail { site, mark } => self.member_mut(*site).trail = *mark,
+            Event::NoteRuns { site, news } => news.apply(&mut self.member_mut(*site).runs),
             Event::Deposit { site, deposit } => {
                 let prefix = deposit.prefix;
                 self.member_mut(*site).deposited = Deposited { log_index, prefix };

@@ -4,6 +4,9 @@
 //! is when its supervisor says so, or when a sweep of its machine has ended its processes and removed
 //! its folder. A run whose worker was lost before that is *away*, like a holder that is down: the
 //! site attests no retraining for its patients until it is swept, or an operator writes it off.
+//!
+//! A run that a restart would not end is noted on disk, with its patients, and in the ledger, without
+//! them. One that only the ledger knows, after the disk was lost or restored, may have anyone.
 
 mod notes;
 mod sweeper;
@@ -11,12 +14,14 @@ mod sweeper;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use tamsin_learn::Error;
+use tamsin_learn::{Error, Stop};
 use tamsin_protocol::Pseudonym;
+use tamsin_protocol::runs::{RUNS_MAX, RunNews};
 
 use self::notes::Notes;
 use self::sweeper::{Lost, Sweeper};
@@ -26,12 +31,30 @@ use crate::whereabouts::Whereabouts;
 /// How often the sweeper looks for work.
 const ROUND: Duration = Duration::from_millis(100);
 
+/// How often a run looks whether the ledger has it yet.
+const GLANCE: Duration = Duration::from_millis(2);
+
 /// The runs that one site answers for. The default keeps no notes and has no sweeper, and is for a
 /// command that trains by itself.
 #[derive(Default)]
 pub struct Custody {
     runs: Mutex<BTreeMap<u64, Run>>,
     notes: Option<Notes>,
+    /// Called when there is [news](Self::news) for the ledger.
+    on_news: Option<Box<dyn Fn() + Send + Sync>>,
+    /// Whether the site has a Python learner, and has yet to hear which runs the ledger knows.
+    awaits_ledger: AtomicBool,
+}
+
+/// Where a run stands with the ledger.
+#[derive(Clone, Copy, PartialEq)]
+enum Listing {
+    Needless,
+    Due,
+    Listed,
+    /// Nothing is left of the run. It stays in custody until the ledger knows that, so that no
+    /// restart finds it away after its patients' erasures are complete.
+    Gone,
 }
 
 struct Run {
@@ -39,6 +62,7 @@ struct Run {
     /// `None` if its note cannot be read, so that it may have anyone.
     patients: Option<Arc<BTreeSet<Pseudonym>>>,
     away_since: Option<Instant>,
+    listing: Listing,
     /// The cluster that placed it, which is the quickest way to sweep it.
     cluster: Option<Arc<Cluster>>,
 }
@@ -56,21 +80,33 @@ pub struct Away {
 impl Custody {
     /// Takes up what the site's earlier processes noted in `data` and `mirror`, and starts the
     /// sweeper. That runs the commands in `site_folder`.
-    pub fn open(site_folder: &Path, data: &Path, mirror: Option<&Path>) -> io::Result<Arc<Self>> {
+    pub fn open(
+        site_folder: &Path,
+        data: &Path,
+        mirror: Option<&Path>,
+        on_news: impl Fn() + Send + Sync + 'static,
+    ) -> io::Result<Arc<Self>> {
         let notes = Notes::new(data, mirror);
-        if crate::Launch::all(site_folder).is_ok_and(|launches| !launches.is_empty()) {
+        let has_learner = crate::Launch::all(site_folder).is_ok_and(|all| !all.is_empty());
+        if has_learner {
             notes.prepare();
         }
         let run = |(whereabouts, patients): (Whereabouts, Option<BTreeSet<Pseudonym>>)| Run {
             whereabouts,
             patients: patients.map(Arc::new),
             away_since: Some(Instant::now()),
+            listing: Listing::Due,
             cluster: None,
         };
         let runs = notes.read()?.into_iter().map(run);
+        if has_learner || runs.len() > 0 {
+            on_news();
+        }
         let custody = Arc::new(Self {
             runs: Mutex::new(runs.map(|run| (run.whereabouts.number, run)).collect()),
             notes: Some(notes),
+            on_news: Some(Box::new(on_news)),
+            awaits_ledger: has_learner.into(),
         });
         let (kept, mut sweeper) = (
             Arc::downgrade(&custody),
@@ -102,7 +138,49 @@ impl Custody {
                 .as_ref()
                 .is_none_or(|sent| sent.contains(&patient))
         };
-        self.runs().values().any(has)
+        self.awaits_ledger.load(Ordering::SeqCst) || self.runs().values().any(has)
+    }
+
+    /// Takes up the runs that the ledger has from the site's earlier processes. Call it once, before
+    /// any [`Self::news`] is sent.
+    pub fn adopt(&self, names: &[String]) {
+        let mut runs = self.runs();
+        for whereabouts in names.iter().filter_map(|name| Whereabouts::from_name(name)) {
+            runs.entry(whereabouts.number).or_insert(Run {
+                whereabouts,
+                patients: None,
+                away_since: Some(Instant::now()),
+                listing: Listing::Listed,
+                cluster: None,
+            });
+        }
+        self.awaits_ledger.store(false, Ordering::SeqCst);
+    }
+
+    /// What the ledger should be told next.
+    pub fn news(&self) -> Option<RunNews> {
+        let runs = self.runs();
+        let names = |listing| {
+            let runs = runs.values().filter(|run| run.listing == listing);
+            let names = Vec::from_iter(runs.map(|run| run.whereabouts.name()).take(RUNS_MAX));
+            (!names.is_empty()).then_some(names)
+        };
+        let gone = names(Listing::Gone).map(RunNews::Gone);
+        gone.or_else(|| names(Listing::Due).map(RunNews::Begun))
+    }
+
+    /// The ledger has `news`.
+    pub fn confirm(&self, news: &RunNews) {
+        let names = news.names().iter();
+        for Whereabouts { number, .. } in names.filter_map(|name| Whereabouts::from_name(name)) {
+            if let RunNews::Gone(_) = news {
+                self.remove(number);
+            } else if let Some(run) = self.runs().get_mut(&number)
+                && run.listing == Listing::Due
+            {
+                run.listing = Listing::Listed;
+            }
+        }
     }
 
     /// The machines whose workers are away, in order of name.
@@ -169,6 +247,20 @@ impl Custody {
     }
 
     fn release(&self, number: u64) {
+        if let Some(run) = self.runs().get_mut(&number)
+            && run.listing != Listing::Needless
+        {
+            (run.listing, run.away_since, run.cluster) = (Listing::Gone, None, None);
+            return self.announce();
+        }
+        self.remove(number);
+    }
+
+    fn announce(&self) {
+        self.on_news.iter().for_each(|call| call());
+    }
+
+    fn remove(&self, number: u64) {
         let run = self.runs().remove(&number);
         if let Some((run, notes)) = run.zip(self.notes.as_ref()) {
             notes.remove(&run.whereabouts);
@@ -192,29 +284,39 @@ pub(crate) struct Charge {
 }
 
 impl Charge {
-    /// Must return before the run is sent anything of these patients.
-    pub fn add(&mut self, patients: &BTreeSet<Pseudonym>) -> Result<(), Error> {
+    /// Must return before the run is sent anything of these patients. The first call for a run on
+    /// another machine waits for the ledger.
+    pub fn add(&mut self, patients: &BTreeSet<Pseudonym>, stop: &Stop) -> Result<(), Error> {
         let all = Arc::new(match &self.noted {
             Some(noted) if noted.is_superset(patients) => return Ok(()),
             Some(noted) => &**noted | patients,
             None => patients.clone(),
         });
+        let (custody, number) = (&self.custody, self.whereabouts.number);
+        let notes = custody.notes.as_ref();
+        let notes = notes.filter(|_| !self.whereabouts.ends_with_a_restart());
+        let listing = match (notes, &self.noted) {
+            (None, _) => Listing::Needless,
+            (Some(_), None) => Listing::Due,
+            (Some(_), Some(_)) => Listing::Listed,
+        };
         let run = Run {
             whereabouts: self.whereabouts.clone(),
             patients: Some(Arc::clone(&all)),
             away_since: None,
+            listing,
             cluster: self.cluster.clone(),
         };
-        self.custody.runs().insert(self.whereabouts.number, run);
-        if let Some(notes) = self
-            .custody
-            .notes
-            .as_ref()
-            .filter(|_| !self.whereabouts.ends_with_a_restart())
-        {
+        custody.runs().insert(number, run);
+        if let Some(notes) = notes {
             notes.write(&self.whereabouts, &all).map_err(|error| {
                 Error::Training(format!("cannot note whom a worker is sent: {error}"))
             })?;
+            custody.announce();
+        }
+        while custody.runs().get(&number).map(|run| run.listing) == Some(Listing::Due) {
+            stop.check()?;
+            thread::sleep(GLANCE);
         }
         self.noted = Some(all);
         Ok(())

@@ -257,6 +257,7 @@ fn answering_bytes(entry: &EntryBuilder, site: SiteId, call: &Call) -> usize {
             | Query::Feed { .. }
             | Query::Received { .. }
             | Query::Trail(_)
+            | Query::Runs
             | Query::Deposits(_)
             | Query::Contribution(_),
         ) => SHARE_BYTES / SCANS_MAX,

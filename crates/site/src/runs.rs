@@ -1,0 +1,38 @@
+//! Keeps the ledger's list of this site's runs on other machines up to date.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tamsin_protocol::runs::RunNews;
+use tamsin_protocol::site::ClientRequest;
+use tamsin_protocol::{Answer, Query, Reply};
+use tokio::sync::Notify;
+use tokio::time::sleep;
+
+use crate::Site;
+
+const RETRY_AFTER: Duration = Duration::from_millis(200);
+
+/// Asks nothing of the hubs until `has_news` is first raised, which takes a Python learner.
+pub(crate) async fn keep_listed(site: Site, has_news: Arc<Notify>) {
+    has_news.notified().await;
+    loop {
+        match site.ask(Query::Runs).await {
+            Ok(Answer::Runs(names)) => break site.custody.adopt(&names),
+            _ => sleep(RETRY_AFTER).await,
+        }
+    }
+    loop {
+        match site.custody.news() {
+            None => has_news.notified().await,
+            Some(news) if tell(&site, news.clone()).await => site.custody.confirm(&news),
+            Some(_) => sleep(RETRY_AFTER).await,
+        }
+    }
+}
+
+/// A removed hospital can add nothing to the ledger. It must still retrain, and relies on its notes.
+async fn tell(site: &Site, news: RunNews) -> bool {
+    let reply = site.call(ClientRequest::NoteRuns(news)).await;
+    matches!(reply, Ok(Reply::Done | Reply::Removed))
+}
