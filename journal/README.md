@@ -123,8 +123,6 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [A pair from an earlier release survives its lists](old_pair_survives_its_lists.md)
 - [A withdrawal is missed when both its keepers fail with the ledger](withdrawal_lost_with_both_keepers.md)
 - [The clock orders two histories of one epoch](clock_orders_two_histories.md)
-- [A vendor's URI joins two hospitals' patients](fhir_vendors_uri_joins_hospitals.md)
-- [An id without its spaces misses records that were stored with them](trimmed_id_misses_padded_records.md)
 - [A pair from an earlier release survived its lists](old_pair_survives_its_lists.md)
 - [A withdrawal was missed when both its keepers failed with the ledger](withdrawal_lost_with_both_keepers.md)
 - [The clock ordered two histories of one epoch](clock_orders_two_histories.md)
