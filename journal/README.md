@@ -138,7 +138,7 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [A version that only lost entries named cannot be traced](lost_version_cannot_be_traced.md)
 - [A removed hospital cannot be audited](removed_hospital_cannot_be_audited.md)
 - [One large message on a narrow link can outlast a lease](large_message_outlasts_a_lease.md)
-- [A member that is slow to load lets the lease run out](slow_member_lets_the_lease_run_out.md)
+- [A member that is slow to load let the lease run out](slow_member_lets_the_lease_run_out.md)
 - [One hospital that cannot reach the leader stays cut off](lone_site_stays_cut_off.md)
 - [Notes that could not be read kept a site from starting](unreadable_notes_stop_a_site.md)
 - [Notes that cannot be read keep a site from starting](unreadable_notes_stop_a_site.md)

@@ -24,6 +24,14 @@ pub struct Version {
     pub parts: Arc<[Part]>,
 }
 
+impl Version {
+    /// The name under which a site serves the base of the version `name` without its members, which
+    /// is another function. Given that name, it gives the version's again.
+    pub fn name_of_base(name: Digest) -> Digest {
+        Digest(name.0.map(|byte| !byte))
+    }
+}
+
 /// How much of one hospital a version has. A site may serve less, if it leaves members out.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Presence {

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use tamsin_learn::blend::Bundle;
 use tamsin_learn::ensemble::MemberStatus;
 use tamsin_learn::{Combiner, Learner, Model, budget};
 use tamsin_protocol::sealing::Members;
-use tamsin_protocol::{Budget, Digest, SiteId, Version};
+use tamsin_protocol::{Budget, Contribution, Digest, Parts, SiteId, Version};
 
 use crate::error::Error;
 use crate::extent::{Extent, Makeup, Seating};
@@ -72,6 +73,27 @@ pub(crate) struct ServingPlan {
     pub(crate) budget: Budget,
 }
 
+/// The version as it would be if no member were in service, under a name of its own.
+pub(crate) fn without_members(version: &Version, members: &Members) -> (Version, Members) {
+    let (mut version, mut members) = (version.clone(), members.clone());
+    version.name = Version::name_of_base(version.name);
+    for presence in &mut version.presence {
+        presence.shards_serving = 0;
+    }
+    for (_, shared) in &mut members.others {
+        *shared = Bundle::shared_base(shared).into();
+    }
+    if let Some(own) = &mut members.own {
+        let bundle = Bundle {
+            members: Parts::default(),
+            ..Bundle::unpack(&own.parts).unwrap_or_default()
+        };
+        let (manifest, parts) = (own.manifest.clone(), bundle.pack());
+        *own = Arc::new(Contribution { manifest, parts });
+    }
+    (version, members)
+}
+
 pub(crate) struct Combining {
     site: SiteId,
     min_share: Option<f64>,
@@ -88,6 +110,11 @@ impl Combining {
             combiner: None,
             verdicts: Verdicts::default(),
         }
+    }
+
+    /// One for the same site, that has combined nothing.
+    pub(crate) fn another(&self) -> Self {
+        Self::new(self.site, self.min_share)
     }
 
     /// A site without a version hears of no erasure, so it may keep nothing that was learned.

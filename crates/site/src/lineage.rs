@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tamsin_protocol::{Answer, Digest, Query, ShardHead, SiteId};
+use tamsin_protocol::{Answer, Digest, Query, ShardHead, SiteId, Version};
 
 use crate::served_log::{self, Lineage};
 use crate::{Error, Site};
@@ -12,8 +12,15 @@ use crate::{Error, Site};
 const PATIENCE: Duration = Duration::from_secs(2);
 
 impl Site {
-    /// The contributions in a version.
+    /// The contributions in a version, which may have been served [without members](Version::name_of_base).
     pub async fn version(&self, name: Digest) -> Result<Vec<(SiteId, Digest)>, Error> {
+        match self.whole_version(name).await {
+            Err(Error::NotFound) => self.whole_version(Version::name_of_base(name)).await,
+            outcome => outcome,
+        }
+    }
+
+    async fn whole_version(&self, name: Digest) -> Result<Vec<(SiteId, Digest)>, Error> {
         match self.ask(Query::Version(name)).await {
             Ok(Answer::Version(contributions)) => Ok(contributions),
             Ok(other) => Err(other.into()),

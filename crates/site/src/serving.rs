@@ -3,10 +3,15 @@
 //! A prediction holds on to the version that it started with. The site signs that it has left a
 //! version only when the last such holder lets go, so a fence needs no lock. Only a long batch is
 //! asked to let go early, and start again on the new version.
+//!
+//! While a version's members are slow to load, its base is made ready as a *stopgap*, which serves
+//! only if the older version has lost its lease.
 
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Weak, mpsc};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
 use tamsin_learn::Model;
@@ -16,7 +21,7 @@ use tamsin_protocol::site::Site as Rules;
 use tamsin_protocol::{Digest, LogIndex, Millis, Version};
 use tokio::sync::mpsc::UnboundedSender;
 
-use crate::combining::{Combining, LeftOut, ServingPlan, Verdicts};
+use crate::combining::{Combining, LeftOut, ServingPlan, Verdicts, without_members};
 use crate::error::Error;
 use crate::extent::Extent;
 use crate::input::Input;
@@ -26,6 +31,10 @@ const BRIEF_MS: Millis = 200;
 /// After giving way for this long a batch runs for as long as its lease lasts, so that a stream of
 /// erasures cannot starve it.
 const PATIENCE_MS: Millis = 10_000;
+
+/// A stopgap is made once versions have waited this long for their members. One that is no longer
+/// needed is let go within that time too.
+const STOPGAP_AFTER_MS: Millis = 500;
 
 /// Tells a batch whether an erasure is waiting for it to give up, or its lease has ended.
 pub type MustGiveWay<'a> = &'a (dyn Fn() -> bool + Sync);
@@ -75,17 +84,19 @@ pub(crate) struct Installed {
     pub(crate) log_index: LogIndex,
     pub(crate) name: Digest,
     pub(crate) leased: bool,
+    is_stopgap: bool,
 }
 
 impl Installed {
     /// Whether it is leased, and the rules have nothing left to purge or publish after it.
     pub(crate) fn is_final(&self, rules: &Rules) -> bool {
-        self.leased && rules.settled_at() == Some(self.log_index)
+        self.leased && !self.is_stopgap && rules.settled_at() == Some(self.log_index)
     }
 }
 
 pub(crate) struct Serving {
     current: ArcSwapOption<Leased>,
+    stopgap: ArcSwapOption<Leased>,
     /// The low watermark that came with `current`, stored after it.
     watermark: AtomicU64,
 }
@@ -94,6 +105,7 @@ impl Serving {
     pub(crate) fn new() -> Self {
         Self {
             current: ArcSwapOption::empty(),
+            stopgap: ArcSwapOption::empty(),
             watermark: AtomicU64::new(0),
         }
     }
@@ -131,11 +143,7 @@ impl Serving {
         // A long batch can outlast the lease of a version that was fenced meanwhile, so it gets a
         // second go.
         for _ in 0..2 {
-            let Some(current) = self
-                .current
-                .load_full()
-                .filter(|current| current.lease.is_live())
-            else {
+            let Some(current) = live(&self.current).or_else(|| live(&self.stopgap)) else {
                 break;
             };
             let (model, extent) = current.model.as_ref().map_err(Error::clone)?;
@@ -155,8 +163,11 @@ impl Serving {
     }
 
     pub(crate) fn installed(&self) -> Option<Installed> {
-        let current = self.current.load_full()?;
+        let stopgap = live(&self.stopgap).filter(|_| live(&self.current).is_none());
+        let is_stopgap = stopgap.is_some();
+        let current = stopgap.or_else(|| self.current.load_full())?;
         Some(Installed {
+            is_stopgap,
             log_index: current.version.log_index,
             name: current.version.name,
             leased: current.lease.is_live(),
@@ -189,6 +200,42 @@ impl Serving {
     }
 }
 
+fn live(place: &ArcSwapOption<Leased>) -> Option<Arc<Leased>> {
+    place.load_full().filter(|leased| leased.lease.is_live())
+}
+
+/// Follows the deliveries beside the installer, and keeps a stopgap for as long as that is behind.
+fn keep_stopgap(serving: &Serving, blank: &Combining, queue: &mpsc::Receiver<Option<Delivery>>) {
+    let is_installed = |delivery: &Delivery| {
+        let current = serving.current.load();
+        (current.as_ref()).is_some_and(|current| Arc::ptr_eq(&current.lease, &delivery.lease))
+    };
+    let (mut awaited, mut since, mut is_covered) = (None::<Delivery>, 0, false);
+    loop {
+        let news = match queue.recv_timeout(Duration::from_millis(STOPGAP_AFTER_MS)) {
+            Ok(first) => Some(queue.try_iter().fold(first, |_, later| later)),
+            Err(RecvTimeoutError::Timeout) => None,
+            Err(RecvTimeoutError::Disconnected) => return,
+        };
+        awaited.take_if(|delivery| is_installed(delivery));
+        if let Some(newest) = news {
+            if awaited.is_none() {
+                since = clock::now();
+            }
+            (awaited, is_covered) = (newest, false);
+        }
+        match &awaited {
+            Some(_) if is_covered => {}
+            Some(delivery) if clock::now() >= since + STOPGAP_AFTER_MS => {
+                serving.stopgap.store(delivery.stopgap(blank.another()));
+                is_covered = true;
+            }
+            _ => serving.stopgap.store(None),
+        }
+    }
+}
+
+#[derive(Clone)]
 struct Delivery {
     version: Version,
     members: Members,
@@ -197,10 +244,29 @@ struct Delivery {
     lease: Arc<Lease>,
 }
 
+impl Delivery {
+    /// Nothing if its learner has no base.
+    fn stopgap(&self, mut combining: Combining) -> Option<Arc<Leased>> {
+        let plan = self
+            .plan
+            .as_ref()
+            .filter(|plan| plan.learner.base().is_some())?;
+        let (version, members) = without_members(&self.version, &self.members);
+        Some(Arc::new(Leased {
+            model: combining.model(&version, &members, Some(plan)),
+            verdicts: Verdicts::default(),
+            version,
+            lease: Arc::clone(&self.lease),
+        }))
+    }
+}
+
 /// The driver's end of serving. Combining members can be slow, so a thread of its own does that.
 pub(crate) struct Installer {
     /// Nothing means: serve nothing. Only the newest delivery is read, which bounds the work.
     deliveries: mpsc::Sender<Option<Delivery>>,
+    /// The same, for the thread that keeps the stopgap.
+    duplicates: mpsc::Sender<Option<Delivery>>,
     leases: Vec<(LogIndex, Weak<Lease>)>,
     inputs: UnboundedSender<Input>,
 }
@@ -211,6 +277,11 @@ impl Installer {
         mut combining: Combining,
         inputs: UnboundedSender<Input>,
     ) -> io::Result<Self> {
+        let (duplicates, queue) = mpsc::channel();
+        let (its_serving, blank) = (Arc::clone(&serving), combining.another());
+        std::thread::Builder::new()
+            .name("stopgap".into())
+            .spawn(move || keep_stopgap(&its_serving, &blank, &queue))?;
         let (deliveries, queue) = mpsc::channel::<Option<Delivery>>();
         std::thread::Builder::new()
             .name("installer".into())
@@ -224,6 +295,7 @@ impl Installer {
             })?;
         Ok(Self {
             deliveries,
+            duplicates,
             leases: Vec::new(),
             inputs,
         })
@@ -250,7 +322,7 @@ impl Installer {
         // Only tidying: the rules hear of a release from `Lease::drop`.
         self.leases.retain(|(_, lease)| lease.strong_count() > 0);
         self.leases.push((log_index, Arc::downgrade(&lease)));
-        _ = self.deliveries.send(Some(Delivery {
+        self.deliver(Some(Delivery {
             version,
             members,
             plan,
@@ -272,7 +344,12 @@ impl Installer {
     pub(crate) fn withdraw(&mut self) {
         self.extend(0, 0);
         self.leases.clear();
-        _ = self.deliveries.send(None);
+        self.deliver(None);
+    }
+
+    fn deliver(&self, delivery: Option<Delivery>) {
+        _ = self.duplicates.send(delivery.clone());
+        _ = self.deliveries.send(delivery);
     }
 }
 
@@ -280,8 +357,9 @@ impl Installer {
 mod tests {
     use std::sync::Barrier;
 
+    use tamsin_learn::blend::Bundle;
     use tamsin_learn::{Combined, Combiner, Learner, Run, Seed, Tally};
-    use tamsin_protocol::{Budget, Part, Presence, SiteId};
+    use tamsin_protocol::{Budget, Part, Parts, Presence, SiteId};
     use tamsin_records::Row;
 
     use super::*;
@@ -397,10 +475,91 @@ mod tests {
         }
     }
 
+    /// Its base loads at once.
+    fn over_a_base(members: SlowToLoad) -> Arc<dyn Learner> {
+        let passable = || Arc::new(Barrier::new(1));
+        let base = SlowToLoad {
+            has_begun: passable(),
+            may_end: passable(),
+        };
+        tamsin_learn::blend::over(Arc::new(base), Arc::new(members))
+    }
+
+    #[test]
+    fn the_base_serves_under_its_own_name_while_a_member_is_slow_to_load() {
+        let (serving, (inputs, mut inbox)) = (
+            Arc::new(Serving::new()),
+            tokio::sync::mpsc::unbounded_channel(),
+        );
+        let combining = Combining::new(SiteId(1), None);
+        let mut installer = Installer::start(serving.clone(), combining, inputs).unwrap();
+        let learner = SlowToLoad {
+            has_begun: Arc::new(Barrier::new(2)),
+            may_end: Arc::new(Barrier::new(2)),
+        };
+        let mut install = |log_index: LogIndex| {
+            let plan = ServingPlan {
+                learner: over_a_base(learner.clone()),
+                budget: Budget::WHOLE,
+            };
+            let version = Version {
+                log_index,
+                name: Digest([log_index as u8; 32]),
+                presence: vec![Presence {
+                    site: SiteId(2),
+                    shards_serving: 1,
+                    shards_total: 1,
+                    share_serving: Some(1.0),
+                }],
+                ..Version::default()
+            };
+            let parts = |byte| Parts {
+                shared: vec![Part::new(vec![byte])],
+                home: Vec::new(),
+            };
+            let (base, members, shards) = (parts(0), parts(1), 1);
+            let bundle = Bundle {
+                base,
+                members,
+                shards,
+            }
+            .pack();
+            let members = Members {
+                others: vec![(SiteId(2), bundle.shared.into())],
+                ..Members::default()
+            };
+            installer.install(version, members, Some(plan), log_index, Millis::MAX);
+        };
+        let answer_from = |name: Digest| {
+            let deadline = clock::now() + 60_000;
+            loop {
+                match serving.predict(|_| ()) {
+                    Ok(served) if served.version == name => return served,
+                    _ => assert!(clock::now() < deadline, "predictions wait for a member"),
+                }
+                std::thread::sleep(Duration::from_millis(5));
+            }
+        };
+
+        install(2);
+        learner.has_begun.wait();
+        answer_from(Version::name_of_base(Digest([2; 32])));
+        // Another erasure comes before the member has loaded.
+        install(3);
+        let served = answer_from(Version::name_of_base(Digest([3; 32])));
+        assert!(served.extent.is_partial());
+
+        learner.may_end.wait();
+        learner.has_begun.wait();
+        learner.may_end.wait();
+        answer_from(Digest([3; 32]));
+        assert!(matches!(inbox.blocking_recv(), Some(Input::Released(2))));
+    }
+
     /// A known issue: see `journal/slow_member_lets_the_lease_run_out.md`.
     #[test]
     #[should_panic(expected = "predictions wait for a member to load")]
-    fn a_member_that_is_slow_to_load_costs_no_prediction() {
+    fn without_a_base_a_member_that_is_slow_to_load_costs_no_prediction() {
         let (serving, (inputs, _inbox)) = (
             Arc::new(Serving::new()),
             tokio::sync::mpsc::unbounded_channel(),

@@ -35,6 +35,13 @@ impl Bundle {
         }
     }
 
+    /// The shared parts of a contribution, less the members'. Parts that are no bundle stay as they
+    /// are, to be refused when they are combined.
+    pub fn shared_base(shared: &[Part]) -> &[Part] {
+        let members = View::of(shared).ok().flatten().map(|view| view.members);
+        &shared[..shared.len() - members.map_or(0, <[Part]>::len)]
+    }
+
     /// What was packed, unless that was nothing.
     pub fn unpack(parts: &Parts) -> Option<Self> {
         let view = View::of(&parts.shared).ok()??;
