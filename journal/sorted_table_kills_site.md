@@ -21,7 +21,9 @@ before its reply is read. The ids of one request may take 128 MiB, a quarter as 
 **The fix.** A request that takes room is now promised the most that it may use, and waits until the machine has memory for all the promises (`api/src/memory.rs`). The site reads what it can spare
 from the system, its own limits and those of its control groups (version 2). A request that is alone never waits, and small ones seldom do.
 At first a waiting request kept its promise, and on a short machine they all waited for each other. It now gives that up meanwhile.
+A table of over a million rows is read only as far as the memory goes, and otherwise gets 503. Under a limit on addresses, such as `ulimit -d`, one thread works on all large tables,
+because what another thread has freed still counts against that limit.
 
 **The test.** `the_largest_request_shares_the_site_only_if_there_is_memory_for_both` in `crates/api`.
 
-**The cost.** None where memory is ample. Where it is short, large requests wait for those of other lanes, and get 503 after 20 seconds. A site still needs 2 GiB to spare for the largest request alone.
+**The cost.** None where memory is ample. Where it is short, large requests wait for those of other lanes, and get 503 after 20 seconds. The largest table needs 2 GiB to spare, and any other request about half a gigabyte.

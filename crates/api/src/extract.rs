@@ -20,7 +20,7 @@ use crate::admission::Pass;
 use crate::lane::{ITEM_BYTES, Room, SMALL_BODY_BYTES};
 use crate::pace::Pace;
 use crate::problem::{Refusal, Result};
-use crate::{parquet_sandbox, pools};
+use crate::{memory, parquet_sandbox, pools};
 
 /// How much more memory a byte of Parquet typically takes than a byte of CSV, once read.
 const PARQUET_WEIGHT: usize = 6;
@@ -29,6 +29,9 @@ const PARQUET_WEIGHT: usize = 6;
 const ROW_BYTES: usize = 64;
 /// The factor by which a table's room grows when it has more rows than that.
 const ROOM_GROWTH: usize = 8;
+
+/// A table with more rows than this leaves much memory with the thread that has read it.
+const LARGE_ROWS: usize = 50_000;
 
 /// Bounds on a JSON object, which are checked before anything is built of it. A chart of a year in
 /// intensive care is within them.
@@ -284,17 +287,22 @@ pub async fn table(request: Request, schema: Schema) -> Result<(Batch, Room)> {
     }
     // A few bytes can hold millions of rows, so reading stops where the room ends, and begins again
     // with more.
-    let mut max_rows = room.bytes() / ROW_BYTES;
+    let (mut max_rows, mut has_turn) = (room.bytes() / ROW_BYTES, false);
     loop {
+        if max_rows > LARGE_ROWS && memory::are_addresses_limited() {
+            pools::keep_to_one_thread();
+        }
         let (bytes, schema) = (bytes.clone(), schema.clone());
         match pools::bulk(move || parse_within(max_rows, format, bytes, &schema)).await {
             Err(tamsin_records::Error::TooLarge) if room.bytes() < BODY_BYTES_MAX => {
                 lane.widen(&room, room.bytes() * ROOM_GROWTH).await?;
                 max_rows = room.bytes() / ROW_BYTES;
             }
+            Err(tamsin_records::Error::TooLarge) if !has_turn => {
+                (max_rows, has_turn) = (lane.take_turn(&room).await?, true);
+            }
             Err(tamsin_records::Error::TooLarge) if max_rows < ROWS_MAX => {
-                lane.take_turn(&room).await?;
-                max_rows = ROWS_MAX;
+                return Err(Refusal::Overloaded);
             }
             parsed => return pass.confirm(&headers).and(Ok((parsed?, room))),
         }

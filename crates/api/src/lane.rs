@@ -14,11 +14,12 @@ use std::time::Duration;
 use futures_util::poll;
 use tamsin_client::shapes::BODY_BYTES_MAX;
 use tamsin_node::access::{Caller, Role};
+use tamsin_records::ROWS_MAX;
 use tokio::sync::{AcquireError, OwnedSemaphorePermit, Semaphore, SemaphorePermit, watch};
 use tokio::task::unconstrained;
 use tokio::time::timeout;
 
-use crate::memory::{MEMORY, Memory, Promise};
+use crate::memory::{MEMORY, Memory, Promise, bytes_for_one};
 use crate::pools;
 use crate::problem::{Refusal, Result};
 
@@ -188,12 +189,14 @@ impl Lane {
         self.promise(room, room.bytes() * MEMORY_A_ROOM_BYTE).await
     }
 
-    /// Waits for the [`TURN`]. Its holder must need no more room.
-    pub async fn take_turn(&self, room: &Room) -> Result<()> {
+    /// Waits for the [`TURN`]. Its holder must need no more room. Returns how many rows there is
+    /// memory for.
+    pub async fn take_turn(&self, room: &Room) -> Result<usize> {
         room.0.promise.suspend();
         let turn = self.wait(ROOM_PATIENCE, TURN.acquire()).await?;
         *room.turn() = Some(turn);
-        self.promise(room, TURN_MEMORY_BYTES).await
+        self.promise(room, TURN_MEMORY_BYTES).await?;
+        Ok(ROWS_MAX.min(bytes_for_one() / (TURN_MEMORY_BYTES / ROWS_MAX)))
     }
 
     async fn promise(&self, room: &Room, bytes: usize) -> Result<()> {

@@ -85,16 +85,50 @@ impl Drop for Promise {
     }
 }
 
+/// Each limit that counts memory which is mapped, even if it was given back, and what it counts.
+const OWN_LIMITS: [(&str, &str); 2] = [
+    ("Max address space", "VmSize:"),
+    ("Max data size", "VmData:"),
+];
+
+/// Whether the process has one of those.
+pub fn are_addresses_limited() -> bool {
+    let limits = fs::read_to_string("/proc/self/limits").unwrap_or_default();
+    (OWN_LIMITS.iter()).any(|(limit, _)| number_after(&limits, limit).is_some())
+}
+
+/// The most that one request could take, if it had the process to itself.
+pub fn bytes_for_one() -> usize {
+    spare_bytes_with(freed_bytes())
+}
+
+/// What the allocator has mapped and does not use. It starts again from zero at 4 GiB.
+#[allow(unsafe_code, reason = "the allocator has no other interface")]
+fn freed_bytes() -> usize {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    // SAFETY: it takes nothing, locks what it reads, and returns numbers.
+    return unsafe { libc::mallinfo() }.fordblks as u32 as usize;
+    #[cfg(not(all(target_os = "linux", target_env = "gnu")))]
+    0
+}
+
+fn spare_bytes() -> usize {
+    spare_bytes_with(0)
+}
+
 /// How much more this process can take, by the machine's memory, by its own limits and by those of
 /// its control groups. Whatever the system does not tell counts as endless.
-fn spare_bytes() -> usize {
+fn spare_bytes_with(reusable_bytes: usize) -> usize {
     let read = |path: &Path| fs::read_to_string(path).unwrap_or_default();
     let [machine, status, limits, groups] =
         ["meminfo", "self/status", "self/limits", "self/cgroup"]
             .map(|name| read(&Path::new("/proc").join(name)));
     let kilobytes = |text, label| Some(number_after(text, label)? << 10);
     let under_limit = |(limit, used)| {
-        Some(number_after(&limits, limit)?.saturating_sub(kilobytes(&status, used)?))
+        Some(
+            number_after(&limits, limit)?.saturating_sub(kilobytes(&status, used)?)
+                + reusable_bytes,
+        )
     };
     let in_group = |group: &Path| {
         let limit: usize = read(&group.join("memory.max")).trim().parse().ok()?;
@@ -104,11 +138,7 @@ fn spare_bytes() -> usize {
     };
     let group = groups.lines().find_map(|line| line.strip_prefix("0::/"));
     let group = Path::new("/sys/fs/cgroup").join(group.unwrap_or_default());
-    let own = [
-        ("Max address space", "VmSize:"),
-        ("Max data size", "VmData:"),
-    ];
-    let spare = own.into_iter().filter_map(under_limit);
+    let spare = OWN_LIMITS.into_iter().filter_map(under_limit);
     let spare = spare.chain(group.ancestors().filter_map(in_group));
     let spare = spare.chain(kilobytes(&machine, "MemAvailable:"));
     spare.min().unwrap_or(usize::MAX)

@@ -2,6 +2,7 @@
 //!
 //! The lanes bound what can wait here, since work keeps its request's place until it ends.
 
+use std::cell::Cell;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, LazyLock};
 use std::thread;
@@ -16,14 +17,21 @@ const NICENESS: i32 = 5;
 
 static POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    pool("bulk", cores.clamp(2, THREADS_MAX))
+});
+
+/// See [`keep_to_one_thread`].
+static NARROW_POOL: LazyLock<ThreadPool> = LazyLock::new(|| pool("large", 1));
+
+fn pool(name: &'static str, threads: usize) -> ThreadPool {
     ThreadPoolBuilder::new()
-        .num_threads(cores.clamp(2, THREADS_MAX))
-        .thread_name(|index| format!("bulk-{index}"))
+        .num_threads(threads)
+        .thread_name(move |index| format!("{name}-{index}"))
         // Only Linux gives each thread a niceness of its own.
         .start_handler(|_| _ = cfg!(target_os = "linux").then(|| rustix::process::nice(NICENESS)))
         .build()
         .expect("the process can start a few threads")
-});
+}
 
 /// The threads that all calls of [`map`] together may add to their first.
 static HELPERS: LazyLock<Semaphore> =
@@ -34,6 +42,7 @@ const ITEMS_A_THREAD: usize = 16;
 
 tokio::task_local! {
     static HELD: Arc<dyn Send + Sync>;
+    static IS_NARROW: Cell<bool>;
 }
 
 /// Runs a `handler`. Any work that it starts here keeps `held` alive, even if the handler is dropped.
@@ -41,7 +50,13 @@ pub fn holding<F: Future>(
     held: impl Send + Sync + 'static,
     handler: F,
 ) -> impl Future<Output = F::Output> {
-    HELD.scope(Arc::new(held), handler)
+    HELD.scope(Arc::new(held), IS_NARROW.scope(Cell::new(false), handler))
+}
+
+/// Has the handler's further [`bulk`] work done by one thread, which all such handlers share. glibc
+/// keeps the addresses that a thread has freed for that thread, and a process's limits count them.
+pub fn keep_to_one_thread() {
+    _ = IS_NARROW.try_with(|is_narrow| is_narrow.set(true));
 }
 
 fn held() -> Option<Arc<dyn Send + Sync>> {
@@ -58,7 +73,9 @@ pub async fn finish<T: Send + 'static>(writing: impl Future<Output = T> + Send +
 pub async fn bulk<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     let (done, result) = oneshot::channel();
     let held = held();
-    POOL.spawn(move || _ = done.send((work(), held).0));
+    let is_narrow = IS_NARROW.try_with(Cell::get).unwrap_or(false);
+    let pool = if is_narrow { &NARROW_POOL } else { &POOL };
+    pool.spawn(move || _ = done.send((work(), held).0));
     result.await.expect("a panic in the pool ends the process")
 }
 
