@@ -18,7 +18,7 @@ before its reply is read. The ids of one request may take 128 MiB, a quarter as 
 
 **The cause.** Each lane was bounded, but the bounds added up to more than the machine had.
 
-**The fix.** A request that takes room is now promised the most that it may use, and waits until the machine has memory for all the promises (`api/src/memory.rs`). The site reads what it can spare
+**The fix. Only in part.** A request that takes room is now promised the most that it may use, and waits until the machine has memory for all the promises (`api/src/memory.rs`). The site reads what it can spare
 from the system, its own limits and those of its control groups (version 2). A request that is alone never waits, and small ones seldom do.
 At first a waiting request kept its promise, and on a short machine they all waited for each other. It now gives that up meanwhile.
 A table of over a million rows is read only as far as the memory goes, and otherwise gets 503. Under a limit on addresses, such as `ulimit -d`, one thread works on all large tables,
@@ -26,4 +26,8 @@ because what another thread has freed still counts against that limit.
 
 **The test.** `the_largest_request_shares_the_site_only_if_there_is_memory_for_both` in `crates/api`.
 
-**The cost.** None where memory is ample. Where it is short, large requests wait for those of other lanes, and get 503 after 20 seconds. The largest table needs 2 GiB to spare, and any other request about half a gigabyte.
+**The cost.** None where memory is ample. Where it is short, large requests wait for those of other lanes, and get 503 after 20 seconds. The largest table needs 2 GiB to spare, and a smaller one up to 0.8 GiB.
+
+**What remains.** A request that is alone is let in whatever there is to spare, because few use all that they are promised, and small machines would otherwise refuse ordinary loads.
+Nine clients sent large tables to a site under a `ulimit -d` of 2 GiB more than it used. It lived for about a minute in place of seconds, and its resident memory stayed under 1.5 GiB, but freed addresses piled up until
+one such request passed the limit. No run was made under a limit on resident memory. `a_request_that_is_alone_is_given_no_more_than_there_is` is expected to fail.

@@ -35,7 +35,7 @@ const SHARED_BYTES: usize = 32 << 20;
 const SHARE_BYTES_MAX: usize = 12 << 20;
 
 /// The most memory that a request was found to use for each byte of its room, and with the [`TURN`].
-const MEMORY_A_ROOM_BYTE: usize = 7;
+const MEMORY_A_ROOM_BYTE: usize = 12;
 const TURN_MEMORY_BYTES: usize = 1_800 << 20;
 
 /// A room of this size passes to the next request only once its memory has gone back to the system.
@@ -261,6 +261,21 @@ mod tests {
     use futures_util::FutureExt;
 
     use super::*;
+
+    /// A known issue: see `journal/sorted_table_kills_site.md`.
+    #[tokio::test]
+    #[should_panic(expected = "given room that the machine lacks")]
+    async fn a_request_that_is_alone_is_given_no_more_than_there_is() {
+        static EXHAUSTED: Memory = Memory::new(|| 0);
+        let lane = Lane {
+            memory: &EXHAUSTED,
+            ..Lane::new(&[], 1)
+        };
+        let room = lane.enter().await.ok().unwrap();
+        let widened = lane.widen(&room, BODY_BYTES_MAX).now_or_never();
+        let is_given = widened.is_some_and(|outcome| outcome.is_ok());
+        assert!(!is_given, "it is given room that the machine lacks");
+    }
 
     #[tokio::test]
     async fn requests_that_each_want_more_memory_do_not_wait_for_each_other() {
