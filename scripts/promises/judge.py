@@ -370,12 +370,15 @@ def others_go_on(h):
 
 @promise(21)
 def traceable(h):
-    served = Earliest()  # A lost ledger takes its versions with it, and a removed hospital answers 403.
+    served = Earliest()  # A lost ledger leaves its versions only at the sites that served them, and a removed hospital answers 403.
     for e in h.ok("predict"):
         for name in [version := e["got"].get("model_version"), *h.slots.get(version, {}).values()]:
             served.note(name, e["t0"])
+        served.note((version, e["site"]), e["t0"])
+    harmed = [(d["node"], d) for d in h.disks] + [("site-4", f) for f in h.by_op["fault"] if f["kind"] == "full-disk"]
+    has_copy = lambda e, since: since < e["t0"] and not any(site == e["site"] and since < harm["t1"] and harm["t0"] < e["t1"] for site, harm in harmed)
     return ((e["status"] == 200, e, f"a {e['op']} that was served is unknown") for e in h.by_op["version"] + h.by_op["contribution"]
-            if e["status"] in (200, 404) and bisect(h.losses, served[e["name"]] - h.grace) == h.epoch(e))
+            if e["status"] in (200, 404) and (bisect(h.losses, served[e["name"]] - h.grace) == h.epoch(e) or has_copy(e, served[e["name"], e["site"]])))
 
 @promise(26)
 def exact(h):
