@@ -71,3 +71,9 @@ The tightened model passed 20,000 new seeds (8,000,000 on), and 18,000 with twel
 one false alarm of the model, now corrected: it did not recognise a request that had been made twice, once it had taken the earlier time. Five planted bugs of links were tried again, and all were caught in the same words.
 
 Drafts are now judged for each list instead of each pair. Every standing list must have one, and an approval must be of its first standing word, which a restoration of that list leaves standing.
+
+The fix for [clocks](clock_orders_two_histories.md) changed the model again, and the same reader read that. It is stricter on who is erased: no order excuses a stranger any more. It is looser on who must be:
+a link that was made while a hospital was unheard may become a draft with every clock right, if the ledger lost it or its request.
+
+One of 30,000 further seeds of the second kind (8,218,805) is not settled. A hospital's removal comes back from lost entries while that hospital is unheard after another rollback, and an erasure then completes without it,
+though it holds the patient. The model excuses that only where the hospitals remove it while it is unheard, since they are told then.

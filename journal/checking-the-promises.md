@@ -61,6 +61,9 @@ Where a run has few faults, they were chosen with `--faults`. A number in bracke
 | aabbf5c | 62004 | 3 | 3 | 106,704 | 1,923 | 1 (23), 7 (2), 11 (5), 18 (1,772), 37 (23) |
 | aabbf5c | 62005 | 3 | 1 | 30,377 | 318 | none |
 | aabbf5c | 62006 | 3 | 1 | 56,315 | 406 | none |
+| aabbf5c | 62007 | 3 | 48 | 319,307 | 4,349 | 17 (93). The self-test missed its lie for 33, which it had planted at a site that lost no disk; that is corrected |
+| 769fc95, a debug build | 62008 | 3 | 48 | 324,114 | 4,119 | 17 (375), 32 (7) |
+| the same, `mlp` | 62009 | 1 | 37 | 260,201 | 2,897 | 11 (1), 17 (64), 32 (9) |
 
 \* The checker's own mistake. It gave the twin a newcomer too, whose noise comes from another key. The newcomer is now audited and then removed.
 
@@ -102,6 +105,12 @@ In 62005 the offices were closed, and in 62006 the other sites were cut off inst
 
 The present judge and the one before it found the same violations in the records of 62001 to 62003.
 
+Seeds 62008 and 62009 ran on the fixes that followed. Promises 11 and 17 still broke in `roll-back-past-request`, whose one witness is fewer than half the members. Promise 32 broke in `join`, in both runs, and that is new.
+The newcomer is killed just after its first load, before it has stamped its folder, and the ledger is then restored. It says `records_missing` though it lost nothing, until an operator writes off all.
+That is [a cost of knowing a restored site](records_lost_with_the_ledger_are_not_missed.md), and the judge does not excuse it.
+
+In those two runs the judge also demanded that a version can be traced across a lost ledger at a site that served it. It always could. In the record of 62007, from before that fix, the same rule counts 429 violations.
+
 ## Two mistakes of the check
 
 In the runs of c79a756, every violation but these began in `roll-back-past-request`.
@@ -124,5 +133,5 @@ and that erasing every such patient again could hide a lost request. Both are co
 - **FHIR** beyond who a Patient is: increments, CDS Hooks and units. It accepts any export's refusal, so it would not notice if ordinary exports stopped loading.
 - **The readers of lists and indexes,** the Python client, the console, webhooks, accuracy, and the runbooks' own commands.
 - **Who the trail names** for a linked id, and whether a limit counts a list that is sent in parts.
-- It excuses promise 21 across a lost ledger and at a removed hospital, and it does not compare the times in a certificate that says that it was recovered.
+- It excuses promise 21 at a removed hospital, and across a lost ledger for contributions and for a site whose disk was replaced or full, and it does not compare the times in a certificate that says that it was recovered.
 - A lost withdrawal or load is staged while the clerks pause, so that it is told apart from a lost request. A request that no second member could save is never combined with `--without`.
