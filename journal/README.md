@@ -130,6 +130,10 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [After a lost ledger, a repeated late link was no longer a draft where it was repeated](repeated_late_link_loses_its_draft.md)
 - [At the end of a recovery, a linked identifier waits for its erasure](linked_id_waits_at_a_recoverys_end.md)
 - [A site without a mirror lost references and drafts with its disk](lone_disk_takes_the_trail.md)
+- [After a lost ledger, a repeated late link is no longer a draft where it was repeated](repeated_late_link_loses_its_draft.md)
+- [At the end of a recovery, a linked identifier passed for a stranger](linked_id_waits_at_a_recoverys_end.md)
+- [A recovery took every member's whole history, and began again whenever the operator asked](recovery_takes_every_history_back.md)
+- [A site without a mirror loses references and drafts with its disk](lone_disk_takes_the_trail.md)
 - [A storm cost eleven points, in silence](storm_loses_accuracy_silently.md)
 - [Empty rows can silence `too_small_to_hide`](empty_rows_hide_a_small_hospital.md)
 - [An audit that passes only in part exits with 0](audit_in_part_exits_with_0.md)

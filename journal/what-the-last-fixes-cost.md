@@ -30,5 +30,4 @@ Slow members were not timed, and nor were the few fixes after 914a692.
 | aabbf5c | the same, with a load average of 35 to 110 | **Failed `recovers`** after 28 faults, 8.2M requests and 101,971 erasures, and the twin was not reached. It also [broke `whole-person` twice and `late-link` three times](linked_id_waits_at_a_recoverys_end.md). |
 
 In both runs the last recovery was not done within 300 s. We looked into the first. Six losses of the ledger were recovered from. The seventh recovery took about 330 s, where 300 are allowed. The leader stayed in office throughout, which it did not at 9c4fe45.
-But each of the 40 members gives back its whole copy of the history, 30 MB by then, so a recovery takes time in proportion to the hospitals times the requests.
-`recovery::a_member_does_not_give_back_a_history_that_the_ledger_has_again` in `crates/protocol/tests/leader` counts those copies, and is expected to fail.
+But each of the 40 members gave back its whole copy of the history, and began again at every `tamsin recover`. [That is fixed](recovery_takes_every_history_back.md).

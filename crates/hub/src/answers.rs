@@ -10,6 +10,7 @@ use tamsin_protocol::{
 };
 
 use crate::changeover::Reports;
+use crate::tally::Tally;
 
 /// No query is held longer than this.
 const WAIT_MAX_MS: Millis = 30_000;
@@ -65,7 +66,13 @@ impl Question {
         self.reached == pseudonyms.len() || now >= self.asked_at + WAIT_MAX_MS.min(*wait_ms)
     }
 
-    pub(crate) fn answer(&self, rules: &Hub, ledger: &dyn Ledger, reports: &mut Reports) -> Reply {
+    pub(crate) fn answer(
+        &self,
+        rules: &Hub,
+        ledger: &dyn Ledger,
+        reports: &mut Reports,
+        tally: &mut Tally,
+    ) -> Reply {
         let state = rules.state();
         let overview = || rules.overview(clock::now(), clock::wall_ms());
         let answer = match &self.query {
@@ -119,7 +126,7 @@ impl Question {
                 .member(self.site)
                 .map(|member| Answer::Runs(member.runs.iter().cloned().collect()))),
             Query::Backlog => Ok(Some(Answer::Backlog(overview().backlog()))),
-            Query::Network => Ok(Some(Answer::Network(overview().network()))),
+            Query::Network => Ok(Some(Answer::Network(tally.network(&overview())))),
             &Query::Page { offset, limit } => {
                 let (page, total) = overview().page(offset, limit);
                 Ok(Some(Answer::Page(page, total)))

@@ -25,6 +25,7 @@ use crate::prover::ProofQueue;
 use crate::pulse::Pulse;
 use crate::shelf::FileShelf;
 use crate::snapshots::{self, SnapshotWriter};
+use crate::tally::Tally;
 use crate::{Error, ledger_io};
 
 /// The rules hear of the passing of time at least this often.
@@ -41,6 +42,7 @@ pub(crate) struct Driver {
     /// For each of the peers, whether its link is still sending a version.
     exchanges: HashMap<LinkId, Exchange>,
     reports: Reports,
+    tally: Tally,
     bulletin: Bulletin,
     proofs: ProofQueue,
     snapshot_writer: SnapshotWriter,
@@ -112,6 +114,7 @@ impl Driver {
             peers: HashMap::new(),
             exchanges: HashMap::new(),
             reports: Reports::default(),
+            tally: Tally::default(),
             bulletin: bulletin.clone(),
             data_dir: config.data_dir.clone(),
             stamping: JoinSet::new(),
@@ -302,7 +305,12 @@ impl Driver {
                 .take_due(self.rules.state(), now)
                 .into_iter()
                 .all(|question| {
-                    let reply = question.answer(&self.rules, &*self.ledger, &mut self.reports);
+                    let reply = question.answer(
+                        &self.rules,
+                        &*self.ledger,
+                        &mut self.reports,
+                        &mut self.tally,
+                    );
                     peer.send(ToSite::Reply(question.call, reply))
                 });
             behind.extend((!keeps_up).then_some(link));

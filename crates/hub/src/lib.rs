@@ -18,6 +18,7 @@ mod pulse;
 mod samples;
 mod shelf;
 mod snapshots;
+mod tally;
 
 use std::sync::Arc;
 

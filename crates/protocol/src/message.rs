@@ -10,8 +10,8 @@ use crate::runs::RunNews;
 use crate::sealing::{KeyCopy, Keyring, SealedContribution};
 use crate::trail::{Deposit, TrailMark};
 use crate::{
-    Admitted, Answer, Application, Attestation, Bookmark, Commitment, ConfigChange, Denial,
-    Endorsement, ErasureOrder, ErasureStatus, Incarnation, LinkChange, LinkRefusal, Linked,
+    Admitted, Answer, Application, Attestation, Bookmark, Commitment, ConfigChange, CopyName,
+    Denial, Endorsement, ErasureOrder, ErasureStatus, Incarnation, LinkChange, LinkRefusal, Linked,
     LogIndex, Millis, Page, Provenance, Pseudonym, Query, Receipt, RosterSignature, RosterStatus,
     Seal, SealedReceipt, SignedConfiguration, SignedHead, SiteId, Version,
 };
@@ -153,6 +153,10 @@ pub enum Call {
     NoteUnknownLoss(bool),
     /// Says what has become of some runs that the site has on other machines.
     NoteRuns(RunNews),
+    /// Asks which of the site's sealed copies the ledger needs back.
+    OfferCopies(Vec<CopyName>),
+    /// Asks whether records of these patients, who are on the roster, may be loaded.
+    CheckLoad(Vec<Pseudonym>),
 }
 
 /// The outcome of a [`Call`].
@@ -177,6 +181,19 @@ pub enum Reply {
     Forbidden(String),
     /// The site has been removed, and may only attest.
     Removed,
+    /// Those of the offered copies that the ledger may lack.
+    Wanted(Vec<CopyName>),
+    /// Nothing was enrolled, because an erasure may be about to take these patients with it.
+    HeldBack(Vec<Pseudonym>),
+}
+
+impl Reply {
+    /// What a client hears of an identifier that is [held back](Self::HeldBack).
+    pub(crate) fn held_back() -> Self {
+        let reason = "an identifier is linked to an erased one, and the hubs cannot tell yet whether \
+                      that link was withdrawn; try again once every hospital is back or removed";
+        Self::Unavailable(reason.into())
+    }
 }
 
 /// From a hub to a site.

@@ -6,7 +6,7 @@
 //! - Those identifiers *must* take every step together with it. A reviewed request is held to that
 //!   only for the links that the ledger had when it took the request.
 //! - Any other identifier that is linked to an erased one must be in a draft, which a member's
-//!   office lists and the status names.
+//!   office lists and the status names. One that must be erased and is not yet must be refused.
 //!
 //! The other promises are about single identifiers, and are checked against disks and models.
 
@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tamsin_protocol::{
     ErasureOrder, ErasureRequest, Event, LinkChange, Linked, PatientLink, Position, Pseudonym,
-    SiteId, State, Tag,
+    SiteId, Stage, State, Tag,
 };
 
 use crate::chronology::Moment;
@@ -319,7 +319,19 @@ impl Persons {
         forbid(unfenced | incomplete, LinkViolation::LeftBehind)
     }
 
-    /// The members' offices must list the links that have one erased end, and no others. The status
+    /// Whether the link was made before an unreviewed request for its first end, and that
+    /// erasure is not fenced yet and has the other end refused.
+    fn is_yet_to_cross(&self, ledger: &State, way @ [from, to]: Ends) -> bool {
+        let cause = self.erased[&from].cause;
+        let mut words = self.links.ways().filter(|(other, _)| *other == way);
+        cause.shown_at_most == EVERYONE
+            && words.any(|(_, Standing { word, .. })| !word.late && word.at.is_before(cause.at))
+            && ledger.erasures().stage(from) == Some(Stage::Accepted)
+            && ledger.held_back(&[to]) == [to]
+    }
+
+    /// The members' offices must list the links that have one erased end, but for those that the
+    /// erasure [is yet to cross](Self::is_yet_to_cross), and no others. The status
     /// of every erased identifier of that person must say that a draft waits.
     pub fn check_drafts(&mut self, ledger: &State) -> Verdict {
         self.links.compare(ledger)?;
@@ -347,10 +359,11 @@ impl Persons {
                 let draft = ledger.draft(link.position);
                 let late = link.late || self.links.is_contested(&standing);
                 let forms = [link, PatientLink { late, ..link }];
-                if !is_listed || !draft.iter().any(|each| forms.contains(&each.link)) {
+                if is_listed && draft.iter().any(|each| forms.contains(&each.link)) {
+                    waiting.push(way);
+                } else if !self.is_yet_to_cross(ledger, way) {
                     return Err(LinkViolation::NoDraft([to].into_iter().collect()));
                 }
-                waiting.push(way);
             }
         }
         self.once_joined.extend(&among_erased);

@@ -28,6 +28,11 @@ impl EntryBuilder<'_> {
             return DeferredReply::Reply(id, refusal);
         }
         let outcome = match call {
+            Call::Query(Query::Erasures { pseudonyms, .. })
+                if !self.state.held_back(&pseudonyms).is_empty() =>
+            {
+                Err(Reply::held_back())
+            }
             Call::Query(query) => return DeferredReply::Answer(id, query),
             Call::Erase(orders) => {
                 let orders = self.first_step_of(&orders);
@@ -44,6 +49,9 @@ impl EntryBuilder<'_> {
                 Err(refusal) => Err(refusal),
             },
             Call::RestoreRequests(receipts) => self.restore(site, receipts),
+            Call::OfferCopies(_) => {
+                unreachable!("the leader queues an offer unless it is too long")
+            }
             Call::RestoreCopies(copies) => {
                 let key = self.receipt_key;
                 let opened = copies
@@ -58,9 +66,11 @@ impl EntryBuilder<'_> {
             Call::Enrol {
                 pseudonyms,
                 commitment,
-            } => (self.refuse_the_erased(&pseudonyms)).and_then(|()| {
-                self.enrol(quotas, site, pseudonyms, commitment, Priority::Ordinary)
-            }),
+            } => (self.refuse_the_erased(&pseudonyms))
+                .and_then(|()| self.refuse_the_held_back(&pseudonyms))
+                .and_then(|()| {
+                    self.enrol(quotas, site, pseudonyms, commitment, Priority::Ordinary)
+                }),
             Call::RestoreRoster {
                 pseudonyms,
                 commitment,
@@ -74,12 +84,11 @@ impl EntryBuilder<'_> {
                     self.enrol(quotas, site, pseudonyms, commitment, Priority::Vital)
                 })
             }
-            // A load that enrols nobody begins with this, and is turned away here rather than half
-            // done.
-            Call::Confirm(seals) if seals.is_empty() => quotas
-                .spend(self.now, site, 0, Priority::Ordinary)
-                .then_some(())
-                .ok_or_else(over_quota),
+            // A site that is over its quota is turned away here, rather than with its load half done.
+            Call::CheckLoad(pseudonyms) => self
+                .require_quota(quotas, site)
+                .and_then(|()| self.refuse_the_held_back(&pseudonyms)),
+            Call::Confirm(seals) if seals.is_empty() => self.require_quota(quotas, site),
             Call::Confirm(seals) => self.charge(
                 quotas,
                 site,
@@ -226,6 +235,19 @@ impl EntryBuilder<'_> {
         Ok(())
     }
 
+    fn refuse_the_held_back(&self, pseudonyms: &[Pseudonym]) -> Outcome {
+        let held_back = self.state.held_back(pseudonyms);
+        if !held_back.is_empty() {
+            return Err(Reply::HeldBack(held_back));
+        }
+        Ok(())
+    }
+
+    fn require_quota(&self, quotas: &mut Quotas, site: SiteId) -> Outcome {
+        let has_quota = quotas.spend(self.now, site, 0, Priority::Ordinary);
+        has_quota.then_some(()).ok_or_else(over_quota)
+    }
+
     fn enrol(
         &mut self,
         quotas: &mut Quotas,
@@ -345,11 +367,13 @@ impl Call {
             Self::Enrol { pseudonyms, .. }
             | Self::RestoreRoster { pseudonyms, .. }
             | Self::Query(Query::Erasures { pseudonyms, .. } | Query::Preview(pseudonyms))
+            | Self::CheckLoad(pseudonyms)
             | Self::Query(Query::Holders(pseudonyms)) => pseudonyms.len(),
             Self::Link(change) => change.links(),
             Self::Confirm(seals) => seals.len(),
             Self::RestoreRequests(requests) => requests.len(),
             Self::RestoreCopies(copies) => copies.len(),
+            Self::OfferCopies(names) => names.len(),
             Self::Vouch { excused } => excused.len(),
             Self::NoteRuns(news) => news.names().len(),
             Self::Query(_)

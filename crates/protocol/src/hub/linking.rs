@@ -71,6 +71,18 @@ impl<'a> EntryBuilder<'a> {
     ) -> Result<LinkReply, Reply> {
         let name = change.author;
         let author = Author { site, name };
+        // Whether a list is late, or too late to withdraw, depends on whether its ends are erased.
+        if let LinkAction::Add(lists) | LinkAction::Restore(lists) | LinkAction::Withdraw(lists) =
+            &change.action
+        {
+            let undecided = lists
+                .iter()
+                .filter(|list| !list.iter().any(|end| self.is_erased(end.pseudonym)));
+            let named = undecided.flatten().map(|end| end.pseudonym).collect_vec();
+            if !self.state.held_back(&named).is_empty() {
+                return Err(Reply::held_back());
+            }
+        }
         match &change.action {
             LinkAction::Add(lists) => self.link(quotas, author, lists, false),
             LinkAction::Restore(lists) => self.link(quotas, author, lists, true),

@@ -6,13 +6,17 @@ use std::sync::Arc;
 use super::output::LinkId;
 use crate::sealing::KeyringTree;
 use crate::{
-    Attestation, Bookmark, Call, CallId, Claim, Hello, Incarnation, LogIndex, Millis, Pseudonym,
-    Reach, Reply, SiteId, State, encoded_bytes,
+    Attestation, Bookmark, Call, CallId, Claim, CopyName, Hello, Incarnation, LogIndex, Millis,
+    Pseudonym, Query, Reach, Reply, SealedReceipt, SiteId, State, encoded_bytes,
 };
 
 /// A site's calls are turned away once this many wait, or this many bytes of them.
 const QUEUE_CALLS_MAX: usize = 1_024;
 const QUEUE_BYTES_MAX: usize = 16 << 20;
+/// A lookup of more erasures than this is a long one.
+const SHORT_LOOKUP_MAX: usize = 200;
+/// A long lookup is turned away once it has waited as long as a site does.
+const LOOKUP_WAIT_MS: Millis = 8_000;
 
 /// A site's one conversation with the leader.
 pub(super) struct Session {
@@ -25,6 +29,8 @@ pub(super) struct Session {
     /// The same for a renewal.
     pub(super) renewing_at: Option<Millis>,
     pub(super) calls: Calls,
+    /// How many long lookups the leader had taken when it last took one of these.
+    pub(super) lookup_turn: u64,
     /// What opens its next offers.
     pub(super) keyring: Option<Arc<KeyringTree>>,
     /// The patients of its attestations that are not in the ledger yet.
@@ -43,6 +49,17 @@ pub(super) struct Session {
     pub(super) wants_page: bool,
     /// When the pages so far would all have been sent, at an even pace.
     pub(super) paced_until: Millis,
+    /// Its offer of copies, until that is answered.
+    pub(super) offered: Option<OfferedCopies>,
+    /// Until when other members' offers wait for the copies that it was asked for.
+    pub(super) gives_until: Millis,
+}
+
+/// A [`Call::OfferCopies`].
+pub(super) struct OfferedCopies {
+    pub(super) call: CallId,
+    pub(super) names: Vec<CopyName>,
+    pub(super) at: Millis,
 }
 
 impl Session {
@@ -55,6 +72,7 @@ impl Session {
             asked_at: None,
             renewing_at: None,
             calls: Calls::default(),
+            lookup_turn: 0,
             keyring: None,
             attesting: BTreeSet::new(),
             told: 0,
@@ -63,6 +81,8 @@ impl Session {
             kept: None,
             wants_page: false,
             paced_until: 0,
+            offered: None,
+            gives_until: 0,
         }
     }
 
@@ -118,21 +138,41 @@ pub(super) struct Held {
     pub(super) reach: Reach,
 }
 
+/// After a recovery every member fetches the whole history, each at its own pace. A page stays true
+/// for those that come later, because whatever has changed since is on a later page again.
+#[derive(Clone)]
+pub(super) struct SealedPage {
+    pub(super) copies: Arc<Vec<SealedReceipt>>,
+    /// Where it ends.
+    pub(super) reach: Reach,
+    pub(super) sealed_at: Millis,
+}
+
 /// One site's calls that wait for an entry, each with its size.
 #[derive(Default)]
 pub(super) struct Calls {
     queue: VecDeque<(CallId, Call, usize)>,
+    /// Long lookups, each with when it came. They wait apart, so that they hold up no other call.
+    lookups: VecDeque<(Millis, (CallId, Call, usize))>,
     bytes: usize,
 }
 
 impl Calls {
     /// Returns whether there was room.
-    pub(super) fn push(&mut self, id: CallId, call: Call) -> bool {
-        let has_room = self.queue.len() < QUEUE_CALLS_MAX && self.bytes < QUEUE_BYTES_MAX;
+    pub(super) fn push(&mut self, now: Millis, id: CallId, call: Call) -> bool {
+        let has_room =
+            self.queue.len() + self.lookups.len() < QUEUE_CALLS_MAX && self.bytes < QUEUE_BYTES_MAX;
         if has_room {
             let bytes = encoded_bytes(&call);
             self.bytes += bytes;
-            self.queue.push_back((id, call, bytes));
+            match &call {
+                Call::Query(Query::Erasures { pseudonyms, .. })
+                    if pseudonyms.len() > SHORT_LOOKUP_MAX =>
+                {
+                    self.lookups.push_back((now, (id, call, bytes)));
+                }
+                _ => self.queue.push_back((id, call, bytes)),
+            }
         }
         has_room
     }
@@ -143,6 +183,27 @@ impl Calls {
             .inspect(|(.., bytes)| self.bytes -= bytes)
     }
 
+    pub(super) fn has_lookup(&self) -> bool {
+        !self.lookups.is_empty()
+    }
+
+    /// Takes the newest. If they come faster than they can be answered, the oldest would always be
+    /// one that its caller has given up.
+    pub(super) fn pop_lookup(&mut self) -> Option<(CallId, Call)> {
+        let (_, (id, call, bytes)) = self.lookups.pop_back()?;
+        self.bytes -= bytes;
+        Some((id, call))
+    }
+
+    /// Takes a long lookup that has waited too long.
+    pub(super) fn pop_stale_lookup(&mut self, now: Millis) -> Option<CallId> {
+        let is_stale = |(at, _): &mut (Millis, _)| now >= *at + LOOKUP_WAIT_MS;
+        let (_, (id, _, bytes)) = self.lookups.pop_front_if(is_stale)?;
+        self.bytes -= bytes;
+        Some(id)
+    }
+
+    /// Whether none waits but long lookups.
     pub(super) fn is_empty(&self) -> bool {
         self.queue.is_empty()
     }

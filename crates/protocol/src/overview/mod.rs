@@ -6,8 +6,7 @@
 #[cfg(test)]
 mod tests;
 
-use std::borrow::Cow;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use itertools::Itertools;
@@ -15,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tamsin_transparency::Head;
 
 use crate::state::Age;
-use crate::{Erasure, ErasureStatus, Millis, Pseudonym, SiteId, Slot, State};
+use crate::{Erasure, ErasureStatus, Member, Millis, Pseudonym, SiteId, Slot, State};
 
 /// How long an erasure may take from its acceptance: 72 hours.
 pub const DEADLINE_MS: Millis = 72 * 3_600_000;
@@ -130,45 +129,55 @@ pub struct Received {
     pub next: Option<usize>,
 }
 
+/// The figures of a [`Network`] that take long to work out.
+pub struct Counts {
+    owed: BTreeMap<SiteId, u64>,
+    blocked: u64,
+    waits: Vec<Period>,
+}
+
 /// A state, at one moment.
 pub struct Overview<'a> {
     state: &'a State,
     wall_ms: u64,
-    sites: Vec<Standing>,
-    /// For each site that is away or removed, the erasures that wait for it.
-    blocked_by_site: Vec<Cow<'a, BTreeSet<usize>>>,
+    /// How long each site has been silent.
+    silences_ms: Vec<(SiteId, Millis)>,
 }
 
 impl<'a> Overview<'a> {
+    /// This costs nothing, however many erasures are open.
     pub(crate) fn new(
         state: &'a State,
         wall_ms: u64,
         silence_ms: impl Fn(SiteId) -> Millis,
     ) -> Self {
-        let (mut sites, mut blocked_by_site) = (Vec::new(), Vec::new());
-        for (site, member) in state.members() {
-            let owed = state.erasures().owed_indexes(site);
-            let away = silence_ms(site) >= state.lease_ms();
-            sites.push(Standing {
-                site,
-                removed: member.removed,
-                away,
-                silent_ms: silence_ms(site),
-                enrolled: member.roster.len() as u64,
-                patients: member.roster.len() as u64 - state.erasures().count_at(site),
-                slot: member.slot,
-                owed: owed.len() as u64,
-                roster_known: state.knows_roster(site),
-                unheard: state.erasures().is_unheard(site),
-            });
-            blocked_by_site.extend((away || member.removed).then_some(owed));
-        }
+        let sites = state.members().map(|(site, _)| (site, silence_ms(site)));
         Self {
             state,
             wall_ms,
-            sites,
-            blocked_by_site,
+            silences_ms: sites.collect(),
         }
+    }
+
+    fn standings(&self, counts: &Counts) -> Vec<Standing> {
+        let (state, erasures) = (self.state, self.state.erasures());
+        let standing = |((site, member), &(_, silent_ms)): ((_, &Member), _)| Standing {
+            site,
+            removed: member.removed,
+            away: silent_ms >= state.lease_ms(),
+            silent_ms,
+            enrolled: member.roster.len() as u64,
+            patients: member.roster.len() as u64 - erasures.count_at(site),
+            slot: member.slot,
+            owed: counts.owed.get(&site).copied().unwrap_or(0),
+            roster_known: state.knows_roster(site),
+            unheard: erasures.is_unheard(site),
+        };
+        state
+            .members()
+            .zip(&self.silences_ms)
+            .map(standing)
+            .collect()
     }
 
     /// Erasures, counted.
@@ -185,11 +194,25 @@ impl<'a> Overview<'a> {
 
     /// The whole federation.
     pub fn network(&self) -> Network {
-        let blocked = self.blocked().count() as u64;
+        self.network_with(&self.counts())
+    }
+
+    /// The same, with `counts` that may have been taken a moment ago.
+    pub fn network_with(&self, counts: &Counts) -> Network {
         Network {
             backlog: self.backlog(),
-            blocked,
-            sites: self.sites.clone(),
+            blocked: counts.blocked,
+            sites: self.standings(counts),
+            waits: counts.waits.clone(),
+        }
+    }
+
+    /// This goes through every open erasure, and the recent ones.
+    pub fn counts(&self) -> Counts {
+        let owed = |(site, _)| (site, self.state.erasures().owed_indexes(site).len() as u64);
+        Counts {
+            owed: self.state.members().map(owed).collect(),
+            blocked: self.blocked().len() as u64,
             waits: self.waits(),
         }
     }
@@ -308,9 +331,15 @@ impl<'a> Overview<'a> {
             .filter(|&(_, index)| self.state.earlier_completion(self.at(index).0).is_none())
     }
 
-    fn blocked(&self) -> impl Iterator<Item = usize> {
-        let owed = self.blocked_by_site.iter();
-        owed.map(|owed| owed.iter().copied()).kmerge().dedup()
+    /// The erasures that wait for a site that is away or removed, in order.
+    fn blocked(&self) -> Vec<usize> {
+        let state = self.state;
+        let owed = (self.silences_ms.iter())
+            .filter(|&&(site, silent_ms)| silent_ms >= state.lease_ms() || !state.belongs(site))
+            .map(|&(site, _)| state.erasures().owed_indexes(site))
+            .collect_vec();
+        let indexes = owed.iter().map(|owed| owed.iter().copied());
+        indexes.kmerge().dedup().collect()
     }
 
     fn waits(&self) -> Vec<Period> {

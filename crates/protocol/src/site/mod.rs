@@ -232,10 +232,19 @@ impl Site {
     }
 
     /// An operator consents to going on with a ledger that was rolled back, without the `excused`
-    /// sites.
+    /// sites. Operators repeat that while they wait, so it must not undo a session's work.
     pub fn recover(&mut self, excused: Vec<SiteId>) {
+        let is_repeat = self.core.recovery.as_ref() == Some(&excused);
         self.core.recovery = Some(excused);
-        self.hang_up();
+        let goes_on = match &mut self.link {
+            Link::Recovering(recovery) => is_repeat || recovery.take_consent(&mut self.core),
+            Link::Greeted => is_repeat,
+            Link::Open(session) => session.take_consent(),
+            Link::Down => false,
+        };
+        if !goes_on {
+            self.hang_up();
+        }
     }
 
     /// An operator accepts the [contested](Trouble::Contested) records with this fingerprint.

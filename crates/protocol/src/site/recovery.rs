@@ -66,6 +66,17 @@ impl Recovery {
         }
     }
 
+    /// An operator has consented, or consented anew. Returns whether this session can carry that
+    /// out, which it can only in a halt, and not while its vouch is on its way.
+    pub(super) fn take_consent(&mut self, core: &mut Core) -> bool {
+        if !self.halted || matches!(self.step, Step::Vouching(_)) {
+            return false;
+        } else if matches!(self.step, Step::Vouched) {
+            self.call_next(core);
+        }
+        true
+    }
+
     pub(super) fn recalled(&mut self, core: &mut Core, recalled: Recalled) {
         self.restore(core, |restoring, core| restoring.recalled(core, recalled));
     }
@@ -87,8 +98,11 @@ impl Recovery {
             (ToSite::Erase { requests, .. } | ToSite::Receipts(requests), _) => {
                 core.save_receipts(requests)
             }
-            (ToSite::Reply(id, Reply::Done), Step::Requests(restoring)) if restoring.awaits(id) => {
-                self.restore(core, Restoring::go_on)
+            (
+                ToSite::Reply(id, reply @ (Reply::Done | Reply::Wanted(_))),
+                Step::Requests(restoring),
+            ) if restoring.awaits(id) => {
+                self.restore(core, |restoring, core| restoring.replied(core, reply))
             }
             (ToSite::Reply(id, Reply::Done), &Step::Restoring(call)) if id == call => {
                 self.call_next(core)

@@ -1,6 +1,8 @@
 //! What clients ask of the ledger through a site. A client request outlives sessions, so that a
 //! change of leader costs a client time and nothing else.
 
+use std::collections::BTreeSet;
+
 use super::core::{Core, Pending};
 use super::interface::{ClientRequest, Outcome};
 use super::session::{Enrolment, Session};
@@ -47,29 +49,29 @@ impl Session {
         if self.enrolment.is_some() || self.ends_at.is_some() {
             return;
         }
-        let (mut pseudonyms, mut requests) = (Vec::<Pseudonym>::new(), Vec::new());
+        let (mut named, mut requests) = (Vec::<Pseudonym>::new(), Vec::new());
         for (&id, pending) in &core.requests {
             if let ClientRequest::Enrol(wanted) = &pending.request
-                && pseudonyms.len() + wanted.len() <= CALL_PATIENTS_MAX
+                && named.len() + wanted.len() <= CALL_PATIENTS_MAX
             {
-                pseudonyms.extend(
-                    wanted
-                        .iter()
-                        .filter(|&&pseudonym| core.holdings.is_unknown(pseudonym)),
-                );
+                named.extend(wanted);
                 requests.push(id);
             }
         }
         if requests.is_empty() {
             return;
         }
-        pseudonyms.sort_unstable();
-        pseudonyms.dedup();
+        named.sort_unstable();
+        named.dedup();
+        let (pseudonyms, known): (Vec<_>, Vec<_>) =
+            (named.into_iter()).partition(|&pseudonym| core.holdings.is_unknown(pseudonym));
+        let mut check = None;
         // With nobody new there is still a round trip, which brings every pending erasure accepted
         // before the load.
         let call = if pseudonyms.is_empty() {
-            Call::Confirm(Vec::new())
+            Call::CheckLoad(known)
         } else {
+            check = (!known.is_empty()).then(|| self.call(core, Call::CheckLoad(known)));
             let (root, settings) = (core.holdings.root_with(&pseudonyms), &core.settings);
             let commitment = Commitment::sign(
                 root,
@@ -84,12 +86,17 @@ impl Session {
         };
         self.enrolment = Some(Enrolment {
             call: self.call(core, call),
+            check,
             pseudonyms,
             requests,
         });
     }
 
     pub(super) fn replied(&mut self, core: &mut Core, now: Millis, id: CallId, reply: Reply) {
+        if let Some(enrolment) = self.enrolment.as_mut().filter(|it| it.check == Some(id)) {
+            enrolment.check = None;
+            return refuse_loads(core, &enrolment.requests, reply);
+        }
         if let Some(enrolment) = self.enrolment.take_if(|enrolment| enrolment.call == id) {
             return self.enrolled(core, enrolment, reply);
         }
@@ -146,10 +153,23 @@ impl Session {
             }
             // The client requests stay, and the next enrolment goes without these patients.
             Reply::Erased(pseudonyms) => core.holdings.refuse(&pseudonyms),
-            refusal => enrolment
-                .requests
-                .into_iter()
-                .for_each(|id| core.finish(id, Outcome::Reply(refusal.clone()))),
+            refusal => refuse_loads(core, &enrolment.requests, refusal),
+        }
+    }
+}
+
+/// Ends those of the loads that `reply` stands in the way of.
+fn refuse_loads(core: &mut Core, loads: &[CallId], reply: Reply) {
+    let (held_back, refusal) = match reply {
+        Reply::Done => return,
+        Reply::HeldBack(pseudonyms) => (Some(BTreeSet::from_iter(pseudonyms)), Reply::held_back()),
+        refusal => (None, refusal),
+    };
+    for &id in loads {
+        if let Some(ClientRequest::Enrol(named)) = core.requests.get(&id).map(|it| &it.request)
+            && (held_back.as_ref()).is_none_or(|ids| named.iter().any(|id| ids.contains(id)))
+        {
+            core.finish(id, Outcome::Reply(refusal.clone()));
         }
     }
 }

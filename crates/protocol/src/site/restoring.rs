@@ -1,11 +1,12 @@
 //! Gives a ledger back the receipts and sealed copies that a site has saved, one bounded call at a
-//! time and in the order of their [`Turn`]s.
+//! time and in the order of their [`Turn`]s. Every member has much the same copies, so the site
+//! offers their names first, and sends only those that the leader asks for.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 
 use super::core::Core;
 use super::interface::{Output, Recalled};
-use crate::{Call, CallId, RESTORED_MAX, Receipt, ToHub, Turn};
+use crate::{Call, CallId, RESTORED_MAX, Receipt, Reply, SealedReceipt, ToHub, Turn};
 
 pub(super) struct Restoring {
     gives_copies: bool,
@@ -13,6 +14,8 @@ pub(super) struct Restoring {
     turns: &'static [Turn],
     /// Where the copies of the present turn go on, unless they have all been given back.
     copies_from: Option<u64>,
+    /// The copies whose names the call in flight offers.
+    offered: Vec<SealedReceipt>,
     receipts: VecDeque<Receipt>,
     /// The call that it waits for, unless it waits for the disk.
     call: Option<CallId>,
@@ -26,6 +29,7 @@ impl Restoring {
             gives_copies,
             turns: &[Turn::Withdrawals, Turn::Links, Turn::Requests],
             copies_from: gives_copies.then_some(0),
+            offered: Vec::new(),
             receipts: VecDeque::new(),
             call: None,
         }
@@ -48,15 +52,30 @@ impl Restoring {
             Recalled::Copies(copies, next) => {
                 self.copies_from = next;
                 if !copies.is_empty() {
-                    return self.send(core, Call::RestoreCopies(copies));
+                    let names = copies.iter().map(|copy| copy.name).collect();
+                    self.offered = copies;
+                    return self.send(core, Call::OfferCopies(names));
                 }
             }
         }
         self.go_on(core);
     }
 
+    /// The leader has granted the call in flight.
+    pub(super) fn replied(&mut self, core: &mut Core, reply: Reply) {
+        let mut copies = std::mem::take(&mut self.offered);
+        if let Reply::Wanted(names) = reply {
+            let wanted: HashSet<_> = names.into_iter().collect();
+            copies.retain(|copy| wanted.contains(&copy.name));
+        }
+        match copies.is_empty() {
+            true => self.go_on(core),
+            false => self.send(core, Call::RestoreCopies(copies)),
+        }
+    }
+
     /// Takes the next step, now that the last is done.
-    pub(super) fn go_on(&mut self, core: &mut Core) {
+    fn go_on(&mut self, core: &mut Core) {
         self.call = None;
         while let [turn, later @ ..] = self.turns {
             if let Some(from) = self.copies_from {

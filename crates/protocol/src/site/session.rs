@@ -25,6 +25,8 @@ const ONE_SIGNATURE_MS: Millis = 250;
 /// last.
 pub(super) struct Enrolment {
     pub(super) call: CallId,
+    /// The earlier call that asks about the patients who are enrolled already, until it is answered.
+    pub(super) check: Option<CallId>,
     pub(super) pseudonyms: Vec<Pseudonym>,
     pub(super) requests: Vec<CallId>,
 }
@@ -45,6 +47,9 @@ pub(super) struct Session {
     pub(super) requests_sent: CallId,
     /// When this session last asked for a lease.
     pub(super) asked_at: Option<Millis>,
+    /// The last asking before an operator consented to a recovery. A grant for a later one shows that
+    /// there is nothing to recover.
+    consented_after: Option<Millis>,
     lease_ms: Millis,
     /// Each batch of erasures handed to training, with the log index of the last erasure that it
     /// covers. Nothing from an older batch can be offered.
@@ -91,6 +96,7 @@ impl Session {
             enrolment: None,
             requests_sent: 0,
             asked_at: None,
+            consented_after: None,
             lease_ms: lease_ms.min(core.settings.lease_ms),
             batches: VecDeque::new(),
             unsent_offer: None,
@@ -134,6 +140,9 @@ impl Session {
                 hubs_voting,
             } => {
                 (core.hubs_voting, core.trouble) = (hubs_voting, None);
+                if self.consented_after.take_if(|at| *at < asked_at).is_some() {
+                    core.recovery = None;
+                }
                 core.serving
                     .grant(&mut core.outputs, asked_at, self.lease_ms, watermark);
                 // The newer the heads that sites have saved, the smaller a rollback that they can
@@ -143,6 +152,8 @@ impl Session {
                 }
             }
             ToSite::Awaiting(_) if self.removed => {}
+            // Only a hello can tell the hub of the consent.
+            ToSite::Awaiting(_) if self.consented_after.is_some() => return Err(None),
             ToSite::Awaiting(sites) => core.trouble = Some(Trouble::TooFewHeard(sites)),
             ToSite::Whole => core.memory.may_be_old = false,
             ToSite::UnknownLoss => core.set_unknown_loss(true),
@@ -194,10 +205,10 @@ impl Session {
                     self.leave(core);
                 }
             }
-            ToSite::Reply(id, Reply::Done)
+            ToSite::Reply(id, reply @ (Reply::Done | Reply::Wanted(_)))
                 if let Some(restoring) = self.restoring.as_mut().filter(|it| it.awaits(id)) =>
             {
-                restoring.go_on(core);
+                restoring.replied(core, reply);
             }
             ToSite::Reply(id, reply) => self.replied(core, now, id, reply),
             ToSite::Greeting
@@ -300,6 +311,13 @@ impl Session {
             self.awaits_page = true;
             core.send(ToHub::Kept(core.memory.bookmark));
         }
+    }
+
+    /// An operator has consented to a recovery. Returns whether this session can wait for the hub's
+    /// next answer, which may show that there is none to make. That spares the leader a welcome.
+    pub(super) fn take_consent(&mut self) -> bool {
+        self.consented_after = self.asked_at.filter(|_| !self.removed);
+        self.consented_after.is_some()
     }
 
     pub(super) fn recalled(&mut self, core: &mut Core, recalled: Recalled) {

@@ -53,7 +53,7 @@ impl State {
             let was_kept = self
                 .time_ms(erasure.completed)
                 .is_some_and(|completed_ms| completed_ms <= latest.completed_ms);
-            if erasure.accepted_ms > accepted_ms || was_kept {
+            if member == pseudonym || erasure.accepted_ms > accepted_ms || was_kept {
                 continue;
             }
             let times = self.earlier_completion_at_every_holder(member)?;

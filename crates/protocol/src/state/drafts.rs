@@ -30,6 +30,12 @@ impl State {
         })
     }
 
+    /// The same, unless the erasure has yet to cross `link` by itself. Only these are shown.
+    pub(crate) fn as_draft(&self, link: PatientLink) -> Option<WaitingLink> {
+        self.as_waiting(link)
+            .filter(|each| !self.is_yet_to_cross(each.erased, each.waiting().pseudonym))
+    }
+
     /// If `link` waits, shows its draft at the sites that sent it, and at the one that took the erased
     /// end's request.
     pub(super) fn file_draft(&mut self, pair: &Pair, link: PatientLink) {
@@ -99,7 +105,7 @@ impl State {
         let links = sites.map(filed_at_one).kmerge().dedup();
         links.filter_map(|(position, ends)| {
             let pair = self.links.pair(ends);
-            self.as_waiting(pair.lists().find(|link| link.position == position)?)
+            self.as_draft(pair.lists().find(|link| link.position == position)?)
         })
     }
 

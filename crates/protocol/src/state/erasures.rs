@@ -669,6 +669,17 @@ impl Erasures {
             .all(|index| index < self.assigned && !self.persons.unresolved().contains(&index))
     }
 
+    pub(super) fn has_unresolved(&self) -> bool {
+        !self.persons.unresolved().is_empty()
+    }
+
+    /// The erasure of `pseudonym`, if the leader has yet to follow its links.
+    pub(super) fn unresolved(&self, pseudonym: Pseudonym) -> Option<&Erasure> {
+        let index = self.indexes.get(pseudonym)? as usize;
+        let is_unresolved = self.persons.unresolved().contains(&index);
+        is_unresolved.then(|| &self.all[index].1)
+    }
+
     /// The erasures whose links the leader has yet to follow, by position and index, from `start` on.
     /// A person lists earlier erasures too, and any of those that had no person yet would come to
     /// wait for it.

@@ -3,6 +3,7 @@
 mod completions;
 mod drafts;
 mod erasures;
+mod held_back;
 mod history;
 mod links;
 mod member;

@@ -51,7 +51,7 @@ impl<'a> Remainders<'a> {
         let mut drafts = Vec::new();
         let erased = links.graph().walk(pseudonym, |from, to| {
             let is_erased = erasures.get(to).is_some();
-            if !is_erased {
+            if !is_erased && !self.state.is_yet_to_cross(from, to) {
                 drafts.extend(links.pair(ends(from, to)).lists().map(|link| link.position));
             }
             is_erased

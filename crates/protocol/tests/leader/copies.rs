@@ -1,6 +1,7 @@
 //! What is confirmed is kept by a second member, in pages that no history makes larger.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use tamsin_protocol::*;
 
@@ -9,13 +10,13 @@ use crate::script::*;
 
 const PERSON: [Pseudonym; 2] = [PATIENT, ALIAS];
 
-fn vouch(script: &mut Script, site: u16, excused: &[u16]) {
+pub fn vouch(script: &mut Script, site: u16, excused: &[u16]) {
     let excused = excused.iter().copied().map(SiteId).collect();
     script.call(site, Call::Vouch { excused });
 }
 
 /// The replies that `site` has had, which are then forgotten.
-fn replies(script: &mut Script, site: u16) -> Vec<Reply> {
+pub fn replies(script: &mut Script, site: u16) -> Vec<Reply> {
     let replies = script.said.extract_if(.., |(to, message)| {
         *to == site && matches!(message, ToSite::Reply(..))
     });
@@ -218,7 +219,7 @@ fn a_link_that_a_bystander_kept_is_followed_while_its_sender_is_left_out() {
 }
 
 /// Sites 3 and 4 are left out, and site 1 holds the alias and serves.
-fn with_two_away(lost: &Script) -> Script {
+pub fn with_two_away(lost: &Script) -> Script {
     let mut script = recovered(lost, 1, &[1, 2]);
     script.enrol(1, ALIAS);
     script.offer(1, 0, "with the alias");
@@ -339,6 +340,32 @@ fn neither_a_welcome_nor_a_removal_makes_the_leader_go_through_the_history_at_on
     assert!(largest_step(&mut script) <= 4_096);
     let names = BTreeSet::from_iter(script.copies(2).iter().map(|copy| copy.name));
     assert_eq!(names.len(), 3 * EACH as usize);
+}
+
+#[test]
+fn members_that_fetch_the_history_one_after_the_other_share_its_sealing() {
+    let mut lost = Script::founded(3);
+    lost.call(1, Call::erase((0..5_000).map(numbered)));
+    let mut script = Script::started(3, &lost.entries, false);
+    script.stalled.extend([2, 3]);
+    (1..=3).for_each(|site| script.hello(site, 0, None));
+    let later = numbered(5_000);
+    script.call(1, Call::erase([later]));
+    script.stalled.clear();
+    script.hello(2, 0, None);
+
+    let first_page = |site| {
+        let mut said = script.said.iter().rev();
+        let first = said.find_map(|said| match said {
+            (to, ToSite::Page(page)) if *to == site && page.after.is_none() => Some(page),
+            _ => None,
+        });
+        &first.unwrap().copies
+    };
+    assert!(Arc::ptr_eq(first_page(1), first_page(2)));
+    let names = |site| BTreeSet::from_iter(script.copies(site).iter().map(|copy| copy.name));
+    assert_eq!(names(2).len(), 10_002);
+    assert_eq!(names(1), names(2));
 }
 
 #[test]
@@ -521,18 +548,4 @@ fn a_cancellation_can_be_repeated_after_the_ledger_is_lost() {
 
     script.call(2, change(LinkAction::Restore, &[[PATIENT, UNHELD]]));
     assert_eq!(links(&script), [], "a repeat would undo the restoration");
-}
-
-#[test]
-#[should_panic(expected = "the request does not cover the alias")]
-fn a_request_covers_a_confirmed_link_while_two_members_are_away() {
-    let mut lost = Script::founded(4);
-    lost.call(1, add(&[&PERSON]));
-    let mut script = with_two_away(&lost);
-    script.erase();
-    assert_eq!(script.stage(), Stage::Accepted);
-    assert!(
-        script.status(ALIAS).is_some(),
-        "the request does not cover the alias"
-    );
 }

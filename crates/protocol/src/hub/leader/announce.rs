@@ -368,7 +368,7 @@ fn conclude_linking(state: &State, site: SiteId, reply: LinkReply) -> (Vec<Subje
         erasures: statuses(state, &opened.into_iter().unique().collect_vec()),
         waiting: links
             .iter()
-            .filter_map(|&link| state.as_waiting(link))
+            .filter_map(|&link| state.as_draft(link))
             .collect(),
         withdrawn: reply.withdrawn,
         still_linked: reply.still_linked,

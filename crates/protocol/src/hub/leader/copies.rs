@@ -12,10 +12,10 @@ use itertools::Itertools;
 use super::{LeaderState, Written};
 use crate::copies::Reach;
 use crate::hub::output::Output;
-use crate::hub::session::{Confirmed, Held, Session};
+use crate::hub::session::{Confirmed, Held, SealedPage, Session};
 use crate::hub::settings::GRACE_MS;
 use crate::state::PAGE_SUBJECTS;
-use crate::{Bookmark, CallId, Millis, Page, Reply, SealedReceipt, SiteId, State, ToSite};
+use crate::{Bookmark, CallId, Millis, Page, Reply, SiteId, State, ToSite};
 
 /// One write is followed by no more pages once this many copies have been sealed for them.
 const WRITE_SUBJECTS_MAX: usize = 4 * PAGE_SUBJECTS;
@@ -27,6 +27,10 @@ const BURST_MS: Millis = 16 * PACE_MS;
 const PATIENCE_MS: Millis = 2_000;
 /// How long one waits that cannot. The site's own deadline is longer, so it hears the reason.
 const DEADLINE_MS: Millis = 5_000;
+
+/// How many full pages the leader keeps for other members, and for how long.
+const SEALED_KEPT_MAX: usize = 128;
+const SEALED_KEPT_MS: Millis = 30_000;
 
 impl LeaderState {
     /// Replies to a call of `site`, once what the call did may be confirmed.
@@ -163,12 +167,19 @@ impl LeaderState {
 
     pub(super) fn send_pages(&mut self, state: &State, outputs: &mut Vec<Output>, now: Millis) {
         let (due, mut sealed) = (self.due_for_pages(state, now), 0);
+        self.sealed_pages
+            .retain(|_, page| now < page.sealed_at + SEALED_KEPT_MS);
         for alike in due.chunk_by(|one, other| one.0 == other.0) {
-            if sealed >= WRITE_SUBJECTS_MAX {
-                break;
-            }
-            let (copies, reach) = self.seal_page(state, alike[0].0);
-            sealed += copies.len();
+            let after = alike[0].0;
+            let SealedPage { copies, reach, .. } = match self.sealed_pages.get(&after) {
+                Some(page) => page.clone(),
+                None if sealed >= WRITE_SUBJECTS_MAX => continue,
+                None => {
+                    let page = self.seal_page(state, after, now);
+                    sealed += page.copies.len();
+                    page
+                }
+            };
             let (head, is_last) = (state.head(), reach == state.reach());
             for &(_, site) in alike {
                 let session = self.sessions.get_mut(&site).expect("it is due");
@@ -188,14 +199,29 @@ impl LeaderState {
         }
     }
 
-    fn seal_page(&self, state: &State, after: Reach) -> (Arc<Vec<SealedReceipt>>, Reach) {
+    fn seal_page(&mut self, state: &State, after: Reach, now: Millis) -> SealedPage {
         let (key, membership) = (self.receipt_key, state.governance().membership());
         let (subjects, reach) = state.page_after(after);
         let copies = subjects.into_iter().map(|subject| {
             let sender = subject.sender_key(membership);
             key.seal(&key.issue(subject, sender))
         });
-        (Arc::new(copies.collect()), reach)
+        let page = SealedPage {
+            copies: Arc::new(copies.collect()),
+            reach,
+            sealed_at: now,
+        };
+        if reach != state.reach() {
+            self.sealed_pages.insert(after, page.clone());
+        }
+        if self.sealed_pages.len() > SEALED_KEPT_MAX {
+            let pages = self.sealed_pages.iter();
+            let oldest = pages.min_by_key(|(_, page)| page.sealed_at);
+            if let Some((&after, _)) = oldest {
+                self.sealed_pages.remove(&after);
+            }
+        }
+        page
     }
 }
 

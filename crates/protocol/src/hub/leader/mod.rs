@@ -5,6 +5,7 @@ mod announce;
 mod copies;
 mod next_entry;
 mod receive;
+mod taking_back;
 mod welcome;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
@@ -18,13 +19,13 @@ use super::output::{LinkId, Output};
 use super::quota::{Quotas, Welcomes};
 use super::recovery::RollbackEvidence;
 use super::roster_snapshot::{RosterSnapshot, RosterSnapshots};
-use super::session::{Held, Session};
+use super::session::{Held, SealedPage, Session};
 use super::settings::{GRACE_MS, Settings};
 use super::slots::Slots;
 use super::survey::Survey;
 use crate::{
-    Application, CopyName, Event, LogIndex, Millis, ReceiptKey, SignedConfiguration, SignedHead,
-    Signer, SiteId, State, ToSite,
+    Application, CopyName, Event, LogIndex, Millis, Reach, ReceiptKey, SignedConfiguration,
+    SignedHead, Signer, SiteId, State, ToSite,
 };
 
 /// A write that has just succeeded.
@@ -54,9 +55,12 @@ pub(super) struct LeaderState {
     deferred: Vec<(LinkId, DeferredReply)>,
     /// Confirmations that wait for a second member's disk.
     held: Vec<Held>,
-    /// The copies that this halt has taken back. Every member brings the same, and skipping one is
-    /// far cheaper than finding out that the ledger has it.
+    /// The copies that this halt has taken back. Every member has the same, and is asked only for
+    /// the others.
     taken_back: HashSet<CopyName>,
+    /// The full pages of copies that were sealed lately, by where they begin.
+    sealed_pages: BTreeMap<Reach, SealedPage>,
+    lookups_taken: u64,
     built_at: Millis,
     /// Until it is over, the leader acts on nothing.
     survey: Option<Survey>,
@@ -85,6 +89,8 @@ impl LeaderState {
             deferred: Vec::new(),
             held: Vec::new(),
             taken_back: HashSet::new(),
+            sealed_pages: BTreeMap::new(),
+            lookups_taken: 0,
             built_at: now,
             survey: Survey::of(state),
             written_at: now,

@@ -5,13 +5,15 @@ use std::collections::BTreeSet;
 use itertools::Itertools;
 
 use super::LeaderState;
+use crate::hub::calls::CALL_PATIENTS_MAX;
 use crate::hub::entry_builder::{DeferredReply, EntryBuilder, SHARE_BYTES};
 use crate::hub::quota::Priority;
-use crate::hub::session::Session;
+use crate::hub::session::{OfferedCopies, Session};
 use crate::sealing::Sampling;
 use crate::state::STEP_ERASURES;
 use crate::{
-    Call, Denial, Event, Incarnation, Millis, PatientLink, Pseudonym, Query, SiteId, State, Wanted,
+    Call, Denial, Event, Incarnation, Millis, PatientLink, Pseudonym, Query, Reply, SiteId, State,
+    Wanted,
 };
 
 /// A leader writes at least this often, which is how other hubs know that it lives.
@@ -20,6 +22,9 @@ const HEARTBEAT_MS: Millis = 150;
 /// One write answers at most this many questions that take a pass over many erasures, or a read of
 /// the disk.
 const SCANS_MAX: usize = 64;
+
+/// One write answers no more lookups once they name this many erasures, at 5 to 10 µs each.
+const STATUSES_MAX: usize = 8_192;
 
 /// One write is followed by no more welcomes once they list this many patients, at about 3 µs each.
 /// A new leader that welcomed everyone at once would miss its heartbeats, and be deposed by a hub
@@ -82,6 +87,8 @@ impl LeaderState {
             entry.unnoted = unnoted.map(|(&site, _)| site).collect();
         }
         self.add_calls(&mut entry);
+        self.add_lookups(&mut entry);
+        self.answer_offers(now);
         // Leases ride on writes that happen anyway, so many sites cost no more writes than few.
         let is_idle = entry.events.is_empty()
             && self.deferred.is_empty()
@@ -178,14 +185,55 @@ impl LeaderState {
                     return false;
                 };
                 bytes += call_bytes + answering_bytes(entry, session.incarnation.site, &call);
-                if let Call::RestoreCopies(copies) = &mut call {
-                    copies.retain(|copy| !self.taken_back.contains(&copy.name));
+                match &mut call {
+                    Call::OfferCopies(names) if names.len() <= CALL_PATIENTS_MAX => {
+                        session.offered = Some(OfferedCopies {
+                            call: id,
+                            names: std::mem::take(names),
+                            at: entry.now,
+                        });
+                        return true;
+                    }
+                    Call::RestoreCopies(copies) => {
+                        session.gives_until = 0;
+                        copies.retain(|copy| !self.taken_back.contains(&copy.name));
+                    }
+                    _ => {}
                 }
                 let reply = entry.call(&mut self.quotas, session.incarnation.site, id, call);
                 self.taken_back.extend(entry.taken_back.drain(..));
                 self.deferred.push((session.link, reply));
                 true
             });
+        }
+    }
+
+    /// Takes as many long lookups as one write has time for, from each site in turn. A recovery
+    /// opens every erasure again, so that all clients ask about all of theirs at once.
+    fn add_lookups(&mut self, entry: &mut EntryBuilder) {
+        for session in self.sessions.values_mut() {
+            while let Some(id) = session.calls.pop_stale_lookup(entry.now) {
+                let busy = Reply::Unavailable("the hub is overloaded".into());
+                self.deferred
+                    .push((session.link, DeferredReply::Reply(id, busy)));
+            }
+        }
+        let mut bytes = 0;
+        while !entry.sealed && bytes < SHARE_BYTES {
+            let waiting = self
+                .sessions
+                .values_mut()
+                .filter(|it| it.calls.has_lookup());
+            let Some(session) = waiting.min_by_key(|session| session.lookup_turn) else {
+                return;
+            };
+            self.lookups_taken += 1;
+            session.lookup_turn = self.lookups_taken;
+            let site = session.incarnation.site;
+            let (id, call) = session.calls.pop_lookup().expect("it has one");
+            bytes += answering_bytes(entry, site, &call);
+            let reply = entry.call(&mut self.quotas, site, id, call);
+            self.deferred.push((session.link, reply));
         }
     }
 
@@ -266,7 +314,8 @@ fn answering_bytes(entry: &EntryBuilder, site: SiteId, call: &Call) -> usize {
         )),
         Call::Query(Query::Erasures {
             pseudonyms: named, ..
-        }) => bytes(links(named)),
+        }) => named.len() * (SHARE_BYTES / STATUSES_MAX) + bytes(links(named)),
+        Call::CheckLoad(named) => bytes(links(named)),
         Call::Query(Query::Holders(named)) => bytes(named.len()),
         Call::Query(Query::Preview(named)) => bytes(named.len() + links(named)),
         Call::Link(change) => bytes(call.pseudonyms() + links(&change.pseudonyms())),

@@ -139,7 +139,7 @@ impl LeaderState {
                 possible
             }
             ToHub::Call(id, call) => {
-                if !session.calls.push(id, call) {
+                if !session.calls.push(now, id, call) {
                     let busy = Reply::Unavailable("the hub is overloaded".into());
                     outputs.push(Output::Send(session.link, ToSite::Reply(id, busy)));
                 }
