@@ -73,7 +73,8 @@ def test_the_python_client_sends_every_part_of_a_list_and_names_every_draft(fede
 
 
 def test_the_python_client_waits_for_a_linked_identifier_that_is_still_being_erased(federation):
-    net = federation(2, "--lease", "2s").start()
+    # The third hospital saves the link while its holder is down.
+    net = federation(3, "--lease", "2s").start()
     net.load("site-2", ["late"])
     site = tamsin.Client.from_cluster(net.folder)
     [erasure] = site.erase(["first"])
