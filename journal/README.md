@@ -168,6 +168,7 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [An attack on the fixes of the hubs](attack-on-hubs.md)
 - [An attack on the fixes of a site's disks](attack-on-disks.md)
 - [An attack on the fixes for hubs in doubt](attack-on-hubs-in-doubt.md)
+- [A second attack on the fixes for hubs in doubt](second-attack-on-hubs-in-doubt.md)
 - [An attack on the sealed copies, and on upgrading](attack-on-copies-and-upgrades.md)
 - [An attack on the last small fixes](attack-on-the-last-fixes.md)
 - [An attack on six late fixes, and a second reading of the audit tests](attack-on-six-late-fixes.md)
@@ -288,3 +289,6 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [Checkpoints on a detached disk escaped their purge](detached_checkpoints_escape_purges.md)
 - [What the fixes after 9c4fe45 cost](what-the-last-fixes-cost.md)
 - [A repeated `tamsin join` had a holder taken for empty](repeated_join_passes_for_empty.md)
+- [A follower that was paused made a cold start](paused_follower_starts_cold.md)
+- [`tamsin recover --without` succeeded and did nothing](early_consent_is_dropped.md)
+- [A loss that was written off came back with every recovery](written_off_loss_returns.md)

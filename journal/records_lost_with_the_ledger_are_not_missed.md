@@ -17,7 +17,7 @@
 
 **How it showed.** A site that came back from a backup looked like one that was merely down. So did an empty one that the hubs had welcomed before any other site showed the loss. And a site that lost its disk again forgot its note.
 
-**Fix.** A site now stamps `data/` as a hub does, so it knows an empty folder or a copy. It stamps only once a hub has said that every member is heard, since only then has the disk been set against a whole ledger.
+**Fix.** A site now stamps `data/` as a hub does, so it knows an empty folder or a copy. It stamps only once a hub has said that every member is heard, since only then has the disk been set against a whole ledger, or once [its loss is written off](written_off_loss_returns.md).
 A site without a current stamp that meets a recovery notes the loss. It also has the ledger keep that note, and every welcome repeats it until an operator writes off all.
 
 **Tests.** `recovery::a_site_that_went_back_to_a_backup_*`, `recovery::an_empty_site_that_was_welcomed_*` and `recovery::a_site_that_lost_its_disk_with_the_ledger_and_then_again_*`.

@@ -253,13 +253,17 @@ pub enum ToSite {
     Reply(CallId, Reply),
     /// The outcome of an application, after which the link closes.
     Decision(Result<Admitted, Denial>),
-    /// Before a welcome: the ledger was taken from a copy, and nobody is welcomed until these
-    /// members are heard. In place of a grant: too many have not been heard since a cold start.
+    /// The ledger was taken from a copy, and nobody is welcomed until these members are heard.
     Awaiting(Vec<SiteId>),
     /// Every member has been heard, so the welcome had all that the site ever confirmed.
     Whole,
     /// The site has said [`Call::NoteUnknownLoss`], and no operator has written that off.
     UnknownLoss,
+    /// In place of a grant: too many members have not been heard since a cold start.
+    TooFewHeard {
+        unheard: Vec<SiteId>,
+        hubs_voting: u32,
+    },
 }
 
 impl ToSite {

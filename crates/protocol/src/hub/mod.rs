@@ -286,9 +286,8 @@ impl Hub {
         }
         if std::mem::take(&mut self.is_doubting) {
             (self.witnessed, self.heartbeats_seen) = (false, 0);
-            if self.is_leading() {
-                self.follow(now);
-            }
+            // A follower too: the silence that it has measured may be its own absence.
+            self.follow(now);
         }
         let events = match &mut self.role {
             Role::Following {

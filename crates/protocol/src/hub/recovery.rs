@@ -15,6 +15,9 @@ pub(super) struct RollbackEvidence {
     /// The latest epoch of a head that the ledger lacks, unless the ledger knows that epoch to be
     /// lost.
     lost_epoch: Option<u32>,
+    /// Whether a member's operator has consented to a recovery. It waits for the end of a survey,
+    /// which tells whether one is needed.
+    has_consent: bool,
     configurations: VecDeque<Arc<SignedConfiguration>>,
     doubted: BTreeSet<SiteId>,
     /// Sites that have shown a head. For one that a survey missed, that may end the doubt.
@@ -27,6 +30,7 @@ impl RollbackEvidence {
     pub(super) fn new(now: Millis) -> Self {
         Self {
             lost_epoch: None,
+            has_consent: false,
             configurations: VecDeque::new(),
             doubted: BTreeSet::new(),
             heard: BTreeSet::new(),
@@ -51,11 +55,7 @@ impl RollbackEvidence {
             .map(|head| head.epoch)
             .filter(|&epoch| epoch >= state.epoch());
         self.lost_epoch = self.lost_epoch.max(unnoticed.max());
-        // To go on without so many members is to take their entries for lost.
-        let consents = hello.recovering && site.is_some_and(|site| state.belongs(site));
-        if consents && !state.is_surveying() && state.too_many_unheard().is_some() {
-            self.lost_epoch = self.lost_epoch.max(Some(state.epoch()));
-        }
+        self.has_consent |= hello.recovering && site.is_some_and(|site| state.belongs(site));
         if let Some(signed) = configuration
             && state.has_lost_part_of(&signed.configuration)
             && !self.configurations.contains(signed)
@@ -73,6 +73,11 @@ impl RollbackEvidence {
     /// The next events that the evidence calls for. They change the rules, so they need an entry of
     /// their own.
     pub(super) fn take_events(&mut self, state: &State) -> Vec<Event> {
+        // To go on without so many members is to take their entries for lost.
+        let consents = !state.is_surveying() && std::mem::take(&mut self.has_consent);
+        if consents && state.too_many_unheard().is_some() {
+            self.lost_epoch = self.lost_epoch.max(Some(state.epoch()));
+        }
         let halt = self.lost_epoch.take().filter(|&lost| lost >= state.epoch());
         let is_unheard = |site: &SiteId| state.erasures().is_unheard(*site);
         let doubted = std::mem::take(&mut self.doubted).into_iter();

@@ -111,7 +111,11 @@ impl Session {
             | (Some(ClientRequest::Confirm(_) | ClientRequest::Reconfigure(_)), Reply::Done)
             | (Some(ClientRequest::MarkTrail(_) | ClientRequest::NoteRuns(_)), Reply::Done)
             | (Some(ClientRequest::Deposit(_)), Reply::Answer(_)) => {}
-            (Some(ClientRequest::WriteOffUnknownLoss), Reply::Done) => core.set_unknown_loss(false),
+            (Some(ClientRequest::WriteOffUnknownLoss), Reply::Done) => {
+                // Whatever the disk lacked is given up, so no later recovery need doubt it again.
+                core.memory.may_be_old &= !core.memory.has_unknown_loss;
+                core.set_unknown_loss(false);
+            }
             (Some(ClientRequest::Confirm(_)) | None, Reply::Unavailable(_)) => {
                 self.ends_at.get_or_insert(now + LINGER_MS);
                 return;

@@ -151,10 +151,16 @@ impl Session {
                     core.save(Vec::new());
                 }
             }
-            ToSite::Awaiting(_) if self.removed => {}
+            ToSite::TooFewHeard { .. } if self.removed => {}
             // Only a hello can tell the hub of the consent.
-            ToSite::Awaiting(_) if self.consented_after.is_some() => return Err(None),
-            ToSite::Awaiting(sites) => core.trouble = Some(Trouble::TooFewHeard(sites)),
+            ToSite::TooFewHeard { .. } if self.consented_after.is_some() => return Err(None),
+            ToSite::TooFewHeard {
+                unheard,
+                hubs_voting,
+            } => {
+                (core.hubs_voting, core.trouble) =
+                    (hubs_voting, Some(Trouble::TooFewHeard(unheard)));
+            }
             ToSite::Whole => core.memory.may_be_old = false,
             ToSite::UnknownLoss => core.set_unknown_loss(true),
             ToSite::Erase {
@@ -214,6 +220,7 @@ impl Session {
             ToSite::Greeting
             | ToSite::Renewal { .. }
             | ToSite::Welcome(_)
+            | ToSite::Awaiting(_)
             | ToSite::Diverged
             | ToSite::Renumbered(_)
             | ToSite::Decision(_) => {

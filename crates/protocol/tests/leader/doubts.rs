@@ -130,6 +130,21 @@ fn a_leader_that_doubts_the_ledger_listens_to_the_members_again() {
     assert!(script.hub.state().is_surveying());
 }
 
+/// What it read last is from before its pause, and says nothing of the leader.
+#[test]
+fn a_follower_that_doubts_the_ledger_looks_for_a_leader_before_it_takes_over() {
+    const WAKES_AT: Millis = 10_000;
+    let mut hub = hub(2, 5, 3, false);
+    hub.observe(0, &Script::founded(3).entries, 0);
+    (1..20).for_each(|heartbeat| hub.observe(0, &[], heartbeat));
+    hub.doubt_ledger();
+    for now in [WAKES_AT, WAKES_AT + 100] {
+        hub.observe(now, &[], 19);
+        assert!(hub.next_write(now, now).is_none(), "it starts cold");
+    }
+    assert!(hub.next_write(2 * WAKES_AT, 2 * WAKES_AT).is_some());
+}
+
 #[test]
 fn a_site_that_was_not_heard_and_shows_a_loss_is_not_taken_for_heard() {
     let mut lost = Script::founded(3);
@@ -268,6 +283,21 @@ fn operators_can_go_on_without_most_members() {
     script.hello(HOLDER, 0, None);
     script.pass(500, &[HOLDER]);
     assert!(leased_from(&script, HOLDER).is_some());
+}
+
+#[test]
+fn consent_to_go_on_without_most_members_outlasts_the_survey() {
+    let before = Script::founded(3);
+    let mut script = Script::started(3, &before.entries, false);
+    script.show(before.memory(HOLDER));
+    script.pass(LEASE_MS + 500, &[]);
+    assert!(script.hub.state().is_halted(), "the consent was dropped");
+
+    // With most members there, nothing needs it.
+    let mut script = Script::started(3, &before.entries, false);
+    (1..=2).for_each(|site| script.show(before.memory(site)));
+    script.pass(LEASE_MS + 500, &[]);
+    assert!(is_welcomed(&script, HOLDER) && !script.hub.state().is_halted());
 }
 
 /// A known issue: see `journal/rollback_in_place_serves_fenced_patient.md`.

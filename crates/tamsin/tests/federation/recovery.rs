@@ -208,6 +208,7 @@ async fn a_site_that_is_alone_after_a_cold_start_names_the_others_and_can_go_on(
     region.start("hub-1")?;
     region.start("site-1")?;
     hubs_wait_for(region.site(1), "site-2,site-3").await?;
+    assert_eq!(region.site(1).status().await?.hubs_voting, 1);
     let ids = erase(region.site(1), &region.held_by(&[1])[..1]).await?;
     fenced(region.site(1), ids[0]).await?;
 
@@ -560,6 +561,27 @@ async fn an_empty_site_that_was_welcomed_before_the_loss_was_shown_says_so() -> 
     region.start("site-2")?;
     region.answers(region.site(2)).await?;
     assert!(!region.site(2).status().await?.records_missing);
+    Ok(())
+}
+
+/// While a member is away, no ledger is whole enough to set the site's disk against.
+#[tokio::test]
+async fn a_loss_that_was_written_off_does_not_return_with_the_next_recovery() -> Result<()> {
+    let region = Region::launch(Spec::new(2)).await?;
+    region.kill_all();
+    fs::remove_file(region.data("site-1").join("stamp")).ok();
+    region.start("site-1")?;
+    let lacks_records_after_a_recovery = async || {
+        region.kill("hub-1");
+        fs::remove_file(region.data("hub-1").join("stamp")).ok();
+        region.start("hub-1")?;
+        tamsin(region.dir(), "recover site-1 --without site-2").succeeds();
+        let status = retry(PATIENCE, || region.site(1).status()).await?;
+        anyhow::Ok(status.records_missing)
+    };
+    assert!(lacks_records_after_a_recovery().await?);
+    tamsin(region.dir(), "missing site-1 --write-off-all").succeeds();
+    assert!(!lacks_records_after_a_recovery().await?, "it has returned");
     Ok(())
 }
 

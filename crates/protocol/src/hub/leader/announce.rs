@@ -209,7 +209,10 @@ impl LeaderState {
                 self.leases.grant(incarnation, now);
                 self.tell_if_whole(state, outputs, site);
                 match state.too_many_unheard() {
-                    Some(unheard) => ToSite::Awaiting(unheard),
+                    Some(unheard) => ToSite::TooFewHeard {
+                        unheard,
+                        hubs_voting,
+                    },
                     None => ToSite::Grant {
                         asked_at,
                         watermark: state.leased_from(),
