@@ -120,36 +120,13 @@ One page for each: how it showed, its cause, the fix and its test, and what the 
 The README's [known issues](../README.md#known-issues) also have what remains of some that are fixed.
 
 - [Hubs that were rolled back in place can serve a fenced patient](rollback_in_place_serves_fenced_patient.md)
-- [A pair from an earlier release survives its lists](old_pair_survives_its_lists.md)
-- [A withdrawal is missed when both its keepers fail with the ledger](withdrawal_lost_with_both_keepers.md)
-- [The clock orders two histories of one epoch](clock_orders_two_histories.md)
-- [A pair from an earlier release survived its lists](old_pair_survives_its_lists.md)
-- [A withdrawal was missed when both its keepers failed with the ledger](withdrawal_lost_with_both_keepers.md)
-- [The clock ordered two histories of one epoch](clock_orders_two_histories.md)
 - [Records that are lost together with the ledger are not missed](records_lost_with_the_ledger_are_not_missed.md)
-- [After a lost ledger, a repeated late link was no longer a draft where it was repeated](repeated_late_link_loses_its_draft.md)
-- [At the end of a recovery, a linked identifier waits for its erasure](linked_id_waits_at_a_recoverys_end.md)
-- [A site without a mirror lost references and drafts with its disk](lone_disk_takes_the_trail.md)
-- [After a lost ledger, a repeated late link is no longer a draft where it was repeated](repeated_late_link_loses_its_draft.md)
-- [At the end of a recovery, a linked identifier passed for a stranger](linked_id_waits_at_a_recoverys_end.md)
-- [A recovery took every member's whole history, and began again whenever the operator asked](recovery_takes_every_history_back.md)
-- [A site without a mirror loses references and drafts with its disk](lone_disk_takes_the_trail.md)
 - [A storm cost eleven points, in silence](storm_loses_accuracy_silently.md)
-- [Empty rows can silence `too_small_to_hide`](empty_rows_hide_a_small_hospital.md)
 - [An audit that passes only in part exits with 0](audit_in_part_exits_with_0.md)
-- [A detached disk escaped its purges](detached_disk_escapes_purges.md)
-- [A removed hospital could not be audited](removed_hospital_cannot_be_audited.md)
-- [A version that only lost entries named cannot be traced](lost_version_cannot_be_traced.md)
-- [A removed hospital cannot be audited](removed_hospital_cannot_be_audited.md)
 - [One large message on a narrow link can outlast a lease](large_message_outlasts_a_lease.md)
 - [A member that is slow to load let the lease run out](slow_member_lets_the_lease_run_out.md)
-- [One hospital that cannot reach the leader stays cut off](lone_site_stays_cut_off.md)
-- [Notes that could not be read kept a site from starting](unreadable_notes_stop_a_site.md)
-- [Notes that cannot be read keep a site from starting](unreadable_notes_stop_a_site.md)
 - [A member that kept a lost head can open erasures again](lost_head_reopens_erasures.md)
-- [A storm kept new records from being trained](storm_keeps_new_records_from_training.md)
 - [`records_missing` stayed true after a full resend](records_missing_never_clears.md)
-- [A cancellation that got 503 got 404 when it was sent again](repeated_cancellation_is_not_found.md)
 - [Which limits have no fix, and why?](limits-without-a-fix.md)
 
 ### Suspects, and attacks on the fixes
@@ -175,6 +152,19 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 
 ### Fixed
 
+- [A pair from an earlier release survived its lists](old_pair_survives_its_lists.md)
+- [A withdrawal was missed when both its keepers failed with the ledger](withdrawal_lost_with_both_keepers.md)
+- [The clock ordered two histories of one epoch](clock_orders_two_histories.md)
+- [After a lost ledger, a repeated late link was no longer a draft where it was repeated](repeated_late_link_loses_its_draft.md)
+- [At the end of a recovery, a linked identifier passed for a stranger](linked_id_waits_at_a_recoverys_end.md)
+- [A site without a mirror lost references and drafts with its disk](lone_disk_takes_the_trail.md)
+- [A recovery took every member's whole history, and began again whenever the operator asked](recovery_takes_every_history_back.md)
+- [Empty rows can silence `too_small_to_hide`](empty_rows_hide_a_small_hospital.md)
+- [A detached disk escaped its purges](detached_disk_escapes_purges.md)
+- [A removed hospital could not be audited](removed_hospital_cannot_be_audited.md)
+- [Notes that could not be read kept a site from starting](unreadable_notes_stop_a_site.md)
+- [A storm kept new records from being trained](storm_keeps_new_records_from_training.md)
+- [A cancellation that got 503 got 404 when it was sent again](repeated_cancellation_is_not_found.md)
 - [A merge from another server erased a stranger](fhir_merge_from_another_server_erases_stranger.md): its Patient/7 was taken for ours.
 - [Two names of one system joined two Patients](fhir_alias_joins_two_patients.md): sharing was judged before names were resolved.
 - [A number that was another's `Patient.id` joined the two](fhir_number_that_is_anothers_id_joins_two.md): the flag that the refusal advised skipped the check.
