@@ -142,6 +142,7 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [Suspects about the copies that sites keep](suspects-copies.md)
 - [An attack on the fixes for ids, FHIR and workers](attack-on-ids-and-workers.md)
 - [What was suspected of the hubs](suspects-hubs.md): two faults in a row, slow members, and members' messages.
+- [A second attack on the fixes for ids, FHIR and workers](second-attack-on-ids-and-workers.md)
 - [An attack on the fixes of the hubs](attack-on-hubs.md)
 - [An attack on the fixes of a site's disks](attack-on-disks.md)
 - [An attack on the fixes for hubs in doubt](attack-on-hubs-in-doubt.md)

@@ -12,7 +12,7 @@
 
 **Links that an earlier release made.** An import works out what that release would have linked through each name that it now maps or ignores, and through each merge from another server, and previews those ids.
 If the ledger still has one as the Patient's, the export is refused until `--fhir-dropped-ids` withdraws or keeps the link. That costs a preview, and its entry in the audit trail, with each such import.
-`fhir::an_import_finds_the_wrong_links_that_an_earlier_release_made_of_it` and the test after it show this.
+`fhir::an_import_finds_the_wrong_links_that_an_earlier_release_made_of_it` and the four tests after it show this; three came from [an attack](second-attack-on-ids-and-workers.md).
 
 **What is open.** Until that import, a wrong link stands. `fhir::a_wrong_link_of_an_earlier_release_erases_nobody_before_the_next_import` is expected to fail for that.
 No rule at the hubs can mend it. The ledger does not say that a link came from an export, and two hospitals that join strangers through `MRN` leave the same entries as two that rightly join

@@ -19,8 +19,8 @@ the worker and its wrapper are ended with each run, and the run stays in custody
 `test_a_wrapper_that_has_copied_a_run_is_gone_before_its_patients_erasure_is_complete` in `tests/test_custody.py` shows it.
 
 **A lost disk.** A site without a mirror lost its notes with `data/`, and then did not wait. So the ledger now lists the name of each run on another machine, from before its first record until it is gone (`crates/site/src/runs.rs`).
-A site with a Python learner attests no retraining after a start until it has read that list. A run that only the ledger knows is away, and may have anyone.
-`test_a_site_that_loses_its_only_disk_still_knows_of_a_machine_that_is_away` in `tests/test_custody.py` shows it, for an empty disk and for a backup.
+A site attests no retraining after a start until it has read that list, even if it has no Python learner, since it may have lost `workers.toml` too. A run that only the ledger knows is away, and may have anyone.
+`test_a_site_that_loses_its_only_disk_still_knows_of_a_machine_that_is_away` in `tests/test_custody.py` shows it, for an empty disk, for a backup, and for a folder without its learner.
 That costs two ledger writes for each such run, so none begins while the hubs are out of reach. Hubs learn the machines' addresses. The ledger has a new event, and the wire and the snapshots new fields.
 A removed hospital can add nothing to the ledger, and relies on its notes, as does a site whose ledger has lost the entry.
 

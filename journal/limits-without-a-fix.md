@@ -31,9 +31,9 @@ Erasures are still fenced, and the other holders still purge, but none is ever c
 
 Earlier releases stored ids with outer spaces, and kept only their keyed hashes. A site [tries about 250 spellings](trimmed_id_misses_padded_records.md) of each id that it is given.
 But the mixtures of spaces and invisible characters that fit in 128 bytes are too many to try, and a hash that was not tried looks like any stranger's.
-Nor can a site try anything for an id that it is not given: a link from before the upgrade holds only the hash of the id without its spaces.
+Nor can a site try anything for an id that it is not given: a link, an erasure or a waiting list from before the upgrade holds only the hash of the id without its spaces.
 
-So send the patient index again after the upgrade, which gives the ids. Link any odd spelling to the plain one with `POST /v1/links`.
+So send the patient index and the earlier requests again after the upgrade, which gives the ids. Link any odd spelling to the plain one with `POST /v1/links`.
 
 ## A hub is resumed from a snapshot of its memory
 

@@ -137,7 +137,7 @@ def test_a_supervisor_that_has_swept_its_crashed_trainer_is_not_away(federation,
     eventually(lambda: show.progress()["state"] == "complete")
 
 
-@pytest.mark.parametrize("disk", ["is lost", "goes back to a backup"])
+@pytest.mark.parametrize("disk", ["is lost", "goes back to a backup", "is lost with the learner"])
 def test_a_site_that_loses_its_only_disk_still_knows_of_a_machine_that_is_away(
     federation, tmp_path, strings, disk
 ):
@@ -152,10 +152,14 @@ def test_a_site_that_loses_its_only_disk_still_knows_of_a_machine_that_is_away(
     shutil.rmtree(show.site / "data")
     if disk == "goes back to a backup":
         (tmp_path / "backup").rename(show.site / "data")
+    launches = (show.site / "workers.toml").read_text()
+    if disk == "is lost with the learner":
+        (show.site / "workers.toml").unlink()
     show.net.start("site-1")
     eventually(lambda: [away["host"] for away in show.status()["workers_away"]] == ["a"])
     eventually(lambda: show.progress()["purged_at"] and show.progress()["state"] == "fenced")
 
+    (show.site / "workers.toml").write_text(launches)
     show.go_to("a")
     eventually(lambda: show.progress()["state"] == "complete")
 

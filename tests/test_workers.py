@@ -378,3 +378,18 @@ def test_a_hospital_with_no_records_is_not_ready_for_a_learner_that_it_lacks(fed
 
     tamsin("learner", "install", learner, net.folder / "site-2")
     eventually(lambda: not reasons())
+
+
+def test_a_python_learner_is_served_with_a_warning_once_its_last_septic_patient_is_erased(federation, tmp_path):
+    net = federation(1, "--no-base", "--worker", f"{sys.executable} -m tamsin.worker {puppet(tmp_path)}")
+    net.start().load("site-1", PATIENTS[:8])
+
+    def warns():
+        net.settle()
+        served = net.persist("site-1", "/v1/predict", json={"hours": [{"hour": 1, "HR": 80}]})
+        return any(warning["code"] == "no_sepsis_seen" for warning in served.get("warnings", []))
+
+    for septic in PATIENTS[:8:4]:
+        assert not warns()
+        net.erase("site-1", [septic], wait="complete")
+    assert warns()

@@ -252,6 +252,7 @@ impl Reader<'_> {
         }
         for former in &located.former {
             let mut former = self.identity(id, former, &mut LeftOut::default());
+            identity.misread.append(&mut former.misread);
             for later in identity.dropped.iter().chain([&identity]) {
                 former.same_as.retain(|id| !later.has(id));
                 former.identifiers.retain(|id| !later.has(id));
@@ -265,16 +266,23 @@ impl Reader<'_> {
 
     /// See [`Identity::misread`].
     fn misread(&self, patient: &Patient) -> Vec<Identifier> {
-        let numbers = patient.identifier.iter().filter_map(|given| {
+        let of_kind = |kinds: &'static [&str]| {
+            let has_kind =
+                |link: &&PatientLink| kinds.contains(&link.kind.as_deref().unwrap_or(""));
+            patient.link.iter().filter(has_kind).map(|link| &link.other)
+        };
+        let named = of_kind(&["replaced-by", "replaces", "refer"]);
+        let named = named.filter_map(|other| other.identifier.as_deref());
+        let numbers = patient.identifier.iter().chain(named).filter_map(|given| {
             let name = given.system.as_deref()?;
             let (system, value) = (self.naming.meaning(name).into(), given.value.clone()?);
             (!self.naming.is_clear(name)).then_some(Identifier { system, value })
         });
-        let merges = patient.link.iter().filter_map(|link| {
+        let merges = of_kind(&["replaced-by", "replaces"]).filter_map(|other| {
             let Target::Resource {
                 server: Some(_),
                 id,
-            } = link.other.target()?
+            } = other.target()?
             else {
                 return None;
             };

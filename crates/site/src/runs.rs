@@ -13,9 +13,8 @@ use crate::Site;
 
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 
-/// Asks nothing of the hubs until `has_news` is first raised, which takes a Python learner.
+/// Reads the list once, and then tells the hubs of each change when `has_news` is raised.
 pub(crate) async fn keep_listed(site: Site, has_news: Arc<Notify>) {
-    has_news.notified().await;
     loop {
         match site.ask(Query::Runs).await {
             Ok(Answer::Runs(names)) => break site.custody.adopt(&names),

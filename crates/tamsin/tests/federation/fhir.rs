@@ -4,8 +4,10 @@ use std::fs;
 
 use anyhow::Result;
 use serde_json::{Value, json};
+use tamsin_client::retry;
 use tamsin_node::access::{self, Role};
-use tamsin_testbed::{Cluster, Spec};
+use tamsin_records::PatientId;
+use tamsin_testbed::{Cluster, PATIENCE, Spec};
 
 use crate::links::{forget, holds};
 use crate::support::{Ran, tamsin};
@@ -28,10 +30,13 @@ fn patient(id: &str, identifiers: &[(&str, &str)]) -> Value {
 fn import(cluster: &Cluster, arguments: &str, patients: &[Value]) -> Ran {
     let mut export: String = patients.iter().map(|it| format!("{it}\n")).collect();
     let mut labels = "patient_id,encounter_id,sepsis_onset\n".to_owned();
-    for id in patients
-        .iter()
-        .map(|patient| patient["id"].as_str().unwrap())
-    {
+    let mut ids = Vec::from_iter(
+        patients
+            .iter()
+            .map(|patient| patient["id"].as_str().unwrap()),
+    );
+    ids.dedup();
+    for id in ids {
         let time = "2026-03-01T08:00:00Z";
         let encounter = json!({"resourceType": "Encounter", "id": id, "period": {"start": time}});
         let observation = json!({
@@ -449,6 +454,73 @@ async fn so_it_does_for_a_merge_from_another_server() -> Result<()> {
     import(&cluster, &mending, &export).succeeds();
     forget(&cluster, &format!("{SERVER}|moved")).await?;
     assert_eq!(holds_patients(&cluster, ["7"]).await?, [true]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn so_it_does_for_a_number_that_only_a_merge_or_an_earlier_version_has() -> Result<()> {
+    let cluster = hospitals("local").await?;
+    let strangers = [patient("p", &[("MRN", "A")]), patient("q", &[("MRN", "B")])];
+    import(&cluster, "site-1 --system MRN=MRN", &strangers).succeeds();
+    let number = json!({"identifier": {"system": "MRN", "value": "A"}});
+    let mut export = vec![
+        linking(patient("p", &[]), "replaces", number),
+        patient("q", &[("MRN", "B")]),
+    ];
+    import(&cluster, "site-2 --system MRN=MRN", &export).succeeds();
+
+    let mut renumbered = patient("q", &[("MRN", "C")]);
+    export[1]["meta"] = json!({"lastUpdated": "2026-03-02T00:00:00Z"});
+    renumbered["meta"] = json!({"lastUpdated": "2026-03-03T00:00:00Z"});
+    export.push(renumbered);
+    let mending = "site-2 --system MRN=site-2 --fhir-dropped-ids withdraw";
+    import(&cluster, mending, &export).succeeds();
+    forget(&cluster, "p").await?;
+    forget(&cluster, "q").await?;
+    assert_eq!(holds(cluster.site(2), &["p", "q"]).await?, [true, true]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn withdrawing_them_also_parts_the_two_strangers_whose_numbers_one_patient_had() -> Result<()>
+{
+    let cluster = hospitals("local").await?;
+    let strangers = [
+        patient("p", &[(VENDOR, "A")]),
+        patient("q", &[(VENDOR, "B")]),
+    ];
+    import(&cluster, "site-1", &strangers).succeeds();
+    let export = [patient("r", &[(VENDOR, "A"), (VENDOR, "B")])];
+    let reading = |ours| format!("site-2 --system {VENDOR}={ours} --fhir-dropped-ids withdraw");
+    import(&cluster, &reading(VENDOR), &export).succeeds();
+    import(&cluster, &reading("site-2"), &export).succeeds();
+    forget(&cluster, "p").await?;
+    assert_eq!(holds(cluster.site(1), &["p", "q"]).await?, [false, true]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_right_link_is_not_taken_for_an_earlier_releases_mistake() -> Result<()> {
+    let cluster = hospitals("local").await?;
+    let former = "https://former.example/fhir";
+    let chart = |server, id| json!({"reference": format!("{server}/Patient/{id}")});
+    let numbered = |id| {
+        let mut patient = patient(id, &[(NATIONAL, "943")]);
+        (patient["gender"], patient["birthDate"]) = (json!("female"), json!("1950-01-01"));
+        patient
+    };
+    let export = [
+        linking(numbered("moved"), "replaces", chart(former, "duplicate")),
+        numbered("duplicate"),
+        linking(patient("a", &[]), "seealso", chart(SERVER, "b")),
+        patient("b", &[]),
+    ];
+    let flags = format!("{OF_SERVER} --system {former}={former}");
+    import(&cluster, &flags, &export).succeeds();
+    let charts = ["a", "b"].map(|id| PatientId::new(format!("{SERVER}|{id}")).unwrap());
+    let by_hand = [charts.to_vec()];
+    retry(PATIENCE, || cluster.site(1).link(&by_hand)).await?;
+    import(&cluster, &flags, &export).succeeds();
     Ok(())
 }
 

@@ -42,7 +42,8 @@ pub struct Custody {
     notes: Option<Notes>,
     /// Called when there is [news](Self::news) for the ledger.
     on_news: Option<Box<dyn Fn() + Send + Sync>>,
-    /// Whether the site has a Python learner, and has yet to hear which runs the ledger knows.
+    /// Whether the site has yet to hear which runs the ledger knows. One without a learner waits too,
+    /// since it may have lost that with its notes.
     awaits_ledger: AtomicBool,
 }
 
@@ -87,8 +88,7 @@ impl Custody {
         on_news: impl Fn() + Send + Sync + 'static,
     ) -> io::Result<Arc<Self>> {
         let notes = Notes::new(data, mirror);
-        let has_learner = crate::Launch::all(site_folder).is_ok_and(|all| !all.is_empty());
-        if has_learner {
+        if crate::Launch::all(site_folder).is_ok_and(|launches| !launches.is_empty()) {
             notes.prepare();
         }
         let run = |(whereabouts, patients): (Whereabouts, Option<BTreeSet<Pseudonym>>)| Run {
@@ -99,14 +99,11 @@ impl Custody {
             cluster: None,
         };
         let runs = notes.read()?.into_iter().map(run);
-        if has_learner || runs.len() > 0 {
-            on_news();
-        }
         let custody = Arc::new(Self {
             runs: Mutex::new(runs.map(|run| (run.whereabouts.number, run)).collect()),
             notes: Some(notes),
             on_news: Some(Box::new(on_news)),
-            awaits_ledger: has_learner.into(),
+            awaits_ledger: true.into(),
         });
         let (kept, mut sweeper) = (
             Arc::downgrade(&custody),

@@ -5,7 +5,7 @@
 //! still have the patient's records under it. The export does not say which it is, so the operator
 //! must.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use tamsin_client::shapes::Forecast;
@@ -47,12 +47,18 @@ pub fn dropped_links(person: &Person, formers: &[Person]) -> Vec<Person> {
     links
 }
 
-/// The links from each person's `misread` ids, where the ledger still has such an id as theirs. An
-/// earlier release made those links, and they may lead to a stranger at another hospital.
-pub async fn standing_links(site: &Client, misread: Vec<(&Person, Id)>) -> Result<Vec<Person>> {
-    let mut links = Vec::new();
+/// Those of the `misread` ids that the ledger still has as theirs, by the place of each in `persons`.
+/// An earlier release made those links, and they may lead to a stranger at another hospital.
+pub async fn standing_ids(
+    site: &Client,
+    persons: &[Person],
+    misread: Vec<(usize, Id)>,
+) -> Result<BTreeMap<usize, Vec<Id>>> {
+    let mut standing: BTreeMap<usize, Vec<Id>> = BTreeMap::new();
     for some in misread.chunks(PREVIEWED_AT_ONCE) {
-        let ends = some.iter().flat_map(|(person, id)| [&person.ids[0], id]);
+        let ends = some
+            .iter()
+            .flat_map(|(place, id)| [&persons[*place].ids[0], id]);
         let ends = ends.map(|id| PatientId::new(id.spelt()).context("an id is too long"));
         let ends = ends.collect::<Result<Vec<_>>>()?;
         let preview = match retry(PATIENCE, || site.preview(&ends)).await {
@@ -65,19 +71,14 @@ pub async fn standing_links(site: &Client, misread: Vec<(&Person, Id)>) -> Resul
             }
             preview => preview?,
         };
-        for ((person, id), [own, other]) in some.iter().zip(preview.patients.as_chunks().0) {
+        for ((place, id), [own, other]) in some.iter().zip(preview.patients.as_chunks().0) {
             let is_linked = own.linked.iter().any(|linked| linked.id == other.id);
             if is_linked && own.forecast != Forecast::AlreadyRequested {
-                let former = Person {
-                    path: person.path.clone(),
-                    line: person.line,
-                    ids: vec![id.clone()],
-                };
-                links.extend(dropped_links(person, &[former]));
+                standing.entry(*place).or_default().push(id.clone());
             }
         }
     }
-    Ok(links)
+    Ok(standing)
 }
 
 pub fn links_to_withdraw(links: Vec<Person>, choice: Option<DroppedIds>) -> Result<Vec<Person>> {
