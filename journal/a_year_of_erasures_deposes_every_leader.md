@@ -23,3 +23,14 @@ The test is in `state/completions.rs`. That recovery then took 53 s, in a debug 
 **What still grows.** The first version after a recovery, and its fence, each mark every restored erasure in one step, and a welcome lists the site's whole roster.
 With five years of requests (3.65 million, at 40 hospitals) that version took 4 s and a welcome 0.5 s, in a debug build on an overloaded machine. A call that gives back copies took 0.35 s at most.
 The leader's pulse keeps it in office through such a step.
+
+**Five years, with real processes.** At c40b160, a release build with 4 hospitals and 3 hubs took 3.65 million patients and erased them all, at a load average of about 50 on 32 cores. We ran this once.
+
+| what | every member served again, and had for 6 s, after | takeovers | predictions refused at one site |
+|---|---|---|---|
+| the leader is killed | 9 s | 1 | none |
+| a hospital is removed | 8 s | 0 | none |
+| every hub is emptied, and the ledger recovered | 149 s | 0 | all, until then |
+
+A new erasure was accepted after each. In the recovery a hub had up to 1.9 GB when we looked, and paused for about a second for each snapshot. We did not wait for the restored erasures to complete again, and did not try 40 hospitals at this size.
+Five years in five minutes need `site_quota_mib` raised: with the default, a first try had its loads refused from about 2 million on.

@@ -31,3 +31,6 @@ Slow members were not timed, and nor were the few fixes after 914a692.
 
 In both runs the last recovery was not done within 300 s. We looked into the first. Six losses of the ledger were recovered from. The seventh recovery took about 330 s, where 300 are allowed. The leader stayed in office throughout, which it did not at 9c4fe45.
 But each of the 40 members gave back its whole copy of the history, and began again at every `tamsin recover`. [That is fixed](recovery_takes_every_history_back.md).
+
+With that fix the same command **passed to its end**: 44 faults, 5.3M requests, 109,501 erasures and the twin, with no violation, in 23 minutes at a load average of 45 to 210. Its slowest erasure took 53 s.
+That build was f45ae3e with an early form of 81570fb, so it lacked the commits between them. Two runs of still earlier forms were stopped by hand after about 12 faults, with no verdict, to fix what their profiles showed.
