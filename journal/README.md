@@ -283,3 +283,5 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [A follower that was paused made a cold start](paused_follower_starts_cold.md)
 - [`tamsin recover --without` succeeded and did nothing](early_consent_is_dropped.md)
 - [A loss that was written off came back with every recovery](written_off_loss_returns.md)
+- [A lost removal that came back ended the wait for a holder](returned_removal_ends_the_wait.md)
+- [A newcomer that had lost nothing said `records_missing`](first_load_precedes_the_stamp.md)

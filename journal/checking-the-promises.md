@@ -107,7 +107,7 @@ The present judge and the one before it found the same violations in the records
 
 Seeds 62008 and 62009 ran on the fixes that followed. Promises 11 and 17 still broke in `roll-back-past-request`, whose one witness is fewer than half the members. Promise 32 broke in `join`, in both runs, and that is new.
 The newcomer is killed just after its first load, before it has stamped its folder, and the ledger is then restored. It says `records_missing` though it lost nothing, until an operator writes off all.
-That is [a cost of knowing a restored site](records_lost_with_the_ledger_are_not_missed.md), and the judge does not excuse it.
+The judge does not excuse that, and it [has since been fixed](first_load_precedes_the_stamp.md).
 
 In those two runs the judge also demanded that a version can be traced across a lost ledger at a site that served it. It always could. In the record of 62007, from before that fix, the same rule counts 429 violations.
 

@@ -1,7 +1,7 @@
 # A second attack on the fixes for hubs in doubt
 
 A reader who had not written them attacked the fixes for cold starts, absence from etcd, a site's stamp, a repeated `tamsin join`, the scrub, the index of versions, a lone cut-off hospital and tracing at sites.
-No wrong answer or lost data was found. What broke were honest cases that waited, or raised a false alarm.
+The reader found no wrong answer or lost data. What broke were honest cases that waited, or raised a false alarm.
 
 ## What broke
 
@@ -12,6 +12,9 @@ All four were reproduced with real processes, and are fixed.
 - [A loss that was written off came back with every recovery](written_off_loss_returns.md).
 - While too few hospitals were heard, `tamsin status` said `Only 0 of 1 hubs are voting`, since a site learned that number only with a lease. The refusal of a lease now carries it,
   as a new message. `recovery::a_site_that_is_alone_*` checks it.
+
+The simulator and the outside check found two more, which are fixed too: [an erasure that completed without a removed holder](returned_removal_ends_the_wait.md),
+and [a false alarm at a newcomer](first_load_precedes_the_stamp.md).
 
 ## What held
 

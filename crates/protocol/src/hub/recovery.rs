@@ -79,17 +79,21 @@ impl RollbackEvidence {
             self.lost_epoch = self.lost_epoch.max(Some(state.epoch()));
         }
         let halt = self.lost_epoch.take().filter(|&lost| lost >= state.epoch());
-        let is_unheard = |site: &SiteId| state.erasures().is_unheard(*site);
-        let doubted = std::mem::take(&mut self.doubted).into_iter();
-        let doubts = doubted
-            .filter(|site| is_unheard(site) || (state.belongs(*site) && state.knows_roster(*site)));
-        let heard = std::mem::take(&mut self.heard).into_iter();
         self.configurations
             .retain(|signed| state.has_lost_part_of(&signed.configuration));
         let reinstated = self
             .configurations
             .pop_front()
             .map(|signed| Box::new(signed.configuration.clone()));
+        // The survey would no longer miss them, and no voter has answered for that.
+        if let Some(shown) = reinstated.as_ref().filter(|_| state.is_surveying()) {
+            self.doubted.extend(state.members_removed_in(shown));
+        }
+        let is_unheard = |site: &SiteId| state.erasures().is_unheard(*site);
+        let doubted = std::mem::take(&mut self.doubted).into_iter();
+        let doubts = doubted
+            .filter(|site| is_unheard(site) || (state.belongs(*site) && state.knows_roster(*site)));
+        let heard = std::mem::take(&mut self.heard).into_iter();
         (halt.map(|lost| Event::Halt { epoch: lost + 1 }).into_iter())
             .chain(doubts.map(|site| Event::Doubt { site }))
             // This undoes neither a halt nor a doubt that comes before it.

@@ -162,6 +162,15 @@ impl State {
             && self.joined_with(shown).is_some()
     }
 
+    /// The members that [`Event::Reinstate`] would remove.
+    pub(crate) fn members_removed_in(&self, shown: &Configuration) -> Vec<SiteId> {
+        let Some((joined, _)) = self.joined_with(shown) else {
+            return Vec::new();
+        };
+        let members = self.governance.membership().present();
+        Vec::from_iter(members.filter(|&site| joined.membership().is_removed(site)))
+    }
+
     pub(super) fn is_reconfigured_by(&self, event: &Event) -> bool {
         match event {
             Event::Reconfigure { change, .. } => matches!(change, ConfigChange::Declare(_)),

@@ -322,3 +322,46 @@ fn a_hub_that_was_rolled_back_in_place_serves_no_fenced_patient() {
         "a site is leased a version that saw a fenced patient"
     );
 }
+
+/// It went on as a member once its removal was lost, so newer lost entries may have enrolled for it.
+#[test]
+fn a_lost_removal_that_returns_in_a_survey_does_not_end_the_wait_for_that_hospital() {
+    let mut lost = Script::founded(3);
+    let backup = lost.entries.clone();
+    lost.decide(HOLDER, removal(ABSENT));
+    let mut recovered = Script::started(3, &backup, false);
+    recovered.show(Hello {
+        configuration: None,
+        ..lost.memory(BYSTANDER)
+    });
+    for site in [HOLDER, ABSENT] {
+        recovered.hello(site, 0, None);
+    }
+    (1..=3).for_each(|site| vouch(&mut recovered, site, &[]));
+    recovered.pass(LEASE_MS + 500, &[]);
+    assert!(!recovered.hub.state().is_halted());
+
+    let mut script = Script::started(3, &recovered.entries, false);
+    script.show(lost.memory(HOLDER));
+    script.hello(BYSTANDER, 0, None);
+    vouch(&mut script, HOLDER, &[]);
+    script.erase();
+    script.pass(2 * LEASE_MS, &[HOLDER, BYSTANDER]);
+    let status = script.hub.state().status(PATIENT).unwrap();
+    assert_eq!(
+        (status.stage, status.waiting_for),
+        (Stage::Fenced, vec![SiteId(ABSENT)])
+    );
+}
+
+/// A site stamps its folder then, and must not be taken for a copy once it has confirmed records.
+#[test]
+fn a_site_hears_that_the_ledger_is_whole_before_its_first_load() {
+    let mut script = Script::founded(2);
+    script.hello(HOLDER, 0, None);
+    script.said.clear();
+    script.enrol(HOLDER, PATIENT);
+    let said = script.said.iter().filter(|(to, _)| *to == HOLDER);
+    let mut before = said.take_while(|(_, said)| !matches!(said, ToSite::Reply(..)));
+    assert!(before.any(|(_, said)| matches!(said, ToSite::Whole)));
+}

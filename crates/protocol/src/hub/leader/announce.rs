@@ -231,7 +231,11 @@ impl LeaderState {
                     },
                 ));
             }
-            DeferredReply::Reply(id, reply) => ToSite::Reply(id, reply),
+            DeferredReply::Reply(id, reply) => {
+                // A load may come before the first lease.
+                self.tell_if_whole(state, outputs, site);
+                ToSite::Reply(id, reply)
+            }
             DeferredReply::Statuses(id, pseudonyms) => {
                 let subjects = state.subjects_for(pseudonyms.iter().copied());
                 self.tell_receipts(state, outputs, site, subjects);
@@ -255,6 +259,7 @@ impl LeaderState {
     fn tell_if_whole(&mut self, state: &State, outputs: &mut Vec<Output>, site: SiteId) {
         if let Some(session) = self.sessions.get_mut(&site)
             && !session.told_whole
+            && state.belongs(site)
             && state.members_in_doubt().next().is_none()
         {
             session.told_whole = true;
