@@ -145,6 +145,7 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [A second attack on the fixes for ids, FHIR and workers](second-attack-on-ids-and-workers.md)
 - [An attack on the fixes of the hubs](attack-on-hubs.md)
 - [An attack on the fixes of a site's disks](attack-on-disks.md)
+- [A second attack on the fixes of a site's disks](second-attack-on-disks.md)
 - [An attack on the fixes for hubs in doubt](attack-on-hubs-in-doubt.md)
 - [A second attack on the fixes for hubs in doubt](second-attack-on-hubs-in-doubt.md)
 - [An attack on the sealed copies, and on upgrading](attack-on-copies-and-upgrades.md)

@@ -8,7 +8,7 @@ and a bad block among its sealed copies stopped a site in the middle of a recove
 **Fix.** Each file of the recovery log has a spare beside it, which is written and synced with it (`site/src/paired_file.rs`). A block that cannot be read is read from the spare, and a start
 replaces the file that had it. So the site remembers all that it did before, and the protocol needs no new state. A spare that cannot be kept up, as on a full disk, is deleted, and made again at the next start.
 
-**Test.** `a_file_that_cannot_be_read_keeps_no_site_from_starting_and_costs_it_no_memory` and `notes_that_become_unreadable_while_the_site_runs_are_all_recalled` in `crates/site`, with real I/O errors.
+**Test.** `a_file_that_cannot_be_read_keeps_no_site_from_starting_and_costs_it_no_memory` and `notes_that_become_unreadable_while_the_site_runs_are_all_recalled` in `crates/site`, with real I/O errors. Both fail if the spare is never read.
 
 **Cost.** The folder takes twice the room, each durable save syncs twice as many files, and a start compares each pair. The first start on an earlier release's folder makes the spares.
 

@@ -3,8 +3,9 @@
 //! Any site takes back from there what its disk has lost. The ledger takes a deposit only where the
 //! site believes that its deposits stand, so after any failure it is enough to ask again.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use tamsin_office::{Office, Undeposited};
@@ -22,7 +23,14 @@ use crate::problem::Result;
 const PATIENCE: Duration = Duration::from_secs(3);
 
 /// What the ledger has of the trail, and what it lacks.
-type Standing = (Deposited, Undeposited);
+#[derive(Clone)]
+struct Standing {
+    deposited: Deposited,
+    /// The rest of a batch. Beginning it again after each refusal could spend the quota for ever.
+    unsent: VecDeque<Deposit>,
+    /// What the ledger lacks besides.
+    undeposited: Undeposited,
+}
 
 /// Clones share it.
 #[derive(Clone)]
@@ -32,6 +40,10 @@ pub struct Deposits {
     /// As last known. It is held throughout each exchange with the ledger.
     standing: Arc<Mutex<Option<Standing>>>,
     has_fetched: Arc<AtomicBool>,
+    /// How many tries at depositing have begun.
+    tries: Arc<AtomicU64>,
+    /// Whether the ledger answered at the last try and yet took nothing more, as for want of quota.
+    is_refused: Arc<AtomicBool>,
 }
 
 impl Deposits {
@@ -41,6 +53,8 @@ impl Deposits {
             office,
             standing: Arc::default(),
             has_fetched: Arc::default(),
+            tries: Arc::default(),
+            is_refused: Arc::default(),
         }
     }
 
@@ -61,27 +75,39 @@ impl Deposits {
         }
     }
 
-    /// Gives the ledger the events that it lacks, unless the site has a mirror.
-    pub async fn deposit(&self) -> Result<()> {
+    /// Tries to give the ledger the events that it lacks, unless the site has a mirror. All who wait
+    /// at one moment share one try.
+    pub async fn deposit(&self) {
         if self.site.config().mirror.is_some() {
-            return Ok(());
+            return;
         }
-        self.to_the_end(async |this| {
+        let earlier_tries = self.tries.load(Ordering::SeqCst);
+        let work = async move |this: Self| {
             let mut standing = this.standing.lock().await;
-            if let Some(known) = standing.take() {
-                *standing = this.send(known).await.ok();
+            if this.tries.load(Ordering::SeqCst) > earlier_tries {
+                return Ok(());
             }
-            if standing.is_none() {
-                *standing = Some(this.send(this.compare(None).await?).await?);
+            this.tries.fetch_add(1, Ordering::SeqCst);
+            if let Some(known) = standing.as_mut()
+                && !this.is_refused.load(Ordering::SeqCst)
+                && this.send(known).await.is_ok()
+            {
+                return Ok(());
             }
-            Ok(())
-        })
-        .await
+            let found = this.compare(standing.clone()).await?;
+            let outcome = this.send(standing.insert(found)).await;
+            this.is_refused.store(outcome.is_err(), Ordering::SeqCst);
+            outcome
+        };
+        _ = self.to_the_end(work).await;
     }
 
-    /// The same for a reply, which goes out in any case: the site's own disk has the events.
+    /// The same for a reply, which goes out in any case: the site's own disk has the events. While
+    /// deposits are refused, the trail's follower alone tries again.
     pub async fn deposit_briefly(&self) {
-        _ = timeout(PATIENCE, self.deposit()).await;
+        if !self.is_refused.load(Ordering::SeqCst) {
+            _ = timeout(PATIENCE, self.deposit()).await;
+        }
     }
 
     /// Runs `work` even if the caller stops waiting, so that no exchange is left half done.
@@ -95,7 +121,7 @@ impl Deposits {
 
     async fn compare(&self, known: Option<Standing>) -> Result<Standing> {
         let deposited = self.deposited().await?;
-        if let Some(known) = known.filter(|(last, _)| *last == deposited) {
+        if let Some(known) = known.filter(|known| known.deposited == deposited) {
             return Ok(known);
         }
         let undeposited = match self.office.undeposited(deposited.prefix).await? {
@@ -106,35 +132,42 @@ impl Deposits {
             }
         };
         self.has_fetched.store(true, Ordering::SeqCst);
-        Ok((deposited, undeposited))
+        Ok(Standing {
+            deposited,
+            unsent: VecDeque::new(),
+            undeposited,
+        })
     }
 
-    async fn send(&self, (mut deposited, mut undeposited): Standing) -> Result<Standing> {
-        let secret = self.site.config().secret;
+    async fn send(&self, standing: &mut Standing) -> Result<()> {
+        let mut is_last = false;
         loop {
-            let batch = self
-                .office
-                .next_batch(undeposited.clone(), deposited.prefix);
-            let Some(batch) = batch.await? else {
-                return Ok((deposited, undeposited));
+            while let Some(next) = standing.unsent.front().cloned() {
+                let after = standing.deposited;
+                standing.deposited = self.site.deposit(Deposit { after, ..next }).await?;
+                standing.unsent.pop_front();
+            }
+            if is_last {
+                return Ok(());
+            }
+            let (after, undeposited) = (standing.deposited, standing.undeposited.clone());
+            let Some(batch) = self.office.next_batch(undeposited, after.prefix).await? else {
+                return Ok(());
             };
-            let mut pieces = seal_batch(&secret, &batch.bytes).into_iter();
+            let mut pieces = seal_batch(&self.site.config().secret, &batch.bytes).into_iter();
             while let Some(piece) = pieces.next() {
-                let (after, is_last) = (deposited, pieces.len() == 0);
-                let prefix = if is_last { batch.prefix } else { after.prefix };
-                deposited = self
-                    .site
-                    .deposit(Deposit {
-                        after,
-                        prefix,
-                        piece,
-                    })
-                    .await?;
+                let prefix = if pieces.len() == 0 {
+                    batch.prefix
+                } else {
+                    after.prefix
+                };
+                standing.unsent.push_back(Deposit {
+                    after,
+                    prefix,
+                    piece,
+                });
             }
-            undeposited = batch.rest;
-            if batch.is_last {
-                return Ok((deposited, undeposited));
-            }
+            (standing.undeposited, is_last) = (batch.rest, batch.is_last);
         }
     }
 

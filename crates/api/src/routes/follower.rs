@@ -48,7 +48,7 @@ pub async fn witness(app: &App) -> Result<()> {
     // A new mark replaces the evidence of a gap. Catching up has made the gap's own line durable.
     let mark = *app.office.marks().borrow();
     // Events that cannot be deposited, as when the quota is used up, must still be missed.
-    _ = app.deposits.deposit().await;
+    app.deposits.deposit().await;
     if mark != witnessed {
         app.site.mark_trail(mark).await?;
     }

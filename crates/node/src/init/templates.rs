@@ -123,7 +123,8 @@ lease = "{lease}"
 # wait_for_all_sites = true
 
 # How much one site may add to the ledger in a day, which is what keeps any from filling this hub.
-# A patient or a request counts for about 150 bytes.
+# A patient or a request counts for about 150 bytes. A site without a mirror may add as much again
+# of its audit trail.
 # site_quota_mib = 256
 
 [founding]

@@ -304,7 +304,7 @@ impl EntryBuilder<'_> {
             quotas,
             site,
             Event::Deposit { site, deposit },
-            Priority::Ordinary,
+            Priority::Deposit,
         )
     }
 

@@ -18,6 +18,8 @@ const DAY_MS: Millis = 24 * 3_600_000;
 pub(super) enum Priority {
     /// Erasing, serving, and finishing a load that has begun. These may use all of the quota.
     Vital,
+    /// The audit trail. It has a quota of its own, or mere previews could hold up the site's loads.
+    Deposit,
     /// All else. It leaves a quarter, so that a site's loads cannot starve its own erasures.
     Ordinary,
 }
@@ -26,6 +28,8 @@ pub(super) struct Quotas {
     daily_bytes: u64,
     /// When each site will have earned back all that it has spent.
     repaid_at: BTreeMap<SiteId, Millis>,
+    /// The same for its deposits.
+    deposits_repaid_at: BTreeMap<SiteId, Millis>,
 }
 
 impl Quotas {
@@ -33,6 +37,7 @@ impl Quotas {
         Self {
             daily_bytes: daily_bytes.max(1),
             repaid_at: BTreeMap::new(),
+            deposits_repaid_at: BTreeMap::new(),
         }
     }
 
@@ -49,13 +54,14 @@ impl Quotas {
         bytes: usize,
         priority: Priority,
     ) -> bool {
-        let repaid_at = self.repaid_at.entry(site).or_default();
+        let (account, credit_ms) = match priority {
+            Priority::Vital => (&mut self.repaid_at, DAY_MS),
+            Priority::Deposit => (&mut self.deposits_repaid_at, DAY_MS),
+            Priority::Ordinary => (&mut self.repaid_at, DAY_MS / 4 * 3),
+        };
+        let repaid_at = account.entry(site).or_default();
         let debt_ms =
             repaid_at.saturating_sub(now) + (bytes as u64 * DAY_MS).div_ceil(self.daily_bytes);
-        let credit_ms = match priority {
-            Priority::Vital => DAY_MS,
-            Priority::Ordinary => DAY_MS / 4 * 3,
-        };
         if debt_ms <= credit_ms {
             *repaid_at = now + debt_ms;
         }

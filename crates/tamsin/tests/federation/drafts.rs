@@ -222,7 +222,12 @@ async fn nobody_is_her_own_second_person_at_another_hospital() -> Result<()> {
 
 #[tokio::test]
 async fn a_cancellation_is_confirmed_only_once_the_ledger_would_show_its_loss() -> Result<()> {
-    let cluster = hospitals(1, Some(0)).await?;
+    cancel_while_the_hub_is_down(MIRROR_IN_DATA).await?;
+    cancel_while_the_hub_is_down("").await
+}
+
+async fn cancel_while_the_hub_is_down(setting: &str) -> Result<()> {
+    let cluster = hospitals_with(1, Some(0), setting).await?;
     let (site, ann) = (cluster.site(1), caller(&cluster, 1, "ann", Role::Erase)?);
     let refused = ann.erase(&ids(&["A"]), State::Accepted).await.unwrap_err();
     let id = refused.draft().unwrap();
@@ -335,7 +340,12 @@ async fn nobody_approves_a_list_that_her_earlier_link_adds_to_even_while_no_hub_
 
 #[tokio::test]
 async fn a_cancelled_list_that_a_restored_trail_brings_back_cannot_be_approved() -> Result<()> {
-    let cluster = hospitals(1, Some(0)).await?;
+    approve_after_a_restore(MIRROR_IN_DATA).await?;
+    approve_after_a_restore("").await
+}
+
+async fn approve_after_a_restore(setting: &str) -> Result<()> {
+    let cluster = hospitals_with(1, Some(0), setting).await?;
     let (site, ann) = (cluster.site(1), caller(&cluster, 1, "ann", Role::Erase)?);
     let patients = ids(&["A"]);
     let ask = || retry(PATIENCE, || ann.erase(&patients, State::Accepted));

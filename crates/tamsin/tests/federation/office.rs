@@ -8,7 +8,7 @@ use tamsin_client::shapes::{
 use tamsin_client::{Client, retry};
 use tamsin_node::access::{self, Role};
 use tamsin_protocol::Pseudonym;
-use tamsin_records::PatientId;
+use tamsin_records::{Format, PatientId};
 use tamsin_testbed::{Cluster, PATIENCE, Spec, complete, erase, eventually};
 
 use crate::TAMSIN;
@@ -105,11 +105,7 @@ async fn a_site_without_a_mirror_takes_its_trail_back_from_the_ledger() -> Resul
     crash(&cluster).await?;
     let id = ask(&ann, "DSR-4242", &first).await?;
     let waiting = draft(&ann, &list).await;
-    eventually("the ledger to have the whole trail", PATIENCE, || async {
-        ensure!(site.latest_events(None).await?.is_witnessed);
-        Ok(())
-    })
-    .await?;
+    witnessed(site).await?;
 
     for is_emptied in [true, false] {
         cluster.kill("site-1");
@@ -136,15 +132,83 @@ async fn a_site_without_a_mirror_takes_its_trail_back_from_the_ledger() -> Resul
     cluster.start("hub-1")?;
     cluster.operate("recover site-1").await?;
     ask(site, "DSR-4444", &second).await?;
-    eventually("the ledger to have the trail again", PATIENCE, || async {
-        ensure!(site.latest_events(None).await?.is_witnessed);
-        Ok(())
-    })
-    .await?;
+    witnessed(site).await?;
     cluster.kill("site-1");
     cluster.wipe("site-1")?;
     crash(&cluster).await?;
     assert!(site.latest_events(None).await?.gaps.is_empty());
+    assert_eq!(site.search("DSR-4242").await?.erasures, [id]);
+    Ok(())
+}
+
+/// A site that has just begun to deposit a trail of a little more than a day's quota.
+async fn with_a_trail_over_quota() -> Result<Cluster> {
+    const MIRROR: &str = "mirror = \"data/mirror\"\n";
+    let cluster = Cluster::init(TAMSIN, Spec::new(1))?;
+    cluster.edit("hub-1", "hub.toml", |rest| {
+        format!("site_quota_mib = 1\n{rest}")
+    })?;
+    cluster.edit("site-1", "site.toml", |rest| format!("{MIRROR}{rest}"))?;
+    cluster.start_all().await?;
+    let list = (0..35_000).map(|number| PatientId::new(format!("L-{number}")).unwrap());
+    let list = Vec::from_iter(list);
+    for _ in 0..2 {
+        retry(PATIENCE, || cluster.site(1).preview(&list)).await?;
+    }
+    cluster.edit("site-1", "site.toml", |all| all.replacen(MIRROR, "", 1))?;
+    crash(&cluster).await?;
+    witnessed(cluster.site(1)).await?;
+    Ok(cluster)
+}
+
+async fn witnessed(site: &Client) -> Result<()> {
+    eventually(
+        "the ledger to hear of the whole trail",
+        PATIENCE,
+        || async {
+            ensure!(site.latest_events(None).await?.is_witnessed);
+            Ok(())
+        },
+    )
+    .await
+}
+
+#[tokio::test]
+async fn deposits_take_no_quota_from_loads() -> Result<()> {
+    let cluster = with_a_trail_over_quota().await?;
+    let rows = String::from_iter((0..2_500).map(|number| format!("P-{number},1,1,80,0\n")));
+    let table = format!("patient_id,encounter_id,hour,HR,SepsisLabel\n{rows}");
+    let load = || cluster.site(1).load(Format::Csv, table.clone());
+    retry(PATIENCE, load).await?;
+    Ok(())
+}
+
+#[tokio::test]
+async fn events_that_could_not_be_deposited_are_missed() -> Result<()> {
+    let cluster = with_a_trail_over_quota().await?;
+    cluster.kill("site-1");
+    cluster.wipe("site-1")?;
+    crash(&cluster).await?;
+    witnessed(cluster.site(1)).await?;
+    assert_eq!(cluster.site(1).latest_events(None).await?.gaps.len(), 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_deposit_that_ran_out_of_quota_goes_on_where_it_stopped() -> Result<()> {
+    let cluster = with_a_trail_over_quota().await?;
+    let (site, [patient]) = (cluster.site(1), ids(["MRN-4711"]));
+    // A new leader counts from nothing, as if a day had passed.
+    cluster.kill("hub-1");
+    cluster.start("hub-1")?;
+    let id = ask(site, "DSR-4242", &patient).await?;
+    retry(PATIENCE, || site.preview(std::slice::from_ref(&patient))).await?;
+    witnessed(site).await?;
+
+    cluster.kill("site-1");
+    cluster.wipe("site-1")?;
+    crash(&cluster).await?;
+    witnessed(site).await?;
     assert_eq!(site.search("DSR-4242").await?.erasures, [id]);
     Ok(())
 }
