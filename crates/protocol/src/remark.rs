@@ -1,6 +1,6 @@
 //! What the ledger notes on a pair of identifiers, besides whether they are linked.
 //!
-//! Remarks travel with the links, in receipts and sealed copies, and so outlive the ledger. Three of
+//! Remarks travel with the links, in receipts and sealed copies, and so outlive the ledger. Four of
 //! them keep the hubs' clocks from deciding who is erased. A ledger is *in doubt* while a hospital
 //! that it has not heard may bring back lost entries. Those entries are older than what the ledger
 //! writes meanwhile, yet a clock that was set back gives them the later positions. So an erasure
@@ -28,17 +28,29 @@ pub enum Remark {
     Repeated { list: [u8; 4], site: SiteId },
     /// The list was cancelled while its link had the position `draft`.
     Cancelled { list: [u8; 4], draft: Position },
-    /// The list's word at `position` was said in doubt. A request follows it only if the ledger had
-    /// this remark when it took the request from a client.
+    /// The list's word at `position` was said in doubt. A request follows it only if the ledger took
+    /// that request from a client, and had this remark before its next cold start.
     MadeInDoubt { list: [u8; 4], position: Position },
     /// The list was cancelled in doubt; or, if there is none, the pair was withdrawn.
     RetractedInDoubt {
         list: Option<[u8; 4]>,
         position: Position,
     },
-    /// The list was restored by a ledger that had this many of those retractions against it. If
-    /// there are more, one of them may be the last word.
-    Overruled { list: [u8; 4], retractions: u16 },
+    /// The list was restored at `position` by a ledger that had this many of those retractions against
+    /// it. If there are more, one of them may be the last word. It says nothing for earlier words,
+    /// since a request may lie between.
+    Overruled {
+        list: [u8; 4],
+        retractions: u16,
+        position: Position,
+    },
+    /// The list's word at `position` is known to be older than the request at `request`, which was held
+    /// back from following it. That request still follows it once it comes back from a lost ledger.
+    Precedes {
+        list: [u8; 4],
+        position: Position,
+        request: Position,
+    },
 }
 
 impl Remark {
@@ -54,12 +66,17 @@ impl Remark {
         match (self, other) {
             (Cancelled { list, draft }, Cancelled { list: l, draft: d }) => list == l && draft >= d,
             (
-                Overruled { list, retractions },
+                Overruled {
+                    list,
+                    retractions,
+                    position,
+                },
                 Overruled {
                     list: l,
                     retractions: r,
+                    position: p,
                 },
-            ) => list == l && retractions >= r,
+            ) => list == l && retractions >= r && position.precedes(p),
             _ => self == other,
         }
     }

@@ -23,9 +23,11 @@ type Order = fn(&Word, &Word) -> bool;
 const TRUE: Order = |one, other| one.at.is_before(other.at);
 /// The order in which a ledger has to take two words.
 const SHOWN: Order = |one, other| one.at.is_shown_before(other.at);
-/// The true order, but for a restoration that nothing shows to be after a retraction.
+/// The true order, but for a restoration that nothing shows to be after a retraction, or before a
+/// plain list that would stand through it.
 const CLEAR: Order = |one, other| {
-    let is_excused = one.is_retraction() && other.state == LinkState::Restored;
+    let is_excused = (one.is_retraction() && other.state == LinkState::Restored)
+        || (one.state == LinkState::Restored && other.state == LinkState::Made);
     TRUE(one, other) && !(is_excused && one.at.is_blurred_with(other.at))
 };
 /// The true order, and its reverse for a restoration that seems to be after a retraction.
@@ -77,6 +79,10 @@ pub(crate) struct Standing {
     pub word: Word,
     /// When this history got it, as a [`Moment::order`].
     pub since: u64,
+    /// The same for the last cold start before that.
+    pub started: u64,
+    /// When it stood again after it had fallen, because a restoration had returned. Otherwise zero.
+    pub revived: u64,
 }
 
 /// A call that a site has sent.
@@ -104,6 +110,8 @@ pub(crate) struct Links {
     standing: BTreeMap<Ends, Vec<Standing>>,
     /// The withdrawals and cancellations that were first written since the hubs last started cold.
     fresh: BTreeMap<Ends, Vec<Word>>,
+    /// When that was, as a [`Moment::order`].
+    started: u64,
     /// Whether a withdrawal has overruled a later restoration, for want of a clear order.
     pub lost_restoration: bool,
     /// Whether a restoration has overruled a later withdrawal, because their order was inverted.
@@ -175,7 +183,8 @@ impl Links {
         forbid(ends_of(unkept), LinkViolation::NotDurable)
     }
 
-    pub fn start_cold(&mut self) {
+    pub fn start_cold(&mut self, order: u64) {
+        self.started = order;
         self.fresh.clear();
     }
 
@@ -239,10 +248,24 @@ impl Links {
                 .ok_or(LinkViolation::Lost(both))?
         };
         let (written, since) = (self.written.entry(link.ends).or_default(), now.order);
-        written.push(Standing { link, word, since });
+        written.push(Standing {
+            link,
+            word,
+            since,
+            started: self.started,
+            revived: 0,
+        });
         let words = Vec::from_iter(written.iter().map(|each| each.word));
         let mut standing = written.clone();
         standing.retain(|each| each.word.stands(&words, SHOWN));
+        for each in standing.iter_mut().filter(|each| each.since < since) {
+            let mut before = self.standing.get(&link.ends).into_iter().flatten();
+            each.revived = match before.find(|it| it.since == each.since) {
+                Some(known) => known.revived,
+                None if has_returned => since,
+                None => 0,
+            };
+        }
         // No clock excuses a returned restoration that overrules a word from after the cold start.
         if must_fall && standing.iter().any(|each| each.link == link) {
             return Err(LinkViolation::Lost(both));

@@ -224,6 +224,7 @@ impl Oracle {
                 let verdict = self.persons.follow(event);
                 self.require(verdict);
             }
+            self.persons.note_joined();
             self.apply(entry);
         }
     }

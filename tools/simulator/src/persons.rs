@@ -70,6 +70,8 @@ struct Erased {
     cause: Cause,
     /// When this history took the request from a client. Zero if a site gave it back.
     taken: u64,
+    /// The same for the identifier that was asked for.
+    asked: u64,
 }
 
 #[derive(Default)]
@@ -174,7 +176,7 @@ impl Persons {
                 .iter()
                 .try_for_each(|request| self.erase(*site, request, *restored)),
             Event::Survey | Event::Restored => {
-                self.links.start_cold();
+                self.links.start_cold(self.order);
                 Ok(())
             }
             _ => Ok(()),
@@ -186,21 +188,31 @@ impl Persons {
         self.links.write(link, self.all_erased(), now)
     }
 
+    /// Notes which erased identifiers are one person at the end of an entry.
+    pub fn note_joined(&mut self) {
+        let ways = self.links.ways().map(|(way, _)| way);
+        let joined = ways.filter(|way| way.iter().all(|end| self.erased.contains_key(end)));
+        self.once_joined.extend(joined);
+    }
+
     /// How far the model has got, for [`Self::grown_since`].
     pub fn order(&self) -> u64 {
         self.order
     }
 
-    /// The erased persons of whom a link has returned from lost entries since `order`, if it was
-    /// made before the request. Only they may stop being fenced.
+    /// The erased persons of whom a link has returned from lost entries since `order`, or the
+    /// restoration that it stands through, if it was made before the request. Only they may stop being fenced.
     pub fn grown_since(&self, order: u64) -> Patients {
-        let is_reached = |([from, _], Standing { word, since, .. }): &(Ends, Standing)| {
-            let has_returned = *since > order && word.at.history < self.history;
-            self.erased.get(from).is_some_and(|Erased { cause, .. }| {
-                let precedes = word.at.is_before(cause.at) || cause.at.is_inverted_with(word.at);
-                has_returned && precedes && !word.late
-            })
-        };
+        let is_reached =
+            |([from, _], standing @ Standing { word, since, .. }): &(Ends, Standing)| {
+                let has_returned =
+                    (*since > order && word.at.history < self.history) || standing.revived > order;
+                self.erased.get(from).is_some_and(|Erased { cause, .. }| {
+                    let precedes =
+                        word.at.is_before(cause.at) || cause.at.is_inverted_with(word.at);
+                    has_returned && precedes && !word.late
+                })
+            };
         let reached = self.links.ways().filter(is_reached);
         let ways = self.links.ways().map(|(way, _)| way);
         let ways = ways.chain(self.once_joined.iter().copied());
@@ -231,10 +243,14 @@ impl Persons {
             None => self.taken_along(pseudonym, name)?,
         };
         self.causes.insert((pseudonym, name), cause);
+        let taken = if restored { 0 } else { now.order };
+        let first = self.erased.values().filter(|it| it.cause.at == cause.at);
+        let own = if request.asked { taken } else { 0 };
         let erased = Erased {
             request: name,
             cause,
-            taken: if restored { 0 } else { now.order },
+            taken,
+            asked: first.map(|it| it.asked).fold(own, u64::max),
         };
         self.erased.insert(pseudonym, erased);
         Ok(())
@@ -297,8 +313,8 @@ impl Persons {
                 let shown = erased.cause.shown_at_least;
                 let is_covered = shown == EVERYONE || (shown.has(*to) && *since < erased.taken);
                 // Only a clock could say that a request is later than a word from a time of doubt,
-                // unless this ledger had the word when it took the request.
-                let rests_on_clock = (word.at.in_doubt && *since >= erased.taken)
+                // unless this ledger took the request, and had the word before its next cold start.
+                let rests_on_clock = (word.at.in_doubt && standing.started >= erased.asked)
                     || self.links.is_contested(standing);
                 is_covered && !word.late && !rests_on_clock && is_before(word.at, erased.cause.at)
             })
@@ -366,7 +382,7 @@ impl Persons {
                 }
             }
         }
-        self.once_joined.extend(&among_erased);
+        self.note_joined();
         let needless = listed.values().flatten().filter(|w| !waiting.contains(w));
         let needless = needless.map(|&[_, to]| to).collect();
         forbid(needless, LinkViolation::FalseDraft)?;

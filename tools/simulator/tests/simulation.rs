@@ -135,6 +135,28 @@ fn rollbacks_whose_witnesses_stay_down_keep_every_promise() {
     }
 }
 
+/// Each of these once found the ledger or the model wrong, with three histories or more.
+#[test]
+fn links_outlast_many_rollbacks_with_wrong_clocks() {
+    for seed in [11_175, 13_507, 14_265, 14_955, 14_981] {
+        let scenario = Scenario {
+            faults: vec![
+                Fault::CrashSite,
+                Fault::RollBackUnseen,
+                Fault::JumpWallClock,
+                Fault::SwapDisk,
+                Fault::RollBackLedger,
+                Fault::RollBackUnseen,
+            ],
+            always_serving: false,
+            ..Scenario::of(seed)
+        };
+        if let Err(failure) = run(scenario, None) {
+            panic!("{failure}");
+        }
+    }
+}
+
 /// Only the hubs' clocks order the links and requests of two such histories.
 #[test]
 fn unseen_rollbacks_with_wrong_clocks_erase_no_stranger() {

@@ -169,9 +169,7 @@ impl EntryBuilder<'_> {
                           could lose it; try again once another hospital's site is running";
             return Err(Reply::Unavailable(reason.into()));
         }
-        // The second is how a load begins that enrols nobody.
-        let begins_load = matches!(call, Call::Enrol { .. })
-            || matches!(call, Call::Confirm(seals) if seals.is_empty());
+        let begins_load = matches!(call, Call::Enrol { .. } | Call::CheckLoad(_));
         if begins_load && state.too_many_unheard().is_some() {
             let reason = "too few hospitals have been heard since the hubs restarted, so the ledger \
                           may lack erasures; try again once most sites are running";

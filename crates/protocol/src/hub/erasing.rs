@@ -8,7 +8,8 @@ use super::entry_builder::{EntryBuilder, Outcome, over_quota};
 use super::held_back::{HeldBack, may_follow_links};
 use super::quota::{Priority, Quotas};
 use crate::{
-    ErasureOrder, ErasureRequest, Event, LinkRefusal, LogIndex, Origin, Pseudonym, Reply, SiteId,
+    ErasureOrder, ErasureRequest, Event, LinkRefusal, LogIndex, Origin, PairRemark, Pseudonym,
+    Reply, SiteId,
 };
 
 /// One entry erases about this many identifiers at most, and its persons list about as many, which
@@ -32,6 +33,8 @@ struct Batch {
     persons: Vec<Vec<Pseudonym>>,
     /// How many identifiers they list.
     listed: usize,
+    /// What to note instead of the requests, if they are held back.
+    remarks: Vec<PairRemark>,
 }
 
 impl Batch {
@@ -183,9 +186,7 @@ impl EntryBuilder<'_> {
             let from = link.other_end(to).pseudonym;
             let (cause, pair) = (request_for(batch, from), self.links.pair(link.ends));
             let seen = seen.entry(cause.position).or_default();
-            if let Some(erasure) = self.state.erasures().get(from).filter(|it| !it.restored) {
-                *seen = erasure.accepted.max(*seen);
-            }
+            *seen = self.state.erasures().taken_from_client(from).max(*seen);
             if let Some(other) = self.request_for(batch, to) {
                 // A recovery must not make a request wait for what was linked or approved after it.
                 let was_known = |request: ErasureRequest| {
@@ -198,6 +199,10 @@ impl EntryBuilder<'_> {
             let follows = pair.is_surely_followed_at(cause.position, *seen)
                 && (!cause.reviewed || was_shown());
             if follows {
+                let (ends, remark) = (link.ends, pair.remark_for_request(cause.position, *seen));
+                batch
+                    .remarks
+                    .extend(remark.map(|remark| PairRemark { ends, remark }));
                 taken_along.extend(taken_along.contains(&from).then_some(to));
                 let request = ErasureRequest {
                     pseudonym: to,
@@ -260,6 +265,7 @@ impl EntryBuilder<'_> {
             } else {
                 let taken = batch.requests.iter().map(|request| request.pseudonym);
                 held_back.add_holders(taken.flat_map(|id| erasures.waiting_for(id)));
+                self.restore_links(batch.remarks, Vec::new());
             }
         }
         held_back.end_round();

@@ -20,8 +20,8 @@ struct Attempt<'a> {
     graph: Graph<'a>,
     changed: Vec<PatientLink>,
     remarks: Vec<PairRemark>,
-    /// That of the entry.
-    log_index: LogIndex,
+    /// The ledger's last cold start.
+    started_at: LogIndex,
     is_in_doubt: bool,
 }
 
@@ -39,7 +39,7 @@ impl Attempt<'_> {
 
     fn note(&mut self, new: PairRemark) {
         let mut pair = self.graph.pair(new.ends);
-        if pair.note(self.log_index, new.remark) {
+        if pair.note(self.started_at, new.remark) {
             self.graph.set(new.ends, pair);
             self.remarks.push(new);
         }
@@ -317,7 +317,7 @@ impl<'a> EntryBuilder<'a> {
             graph: self.links.clone(),
             changed: Vec::new(),
             remarks: Vec::new(),
-            log_index: self.state.last_index() + 1,
+            started_at: self.state.started_at(),
             is_in_doubt: self.state.is_in_doubt(),
         }
     }

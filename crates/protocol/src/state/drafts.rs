@@ -40,6 +40,7 @@ impl State {
     /// end's request.
     pub(super) fn file_draft(&mut self, pair: &Pair, link: PatientLink) {
         if let Some(waiting) = self.as_waiting(link) {
+            self.links.reopen_draft(link);
             for site in pair.senders(link).chain([waiting.asked_at]) {
                 self.drafts.insert(key(site, link), ());
             }

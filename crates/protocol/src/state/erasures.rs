@@ -630,6 +630,16 @@ impl Erasures {
         })
     }
 
+    /// The log index at which a client asked for `pseudonym`, or for the identifier that took it
+    /// along. Zero if that request came back from a lost ledger.
+    pub(crate) fn taken_from_client(&self, pseudonym: Pseudonym) -> LogIndex {
+        let position = self.get(pseudonym).map(|erasure| erasure.position);
+        let cause = self.origin(pseudonym).and_then(|origin| origin.erased_with);
+        self.get(cause.unwrap_or(pseudonym))
+            .filter(|it| it.asked && !it.restored && Some(it.position) == position)
+            .map_or(0, |request| request.accepted)
+    }
+
     /// The identifier whose request took the erasure at `index` with it.
     pub(super) fn erased_with(&self, index: usize) -> Option<Pseudonym> {
         if let Some(origin) = self.origin(self.all[index].0) {

@@ -14,11 +14,7 @@ impl State {
     pub(super) fn is_yet_to_cross(&self, erased: Pseudonym, other: Pseudonym) -> bool {
         self.erasures.unresolved(erased).is_some_and(|erasure| {
             let pair = self.links.pair(ends(erased, other));
-            let seen = if erasure.restored {
-                0
-            } else {
-                erasure.accepted
-            };
+            let seen = self.erasures.taken_from_client(erased);
             !erasure.reviewed && pair.is_surely_followed_at(erasure.position, seen)
         })
     }

@@ -22,7 +22,7 @@ pub(crate) struct Links {
     by_ends: Map<[Pseudonym; 2], Details>,
     /// All the words of those few pairs that have more than one, numbered.
     words: Map<([Pseudonym; 2], u32), Details>,
-    /// The remarks on each pair, and where each was written.
+    /// The remarks on each pair, and the last cold start before each was written.
     remarks: Map<([Pseudonym; 2], Remark), LogIndex>,
     /// The list of each link of a cancelled draft, by the draft's position.
     cancelled: Map<(Position, [Pseudonym; 2]), [u8; 4]>,
@@ -91,7 +91,12 @@ impl Links {
         self.changes.push_back((log_index, ends));
     }
 
-    pub(super) fn note(&mut self, log_index: LogIndex, PairRemark { ends, remark }: PairRemark) {
+    pub(super) fn note(
+        &mut self,
+        log_index: LogIndex,
+        started_at: LogIndex,
+        PairRemark { ends, remark }: PairRemark,
+    ) {
         let known = Vec::from_iter(self.remarks(ends).map(|(known, _)| known));
         if known.iter().any(|known| known.covers(remark)) {
             return;
@@ -99,7 +104,7 @@ impl Links {
         for covered in known.into_iter().filter(|&known| remark.covers(known)) {
             self.remarks.remove((ends, covered));
         }
-        self.remarks.insert((ends, remark), log_index);
+        self.remarks.insert((ends, remark), started_at);
         if let Remark::Cancelled { list, draft } = remark {
             self.cancelled.insert((draft, ends), list);
         }
@@ -111,17 +116,31 @@ impl Links {
         remarks.map_while(move |((found, remark), at)| (found == ends).then_some((remark, at)))
     }
 
+    /// The pairs of the cancelled draft at `position`, each with its list.
+    fn cancelled_at(&self, position: Position) -> impl Iterator<Item = ([Pseudonym; 2], [u8; 4])> {
+        let all = self.cancelled.starting_at((position, Default::default()));
+        all.map_while(move |((draft, ends), list)| (draft == position).then_some((ends, list)))
+    }
+
+    /// `link` waits. If another part of its list was a draft and was cancelled, the two drafts have
+    /// one name, which from now on means the new one.
+    pub(super) fn reopen_draft(&mut self, link: PatientLink) {
+        if self.cancelled.get((link.position, link.ends)).is_none() {
+            for (ends, _) in Vec::from_iter(self.cancelled_at(link.position)) {
+                self.cancelled.remove((link.position, ends));
+            }
+        }
+    }
+
     /// The words that cancelled the draft at `position`, on the pairs where its list is not restored.
     pub(super) fn cancellation_of(&self, position: Position) -> Vec<PatientLink> {
-        let all = self.cancelled.starting_at((position, Default::default()));
-        let own = all.take_while(|&((draft, _), _)| draft == position);
-        let word = |((_, ends), list)| {
+        let word = |(ends, list)| {
             let pair = self.pair(ends);
             let mut words = pair.words().iter().copied();
             let word = words.rfind(|it| it.state == LinkState::Cancelled && it.list.hash == list);
             word.filter(|word| pair.list_of(word).is_none())
         };
-        own.filter_map(word).collect()
+        self.cancelled_at(position).filter_map(word).collect()
     }
 
     /// The [summary](Pair::summary) of a pair, which says whether it holds.

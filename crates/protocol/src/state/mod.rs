@@ -83,6 +83,8 @@ pub struct State {
     /// The last withdrawal of each pair, and the last cancellation of each of its lists, that were
     /// written in doubt since the last cold start.
     fresh_retractions: OrdMap<([Pseudonym; 2], Option<[u8; 4]>), PatientLink>,
+    /// The log index of the last cold start.
+    started_at: LogIndex,
     /// Whether a hospital was removed that had not been heard since a cold start.
     has_removed_unheard: bool,
     /// The links that wait in drafts, by site, position and ends.
@@ -132,6 +134,7 @@ impl State {
             held_earlier: Map::default(),
             links: Links::default(),
             fresh_retractions: OrdMap::new(),
+            started_at: 1,
             has_removed_unheard: false,
             drafts: Map::default(),
             last_position: Position::default(),
@@ -298,8 +301,8 @@ impl State {
                 let prefix = deposit.prefix;
                 self.member_mut(*site).deposited = Deposited { log_index, prefix };
             }
-            Event::Survey => self.begin_survey(self.survey.unwrap_or(Survey::Cold)),
-            Event::Restored => self.begin_survey(Survey::Restored),
+            Event::Survey => self.begin_survey(log_index, self.survey.unwrap_or(Survey::Cold)),
+            Event::Restored => self.begin_survey(log_index, Survey::Restored),
             Event::Surveyed { unheard } => self.end_survey(log_index, unheard),
             Event::UnknownLoss { site, stands } => self.note_unknown_loss(*site, *stands),
             Event::Heard { site } => {
@@ -341,7 +344,7 @@ impl State {
 
     fn remark(&mut self, log_index: LogIndex, remarks: &[PairRemark]) {
         for &remark in remarks {
-            self.links.note(log_index, remark);
+            self.links.note(log_index, self.started_at, remark);
             if let Remark::Repeated { .. } = remark.remark {
                 let pair = self.links.pair(remark.ends);
                 pair.lists().for_each(|link| self.file_draft(&pair, link));
@@ -359,7 +362,11 @@ impl State {
                 self.erasures
                     .get(end)
                     .is_some_and(|&Erasure { position, .. }| {
-                        after.is_followed_at(position) && !before.is_followed_at(position)
+                        let is_news = |seen| {
+                            after.is_surely_followed_at(position, seen)
+                                && !before.is_surely_followed_at(position, seen)
+                        };
+                        is_news(LogIndex::MAX) || is_news(self.erasures.taken_from_client(end))
                     })
             }));
             self.refile_drafts(&before, &after);

@@ -28,7 +28,7 @@ const WORDS_IN_DOUBT_MAX: usize = 64;
 pub(crate) struct Pair {
     /// The earliest first.
     words: Vec<PatientLink>,
-    /// Each with the log index at which this ledger got it.
+    /// Each with the log index of the last cold start before this ledger got it.
     pub(super) remarks: Vec<(Remark, LogIndex)>,
     /// The words that an earlier release marked as [seconded](PatientLink::seconded), and whose own
     /// list has been cancelled. Nothing says whether the other list was cancelled too.
@@ -115,12 +115,12 @@ impl Pair {
         }
     }
 
-    /// Adds a remark that the entry at `log_index` has. Returns whether it was news.
-    pub(crate) fn note(&mut self, log_index: LogIndex, new: Remark) -> bool {
+    /// Adds a remark that comes after the cold start at `started_at`. Returns whether it was news.
+    pub(crate) fn note(&mut self, started_at: LogIndex, new: Remark) -> bool {
         let is_news = !self.remarks().any(|known| known.covers(new));
         if is_news {
             self.remarks.retain(|&(known, _)| !new.covers(known));
-            self.remarks.push((new, log_index));
+            self.remarks.push((new, started_at));
         }
         is_news
     }
@@ -141,7 +141,11 @@ impl Pair {
             let is_sure = |other: PatientLink| !self.may_be_retracted(&other);
             let retractions = self.retractions_in_doubt(list);
             if retractions > 0 && (word.state == Restored || self.standing().any(is_sure)) {
-                remarks.push(Remark::Overruled { list, retractions });
+                remarks.push(Remark::Overruled {
+                    list,
+                    retractions,
+                    position,
+                });
             }
         } else if is_in_doubt && !self.has_too_many_retractions() {
             let list = (word.state == Cancelled).then_some(list);
@@ -176,7 +180,11 @@ impl Pair {
     /// Whether `word` stands only by its position against a retraction that was said in doubt.
     fn may_be_retracted(&self, word: &PatientLink) -> bool {
         let (list, retractions) = (word.list.hash, self.retractions_in_doubt(word.list.hash));
-        let overruled = Remark::Overruled { list, retractions };
+        let overruled = Remark::Overruled {
+            list,
+            retractions,
+            position: word.position,
+        };
         let is_overruled = retractions == 0 || self.remarks().any(|it| it.covers(overruled));
         !is_overruled || self.has_too_many_retractions()
     }
@@ -268,18 +276,42 @@ impl Pair {
         self.is_surely_followed_at(position, LogIndex::MAX)
     }
 
-    /// The same for a request that has seen this ledger only up to the entry at `seen`. It may be
-    /// older than a word that was said in doubt, whatever their positions.
+    /// The same for a request that this ledger took at `seen`. Entries are lost only across a cold
+    /// start, so a word from a time of doubt that came after the next one may be later than the
+    /// request, whatever their positions.
     pub(crate) fn is_surely_followed_at(&self, position: Position, seen: LogIndex) -> bool {
+        self.surely_before(position, seen).is_some()
+    }
+
+    /// What must be noted, so that such a request is as sure once it comes back from a lost ledger.
+    pub(crate) fn remark_for_request(&self, request: Position, seen: LogIndex) -> Option<Remark> {
+        if self.remarks.is_empty() || self.is_surely_followed_at(request, 0) {
+            return None;
+        }
+        let PatientLink { list, position, .. } = self.surely_before(request, seen)?;
+        Some(Remark::Precedes {
+            list: list.hash,
+            position,
+            request,
+        })
+    }
+
+    fn surely_before(&self, request: Position, seen: LogIndex) -> Option<PatientLink> {
         let may_be_later = |word: &PatientLink| {
             let (list, position) = (word.list.hash, word.position);
             let doubt = Remark::MadeInDoubt { list, position };
+            let order = Remark::Precedes {
+                list,
+                position,
+                request,
+            };
             match self.remarks.iter().find(|(remark, _)| *remark == doubt) {
-                Some(&(_, noted)) => noted > seen,
+                _ if self.remarks().contains(&order) => false,
+                Some(&(_, started_at)) => started_at > seen,
                 None => seen != LogIndex::MAX && self.has_too_many_in_doubt(list),
             }
         };
         let mut standing = self.standing();
-        standing.any(|word| word.is_followed_at(position) && !may_be_later(&word))
+        standing.find(|word| word.is_followed_at(request) && !may_be_later(word))
     }
 }

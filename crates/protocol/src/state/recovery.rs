@@ -16,10 +16,15 @@ use crate::systems::{Declaration, Meaning};
 use crate::{ConfigChange, Configuration, Event, LogIndex, SiteId, TrainingPlans};
 
 impl State {
-    pub(super) fn begin_survey(&mut self, survey: Survey) {
-        self.survey = Some(survey);
+    pub(super) fn begin_survey(&mut self, log_index: LogIndex, survey: Survey) {
+        (self.survey, self.started_at) = (Some(survey), log_index);
         // What was written before this start may be older than entries that are lost.
         self.fresh_retractions = Default::default();
+    }
+
+    /// The log index of the last cold start. Whatever the ledger has lost was written before that.
+    pub(crate) fn started_at(&self) -> LogIndex {
+        self.started_at
     }
 
     pub(super) fn end_survey(&mut self, log_index: LogIndex, unheard: &[SiteId]) {

@@ -277,6 +277,17 @@ fn a_request_that_was_held_back_follows_a_link_that_was_made_in_doubt_before_it(
 }
 
 #[test]
+fn it_does_so_if_the_ledger_is_lost_while_it_is_held_back() {
+    let mut lost = with_two_away(&Script::founded(4));
+    lost.call(1, add(&[&PERSON, &[ALIAS, UNHELD]]));
+    lost.erase();
+    lost.pass(1_000, &[1, 2]);
+    assert_eq!(lost.status(ALIAS), None);
+    let script = recovered(&lost, 2, &[1, 2, 3, 4]);
+    assert_eq!(script.status(PATIENT).unwrap().identifiers, 3);
+}
+
+#[test]
 fn while_two_members_are_away_a_review_of_linked_identifiers_is_not_carried_out() {
     let mut lost = Script::founded(4);
     lost.call(1, add(&[&PERSON]));

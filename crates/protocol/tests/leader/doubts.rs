@@ -257,7 +257,7 @@ fn nothing_is_served_or_loaded_after_a_cold_start_until_most_members_are_heard()
     assert_eq!(leased_from(&script, HOLDER), None);
     let refusals = [
         script.enrol(HOLDER, newcomer),
-        script.call(HOLDER, Call::Confirm(Vec::new())),
+        script.call(HOLDER, Call::CheckLoad(vec![PATIENT])),
     ];
     for refusal in refusals {
         assert!(matches!(refusal, Some(Reply::Unavailable(_))));

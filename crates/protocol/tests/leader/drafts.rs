@@ -337,6 +337,27 @@ fn a_link_that_becomes_a_draft_later_is_one_at_every_site_that_had_sent_it() {
     assert_eq!(drafts, [1, 1, 1, 0]);
 }
 
+#[test]
+fn a_cancellation_is_not_confirmed_again_once_its_list_has_made_another_draft() {
+    let mut script = Script::new();
+    let (one, other) = ([PATIENT, ALIAS], [UNHELD, STRANGER]);
+    script.call(HOLDER, add(&[&[one, other].concat()]));
+    for pair in one.into_iter().flat_map(|from| other.map(|to| [from, to])) {
+        script.call(HOLDER, withdraw(&pair));
+    }
+    let draft_of = |script: &mut Script, erased| {
+        script.call(HOLDER, erase_reviewed(erased, &[]));
+        script.hub.state().waiting_links(SiteId(HOLDER))[0]
+    };
+    let cancelled = draft_of(&mut script, PATIENT);
+    script.cancel_whole(cancelled);
+    let approved = draft_of(&mut script, UNHELD);
+    assert_eq!(approved.link.position, cancelled.link.position);
+    script.call(HOLDER, approve(approved, &[]));
+    let links = script.hub.state().links_of_draft(approved.link.position);
+    assert_eq!(links, [], "an approved draft can be cancelled");
+}
+
 /// The receipts that the holder keeps of `call`, in a history that is then lost.
 pub fn lost(call: Call) -> Call {
     let mut lost = with_alias();

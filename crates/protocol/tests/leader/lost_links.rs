@@ -236,6 +236,68 @@ fn a_link_that_is_made_while_a_member_is_unheard_is_followed_by_later_requests()
     }
 }
 
+#[test]
+fn a_late_restoration_does_not_let_a_recovery_cross_a_link_that_was_withdrawn_at_the_request() {
+    let lost = ahead(restore());
+    let mut later = restarted(&Script::founded(3));
+    later.call(HOLDER, withdraw(&PERSON));
+    let mut script = merged([&lost, &later]);
+    script.erase();
+    script.call(HOLDER, restore());
+    assert!(alias_waits(&script));
+    assert!(alias_waits(&merged([&script, &script])));
+}
+
+/// A history that has made these links while it had not heard the third site.
+fn linked_in_doubt(lists: &[&[Pseudonym]]) -> Script {
+    let mut lost = restarted(&Script::founded(3));
+    linked(lost.call(HOLDER, add(lists)));
+    lost
+}
+
+/// Another history, which takes the request after all that the `lost` one did.
+fn erased_after(lost: &Script) -> Script {
+    let mut script = Script::founded(3);
+    script.pass(lost.now + 1_000, &[1, 2, 3]);
+    script.erase();
+    script
+}
+
+#[test]
+fn a_link_from_a_time_of_doubt_is_older_than_any_request_since_the_hubs_started() {
+    let lost = linked_in_doubt(&[&PERSON, &[ALIAS, UNHELD]]);
+    let mut script = erased_after(&lost);
+    let mut after_a_restart = restarted(&script);
+    for receipt in lost.receipts(HOLDER) {
+        script.call(HOLDER, Call::RestoreRequests(vec![receipt]));
+    }
+    assert_eq!(script.status(PATIENT).unwrap().identifiers, 3);
+
+    // The link may have been made between the request and that restart.
+    after_a_restart.call(HOLDER, Call::RestoreRequests(lost.receipts(HOLDER)));
+    assert!(alias_waits(&after_a_restart));
+}
+
+#[test]
+fn an_identifier_that_is_taken_along_after_a_restart_does_not_make_its_request_newer() {
+    let lost = linked_in_doubt(&[&[ALIAS, UNHELD]]);
+    let mut script = restarted(&erased_after(&lost));
+    script.call(HOLDER, give_back(Restored, 0, 0));
+    assert!(script.status(ALIAS).is_some());
+    script.call(HOLDER, Call::RestoreRequests(lost.receipts(HOLDER)));
+    assert_eq!(script.status(UNHELD), None);
+}
+
+#[test]
+fn a_link_that_waits_for_want_of_an_order_is_followed_once_a_sure_word_on_it_returns() {
+    let lost = linked_in_doubt(&[&PERSON]);
+    let mut script = restarted(&erased_after(&lost));
+    script.call(HOLDER, Call::RestoreRequests(lost.receipts(HOLDER)));
+    assert!(alias_waits(&script));
+    script.call(HOLDER, give_back(Restored, 0, 0));
+    assert!(script.status(ALIAS).is_some());
+}
+
 /// Either withdrawal may be the last word: the first if the clock went back, the second if the epoch
 /// did. Each restoration is after only one of them.
 #[test]
