@@ -5,7 +5,7 @@
 **The cause.** The ledger has the cancellation before [other members have their copies](restored_hub_erases_stranger.md), so the draft is gone. A repeat names only the draft, and found nothing to wait for.
 
 **The fix.** The ledger notes which draft each cancellation ended (`Remark::Cancelled`). A repeat finds the links by that, and waits for the copies as the first call did. It works at any site, after a restart, and after a lost ledger.
-If the list has been restored since, a repeat gets 404 and changes nothing.
+If the list has been restored since, a repeat gets 404 and changes nothing. Once another part of the list becomes a draft, which has the same name, that name means the new draft.
 
 **What failed.** The first fix kept the links in the site's memory, which a restart lost. It is gone.
 

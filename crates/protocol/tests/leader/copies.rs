@@ -234,9 +234,10 @@ fn while_two_members_are_away_a_linked_identifier_stops_serving_and_is_not_purge
     for was_withdrawn in [true, false] {
         let mut lost = Script::founded(4);
         lost.call(1, add(&[&PERSON]));
-        (1..=2).for_each(|link| lost.hub.disconnect(link));
+        // Site 2 saves the withdrawal, but will have no copies to give back.
+        lost.hub.disconnect(1);
         if was_withdrawn {
-            lost.call(3, withdraw(&PERSON));
+            linked(lost.call(3, withdraw(&PERSON)));
         }
         let mut script = with_two_away(&lost);
         script.erase();
