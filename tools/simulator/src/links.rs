@@ -23,17 +23,17 @@ type Order = fn(&Word, &Word) -> bool;
 const TRUE: Order = |one, other| one.at.is_before(other.at);
 /// The order in which a ledger has to take two words.
 const SHOWN: Order = |one, other| one.at.is_shown_before(other.at);
-/// The true order, but for a restoration that nothing shows to be after a retraction, or before a
-/// plain list that would stand through it.
-const CLEAR: Order = |one, other| {
-    let is_excused = (one.is_retraction() && other.state == LinkState::Restored)
-        || (one.state == LinkState::Restored && other.state == LinkState::Made);
-    TRUE(one, other) && !(is_excused && one.at.is_blurred_with(other.at))
-};
-/// The true order, and its reverse for a restoration that seems to be after a retraction.
-const POSSIBLE: Order = |one, other| {
-    let is_excused = one.is_retraction() && other.state == LinkState::Restored;
-    TRUE(one, other) || (is_excused && other.at.is_inverted_with(one.at))
+/// The true order, but for a step from a retraction to a restoration, or from that to a plain list,
+/// which nothing shows.
+const CLEAR: Order =
+    |one, other| TRUE(one, other) && !(REOPENS(one, other) && one.at.is_blurred_with(other.at));
+/// The true order, and its reverse where such a step seems to have been made.
+const POSSIBLE: Order =
+    |one, other| TRUE(one, other) || (REOPENS(one, other) && other.at.is_inverted_with(one.at));
+const REOPENS: Order = |one, other| match other.state {
+    LinkState::Restored => one.is_retraction(),
+    LinkState::Made => one.state == LinkState::Restored,
+    LinkState::Withdrawn | LinkState::Cancelled => false,
 };
 
 #[derive(Clone, Copy, PartialEq)]
