@@ -28,3 +28,28 @@ A site writes its stamp every five seconds. The ledger has a new kind of event, 
 **What is open.** A snapshot keeps the stamp. A site that is rolled back in place while the ledger is lost has the same bytes as one that was down since the snapshot, and so does every other node if it took the loads alone.
 Only a flag at every site after every recovery would cover that, and it would then say nothing. Delete `data/stamp` before you start a site from a snapshot.
 `recovery::a_site_that_was_rolled_back_in_place_*` is expected to fail.
+
+## An attempt: other members keep each site's last load
+
+**What members keep today does not show it.** A later head, or a version with a later contribution of the site, is also what they have if the site was merely down.
+The log index of its last load would not do either: a site can be killed between the ledger's write and saving that head, and has then lost nothing.
+And the sealed copies are only ever appended to, so a copy for each load would make them grow with every load.
+
+**What was built.** The ledger noted the last patient of each site's last confirmed load, with the sealed checksum. Records reach the disk before they are confirmed, so a site that was merely down always has those.
+The leader encrypted the list of these notes under the receipt key, and two other members each kept it in one file, in place of the last. A load's reply waited for one of them, for two seconds at most.
+In a recovery they gave the list back. The site set its own note against its disk, and noted a loss of unknown extent if the disk was behind. No member could read or forge a note.
+
+**What it did.** The expected failure above passed. So did new tests of rolled-back corrections and of a site that was merely down, the other `recovery::` tests and the simulator, which however does not demand the flag in this case.
+The leader's tests passed once their scripted sites acknowledged the list.
+
+**Why it is not in.** It narrows the bug and does not close it, and it changes the path of every load.
+
+- A test showed that the site still says nothing if the patient of its last load has been erased since. That hides the loss of every earlier correction too.
+- Another showed the same if no other member was running during the loads. No fix can cover that, as said above.
+- By reading, the load that was confirmed last need not be the one that was written last, so a snapshot taken between two concurrent loads can pass.
+- Every load waits for another hospital's disk, and tells that hospital when a load happens, which [security.md](../docs/security.md) does not list. The wait was not measured.
+- The keeper wrote the file on the thread that asks for its leases, and acknowledged it even if the write failed.
+- It takes a new kind of event, four messages and a file. Nobody else has tried to break it, and `tamsin-lab chaos` was not run on it.
+
+**What is left to try.** A count of loads that the site writes together with the records would outlast an erasure, and would order concurrent loads. That changes the store's format.
+It could travel as the notes did, with the keeper's write moved to the recovery log's thread.
