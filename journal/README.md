@@ -287,3 +287,4 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [A lost removal that came back ended the wait for a holder](returned_removal_ends_the_wait.md)
 - [A newcomer that had lost nothing said `records_missing`](first_load_precedes_the_stamp.md)
 - [A second attack on links and recoveries](second-attack-on-links.md)
+- [A spelling with spaces held up an erasure](padded_spelling_holds_up_an_erasure.md)

@@ -8,4 +8,4 @@
 
 **Test.** `doubts::a_site_hears_that_the_ledger_is_whole_*` in `crates/protocol/tests/leader`. That fault alone, with one hub and seeds 1 to 3, broke promise 32 in all three runs before the fix and in none after it.
 
-**Cost.** None. A site that has only ever run while some member was unheard still raises the flag in a recovery: its disk may have been emptied, and that member may be the only one to know better.
+**Cost.** None. A site that has only ever run while some member was unheard still raises the flag in a recovery: its disk may have been emptied, and that member may be the only one to know better. [That has no fix](limits-without-a-fix.md#a-sites-disk-was-never-set-against-a-whole-ledger).

@@ -16,3 +16,13 @@ It may be deleted while the site is stopped, as long as the ledger has its versi
 
 The file is a second copy, and serving never waits for it. A version is gone if the ledger is lost and the site's copy is too: with its disk, on a full disk, or in the last second before a power cut.
 Versions that were served before this release have no such copy.
+
+## A contribution that its maker never served
+
+**How it showed.** By reading: other sites may serve a version that never reaches the maker of one of its contributions. After a lost ledger, nobody had that contribution's checkpoints.
+
+**Fix.** A site also appends each contribution that it offers to `data/offered-contributions`, in the same format, and looks there first.
+
+**Test.** `recovery::so_can_a_contribution_that_its_maker_never_served`. It deletes the maker's `served-versions`, in place of keeping versions from it.
+
+**Cost.** One more file that grows for good, by about 90 bytes for each offer and 40 for each checkpoint that changes. It may be deleted like the other. The audit of an earlier release does not know it.

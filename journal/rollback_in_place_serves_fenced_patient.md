@@ -25,6 +25,8 @@ The hubs' snapshots have a new field.
 **What is open.** A request may have been seen by fewer than half the members, or by one of two, and all of those are down after the rollback. A holder that missed it then serves the patient, although it was `fenced`.
 Any site may store the patient again, until the loss is shown. A request that is sent again meanwhile has a later `accepted_at` until then. `roll-back-past-request` in `scripts/promises` is this case,
 since one site of five sees the request. `doubts::a_hub_that_was_rolled_back_in_place_serves_no_fenced_patient` is expected to fail.
+The members that count are those that the rolled-back ledger knows to have started. If the lost entries started or admitted more, a request that most hospitals saw can be such a request.
+That is the same wrong answer, and no other way of counting prevents it: the ledger cannot count a member whose admission it has lost. For the same reason, `wait_for_all_sites` waits only for members that it knows.
 
 **Why no default closes it.** Take two runs that begin with every site but A down, and the hubs stopped. In the first, the hubs start, A has a request acknowledged and fenced, A stops, and the hubs' disks go back.
 In the second, only the time passes, and A stops. Then the hubs and the other sites start. Every byte and every clock that they can read is the same in both runs, so they act alike. To be right in the first run, one of two promises must go:

@@ -13,6 +13,6 @@ From there the usual rules apply, so a preview shows them, a certificate covers 
 
 **Cost.** None in a new federation. In an upgraded one, each such id costs about 4 kB to the hub, and each hundred one more round trip. In a test build on a busy machine, accepting one erasure took 6 to 30 ms
 in place of 3, 5,000 took 2.6 s in place of 0.07, and loading 20,000 new patients 14 s in place of 0.4. A preview can now leave a link in the ledger.
-A request that needs such a link is refused whenever the link is: with 503 while no other hospital is up to save it, and with 422 if the person has 64 identifiers already.
+A load that needs such a link is refused whenever the link is: with 503 while no other hospital is up to save it, and with 422 if the person has 64 identifiers already. [An erasure goes on](padded_spelling_holds_up_an_erasure.md).
 
 **What no fix can do.** Odd mixtures of padding, and links from before the upgrade, [cannot be searched](limits-without-a-fix.md#an-id-was-stored-with-padding-that-nobody-tries). Nor can a roster that a recovery has left out, until its hospital is back.

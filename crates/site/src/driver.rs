@@ -56,6 +56,7 @@ pub(crate) struct Driver {
     serving: Arc<Serving>,
     log_tasks: std::sync::mpsc::Sender<LogTask>,
     served_log: std::sync::mpsc::SyncSender<Lineage>,
+    offered_log: std::sync::mpsc::SyncSender<Lineage>,
     config: Arc<SiteConfig>,
     systems: Arc<ArcSwap<Systems>>,
     leader: Option<(LinkId, mpsc::Sender<ToHub>)>,
@@ -97,7 +98,8 @@ impl Driver {
             )?,
             serving: Arc::clone(&site.serving),
             log_tasks: log_writer::start(recovery_log, site.inputs.clone())?,
-            served_log: served_log::start(&site.config.data_dir)?,
+            served_log: served_log::start(site.config.data_dir.join(served_log::SERVED))?,
+            offered_log: served_log::start(site.config.data_dir.join(served_log::OFFERED))?,
             config: Arc::clone(&site.config),
             systems: Arc::clone(&site.systems),
             leader: None,
@@ -219,6 +221,10 @@ impl Driver {
                         self.rules.is_caught_up() || !matches!(message, ToHub::Ask { .. }),
                         "invariant 7: a site catches up before it asks for a lease"
                     );
+                    if let ToHub::Offer { contribution, .. } = &message {
+                        let offer = Lineage::of_offer(self.config.id, &contribution.manifest);
+                        _ = self.offered_log.try_send(offer);
+                    }
                     // A hub that has stopped reading must not stall the driver. The next session
                     // makes up for whatever was dropped.
                     if self

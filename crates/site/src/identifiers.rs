@@ -30,7 +30,9 @@ impl Site {
     /// or a link. A system that it is the first to use can have no form declared afterwards.
     pub async fn identify(&self, ids: &[PatientId]) -> Result<Vec<Pseudonym>, Error> {
         let identified = self.check_or_catch_up(ids).await?;
-        self.refuse_new_padding(ids, &identified.pseudonyms).await?;
+        if let Some(&row) = self.rows_with_new_padding(ids).await?.first() {
+            return Err(Refused(row, Refusal::Padded).into());
+        }
         if identified.undeclared.is_empty() {
             return Ok(identified.pseudonyms);
         }
@@ -53,22 +55,20 @@ impl Site {
 
     /// Earlier releases stored ids with outer spaces, and those must stay erasable. Any other
     /// padded id is a slip, whose erasure would find nobody while its patient is held.
-    async fn refuse_new_padding(
+    pub(crate) async fn rows_with_new_padding(
         &self,
         ids: &[PatientId],
-        pseudonyms: &[Pseudonym],
-    ) -> Result<(), Error> {
+    ) -> Result<Vec<usize>, Error> {
         let rows = Vec::from_iter((0..ids.len()).filter(|&row| ids[row].is_padded()));
-        let padded = Vec::from_iter(rows.iter().map(|&row| pseudonyms[row]));
-        let are_known = self.are_known(&padded).await?;
-        match rows
+        let padded = Vec::from_iter(rows.iter().map(|&row| ids[row].clone()));
+        let are_known = self
+            .are_known(&self.check(&padded).await?.pseudonyms)
+            .await?;
+        let new = rows
             .into_iter()
             .zip(are_known)
-            .find(|(_, is_known)| !is_known)
-        {
-            None => Ok(()),
-            Some((row, _)) => Err(Refused(row, Refusal::Padded).into()),
-        }
+            .filter(|(_, is_known)| !is_known);
+        Ok(new.map(|(row, _)| row).collect())
     }
 
     /// Whether the ledger has each of these as held, linked or erased.

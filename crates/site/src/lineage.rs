@@ -1,11 +1,11 @@
-//! From a version down to its checkpoints: by the ledger, or else by what this site has served.
+//! From a version down to its checkpoints: by the ledger, or else by what this site has noted.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use tamsin_protocol::{Answer, Digest, Query, ShardHead, SiteId, Version};
 
-use crate::served_log::{self, Lineage};
+use crate::served_log::{self, Lineage, OFFERED, SERVED};
 use crate::{Error, Site};
 
 /// How long one search of the site's own notes waits for others.
@@ -25,7 +25,7 @@ impl Site {
             Ok(Answer::Version(contributions)) => Ok(contributions),
             Ok(other) => Err(other.into()),
             Err(Error::NotFound) => {
-                let served = self.find_served(move |lineage| lineage.version == name);
+                let served = self.find_noted(&[SERVED], move |lineage| lineage.version == name);
                 Ok(served.await?.contributions)
             }
             Err(error) => Err(error),
@@ -39,15 +39,17 @@ impl Site {
             Ok(other) => Err(other.into()),
             Err(Error::NotFound) => {
                 let own = (self.config.id, name);
-                let served = self.find_served(move |lineage| lineage.contributions.contains(&own));
-                served.await.map(|lineage| [lineage.shards, lineage.base])
+                let is_wanted = move |lineage: &Lineage| lineage.contributions.contains(&own);
+                let noted = self.find_noted(&[OFFERED, SERVED], is_wanted);
+                noted.await.map(|lineage| [lineage.shards, lineage.base])
             }
             Err(error) => Err(error),
         }
     }
 
-    async fn find_served(
+    async fn find_noted(
         &self,
+        files: &'static [&str],
         is_wanted: impl Fn(&Lineage) -> bool + Send + 'static,
     ) -> Result<Lineage, Error> {
         // A ledger in its first epoch has lost nothing that this site saw.
@@ -59,7 +61,8 @@ impl Site {
         let data_dir = self.config.data_dir.clone();
         let searching = tokio::task::spawn_blocking(move || {
             let _turn = turn;
-            served_log::find(&data_dir, is_wanted)
+            let find = |file| served_log::find(&data_dir.join(file), &is_wanted).transpose();
+            files.iter().find_map(find).transpose()
         });
         match searching.await.map_err(|_| Error::stopping())? {
             Ok(found) => found.ok_or(Error::NotFound),

@@ -1,6 +1,7 @@
-//! The versions that this site has served, so that they can be traced after the ledger is lost.
+//! The versions that this site has served and the contributions that it has offered, so that they can
+//! be traced after the ledger is lost.
 //!
-//! The file is a row of [`Change`]s, each between two zero bytes, which COBS keeps out of them. It
+//! Each of the two files is a row of [`Change`]s, each between two zero bytes, which COBS keeps out of them. It
 //! is read only for a name that the hubs do not know. Serving never waits for it.
 
 use std::fs::File;
@@ -11,9 +12,11 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use tamsin_protocol::sealing::Members;
-use tamsin_protocol::{Digest, ShardHead, SiteId};
+use tamsin_protocol::{Digest, Manifest, ShardHead, SiteId};
 
-const FILE: &str = "served-versions";
+pub(crate) const SERVED: &str = "served-versions";
+/// Other sites may serve a contribution that its maker never does.
+pub(crate) const OFFERED: &str = "offered-contributions";
 /// Damage hides the versions up to the next change that is written out whole.
 const WHOLE_EVERY: usize = 256;
 /// What a power cut may take off the file's end.
@@ -38,6 +41,16 @@ impl Lineage {
             contributions: members.contributions.clone(),
             shards: own.map_or(Vec::new(), |own| own.shards.clone()),
             base: own.map_or(Vec::new(), |own| own.base.clone()),
+        }
+    }
+
+    /// A contribution of `site` by itself, in no version.
+    pub(crate) fn of_offer(site: SiteId, manifest: &Manifest) -> Self {
+        Self {
+            version: Digest::default(),
+            contributions: vec![(site, manifest.name(site))],
+            shards: manifest.shards.clone(),
+            base: manifest.base.clone(),
         }
     }
 
@@ -86,9 +99,9 @@ impl<T: Copy + PartialEq> ListChange<T> {
 }
 
 /// Starts the thread that appends to the file what it is sent.
-pub(crate) fn start(data_dir: &Path) -> io::Result<SyncSender<Lineage>> {
+pub(crate) fn start(path: PathBuf) -> io::Result<SyncSender<Lineage>> {
     let (sender, queue) = mpsc::sync_channel(WAITING_MAX);
-    let mut writer = Writer::new(data_dir);
+    let mut writer = Writer::new(path);
     let write_all = move || {
         let mut synced_at = Instant::now();
         loop {
@@ -119,9 +132,9 @@ struct Writer {
 }
 
 impl Writer {
-    fn new(data_dir: &Path) -> Self {
+    fn new(path: PathBuf) -> Self {
         Self {
-            path: data_dir.join(FILE),
+            path,
             file: None,
             is_synced: true,
             last: Lineage::default(),
@@ -172,10 +185,10 @@ impl Writer {
 
 /// The first undamaged lineage that is wanted. It reads the file from its start.
 pub(crate) fn find(
-    data_dir: &Path,
+    path: &Path,
     is_wanted: impl Fn(&Lineage) -> bool,
 ) -> io::Result<Option<Lineage>> {
-    let file = match File::open(data_dir.join(FILE)) {
+    let file = match File::open(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         file => file?,
     };
@@ -217,13 +230,13 @@ mod tests {
     #[test]
     fn damage_or_a_torn_end_hides_some_versions_and_falsifies_none() {
         let dir = tempfile::tempdir().unwrap();
-        let path = dir.path().join(FILE);
+        let path = dir.path().join(SERVED);
         let found = |number| {
             let wanted = lineage(number);
-            let found = find(dir.path(), |other| other.version == wanted.version).unwrap();
+            let found = find(&path, |other| other.version == wanted.version).unwrap();
             found.inspect(|found| assert_eq!(*found, wanted)).is_some()
         };
-        let mut writer = Writer::new(dir.path());
+        let mut writer = Writer::new(path.clone());
         (0..=WHOLE_EVERY).for_each(|number| writer.append(lineage(number)));
         assert!((0..=WHOLE_EVERY).all(found) && !found(WHOLE_EVERY + 1));
 
@@ -237,7 +250,7 @@ mod tests {
         }
 
         std::fs::write(&path, &whole[..whole.len() - 9]).unwrap();
-        Writer::new(dir.path()).append(lineage(1_000));
+        Writer::new(path.clone()).append(lineage(1_000));
         assert!(found(WHOLE_EVERY - 1) && !found(WHOLE_EVERY) && found(1_000));
     }
 }

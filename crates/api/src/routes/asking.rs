@@ -7,7 +7,7 @@ use tamsin_office::Ruling;
 use tamsin_protocol::Pseudonym;
 
 use super::erasures::{Options, acknowledge};
-use super::links::link_spellings;
+use super::links::reach_spellings;
 use crate::app::App;
 use crate::extract::{Object, Params, Who, check_ids};
 use crate::problem::{Refusal, Result};
@@ -37,8 +37,8 @@ pub async fn erase(
     let ids = check_ids(request.patient_ids)?;
     let reference = request.reference.map(|text| reference::check(&text, &ids));
     let reference = reference.transpose()?;
-    let pseudonyms = app.site.identify(&ids).await?;
-    link_spellings(&app, &caller.name, true, &ids).await?;
+    let mut pseudonyms = app.site.identify(&ids).await?;
+    pseudonyms.extend(reach_spellings(&app, &caller.name, true, &ids).await?);
     let review = Review::of_request(&app, pseudonyms, request.reviewed.as_deref()).await?;
     let patients = review.patients();
     // Kept before the outcome is known: a request whose sender hangs up may still take effect.

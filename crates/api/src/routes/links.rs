@@ -18,7 +18,7 @@ use super::drafts;
 use super::erasures::receipt;
 use crate::app::App;
 use crate::extract::{Object, Params, Who, limit_ids};
-use crate::problem::Result;
+use crate::problem::{Refusal, Result};
 use crate::review::{Review, link_draft_id};
 
 #[derive(Deserialize, IntoParams)]
@@ -65,6 +65,60 @@ pub async fn link_spellings(
         make(app, who, may_erase, &persons, Options { restore: false }).await?;
     }
     Ok(())
+}
+
+/// The same for a request to erase or its preview, which must not fail for want of such a link.
+/// Returns the spellings that the request has to name, since no link will bring them in.
+pub async fn reach_spellings(
+    app: &App,
+    who: &str,
+    may_erase: bool,
+    ids: &[PatientId],
+) -> Result<Vec<Pseudonym>> {
+    let persons = app.site.other_spellings(ids).await?;
+    let (mut parts, mut unreached) = (vec![&persons[..]], Vec::new());
+    while let Some(part) = parts.pop() {
+        if part.is_empty() {
+            continue;
+        }
+        match make(app, who, may_erase, part, Options { restore: false }).await {
+            Ok(_) => {}
+            // A row counts as refused only if it is so by itself.
+            Err(Refusal::Site(Error::Link { row, .. })) => match part {
+                [only] => unreached.extend(only[1..].iter().map(|other| other.pseudonym)),
+                _ => parts.extend([&part[..row], &part[row..=row], &part[row + 1..]]),
+            },
+            Err(refusal @ Refusal::Site(Error::Unavailable { .. })) => {
+                unreached.extend(waiting_spellings(app, part).await?.ok_or(refusal)?);
+            }
+            Err(refusal) => return Err(refusal),
+        }
+    }
+    Ok(unreached)
+}
+
+/// The ledger has a link before another hospital has saved it, and a request follows it even then.
+/// Returns the spellings whose links wait in drafts, or nothing if a link that is needed is absent.
+async fn waiting_spellings(
+    app: &App,
+    persons: &[Vec<Identifier>],
+) -> Result<Option<Vec<Pseudonym>>> {
+    let all = Vec::from_iter(persons.iter().flatten().map(|each| each.pseudonym));
+    let (previews, _) = app.site.preview(&all).await?;
+    let (mut previews, mut waiting) = (previews.iter(), Vec::new());
+    for person in persons {
+        let own = previews.next().expect("each identifier has a preview");
+        for (spelling, other) in person[1..].iter().zip(&mut previews) {
+            if other.erased || own.linked.iter().any(|(linked, _)| linked == spelling) {
+                continue;
+            }
+            if !other.drafts.iter().any(|draft| own.drafts.contains(draft)) {
+                return Ok(None);
+            }
+            waiting.push(spelling.pseudonym);
+        }
+    }
+    Ok(Some(waiting))
 }
 
 async fn make(

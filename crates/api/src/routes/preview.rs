@@ -8,7 +8,7 @@ use tamsin_client::shapes::{Erasures, Forecast, PatientIds, PatientPreview, Prev
 use tamsin_office::{Action, Event};
 
 use super::erasures::shown;
-use super::links::link_spellings;
+use super::links::reach_spellings;
 use super::{lists, records};
 use crate::admission::Pass;
 use crate::app::App;
@@ -34,7 +34,7 @@ pub async fn preview(
     let pseudonyms = app.site.identify_for_lookup(&ids).await?;
     let event = Event::new(Action::Previewed, &caller.name).about(pseudonyms.clone());
     app.office.record(event).await?;
-    link_spellings(&app, &caller.name, false, &ids).await?;
+    reach_spellings(&app, &caller.name, false, &ids).await?;
     let (persons, unknown_sites) = app.site.preview_within(LINKED_MAX, &pseudonyms).await?;
     let shown_ids: usize = persons.iter().map(|person| 1 + person.linked.len()).sum();
     pass.lane.widen(&room, shown_ids * ITEM_BYTES).await?;

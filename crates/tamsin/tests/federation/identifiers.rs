@@ -445,3 +445,79 @@ async fn so_does_a_link_and_a_patient_who_was_erased_with_spaces_is_not_loaded_w
     assert_eq!(load(site, &["site-2|A2,1,80"]).await?.suppressed, 1);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_id_that_was_stored_with_spaces_is_erased_while_every_other_hospital_is_down()
+-> Result<()> {
+    let cluster = upgraded().await?;
+    // The holder's connections end with its runtime.
+    let padded = tokio::task::block_in_place(|| {
+        tokio::runtime::Runtime::new()?.block_on(async {
+            let holder = holding_padded(&cluster, &["A1  ", "A2  "]).await?;
+            let earlier = holder.identify_for_lookup(&ids(&["A2"])).await?[0];
+            holder.erase(vec![earlier.into()], None).await?;
+            anyhow::Ok(holder.identify_for_lookup(&ids(&["A1  ", "A2  "])).await?)
+        })
+    })?;
+    let (site, patients) = (cluster.site(1), ids(&["site-2|A1", "site-2|A2"]));
+    retry(PATIENCE, || site.erase(&patients, State::Accepted)).await?;
+    for id in padded {
+        retry(PATIENCE, || site.erasure(id)).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn so_it_is_if_its_person_has_no_room_for_another_identifier() -> Result<()> {
+    let cluster = upgraded().await?;
+    let mut person = ids(&["site-2|A2"]);
+    person.extend((1..64).flat_map(|number| ids(&[&format!("B{number}")])));
+    let (site, persons) = (cluster.site(1), [person]);
+    retry(PATIENCE, || site.link(&persons)).await?;
+    let holder = holding_padded(&cluster, &["A1  ", "A2  "]).await?;
+    retry(PATIENCE, || site.preview(&persons[0][..1])).await?;
+    tamsin(cluster.dir(), "erase site-1 site-2|A1 site-2|A2 --yes").succeeds();
+    assert_eq!(holder.engine().status().patients, 0);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_preview_links_no_mistyped_id() -> Result<()> {
+    let cluster = upgraded().await?;
+    let (site, typed) = (cluster.site(1), [ids(&["A1 "]), ids(&["A1"])]);
+    retry(PATIENCE, || load(site, &["A1,1,80"])).await?;
+    retry(PATIENCE, || site.preview(&typed[0])).await?;
+    let preview = retry(PATIENCE, || site.preview(&typed[1])).await?;
+    assert_eq!(preview.patients[0].identifiers, 1);
+    Ok(())
+}
+
+/// A known issue: see `journal/padded_spelling_holds_up_an_erasure.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "no other hospital has saved this link yet")]
+async fn an_id_that_was_parted_from_its_padded_spelling_is_erased_while_the_others_are_down() {
+    let ask = async || -> Result<()> {
+        let cluster = upgraded().await?;
+        let (site, pair) = (cluster.site(1), [ids(&["site-2|A1", "site-2|A1  "])]);
+        tokio::task::block_in_place(|| {
+            tokio::runtime::Runtime::new()?.block_on(async {
+                let _holder = holding_padded(&cluster, &["A1  "]).await?;
+                retry(PATIENCE, || site.link(&pair)).await?;
+                retry(PATIENCE, || site.withdraw_links(&pair)).await?;
+                anyhow::Ok(())
+            })
+        })?;
+        // A link is acknowledged once the others have saved all that came before it.
+        let unsaved = [ids(&["B1", "B2"])];
+        eventually("a link to go unsaved", PATIENCE, || async {
+            let refusal = site.link(&unsaved).await.err();
+            ensure!(refusal.is_some_and(|it| it.to_string().contains("saved this link")));
+            Ok(())
+        })
+        .await
+        .map_err(|_| anyhow::anyhow!("the second site is not down"))?;
+        site.erase(&pair[0][..1], State::Accepted).await?;
+        Ok(())
+    };
+    ask().await.unwrap();
+}

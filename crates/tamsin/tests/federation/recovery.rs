@@ -80,6 +80,28 @@ async fn a_version_that_only_lost_entries_named_can_be_traced() -> Result<()> {
 }
 
 #[tokio::test]
+async fn so_can_a_contribution_that_its_maker_never_served() -> Result<()> {
+    let region = Region::launch(Spec::new(2)).await?;
+    region.settle().await?;
+    let name = region.site(1).status().await?.model_version.unwrap();
+    let version = retry(PATIENCE, || region.site(1).version(name)).await?;
+    let contribution = version.sites[1].contribution;
+    let trace = async || {
+        let heads = retry(PATIENCE, || region.site(2).contribution(contribution)).await?;
+        anyhow::Ok(serde_json::to_value(heads)?)
+    };
+    let traced = trace().await?;
+    region.forget(&region.held_by(&[2])[..1]).await?;
+    // As if none of those versions had reached it.
+    fs::remove_file(region.data("site-2").join("served-versions"))?;
+
+    lose_the_ledger(&region)?;
+    tamsin(region.dir(), "recover .").succeeds();
+    assert_eq!(trace().await?, traced);
+    Ok(())
+}
+
+#[tokio::test]
 async fn erasures_wait_for_a_site_that_a_recovery_left_out() -> Result<()> {
     let region = Region::launch(Spec::new(3)).await?;
     let patients = [

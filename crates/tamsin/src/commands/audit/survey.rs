@@ -57,7 +57,8 @@ fn place(is_mirror: bool, path: &str) -> Place {
         ["checkpoints" | "contributed" | "retired" | "recovery-log" | "audits"] => Place::Folder,
         ["checkpoints", _] => Place::Checkpoint,
         ["contributed", _] => Place::Label,
-        ["mirror-mount-point" | "served-versions" | "webhook.json" | "webhook.new"]
+        ["mirror-mount-point" | "webhook.json" | "webhook.new"]
+        | ["served-versions" | "offered-contributions"]
         | ["retired", "v1" | "v1-draft"] => Place::Bookkeeping,
         ["recovery-log", name] if is_recovery_log(name) => Place::Bookkeeping,
         ["stamp" | "stamp.draft"] => Place::Bookkeeping,

@@ -148,7 +148,7 @@ async fn request(
     reviewed: Option<&[Pseudonym]>,
     args: &Args,
 ) -> Result<Vec<Pseudonym>> {
-    let (mut ids, mut drafts) = (Vec::new(), Vec::new());
+    let (mut ids, mut drafts, mut count) = (Vec::new(), Vec::new(), 0);
     let reference = args.reference.as_deref();
     for some in patients.chunks(IDS_MAX) {
         match retry(PATIENCE, || {
@@ -158,7 +158,10 @@ async fn request(
         {
             Ok(receipts) => ids.extend(receipts.iter().map(|receipt| receipt.id)),
             Err(error) => match error.draft() {
-                Some(draft) => drafts.push(draft.to_owned()),
+                Some(draft) => {
+                    drafts.push(draft.to_owned());
+                    count += some.len();
+                }
                 None => return Err(error).context("not all were accepted; run this again"),
             },
         }
@@ -169,7 +172,7 @@ async fn request(
     if args.json {
         println!("{}", serde_json::json!({ "drafts": drafts }));
     }
-    let (count, drafts) = (patients.len() - ids.len(), drafts.join(" and draft "));
+    let drafts = drafts.join(" and draft ");
     Err(Exit::NeedsAttention(format!(
         "{count} were NOT requested: so many need a second person. They wait as draft {drafts}, \
          for `tamsin drafts approve`"
