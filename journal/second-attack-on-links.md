@@ -31,6 +31,9 @@ With crashes, swapped disks, wrong clocks and both kinds of rollback, six of 10,
 - In 13507 a clock put a plain link before a withdrawal and a restoration that were truly earlier. No ledger can tell that from a link that was withdrawn, so the model now excuses it, but only if the clock or the epoch went back.
 - 16585 is the reverse: a plain link whose clock was ahead stands through a later restoration. The model excuses its standing, and still forbids any erasure across it.
 
+Seeds 10012, 12155, 13545 and 13964 had failed in the same mix some commits earlier. That code passes them with these corrections of the model alone.
+The [planted bugs](../docs/planted-bugs.md) that the seeds with links must catch are all still caught, though `ignore-the-position` in only two seeds.
+
 The model no longer allows a draft for a link that returns before the next cold start. It still allows one for a request that comes back, and leaves the fifth row to its test.
 
 ## What held
