@@ -28,6 +28,7 @@ With crashes, swapped disks, wrong clocks and both kinds of rollback, six of 10,
 - In 11175 the ledger was wrong, as in the third row above.
 - In 14265 and 14981 the model had forgotten at a rollback who had been erased as one person.
 - In 14955 a returning restoration made an older link stand again. The model did not count that as a link's return, after which an erasure may step back.
+- In 15443, of a later run, a link and its withdrawal returned in one entry. The erasure stepped back for the link, and the model looked only at the entry's end.
 - In 13507 a clock put a plain link before a withdrawal and a restoration that were truly earlier. No ledger can tell that from a link that was withdrawn, so the model now excuses it, but only if the clock or the epoch went back.
 - 16585 is the reverse: a plain link whose clock was ahead stands through a later restoration. The model excuses its standing, and still forbids any erasure across it.
 

@@ -237,14 +237,18 @@ impl Oracle {
             .iter()
             .for_each(|event| self.judge(event, counts));
         self.persons.in_doubt = self.ledger.is_in_doubt();
+        let mut grown = Patients::default();
         for event in &entry.events {
             let verdict = self.persons.follow(event);
             self.require(verdict);
             if let Event::Erase { requests, .. } = event {
                 counts.linked += requests.iter().filter(|request| !request.asked).count() as u64;
+            } else if let Event::Link(_) = event {
+                // Another site may bring the link's withdrawal in the same entry.
+                grown |= self.persons.grown_since(order);
             }
         }
-        let grown = self.persons.grown_since(order);
+        grown |= self.persons.grown_since(order);
         self.apply(entry);
         let after = self.in_ledger();
         self.require(self.persons.check_together(after));

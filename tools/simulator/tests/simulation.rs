@@ -138,7 +138,7 @@ fn rollbacks_whose_witnesses_stay_down_keep_every_promise() {
 /// Each of these once found the ledger or the model wrong, with three histories or more.
 #[test]
 fn links_outlast_many_rollbacks_with_wrong_clocks() {
-    for seed in [11_175, 13_507, 14_265, 14_955, 14_981, 16_585] {
+    for seed in [11_175, 13_507, 14_265, 14_955, 14_981, 15_443, 16_585] {
         let scenario = Scenario {
             faults: vec![
                 Fault::CrashSite,
