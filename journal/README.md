@@ -288,3 +288,8 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [A newcomer that had lost nothing said `records_missing`](first_load_precedes_the_stamp.md)
 - [A second attack on links and recoveries](second-attack-on-links.md)
 - [A spelling with spaces held up an erasure](padded_spelling_holds_up_an_erasure.md)
+- [Are the link model's allowances honest?](the-link-models-allowances.md)
+- [An older withdrawal undoes a restoration](older_withdrawal_undoes_a_restoration.md)
+- [A held-back request forgets that it saw a link](held_back_request_forgets_its_link.md)
+- [A spelling with spaces is erased though the review left it out](padded_spelling_escapes_its_review.md)
+- [One withdrawn spelling hides the others](withdrawn_spelling_hides_the_others.md)

@@ -19,6 +19,14 @@ The only ways to rule that out are to refuse requests while the other hospitals 
 
 So after such a recovery, send that hospital's latest requests and links again.
 
+## Only a clock could order a link
+
+Take two histories that no running hospital has both seen. One has a link, made while a hospital was unheard, and the other a request. Either may have come first, and if a clock was wrong, both pasts leave the same bytes.
+In one the link must be followed. In the other it came after the request, and must wait for a person. The ledger knows the order only if it took the request itself and has not started cold between that and the link's return.
+Otherwise it [leaves the link in a draft](clock_orders_two_histories.md), since an erasure cannot be undone. The same holds for a restoration and a withdrawal that it had not seen.
+
+So read the drafts after every recovery, and approve those that are right.
+
 ## A hospital whose roster is unknown has lost its keys
 
 A hospital that never started, or that a recovery left out, may hold anyone. The others see the same whether its disks are destroyed, or are sound and out of reach with the patient on them.

@@ -19,7 +19,7 @@ Each is fixed, and has a test in `crates/protocol` that failed before.
 They cost one remark for each link from a time of doubt that a request is held back from. No release has written the remarks that changed.
 
 **What is still a draft.** If a cold start lies between a request and a link's return, the link may have been made between the two, and only a clock could tell. The same holds for a link and a request that both
-return from different histories. A restoration that had not seen a withdrawal from a time of doubt is left to a person too. By reading, a recovery that brings back a second draft and its approval in one call lets that name be cancelled again, which changes nothing.
+return from different histories. A restoration that had not seen a withdrawal from a time of doubt is left to a person too. [A later reader](the-link-models-allowances.md) says which of these have a fix. By reading, a recovery that brings back a second draft and its approval in one call lets that name be cancelled again, which changes nothing.
 
 ## The simulator
 
@@ -35,7 +35,7 @@ With crashes, swapped disks, wrong clocks and both kinds of rollback, six of 10,
 Seeds 10012, 12155, 13545 and 13964 had failed in the same mix some commits earlier. That code passes them with these corrections of the model alone.
 The [planted bugs](../docs/planted-bugs.md) that the seeds with links must catch are all still caught, though `ignore-the-position` in only two seeds.
 
-The model no longer allows a draft for a link that returns before the next cold start. It still allows one for a request that comes back, and leaves the fifth row to its test.
+The model no longer allows a draft for a link that returns before the next cold start. It still allows one for a request that comes back, if a rollback lay between the two.
 
 ## What held
 

@@ -350,7 +350,8 @@ impl Links {
         word.stands(&told, TRUE)
     }
 
-    /// Whether it stands through a restoration that had not seen a retraction from a time of doubt.
+    /// Whether it stands through a restoration that had not seen a retraction from a time of doubt,
+    /// which this history has been told.
     pub fn is_contested(&self, Standing { link, word, .. }: &Standing) -> bool {
         let has_missed = |call: Tag| {
             let own = self.seen.get(&(link.ends, link.author.name));
@@ -369,7 +370,8 @@ impl Links {
                 LinkState::Cancelled => other.list == word.list,
                 state => state == LinkState::Withdrawn,
             };
-            is_against && other.at.in_doubt && has_missed(call)
+            let is_told = self.told[&link.ends].contains(&call);
+            is_against && is_told && other.at.in_doubt && has_missed(call)
         })
     }
 

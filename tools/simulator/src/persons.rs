@@ -313,9 +313,12 @@ impl Persons {
                 let shown = erased.cause.shown_at_least;
                 let is_covered = shown == EVERYONE || (shown.has(*to) && *since < erased.taken);
                 // Only a clock could say that a request is later than a word from a time of doubt,
-                // unless this ledger took the request, and had the word before its next cold start.
-                let rests_on_clock = (word.at.in_doubt && standing.started >= erased.asked)
-                    || self.links.is_contested(standing);
+                // unless this ledger took the request, and had the word before its next cold start,
+                // or the two are of one history.
+                let is_apart = word.at.history != erased.cause.at.history;
+                let rests_on_clock =
+                    (word.at.in_doubt && is_apart && standing.started >= erased.asked)
+                        || self.links.is_contested(standing);
                 is_covered && !word.late && !rests_on_clock && is_before(word.at, erased.cause.at)
             })
         };

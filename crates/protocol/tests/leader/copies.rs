@@ -288,6 +288,23 @@ fn it_does_so_if_the_ledger_is_lost_while_it_is_held_back() {
     assert_eq!(script.status(PATIENT).unwrap().identifiers, 3);
 }
 
+/// A known issue: see `journal/held_back_request_forgets_its_link.md`.
+#[test]
+#[should_panic(expected = "the alias waits in a draft")]
+fn and_if_it_is_lost_as_soon_as_the_request_has_a_copy() {
+    let mut lost = with_two_away(&Script::founded(4));
+    lost.call(1, add(&[&PERSON]));
+    let (before, request) = (lost.copies(2).len(), Call::erase([PATIENT]));
+    lost.hub.receive(lost.now, 2, ToHub::Call(0, request));
+    while lost.copies(2).len() == before {
+        assert!(lost.write_once());
+    }
+    let script = recovered(&lost, 2, &[1, 2, 3, 4]);
+    let status = script.status(PATIENT).unwrap();
+    assert!(status.drafts.is_empty(), "the alias waits in a draft");
+    assert_eq!(status.identifiers, 2);
+}
+
 #[test]
 fn while_two_members_are_away_a_review_of_linked_identifiers_is_not_carried_out() {
     let mut lost = Script::founded(4);

@@ -320,3 +320,34 @@ fn a_link_holds_only_if_it_was_clearly_restored_after_every_withdrawal() {
         assert!(!erases_the_alias(script));
     }
 }
+
+/// A history that restores the link after its own start, and so after all that the `lost` one did.
+fn restored_after(lost: &Script) -> Script {
+    let mut script = restarted(&Script::founded(3));
+    script.pass(10 * LEASE_MS, &[HOLDER, BYSTANDER]);
+    linked(script.call(HOLDER, restore()));
+    script.call(HOLDER, Call::RestoreRequests(lost.receipts(HOLDER)));
+    script
+}
+
+/// A known issue: see `journal/older_withdrawal_undoes_a_restoration.md`.
+#[test]
+#[should_panic(expected = "the alias is neither erased nor in a draft")]
+fn a_restoration_outlasts_an_older_withdrawal_whose_clock_was_ahead() {
+    let mut script = restored_after(&ahead(withdraw(&PERSON)));
+    script.erase();
+    let is_known = script.status(ALIAS).is_some() || alias_waits(&script);
+    assert!(is_known, "the alias is neither erased nor in a draft");
+}
+
+/// The same known issue, with every clock right.
+#[test]
+#[should_panic(expected = "the alias waits in a draft")]
+fn a_restoration_since_the_hubs_started_overrules_a_withdrawal_from_a_time_of_doubt() {
+    let mut lost = restarted(&Script::founded(3));
+    lost.call(HOLDER, withdraw(&PERSON));
+    let mut script = restored_after(&lost);
+    script.erase();
+    assert!(!alias_waits(&script), "the alias waits in a draft");
+    assert!(script.status(ALIAS).is_some());
+}

@@ -7,6 +7,7 @@ use serde_json::json;
 use tamsin_client::shapes::{LoadReply, Problem, State, SystemDeclaration};
 use tamsin_client::{Client, Error, retry};
 use tamsin_node::SiteConfig;
+use tamsin_protocol::Pseudonym;
 use tamsin_records::{Format, Labels, PatientId, parse};
 use tamsin_site::Site;
 use tamsin_testbed::{Cluster, PATIENCE, Spec, complete, erase, eventually};
@@ -520,4 +521,65 @@ async fn an_id_that_was_parted_from_its_padded_spelling_is_erased_while_the_othe
         Ok(())
     };
     ask().await.unwrap();
+}
+
+/// A known issue: see `journal/padded_spelling_escapes_its_review.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "erased, though the review left it out")]
+async fn a_review_of_a_full_person_erases_no_spelling_that_it_left_out() {
+    let cluster = upgraded().await.unwrap();
+    let mut person = ids(&["site-2|A1"]);
+    person.extend((1..64).flat_map(|number| ids(&[&format!("B{number}")])));
+    let (site, persons) = (cluster.site(1), [person]);
+    retry(PATIENCE, || site.link(&persons)).await.unwrap();
+    let holder = holding_padded(&cluster, &["A1  "]).await.unwrap();
+    let padded = holder.identify_for_lookup(&ids(&["A1  "])).await.unwrap()[0];
+    let receipts = erase_alone(site, "site-2|A1").await.unwrap();
+    let is_erased = receipts.contains(&padded);
+    assert!(!is_erased, "erased, though the review left it out");
+}
+
+/// Erases `id` after a review that accepts none of its links. Returns the ids of the receipts.
+async fn erase_alone(site: &Client, id: &str) -> Result<Vec<Pseudonym>> {
+    let patient = ids(&[id]);
+    let ask = || site.erase_under(None, &patient, Some(&[]), State::Accepted);
+    let receipts = retry(PATIENCE, ask).await?;
+    Ok(receipts.iter().map(|receipt| receipt.id).collect())
+}
+
+/// The same known issue.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "erased, though the review left it out")]
+async fn nor_does_a_review_that_is_sent_again_while_the_others_are_down() {
+    let cluster = upgraded().await.unwrap();
+    // The holder's connections end with its runtime.
+    let padded = tokio::task::block_in_place(|| {
+        tokio::runtime::Runtime::new()?.block_on(async {
+            let holder = holding_padded(&cluster, &["A1  "]).await?;
+            anyhow::Ok(holder.identify_for_lookup(&ids(&["A1  "])).await?[0])
+        })
+    });
+    let (site, padded) = (cluster.site(1), padded.unwrap());
+    for _ in 0..2 {
+        let receipts = erase_alone(site, "site-2|A1").await.unwrap();
+        let is_erased = receipts.contains(&padded);
+        assert!(!is_erased, "erased, though the review left it out");
+    }
+}
+
+/// A known issue: see `journal/withdrawn_spelling_hides_the_others.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the spelling that nobody withdrew is still held")]
+async fn parting_an_id_from_one_spelling_leaves_the_others_within_reach() {
+    let cluster = upgraded().await.unwrap();
+    let holder = holding_padded(&cluster, &["A1  ", " A1"]).await.unwrap();
+    let (site, pair) = (cluster.site(1), [ids(&["site-2|A1", "site-2|A1  "])]);
+    retry(PATIENCE, || site.withdraw_links(&pair))
+        .await
+        .unwrap();
+    let erasures = erase(site, &pair[0][..1]).await.unwrap();
+    complete(site, &erasures).await.unwrap();
+    let held = holder.engine().status().patients;
+    assert!(held < 2, "the spelling that nobody withdrew is still held");
+    assert_eq!(held, 1);
 }
