@@ -122,7 +122,6 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [Hubs that were rolled back in place can serve a fenced patient](rollback_in_place_serves_fenced_patient.md)
 - [Records that are lost together with the ledger are not missed](records_lost_with_the_ledger_are_not_missed.md)
 - [A storm cost eleven points, in silence](storm_loses_accuracy_silently.md)
-- [An audit that passes only in part exits with 0](audit_in_part_exits_with_0.md)
 - [One large message on a narrow link can outlast a lease](large_message_outlasts_a_lease.md)
 - [A member that is slow to load let the lease run out](slow_member_lets_the_lease_run_out.md)
 - [A member that kept a lost head can open erasures again](lost_head_reopens_erasures.md)
@@ -163,6 +162,7 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [A recovery took every member's whole history, and began again whenever the operator asked](recovery_takes_every_history_back.md)
 - [Empty rows can silence `too_small_to_hide`](empty_rows_hide_a_small_hospital.md)
 - [A detached disk escaped its purges](detached_disk_escapes_purges.md)
+- [An audit that passes only in part exits with 0](audit_in_part_exits_with_0.md)
 - [A removed hospital could not be audited](removed_hospital_cannot_be_audited.md)
 - [Notes that could not be read kept a site from starting](unreadable_notes_stop_a_site.md)
 - [A storm kept new records from being trained](storm_keeps_new_records_from_training.md)
