@@ -20,3 +20,8 @@ So does `the_scrub_never_has_a_whole_segment_in_memory` in `crates/ledger/tests`
 contribution by its name reads that hospital's history from the file. The chains' ends grow to about 10 MB over the first weeks. Asking for a version
 that never existed reads about 120 pages for each year of four versions a second. Patients and erasures stay in memory as before, and the
 archive, the snapshot and the time of a restart still grow with every entry.
+
+**What we measured.** With these fixes a real follower, at 23 loads a second, grew by 8 MB in 70 minutes: by 1.5 MB in the first ten, and by 2.2 MB in the last thirty, partly in steps. That is 168 MB a day over the whole run,
+so a check that demands less than 100 MB a day still fails, and over two minutes it shows 400. A profile of the heap after 205 s found 1.8 MB in use. The parts of it that grow were the state's maps, with their patients and the chains' ends,
+the archive's index of its newest segment, and the caches of pages. All but the patients are bounded, by about 10 MB for the chains' ends and by less for the others. Limiting the allocator to one arena changed little.
+We have not run a hub until those bounds were reached, so **level memory is argued and not shown**. We have no test that fails for what remains.

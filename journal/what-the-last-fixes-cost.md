@@ -18,7 +18,19 @@ That is 40 hospitals and 12M records with the default learner. All three runs ar
 | A hub's peak memory, in MB | 297, 323, 331 | 370, 367, 353 |
 
 A storm takes about a quarter longer, and its acknowledgement over twice as long. We did not profile it. The likely cause is that a request now waits until a second hospital has saved a copy.
-Slow members were not timed, and nor were the few fixes after 914a692.
+
+The same comparison was made again at b1553be, which also keeps a site's audit trail in the ledger and spares of its recovery log.
+
+| | 9c4fe45 | b1553be |
+|---|---|---|
+| One erasure acknowledged, as the summary line gives it | 13, 15, 16 | **25, 25, 27** |
+| One erasure complete, p99 | 71, 56, 60 | 67, 62, 68 |
+| A storm of 5,000 acknowledged | 146, 126, 150 | **419, 451, 490** |
+| The storm complete, p99 | 616, 637, 602 | **674, 758, 814** |
+| A hub's peak memory, in MB | 315, 308, 304 | 389, 382, 410 |
+| All disks together, in GB | 1.72 | 2.04 |
+
+Slow members were not timed, and nor were the fixes after b1553be.
 
 ## Chaos at the brief's size
 

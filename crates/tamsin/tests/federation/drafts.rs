@@ -558,7 +558,7 @@ async fn a_recovery_keeps_the_order_of_links_and_requests() -> Result<()> {
     // Otherwise they would have copies of the link and the request.
     cluster.kill("site-1");
     cluster.kill("site-2");
-    let unconfirmed = link(absent, &["A", "site-2|national-1"]).await;
+    let unconfirmed = absent.link(&[ids(&["A", "site-2|national-1"])]).await;
     assert_eq!(refusal(unconfirmed), "unavailable");
     complete(absent, &erase(absent, &ids(&["B"])).await?).await?;
     cluster.kill("site-3");
