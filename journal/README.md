@@ -126,6 +126,8 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [A member that is slow to load let the lease run out](slow_member_lets_the_lease_run_out.md)
 - [A member that kept a lost head can open erasures again](lost_head_reopens_erasures.md)
 - [`records_missing` stayed true after a full resend](records_missing_never_clears.md)
+- [An older withdrawal undoes a restoration](older_withdrawal_undoes_a_restoration.md)
+- [A held-back request forgets that it saw a link](held_back_request_forgets_its_link.md)
 - [Which limits have no fix, and why?](limits-without-a-fix.md)
 
 ### Suspects, and attacks on the fixes
@@ -289,7 +291,5 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [A second attack on links and recoveries](second-attack-on-links.md)
 - [A spelling with spaces held up an erasure](padded_spelling_holds_up_an_erasure.md)
 - [Are the link model's allowances honest?](the-link-models-allowances.md)
-- [An older withdrawal undoes a restoration](older_withdrawal_undoes_a_restoration.md)
-- [A held-back request forgets that it saw a link](held_back_request_forgets_its_link.md)
-- [A spelling with spaces is erased though the review left it out](padded_spelling_escapes_its_review.md)
-- [One withdrawn spelling hides the others](withdrawn_spelling_hides_the_others.md)
+- [A spelling with spaces was erased though the review left it out](padded_spelling_escapes_its_review.md)
+- [One withdrawn spelling hid the others](withdrawn_spelling_hides_the_others.md)

@@ -6,8 +6,8 @@
 
 **Cause.** A request [first links the id to such spellings](trimmed_id_misses_padded_records.md), and failed whenever that link did.
 
-**Fix.** The ledger has a link before another hospital has saved it. So after a 503 the site asks whether the link is there, and then goes on. If the person is full, or the link waits in a draft because the id
-was erased before, the request names the spelling itself (`reach_spellings` in `crates/api/src/routes/links.rs`).
+**Fix.** The ledger has a link before another hospital has saved it. So after a 503 the site asks whether the link is there, and then goes on. If the link is late, because the id was erased before, the request approves it as a confirmed one would.
+If the person is full, a request without a review names the spelling itself (`reach_spellings` in `crates/api/src/routes/links.rs`).
 
 **Tests.** `identifiers::an_id_that_was_stored_with_spaces_is_erased_while_*` and `identifiers::so_it_is_if_its_person_has_no_room_*`, in the federation tests.
 

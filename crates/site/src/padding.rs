@@ -3,6 +3,8 @@
 //! Only keyed hashes of ids are kept, so such records can be found only by trying each spelling of
 //! an id that somebody names. A federation that never stored any sets `padded_id_width` to 0.
 
+use std::collections::HashSet;
+
 use tamsin_protocol::Identifier;
 use tamsin_records::{PatientId, is_padding};
 use tokio::task::coop::consume_budget;
@@ -18,14 +20,15 @@ pub(crate) const IDS_IN_FLIGHT: usize = 4 * IDS_AT_ONCE;
 const STRAYS: [char; 6] = ['\t', '\r', '\n', '\u{a0}', '\u{200b}', '\u{feff}'];
 
 impl Site {
-    /// For each of `ids` that the ledger knows in other spellings, the link that would join them.
+    /// A link from each of `ids` to each other spelling of it that the ledger knows. They are pairs,
+    /// because a longer list is skipped whole once any of its links has been withdrawn.
     pub async fn other_spellings(&self, ids: &[PatientId]) -> Result<Vec<Vec<Identifier>>, Error> {
         let width = usize::from(self.config.padded_id_width);
         let mut links: Vec<Vec<Identifier>> = Vec::new();
         if width == 0 {
             return Ok(links);
         }
-        let systems = self.known_systems();
+        let (systems, mut found) = (self.known_systems(), HashSet::new());
         for some in ids.chunks(IDS_AT_ONCE) {
             let _turn = self.spelling_turns.acquire_many(some.len() as u32).await;
             let (mut owners, mut guesses) = (Vec::new(), Vec::new());
@@ -47,10 +50,8 @@ impl Site {
             let guesses = owners.into_iter().zip(guesses).zip(are_known);
             for ((own, pseudonym), _) in guesses.filter(|(_, is_known)| *is_known) {
                 let other = Identifier { pseudonym, ..own };
-                match links.last_mut().filter(|link| link[0] == own) {
-                    Some(link) if link.contains(&other) => {}
-                    Some(link) => link.push(other),
-                    None => links.push(vec![own, other]),
+                if found.insert([own.pseudonym, pseudonym]) {
+                    links.push(vec![own, other]);
                 }
             }
         }

@@ -38,7 +38,15 @@ pub async fn erase(
     let reference = request.reference.map(|text| reference::check(&text, &ids));
     let reference = reference.transpose()?;
     let mut pseudonyms = app.site.identify(&ids).await?;
-    pseudonyms.extend(reach_spellings(&app, &caller.name, true, &ids).await?);
+    // A review decides for itself which other spellings are erased.
+    let is_reviewed = request.reviewed.is_some();
+    let unlinked = reach_spellings(&app, &caller.name, !is_reviewed, &ids).await?;
+    if is_reviewed && !unlinked.is_empty() {
+        let reason = "a patient is also stored under the id with outer spaces, and has too many \
+                      identifiers for a preview to show that; to erase both, leave `reviewed` out";
+        return Err(tamsin_site::Error::Invalid(reason.into()).into());
+    }
+    pseudonyms.extend(unlinked);
     let review = Review::of_request(&app, pseudonyms, request.reviewed.as_deref()).await?;
     let patients = review.patients();
     // Kept before the outcome is known: a request whose sender hangs up may still take effect.

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use std::collections::HashSet;
+
 use axum::Json;
 use axum::extract::State;
 use itertools::Itertools;
@@ -68,7 +70,7 @@ pub async fn link_spellings(
 }
 
 /// The same for a request to erase or its preview, which must not fail for want of such a link.
-/// Returns the spellings that the request has to name, since no link will bring them in.
+/// Returns the spellings for which the person has no room.
 pub async fn reach_spellings(
     app: &App,
     who: &str,
@@ -85,11 +87,17 @@ pub async fn reach_spellings(
             Ok(_) => {}
             // A row counts as refused only if it is so by itself.
             Err(Refusal::Site(Error::Link { row, .. })) => match part {
-                [only] => unreached.extend(only[1..].iter().map(|other| other.pseudonym)),
+                [only] => unreached.push(only[1].pseudonym),
                 _ => parts.extend([&part[..row], &part[row..=row], &part[row + 1..]]),
             },
             Err(refusal @ Refusal::Site(Error::Unavailable { .. })) => {
-                unreached.extend(waiting_spellings(app, part).await?.ok_or(refusal)?);
+                are_written(app, part).await?.then_some(()).ok_or(refusal)?;
+                if may_erase {
+                    let spellings = HashSet::<_>::from_iter(pseudonyms(part));
+                    let mut waiting = app.site.waiting_links(None).await?;
+                    waiting.retain(|each| each.link.ends.iter().all(|end| spellings.contains(end)));
+                    erase_late_ends(app, who, &mut waiting).await?;
+                }
             }
             Err(refusal) => return Err(refusal),
         }
@@ -98,27 +106,16 @@ pub async fn reach_spellings(
 }
 
 /// The ledger has a link before another hospital has saved it, and a request follows it even then.
-/// Returns the spellings whose links wait in drafts, or nothing if a link that is needed is absent.
-async fn waiting_spellings(
-    app: &App,
-    persons: &[Vec<Identifier>],
-) -> Result<Option<Vec<Pseudonym>>> {
-    let all = Vec::from_iter(persons.iter().flatten().map(|each| each.pseudonym));
+/// Says whether each of these pairs is linked, waits in a draft, or has its other end erased.
+async fn are_written(app: &App, pairs: &[Vec<Identifier>]) -> Result<bool> {
+    let all = Vec::from_iter(pairs.iter().flatten().map(|each| each.pseudonym));
     let (previews, _) = app.site.preview(&all).await?;
-    let (mut previews, mut waiting) = (previews.iter(), Vec::new());
-    for person in persons {
-        let own = previews.next().expect("each identifier has a preview");
-        for (spelling, other) in person[1..].iter().zip(&mut previews) {
-            if other.erased || own.linked.iter().any(|(linked, _)| linked == spelling) {
-                continue;
-            }
-            if !other.drafts.iter().any(|draft| own.drafts.contains(draft)) {
-                return Ok(None);
-            }
-            waiting.push(spelling.pseudonym);
-        }
-    }
-    Ok(Some(waiting))
+    let mut pairs = std::iter::zip(pairs, previews.as_chunks().0);
+    Ok(pairs.all(|(pair, [own, other])| {
+        other.erased
+            || own.linked.iter().any(|(linked, _)| *linked == pair[1])
+            || other.drafts.iter().any(|draft| own.drafts.contains(draft))
+    }))
 }
 
 async fn make(

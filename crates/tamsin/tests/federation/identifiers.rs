@@ -523,9 +523,7 @@ async fn an_id_that_was_parted_from_its_padded_spelling_is_erased_while_the_othe
     ask().await.unwrap();
 }
 
-/// A known issue: see `journal/padded_spelling_escapes_its_review.md`.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "erased, though the review left it out")]
 async fn a_review_of_a_full_person_erases_no_spelling_that_it_left_out() {
     let cluster = upgraded().await.unwrap();
     let mut person = ids(&["site-2|A1"]);
@@ -534,8 +532,9 @@ async fn a_review_of_a_full_person_erases_no_spelling_that_it_left_out() {
     retry(PATIENCE, || site.link(&persons)).await.unwrap();
     let holder = holding_padded(&cluster, &["A1  "]).await.unwrap();
     let padded = holder.identify_for_lookup(&ids(&["A1  "])).await.unwrap()[0];
-    let receipts = erase_alone(site, "site-2|A1").await.unwrap();
-    let is_erased = receipts.contains(&padded);
+    let refusal = erase_alone(site, "site-2|A1").await.unwrap_err();
+    assert!(refusal.to_string().contains("leave `reviewed` out"));
+    let is_erased = site.lookup(&[padded]).await.unwrap()[0].is_some();
     assert!(!is_erased, "erased, though the review left it out");
 }
 
@@ -547,9 +546,7 @@ async fn erase_alone(site: &Client, id: &str) -> Result<Vec<Pseudonym>> {
     Ok(receipts.iter().map(|receipt| receipt.id).collect())
 }
 
-/// The same known issue.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "erased, though the review left it out")]
 async fn nor_does_a_review_that_is_sent_again_while_the_others_are_down() {
     let cluster = upgraded().await.unwrap();
     // The holder's connections end with its runtime.
@@ -567,9 +564,7 @@ async fn nor_does_a_review_that_is_sent_again_while_the_others_are_down() {
     }
 }
 
-/// A known issue: see `journal/withdrawn_spelling_hides_the_others.md`.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the spelling that nobody withdrew is still held")]
 async fn parting_an_id_from_one_spelling_leaves_the_others_within_reach() {
     let cluster = upgraded().await.unwrap();
     let holder = holding_padded(&cluster, &["A1  ", " A1"]).await.unwrap();
