@@ -111,6 +111,27 @@ The judge does not excuse that, and it [has since been fixed](first_load_precede
 
 In those two runs the judge also demanded that a version can be traced across a lost ledger at a site that served it. It always could. In the record of 62007, from before that fix, the same rule counts 429 violations.
 
+## After the second round of fixes
+
+The nine runs of 855788f are three new seeds for each learner. The only later change to the program concerns ids that were stored with spaces, which the check does not use.
+
+| commit | seed | learner | hubs | faults | requests | erasures | promises broken, and how often |
+|---|---|---|---|---|---|---|---|
+| 87945cc | 62101 | `mlp` | 3 | 48 | 325,675 | 4,188 | 8 (6), 9 (7), 11 (1), 17 (12) |
+| 87945cc | 62102 | `ridge` | 1 | 37 | 273,337 | 3,331 | none |
+| 855788f | 62201 | `ridge` | 3 | 48 | 301,075 | 4,439 | 7 (19), 17 (207) |
+| 855788f | 62202 | `mlp` | 3 | 48 | 291,840 | 4,506 | none |
+| 855788f | 62203 | `mlp-alone` | 3 | 48 | 319,825 | 4,089 | 8 (6), 9 (7), 11 (1) |
+| 855788f | 62204 | `ridge` | 1 | 37 | 216,882 | 3,283 | 17 (11) |
+| 855788f | 62205 | `mlp` | 1 | 37 | 223,692 | 3,579 | 11 (1), 17 (3,005), 18 (2,489) |
+| 855788f | 62206 | `mlp-alone` | 1 | 37 | 237,480 | 2,998 | 7 (27) |
+| 855788f | 62207 | `ridge` | 3 | 48 | 309,210 | 5,093 | 8 (2), 9 (8), 11 (3), 17 (1,242), 18 (2,581) |
+| 855788f | 62208 | `mlp` | 3 | 48 | 312,766 | 5,529 | 42 (1) |
+| 855788f | 62209 | `mlp-alone` | 3 | 48 | 319,894 | 4,836 | none |
+
+Every violation began in `roll-back-past-request`, whose one witness is fewer than half the members, or concerns a patient who was stored again during it, as those of promise 8 do.
+That is [the window that is still open](rollback_in_place_serves_fenced_patient.md) by default. The check was not run with `wait_for_all_sites`.
+
 ## Two mistakes of the check
 
 In the runs of c79a756, every violation but these began in `roll-back-past-request`.

@@ -46,3 +46,11 @@ But each of the 40 members gave back its whole copy of the history, and began ag
 
 With that fix the same command **passed to its end**: 44 faults, 5.3M requests, 109,501 erasures and the twin, with no violation, in 23 minutes at a load average of 45 to 210. Its slowest erasure took 53 s.
 That build was f45ae3e with an early form of 81570fb, so it lacked the commits between them. Two runs of still earlier forms were stopped by hand after about 12 faults, with no verdict, to fix what their profiles showed.
+
+Later builds take much longer over the same run. Before each loss of the ledger it traces every version that was ever served, down to the checkpoints. Versions of lost entries used to end that at once with 404,
+and [can now be traced](lost_version_cannot_be_traced.md), so at b1553be one such pass took ten minutes. No run of a build with all the fixes is recorded here yet.
+
+## The simulator
+
+At 855788f, 49,998 of the 50,000 new seeds from 9,000,000 kept every promise. One failure is [a gap in the program](rot_with_a_lost_confirmation.md), and one [a fault of the model](unaware_newcomer_is_awaited.md).
+Of the planted bugs, only the eleven about links were planted again.
