@@ -111,7 +111,7 @@ The judge does not excuse that, and it [has since been fixed](first_load_precede
 
 In those two runs the judge also demanded that a version can be traced across a lost ledger at a site that served it. It always could. In the record of 62007, from before that fix, the same rule counts 429 violations.
 
-## After the second round of fixes
+## After the fixes up to 855788f
 
 The nine runs of 855788f are three new seeds for each learner. The only later change to the program concerns ids that were stored with spaces, which the check does not use.
 

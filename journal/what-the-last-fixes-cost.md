@@ -48,7 +48,12 @@ With that fix the same command **passed to its end**: 44 faults, 5.3M requests, 
 That build was f45ae3e with an early form of 81570fb, so it lacked the commits between them. Two runs of still earlier forms were stopped by hand after about 12 faults, with no verdict, to fix what their profiles showed.
 
 Later builds take much longer over the same run. Before each loss of the ledger it traces every version that was ever served, down to the checkpoints. Versions of lost entries used to end that at once with 404,
-and [can now be traced](lost_version_cannot_be_traced.md), so at b1553be one such pass took ten minutes. No run of a build with all the fixes is recorded here yet.
+and [can now be traced](lost_version_cannot_be_traced.md), so at b1553be one such pass took ten minutes.
+
+| commit | result, on 32 cores that were busy with other work |
+|---|---|
+| b1553be | **Passed** in about 55 minutes: 44 faults, 10.6M requests, 132,274 erasures and the twin, with no violation. |
+| 855788f | **Passed** in under 40 minutes: 44 faults, 7.8M requests, 121,036 erasures and the twin, with no violation. |
 
 ## The simulator
 
