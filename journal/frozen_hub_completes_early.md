@@ -22,7 +22,7 @@ An external etcd warns nobody, and of five hubs one can be out of reach for the 
 **Fix.** A hub that never saw the lost entries was out of touch from before they were written until etcd was back. So in those two arrangements, a hub that has not been level with etcd for four seconds counts as warned.
 One of five that starts its member unchecked first waits that long. A busy leader is not affected, since its heartbeats go on. A write is given up once there is a warning.
 
-**Tests.** `faults::a_hub_that_was_out_of_touch_*` and `faults::one_of_five_hubs_doubts_*` in `crates/ledger`. They show the warning, and the tests above show what a warned hub does. No test gives up a write.
+**Tests.** `faults::a_hub_that_was_out_of_touch_*` and `faults::one_of_five_hubs_doubts_*` in `crates/ledger`. They show the warning, and the tests above show what a warned hub does. `ledger_io::tests::a_write_is_given_up_once_there_is_a_warning` in `crates/hub` shows the write.
 
 **Cost.** In those arrangements, an outage of etcd of four seconds is a cold start. Five hubs that start while one is down take four seconds longer.
 

@@ -13,7 +13,7 @@ The site now keeps the pieces that are left, and goes on with them. The test is 
 
 **Each request queued a try of its own, which outlived its reply.** While deposits were refused, each try sent half a megabyte twice. With 200 callers the site took 86 single requests a second,
 each after more than two seconds, and its trail had not been witnessed again 40 seconds later, which the cancellation of a list waits for. Now all who wait share one try, and no reply tries while deposits are refused.
-The same run then took 886 a second, and the trail was witnessed within a second. That was measured once each, on a busy machine, and no test guards it.
+The same run then took 886 a second, and the trail was witnessed within a second. That was measured once each, on a busy machine. `deposits::tests` in `crates/api` guards the sharing.
 
 ## What held
 

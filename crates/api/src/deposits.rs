@@ -13,7 +13,7 @@ use tamsin_protocol::sealing::{open_batches, seal_batch};
 use tamsin_protocol::trail::{Deposit, Deposited};
 use tamsin_protocol::{Answer, LogIndex, Query};
 use tamsin_site::{Error, Site};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::timeout;
 
 use crate::pools;
@@ -32,6 +32,26 @@ struct Standing {
     undeposited: Undeposited,
 }
 
+/// Counts the tries at depositing, so that all who wait at one moment can share one.
+#[derive(Default)]
+struct Tries {
+    begun: AtomicU64,
+}
+
+impl Tries {
+    /// Waits for `lock`. Returns nothing if a try has begun meanwhile, since that had all that the
+    /// caller has to deposit.
+    async fn begin<'a, T>(&self, lock: &'a Mutex<T>) -> Option<MutexGuard<'a, T>> {
+        let earlier = self.begun.load(Ordering::SeqCst);
+        let guard = lock.lock().await;
+        if self.begun.load(Ordering::SeqCst) > earlier {
+            return None;
+        }
+        self.begun.fetch_add(1, Ordering::SeqCst);
+        Some(guard)
+    }
+}
+
 /// Clones share it.
 #[derive(Clone)]
 pub struct Deposits {
@@ -40,8 +60,7 @@ pub struct Deposits {
     /// As last known. It is held throughout each exchange with the ledger.
     standing: Arc<Mutex<Option<Standing>>>,
     has_fetched: Arc<AtomicBool>,
-    /// How many tries at depositing have begun.
-    tries: Arc<AtomicU64>,
+    tries: Arc<Tries>,
     /// Whether the ledger answered at the last try and yet took nothing more, as for want of quota.
     is_refused: Arc<AtomicBool>,
 }
@@ -81,13 +100,10 @@ impl Deposits {
         if self.site.config().mirror.is_some() {
             return;
         }
-        let earlier_tries = self.tries.load(Ordering::SeqCst);
-        let work = async move |this: Self| {
-            let mut standing = this.standing.lock().await;
-            if this.tries.load(Ordering::SeqCst) > earlier_tries {
+        let work = async |this: Self| {
+            let Some(mut standing) = this.tries.begin(&this.standing).await else {
                 return Ok(());
-            }
-            this.tries.fetch_add(1, Ordering::SeqCst);
+            };
             if let Some(known) = standing.as_mut()
                 && !this.is_refused.load(Ordering::SeqCst)
                 && this.send(known).await.is_ok()
@@ -194,5 +210,30 @@ impl Deposits {
         }
         let secret = self.site.config().secret;
         Ok(pools::bulk(move || open_batches(&secret, pieces)).await)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::task::{Context, Waker};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn all_who_come_during_one_try_share_the_next() {
+        let (tries, lock) = (Tries::default(), Mutex::new(()));
+        let under_way = tries.begin(&lock).await.unwrap();
+        let mut callers = Vec::from_iter((0..20).map(|_| Box::pin(tries.begin(&lock))));
+        let context = &mut Context::from_waker(Waker::noop());
+        for caller in &mut callers {
+            assert!(caller.as_mut().poll(context).is_pending());
+        }
+        drop(under_way);
+        let mut begun = 0;
+        for caller in callers {
+            begun += usize::from(caller.await.is_some());
+        }
+        assert_eq!(begun, 1);
+        assert!(tries.begin(&lock).await.is_some());
     }
 }

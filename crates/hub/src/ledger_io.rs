@@ -136,9 +136,72 @@ async fn persist<T, F: Future<Output = Result<T, Error>>>(
 
 #[cfg(test)]
 mod tests {
-    use tamsin_ledger::{Backend, ENTRY_BYTES_MAX};
+    use std::sync::atomic::{AtomicU32, Ordering};
+
+    use tamsin_ledger::{Backend, ENTRY_BYTES_MAX, Fingerprint, Integrity, Page};
 
     use super::*;
+
+    /// A ledger that is out of reach at the first try, and then is back with a warning.
+    #[derive(Default)]
+    struct RolledBack {
+        tries: AtomicU32,
+    }
+
+    #[async_trait::async_trait]
+    impl Ledger for RolledBack {
+        async fn append(&self, log_index: u64, _: Bytes) -> Result<Outcome, Error> {
+            self.touch(log_index).await
+        }
+
+        async fn touch(&self, _: u64) -> Result<Outcome, Error> {
+            match self.tries.fetch_add(1, Ordering::SeqCst) {
+                0 => Err(Error::Unavailable("there is no quorum".into())),
+                _ => Ok(Outcome::Written),
+            }
+        }
+
+        fn take_warning(&self) -> bool {
+            self.tries.load(Ordering::SeqCst) == 1
+        }
+
+        async fn read(&self, _: u64) -> Result<Page, Error> {
+            unreachable!()
+        }
+
+        fn archived(&self, _: u64) -> Result<Bytes, Error> {
+            unreachable!()
+        }
+
+        fn fingerprint(&self, _: u64) -> Result<Fingerprint, Error> {
+            unreachable!()
+        }
+
+        fn voting(&self) -> u32 {
+            unreachable!()
+        }
+
+        fn report_sites_linked(&self, _: u32) {}
+
+        fn sites_linked_elsewhere(&self) -> u32 {
+            unreachable!()
+        }
+
+        fn integrity(&self) -> Integrity {
+            unreachable!()
+        }
+    }
+
+    #[tokio::test]
+    async fn a_write_is_given_up_once_there_is_a_warning() {
+        let (time_ms, events) = (0, vec![Event::Resume]);
+        for begun in [Write::Touch(1), Write::Append(2, Entry { time_ms, events })] {
+            let ledger = Arc::new(RolledBack::default());
+            let outcome = write(ledger.clone(), begun).await;
+            assert_eq!(ledger.tries.load(Ordering::SeqCst), 1, "it was tried again");
+            assert!(matches!(outcome, Ok(Input::Warned)));
+        }
+    }
 
     #[tokio::test]
     async fn an_entry_that_is_too_large_is_not_tried_again() {

@@ -558,8 +558,17 @@ async fn a_recovery_keeps_the_order_of_links_and_requests() -> Result<()> {
     // Otherwise they would have copies of the link and the request.
     cluster.kill("site-1");
     cluster.kill("site-2");
-    let unconfirmed = absent.link(&[ids(&["A", "site-2|national-1"])]).await;
-    assert_eq!(refusal(unconfirmed), "unavailable");
+    // The repeat finds the link in the ledger, and must not confirm it either.
+    for _ in 0..2 {
+        eventually("the link to go unsaved", PATIENCE, || async {
+            let unconfirmed = absent.link(&[ids(&["A", "site-2|national-1"])]).await;
+            let reason = unconfirmed.as_ref().err().map(ToString::to_string);
+            assert_eq!(refusal(unconfirmed), "unavailable");
+            ensure!(reason.is_some_and(|reason| reason.contains("saved this link")));
+            Ok(())
+        })
+        .await?;
+    }
     complete(absent, &erase(absent, &ids(&["B"])).await?).await?;
     cluster.kill("site-3");
     cluster.kill("hub-1");

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use serde_json::Value;
 use tamsin_client::shapes::{Outcome, State};
 use tamsin_client::{Client, retry};
-use tamsin_protocol::Pseudonym;
+use tamsin_protocol::{Pseudonym, Version};
 use tamsin_records::PatientId;
 use tamsin_testbed::{PATIENCE, Spec, complete, erase, eventually, load};
 
@@ -50,6 +50,22 @@ pub async fn waits_for(site: &Client, id: Pseudonym, absent: &str) -> Result<()>
         Ok(())
     })
     .await
+}
+
+#[tokio::test]
+async fn the_name_of_a_versions_base_is_traced_too_before_and_after_a_loss() -> Result<()> {
+    let region = Region::launch(Spec::new(2)).await?;
+    let name = region.settle().await?;
+    let trace = async |name| retry(PATIENCE, || region.site(1).version(name)).await;
+    let whole = trace(name).await?;
+    assert_eq!(trace(Version::name_of_base(name)).await?, whole);
+
+    let ids = erase(region.site(1), &region.held_by(&[2])[..1]).await?;
+    complete(region.site(1), &ids).await?;
+    lose_the_ledger(&region)?;
+    tamsin(region.dir(), "recover .").succeeds();
+    assert_eq!(trace(Version::name_of_base(name)).await?, whole);
+    Ok(())
 }
 
 #[tokio::test]
