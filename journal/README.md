@@ -154,6 +154,7 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [An attack on the sealed copies, and on upgrading](attack-on-copies-and-upgrades.md)
 - [An attack on the last small fixes](attack-on-the-last-fixes.md)
 - [An attack on six late fixes, and a second reading of the audit tests](attack-on-six-late-fixes.md)
+- [A third attack, on the late fixes](third-attack-on-the-late-fixes.md)
 
 ### Fixed
 
@@ -295,3 +296,6 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [Are the link model's allowances honest?](the-link-models-allowances.md)
 - [A spelling with spaces was erased though the review left it out](padded_spelling_escapes_its_review.md)
 - [One withdrawn spelling hid the others](withdrawn_spelling_hides_the_others.md)
+- [An erasure missed an id with outer spaces after a recovery without its holder](padded_unheard.md)
+- [A run that the ledger had lost was never listed again](lost_ledger_forgets_a_run.md)
+- [A snapshot from the middle of a run hid whom it was sent later](snapshot_understates_a_run.md)

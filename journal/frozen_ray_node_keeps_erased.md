@@ -22,7 +22,7 @@ the worker and its wrapper are ended with each run, and the run stays in custody
 A site attests no retraining after a start until it has read that list, even if it has no Python learner, since it may have lost `workers.toml` too. A run that only the ledger knows is away, and may have anyone.
 `test_a_site_that_loses_its_only_disk_still_knows_of_a_machine_that_is_away` in `tests/test_custody.py` shows it, for an empty disk, for a backup, and for a folder without its learner.
 That costs two ledger writes for each such run, so none begins while the hubs are out of reach. Hubs learn the machines' addresses. The ledger has a new event, and the wire and the snapshots new fields.
-A removed hospital can add nothing to the ledger, and relies on its notes, as does a site whose ledger has lost the entry.
+A removed hospital can add nothing to the ledger, and relies on its notes. An entry that the ledger has lost is [written again](lost_ledger_forgets_a_run.md).
 
 **What is left.** No erasure waits for `tamsin audit` or its workers, and `test_an_audit_that_has_read_a_patient_is_over_before_the_erasure_is_complete` is expected to fail for that. There are two ways to end it, and each breaks a promise, so neither was built.
 If the erasure waits, an audit that takes days holds it past its 72 hours, and `test_audits_that_fill_the_cluster_give_way_to_an_erasure_and_then_pass` forbids that.

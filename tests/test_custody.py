@@ -70,8 +70,8 @@ def test_a_killed_supervisors_run_is_swept_though_no_worker_follows_it(
 class Elsewhere(Show):
     """A site whose workers run on the machine `a`, and then on `b`."""
 
-    def __init__(self, federation, folder, strings):
-        super().__init__(federation, folder)
+    def __init__(self, federation, folder, strings, also=""):
+        super().__init__(federation, folder, also)
         self.strings = strings
         (folder / "elsewhere.py").write_text(ELSEWHERE)
         self.edit("workers.toml", '"-m"', f'"{folder / "elsewhere.py"}"')
@@ -160,6 +160,70 @@ def test_a_site_that_loses_its_only_disk_still_knows_of_a_machine_that_is_away(
     eventually(lambda: show.progress()["purged_at"] and show.progress()["state"] == "fenced")
 
     (show.site / "workers.toml").write_text(launches)
+    show.go_to("a")
+    eventually(lambda: show.progress()["state"] == "complete")
+
+
+def test_a_run_that_the_ledger_has_lost_is_listed_again_before_the_disk_is_lost_too(
+    federation, tmp_path, strings
+):
+    show = Elsewhere(federation, tmp_path, strings)
+    show.lose("supervisor")
+    eventually(lambda: show.status()["workers_away"])
+    (note,) = eventually(lambda: len(notes := list(show.site.glob("data/workers/*_a_a_*"))) == 1 and notes)
+    hub = show.net.folder / "hub-1/data"
+    show.net.kill("hub-1")
+    shutil.rmtree(hub)
+    show.net.start("hub-1")
+    tamsin("recover", show.site)
+    eventually(lambda: subprocess.run(["grep", "-rqsF", note.name, hub]).returncode == 0)
+
+    show.net.kill("site-1")
+    shutil.rmtree(show.site / "data")
+    show.net.start("site-1")
+    eventually(lambda: [away["host"] for away in show.status()["workers_away"]] == ["a"])
+    eventually(lambda: show.progress()["purged_at"] and show.progress()["state"] == "fenced")
+    # The disk can in turn make up for the next loss of the ledger.
+    assert note.exists()
+    show.go_to("a")
+    eventually(lambda: show.progress()["state"] == "complete")
+
+
+def test_a_snapshot_from_the_middle_of_a_run_does_not_say_whom_it_was_sent(federation, tmp_path, strings):
+    step_by_step = """
+    if data.count > 1 and Path(os.environ["STRINGS"], "gate").exists():
+        step = Path(os.environ["STRINGS"], f"step {os.getpid()} {seed}")
+        step.touch()
+        while step.exists():
+            pass
+    """
+    show = Elsewhere(federation, tmp_path, strings, step_by_step)
+    patient_in = {place: patient for patient, place in show.places(PATIENTS).items()}
+    (strings / "gate").touch()
+    show.net.erase("site-1", [patient_in[0, 0]])
+    (first,) = eventually(lambda: list(strings.glob("step *")))
+    site = show.net.processes["site-1"]
+    site.send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, site.pid, os.WSTOPPED)
+    shutil.copytree(show.site / "data", tmp_path / "snapshot", ignore=shutil.ignore_patterns("stamp*"))
+    site.send_signal(signal.SIGCONT)
+    first.unlink()
+    eventually(lambda: list(strings.glob("step *")))
+
+    show.net.kill("site-1")
+    show.go_to("b")
+    (strings / "gate").unlink()
+    shutil.rmtree(show.site / "data")
+    (tmp_path / "snapshot").rename(show.site / "data")
+    show.net.start("site-1")
+    (show.erasure,) = show.net.erase("site-1", [patient_in[0, 1]])
+    eventually(lambda: show.progress()["purged_at"])
+    # Once it is stamped, the folder no longer looks like a copy.
+    for _ in range(2):
+        assert [(away["host"], away["patients"]) for away in show.status()["workers_away"]] == [("a", None)]
+        eventually(lambda: (show.site / "data/stamp").exists())
+        show.restart()
+    eventually(lambda: show.progress()["state"] == "fenced")
     show.go_to("a")
     eventually(lambda: show.progress()["state"] == "complete")
 

@@ -125,6 +125,9 @@ impl Question {
             Query::Runs => Ok(state
                 .member(self.site)
                 .map(|member| Answer::Runs(member.runs.iter().cloned().collect()))),
+            Query::LostSpellings => Ok(Some(Answer::LostSpellings(
+                state.members_with_lost_spellings(),
+            ))),
             Query::Backlog => Ok(Some(Answer::Backlog(overview().backlog()))),
             Query::Network => Ok(Some(Answer::Network(tally.network(&overview())))),
             &Query::Page { offset, limit } => {

@@ -26,7 +26,7 @@ use crate::link::{FrameReader, FrameWriter};
 pub use exchange::Exchange;
 
 /// The first byte of every envelope.
-const FORMAT: u8 = 6;
+const FORMAT: u8 = 7;
 /// The first byte of a blob that names kept parts, whose digests follow.
 const KEPT: u8 = 0;
 const FRAME_BYTES: usize = 256 << 10;

@@ -92,6 +92,8 @@ pub enum Query {
     Proof(Wanted),
     /// The runs that the asking site has on other machines.
     Runs,
+    /// See [`State::members_with_lost_spellings`](crate::State::members_with_lost_spellings).
+    LostSpellings,
 }
 
 /// The proofs that a hub gives.
@@ -162,4 +164,6 @@ pub enum Answer {
     NotFound,
     /// The names of those runs.
     Runs(Vec<String>),
+    /// Those members.
+    LostSpellings(Vec<SiteId>),
 }

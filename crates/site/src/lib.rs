@@ -117,7 +117,8 @@ impl Site {
             _ = reports.send(Input::Report(report))
         })?;
         let (recovery_log, mut memory) = RecoveryLog::open(&config.data_dir)?;
-        memory.may_be_old = !tamsin_ledger::is_stamped_current(&config.data_dir);
+        let may_be_old = !tamsin_ledger::is_stamped_current(&config.data_dir);
+        memory.may_be_old = may_be_old;
         let settings = rules_settings(&config, getrandom::u64().map_err(StartError::Random)?);
         let serving = Arc::new(Serving::new());
         let rules = rules::Site::new(settings, memory);
@@ -125,7 +126,13 @@ impl Site {
         let has_news = Arc::new(tokio::sync::Notify::new());
         let (mirror, news) = (config.mirror.as_deref(), Arc::clone(&has_news));
         let on_news = move || news.notify_one();
-        let custody = Custody::open(&config.folder, &config.data_dir, mirror, on_news);
+        let custody = Custody::open(
+            &config.folder,
+            &config.data_dir,
+            mirror,
+            may_be_old,
+            on_news,
+        );
         let site = Self {
             custody: custody.map_err(StartError::Workers)?,
             systems: Arc::new(ArcSwap::from_pointee(systems)),

@@ -5,7 +5,7 @@
 
 use std::collections::HashSet;
 
-use tamsin_protocol::Identifier;
+use tamsin_protocol::{Answer, Identifier, Query};
 use tamsin_records::{PatientId, is_padding};
 use tokio::task::coop::consume_budget;
 
@@ -20,6 +20,25 @@ pub(crate) const IDS_IN_FLIGHT: usize = 4 * IDS_AT_ONCE;
 const STRAYS: [char; 6] = ['\t', '\r', '\n', '\u{a0}', '\u{200b}', '\u{feff}'];
 
 impl Site {
+    /// Refuses while the ledger may lack spellings that a hospital holds. An erasure or a link would
+    /// miss those for good, since no id is kept with which to look again.
+    pub async fn ensure_spellings_are_known(&self) -> Result<(), Error> {
+        if self.config.padded_id_width == 0 {
+            return Ok(());
+        }
+        match self.ask(Query::LostSpellings).await? {
+            Answer::LostSpellings(sites) => match sites.first() {
+                None => Ok(()),
+                Some(site) => Err(Error::unavailable(format!(
+                    "the ledger has lost which patients {site} holds, so ids that it stored with \
+                     outer spaces would be missed; try again once it has run `tamsin recover`. If it \
+                     never loaded such ids, set `padded_id_width = 0` in this site's site.toml"
+                ))),
+            },
+            other => Err(other.into()),
+        }
+    }
+
     /// A link from each of `ids` to each other spelling of it that the ledger knows. They are pairs,
     /// because a longer list is skipped whole once any of its links has been withdrawn.
     pub async fn other_spellings(&self, ids: &[PatientId]) -> Result<Vec<Vec<Identifier>>, Error> {

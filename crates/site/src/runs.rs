@@ -7,25 +7,29 @@ use tamsin_protocol::runs::RunNews;
 use tamsin_protocol::site::ClientRequest;
 use tamsin_protocol::{Answer, Query, Reply};
 use tokio::sync::Notify;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::Site;
 
 const RETRY_AFTER: Duration = Duration::from_millis(200);
+/// Nothing tells a site that the ledger has lost an entry of this list, so it looks this often.
+const COMPARE_EVERY: Duration = Duration::from_secs(3);
 
-/// Reads the list once, and then tells the hubs of each change when `has_news` is raised.
+/// Reads the list now and then, and tells the hubs of each change when `has_news` is raised.
 pub(crate) async fn keep_listed(site: Site, has_news: Arc<Notify>) {
     loop {
-        match site.ask(Query::Runs).await {
-            Ok(Answer::Runs(names)) => break site.custody.adopt(&names),
-            _ => sleep(RETRY_AFTER).await,
-        }
-    }
-    loop {
-        match site.custody.news() {
-            None => has_news.notified().await,
-            Some(news) if tell(&site, news.clone()).await => site.custody.confirm(&news),
-            Some(_) => sleep(RETRY_AFTER).await,
+        let Ok(Answer::Runs(names)) = site.ask(Query::Runs).await else {
+            sleep(RETRY_AFTER).await;
+            continue;
+        };
+        site.custody.compare(&names);
+        let next_at = Instant::now() + COMPARE_EVERY;
+        while Instant::now() < next_at {
+            match site.custody.news() {
+                None => _ = timeout_at(next_at, has_news.notified()).await,
+                Some(news) if tell(&site, news.clone()).await => site.custody.confirm(&news),
+                Some(_) => sleep(RETRY_AFTER).await,
+            }
         }
     }
 }

@@ -38,6 +38,7 @@ pub async fn erase(
     let reference = request.reference.map(|text| reference::check(&text, &ids));
     let reference = reference.transpose()?;
     let mut pseudonyms = app.site.identify(&ids).await?;
+    app.site.ensure_spellings_are_known().await?;
     // A review decides for itself which other spellings are erased.
     let is_reviewed = request.reviewed.is_some();
     let unlinked = reach_spellings(&app, &caller.name, !is_reviewed, &ids).await?;

@@ -50,6 +50,7 @@ pub async fn link(
 ) -> Result<Json<LinkReply>> {
     let (persons, ids) = persons(&app, links).await?;
     let (who, may_erase) = (&caller.name, caller.may(Role::Erase));
+    app.site.ensure_spellings_are_known().await?;
     link_spellings(&app, who, may_erase, &ids).await?;
     Ok(Json(make(&app, who, may_erase, &persons, options).await?))
 }

@@ -20,6 +20,9 @@ pub struct Member {
     /// Every pseudonym that it has ever enrolled. None can be loaded after its erasure, so this
     /// proves for all time whether the site was a holder.
     pub roster: Roster,
+    /// Whether that roster was whole at the end of a survey. The releases that stored ids with outer
+    /// spaces held no surveys, so it then has all of those, whatever entries are lost later.
+    pub has_every_spelling: bool,
     /// Its signature on that roster, unless it has never enrolled anyone.
     pub commitment: Option<Commitment>,
     /// Its place in the newest version.

@@ -74,6 +74,7 @@ impl State {
             key,
             removed: false,
             roster,
+            has_every_spelling: false,
             commitment: None,
             slot,
             contributions: Spool::default(),

@@ -33,6 +33,22 @@ impl State {
             self.erasures.miss(site);
             self.unheard_at = log_index;
         }
+        for site in Vec::from_iter(self.members().map(|(site, _)| site)) {
+            self.member_mut(site).has_every_spelling |= self.knows_roster(site);
+        }
+    }
+
+    /// The members that a recovery went on without, and that may hold ids with outer spaces which the
+    /// ledger does not know.
+    pub fn members_with_lost_spellings(&self) -> Vec<SiteId> {
+        let is_lacking = |&site: &SiteId| {
+            self.epoch() > 0
+                && !self.erasures.is_unheard(site)
+                && self
+                    .member(site)
+                    .is_some_and(|member| !member.has_every_spelling)
+        };
+        self.members_in_doubt().filter(is_lacking).collect()
     }
 
     /// The log index of the oldest version that a new lease covers. A site may still have one in

@@ -482,6 +482,72 @@ async fn so_it_is_if_its_person_has_no_room_for_another_identifier() -> Result<(
     Ok(())
 }
 
+/// Starts the hub, and has it recover without the second hospital.
+async fn recover_without_the_holder(cluster: &Cluster) -> Result<()> {
+    cluster.start("hub-1")?;
+    cluster.operate("recover . --without site-2").await
+}
+
+/// Gives the second hospital records under `A1  `, and leaves it down.
+fn store_padded(cluster: &Cluster) -> Result<()> {
+    tokio::task::block_in_place(|| {
+        let runtime = tokio::runtime::Runtime::new()?;
+        runtime.block_on(async { holding_padded(cluster, &["A1  "]).await.map(drop) })
+    })
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_id_is_erased_or_linked_while_its_spellings_are_lost_with_the_ledger() -> Result<()> {
+    let cluster = upgraded().await?;
+    store_padded(&cluster)?;
+    cluster.kill("hub-1");
+    cluster.wipe("hub-1")?;
+    recover_without_the_holder(&cluster).await?;
+    let (site, person) = (cluster.site(1), [ids(&["site-2|A1", "B1"])]);
+    retry(PATIENCE, || site.preview(&person[0])).await?;
+
+    let names_the_holder = |refusal: Error| {
+        assert_eq!(refusal.status(), Some(503));
+        ensure!(refusal.to_string().contains("which patients site-2 holds"));
+        Ok(())
+    };
+    eventually("both to be refused for that reason", PATIENCE, || async {
+        let erased = site.erase(&person[0][..1], State::Accepted).await;
+        names_the_holder(erased.expect_err("it would miss the padded records"))?;
+        names_the_holder(site.link(&person).await.unwrap_err())
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_from_after_the_upgrade_has_every_spelling() -> Result<()> {
+    let cluster = upgraded().await?;
+    tokio::task::block_in_place(|| {
+        tokio::runtime::Runtime::new()?.block_on(async {
+            let _holder = holding_padded(&cluster, &["A1  "]).await?;
+            // As at an upgrade, the hub starts and hears every hospital.
+            let (site, patient) = (cluster.site(1), ids(&["site-2|A2"]));
+            eventually("the hub to hear both as it starts", PATIENCE, || async {
+                cluster.kill("hub-1");
+                cluster.start("hub-1")?;
+                let preview = retry(PATIENCE, || site.preview(&patient)).await?;
+                ensure!(preview.unknown_sites.is_empty());
+                Ok(())
+            })
+            .await
+        })
+    })?;
+    cluster.kill("hub-1");
+    let backup = cluster.backup("hub-1")?;
+    cluster.restore("hub-1", &backup)?;
+    recover_without_the_holder(&cluster).await?;
+    let (site, patient) = (cluster.site(1), ids(&["site-2|A1"]));
+    let receipts = retry(PATIENCE, || site.erase(&patient, State::Accepted)).await?;
+    let erasure = retry(PATIENCE, || site.erasure(receipts[0].id)).await?;
+    assert_eq!(erasure.identifiers, 2);
+    Ok(())
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_preview_links_no_mistyped_id() -> Result<()> {
     let cluster = upgraded().await?;
@@ -534,8 +600,18 @@ async fn a_review_of_a_full_person_erases_no_spelling_that_it_left_out() {
     let padded = holder.identify_for_lookup(&ids(&["A1  "])).await.unwrap()[0];
     let refusal = erase_alone(site, "site-2|A1").await.unwrap_err();
     assert!(refusal.to_string().contains("leave `reviewed` out"));
-    let is_erased = site.lookup(&[padded]).await.unwrap()[0].is_some();
-    assert!(!is_erased, "erased, though the review left it out");
+    assert_eq!(refusal.downcast::<Error>().unwrap().status(), Some(422));
+    let plain = holder.identify_for_lookup(&ids(&["A1"])).await.unwrap()[0];
+    let erasures = site.lookup(&[padded, plain]).await.unwrap();
+    assert!(
+        erasures[0].is_none(),
+        "erased, though the review left it out"
+    );
+    assert!(erasures[1].is_none(), "erased, though it was refused");
+    // The refusal's advice must work.
+    let erasures = erase(site, &ids(&["site-2|A1"])).await.unwrap();
+    complete(site, &erasures).await.unwrap();
+    assert_eq!(holder.engine().status().patients, 0);
 }
 
 /// Erases `id` after a review that accepts none of its links. Returns the ids of the receipts.

@@ -6,7 +6,8 @@
 //! site attests no retraining for its patients until it is swept, or an operator writes it off.
 //!
 //! A run that a restart would not end is noted on disk, with its patients, and in the ledger, without
-//! them. One that only the ledger knows, after the disk was lost or restored, may have anyone.
+//! them. Each of the two is filled in again from the other. After the disk was lost or restored, a
+//! run may have anyone.
 
 mod notes;
 mod sweeper;
@@ -80,11 +81,13 @@ pub struct Away {
 
 impl Custody {
     /// Takes up what the site's earlier processes noted in `data` and `mirror`, and starts the
-    /// sweeper. That runs the commands in `site_folder`.
+    /// sweeper. That runs the commands in `site_folder`. If `data` `may_be_old`, its runs may have
+    /// been sent more patients than its notes name.
     pub fn open(
         site_folder: &Path,
         data: &Path,
         mirror: Option<&Path>,
+        may_be_old: bool,
         on_news: impl Fn() + Send + Sync + 'static,
     ) -> io::Result<Arc<Self>> {
         let notes = Notes::new(data, mirror);
@@ -98,7 +101,14 @@ impl Custody {
             listing: Listing::Due,
             cluster: None,
         };
-        let runs = notes.read()?.into_iter().map(run);
+        let mut runs = notes.read()?;
+        if may_be_old {
+            for (whereabouts, patients) in &mut runs {
+                notes.write_for_everyone(whereabouts)?;
+                *patients = None;
+            }
+        }
+        let runs = runs.into_iter().map(run);
         let custody = Arc::new(Self {
             runs: Mutex::new(runs.map(|run| (run.whereabouts.number, run)).collect()),
             notes: Some(notes),
@@ -138,18 +148,32 @@ impl Custody {
         self.awaits_ledger.load(Ordering::SeqCst) || self.runs().values().any(has)
     }
 
-    /// Takes up the runs that the ledger has from the site's earlier processes. Call it once, before
-    /// any [`Self::news`] is sent.
-    pub fn adopt(&self, names: &[String]) {
-        let mut runs = self.runs();
-        for whereabouts in names.iter().filter_map(|name| Whereabouts::from_name(name)) {
-            runs.entry(whereabouts.number).or_insert(Run {
+    /// Takes up the runs that only the ledger lists, and has those listed again that it has lost. No
+    /// [news](Self::news) may be on its way meanwhile.
+    pub fn compare(&self, names: &[String]) {
+        let listed = names.iter().filter_map(|name| Whereabouts::from_name(name));
+        let mut unknown = BTreeMap::from_iter(listed.map(|run| (run.number, run)));
+        for (number, run) in self.runs().iter_mut() {
+            if unknown.remove(number).is_none() && run.listing == Listing::Listed {
+                run.listing = Listing::Due;
+            }
+        }
+        for (number, whereabouts) in unknown {
+            let noted = self
+                .notes
+                .as_ref()
+                .map(|notes| notes.write_for_everyone(&whereabouts));
+            if let Some(Err(error)) = noted {
+                tracing::warn!(%error, "cannot note a run that only the ledger knows");
+            }
+            let run = Run {
                 whereabouts,
                 patients: None,
                 away_since: Some(Instant::now()),
                 listing: Listing::Listed,
                 cluster: None,
-            });
+            };
+            self.runs().insert(number, run);
         }
         self.awaits_ledger.store(false, Ordering::SeqCst);
     }

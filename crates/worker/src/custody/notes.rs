@@ -60,14 +60,18 @@ impl Notes {
     pub fn write(&self, run: &Whereabouts, patients: &Patients) -> io::Result<()> {
         let mut bytes = Vec::from_iter(patients.iter().flat_map(|patient| patient.0));
         bytes.extend(checksum(&bytes).0);
-        if let Some(Err(error)) = self
-            .mirror
-            .as_ref()
-            .map(|mirror| write(mirror, run, &bytes))
-        {
+        self.write_both(run, &bytes)
+    }
+
+    pub fn write_for_everyone(&self, run: &Whereabouts) -> io::Result<()> {
+        self.write_both(run, &[])
+    }
+
+    fn write_both(&self, run: &Whereabouts, bytes: &[u8]) -> io::Result<()> {
+        if let Some(Err(error)) = self.mirror.as_ref().map(|mirror| write(mirror, run, bytes)) {
             tracing::warn!(%error, "cannot note in the mirror whom a worker is sent");
         }
-        write(&self.own, run, &bytes)
+        write(&self.own, run, bytes)
     }
 
     /// A note that stays or comes back only has its run swept again.
