@@ -86,7 +86,7 @@ So a run with every fault is expected to exit with 1 until these are fixed. The 
 ## After the last fixes
 
 The nine runs of aabbf5c are three new seeds for each learner. One violation is [a new bug with a draft](repeated_late_link_loses_its_draft.md). All the others began in `roll-back-past-request`,
-which strikes [the rollback in place that is still open](rollback_in_place_serves_fenced_patient.md). The three runs that kept every promise do not show that it is closed.
+which strikes [the rollback in place that was still open then](rollback_in_place_serves_fenced_patient.md). The three runs that kept every promise do not show that it is closed.
 
 Seed 61506 counts an erasure as complete too early. Its record shows otherwise: the patient's only holder had purged them, and a second site first stored them 2.5 s after the completion, while the rolled-back
 hub knew of no erasure. That load is the open bug, and promises 9 and 11 count it. The judge took a later holder for an earlier one. A site now counts as a holder only once it has been sent the patient,
@@ -130,7 +130,7 @@ The nine runs of 855788f are three new seeds for each learner. The only later ch
 | 855788f | 62209 | `mlp-alone` | 3 | 48 | 319,894 | 4,836 | none |
 
 Every violation began in `roll-back-past-request`, whose one witness is fewer than half the members, or concerns a patient who was stored again during it, as those of promise 8 do.
-That is [the window that is still open](rollback_in_place_serves_fenced_patient.md) by default. The check was not run with `wait_for_all_sites`.
+That is [the window that was still open then](rollback_in_place_serves_fenced_patient.md). The check was not run with `wait_for_all_sites`.
 
 ## Two mistakes of the check
 

@@ -60,7 +60,14 @@ A fenced patient can then serve again, and an erasure can complete without a hol
 Hearing every hospital after every pause would close this only where the hub's clocks show the pause, and they are restored with its memory. Hearing every hospital for every erasure would let
 one that is down hold up all of them. Some hypervisors tell a guest that it was restored, but not all, and Tamsin does not ask.
 
-So never resume a hub with its memory. Boot it from the disk, with `data/stamp` and `data/ledger/etcd/` deleted.
+So never resume a hub with its memory. Boot it from the disk.
+
+## The hubs have lost every entry, and their memory
+
+Hubs with empty disks on machines that have just booted have the same bytes as at a first start, and a first start must not wait for founders that are not ready. Any hospital that has seen an entry shows the loss as it connects.
+But one that never started, or that lost its disk too, is welcomed if it comes first. It can then store a patient who was erased, until another connects. Without a reboot, [the hubs' witnesses](rollback_in_place_serves_fenced_patient.md) tell them that it is no first start.
+
+So after such a loss, start first the hospitals that still have their disks.
 
 ## A site is paused, and all its clocks stand still
 

@@ -1,45 +1,32 @@
-# Hubs that were rolled back in place can serve a fenced patient
-
-**This is fixed for complete erasures, and for all that half the hospitals saw. The rest is open unless the hubs have `wait_for_all_sites`.**
+# Hubs that were rolled back in place served a fenced patient
 
 **How it showed.** An erasure was fenced. The hubs' disks then went back to a snapshot, in place, while every site that saw the erasure was down. The other sites served
 a version that saw the patient, until one of those was back. They also stored the patient's records again, and did not know the drafts that the lost entries had.
 
-**Cause.** After a cold start the hubs granted leases to whoever was there, however few. And a lease covered any version above the old ledger's watermark, also one that a site still had
-in memory with the shards of a holder that was now down.
+**Cause.** A rollback in place leaves the disk as a restart would have found it earlier, so the hubs took it for a restart. After a restart they go on without a hospital that is down.
 
-**Fix.** There are three rules.
+**Fix.** A hub can read its machine's memory as well as its disk.
 
-1. Once a survey has missed a member, new leases cover only versions that were published after it. Those have nothing of an unheard member. Every holder of a complete erasure has seen it,
-   so it either shows the loss or is in no version that serves.
-2. No lease is granted and no load begins while at least half the members, and more than one, are unheard. So one of those that serve has seen any erasure that half the members saw. Requests are still taken and fenced.
-   The status names whom the hubs await, and `tamsin recover --without` goes on without them.
-3. With `wait_for_all_sites = true` in `hub.toml`, every cold start counts as [one from a copy](restored_hub_serves_fenced_patient.md), and nothing is answered until every member is heard or left out.
+1. Each hub notes the end of its archive in a *witness*, a file in `/dev/shm`, before anybody can learn of an entry (`ledger/src/witness.rs`). It is *intact* if its archive matched that file when it started.
+   A file that is missing, torn or ahead of the archive leaves it not intact, and so does a cut. That is noted in the file too, so no restart ends the doubt. Only a ledger whose survey has ended, or that has halted, does.
+2. A survey may end without some member only if the hubs vouch for the ledger. Otherwise it waits like [that of a copy](restored_hub_serves_fenced_patient.md), until all are heard or left out, or the missing word arrives.
+3. To vouch takes the last leader, any that led since the survey began, and a majority. Each must be intact, and have archived the entry that began this survey, which no word from before a rollback can have.
+   A lost entry that was acted on is either the last leader's, or follows a lost claim to the lead. So a new leader now waits until a majority has archived its claim. On an external etcd one hub can lead alone, so there all must vouch.
+4. One of three hubs can sleep through a rollback of both the others, and would then lead with no survey. So after four seconds out of touch it holds its writes, and starts cold unless all three soon say that they are intact.
 
-**Tests.** `doubts::no_lease_covers_*`, `doubts::nothing_is_served_or_loaded_*` and `doubts::operators_can_go_on_*` in `crates/protocol/tests/leader`; `recovery::a_site_that_is_alone_*` and
-`recovery::a_hub_that_is_set_to_wait_*`.
+Two earlier rules stay, for a hub that is resumed with its memory. Once a survey has missed a member, new leases cover only later versions. And nothing is served or loaded while at least half the members, and more than one, are unheard.
 
-**Cost.** After a restart of all the hubs with half the hospitals down, the others refuse predictions and loads. With any hospital down, a site that has kept its lease must get a new version before that runs out.
-The hubs' snapshots have a new field.
+**Tests.** `recovery::*rolled_back*wait*`, `recovery::a_hub_that_was_emptied_*`, `recovery::the_wait_after_a_reboot_*`, `hub_disks::a_cold_start_without_a_site_*` and `hub_disks::a_hub_that_slept_*` use real processes.
+`doubts` in `crates/protocol/tests/leader` and the tests in `witness.rs` check the rules. The simulator no longer releases any promise after a rollback in place.
+Five tests need the hub to go on from an old ledger unawares, and now roll its memory back with its disk. One needs an emptied hub to pass for new, and now reboots it.
 
-**What is open.** A request may have been seen by fewer than half the members, or by one of two, and all of those are down after the rollback. A holder that missed it then serves the patient, although it was `fenced`.
-Any site may store the patient again, until the loss is shown. A request that is sent again meanwhile has a later `accepted_at` until then. `roll-back-past-request` in `scripts/promises` is this case,
-since one site of five sees the request. `doubts::a_hub_that_was_rolled_back_in_place_serves_no_fenced_patient` is expected to fail.
-The members that count are those that the rolled-back ledger knows to have started. If the lost entries started or admitted more, a request that most hospitals saw can be such a request.
-That is the same wrong answer, and no other way of counting prevents it: the ledger cannot count a member whose admission it has lost. For the same reason, `wait_for_all_sites` waits only for members that it knows.
+**Cost.** With a hospital down, nothing is served or acknowledged after a cold start that follows a reboot of the last leader or of most hubs, or while the last leader is down, until `tamsin recover --without`.
+The same holds at the first start of this release, in a container with a `/dev/shm` of its own, and for a founder that has never started.
+A takeover needs a majority of the hubs themselves, caught up, and one more exchange with them. Three hubs that lose their quorum for four seconds resume up to half a second later, or start cold if one is still down.
+Each entry costs two system calls more. The hubs' statuses in etcd and their snapshots have a new field.
 
-**Why no default closes it.** Take two runs that begin with every site but A down, and the hubs stopped. In the first, the hubs start, A has a request acknowledged and fenced, A stops, and the hubs' disks go back.
-In the second, only the time passes, and A stops. Then the hubs and the other sites start. Every byte and every clock that they can read is the same in both runs, so they act alike. To be right in the first run, one of two promises must go:
+**What it assumes.** A hub finds the same `/dev/shm` at every start until a reboot, and nobody restores that. A rollback of two hubs takes four seconds.
+Two losses still cannot be told: [a hub that is resumed with its memory](limits-without-a-fix.md#a-hub-is-resumed-from-a-snapshot-of-its-memory), and [every entry lost together with a reboot](limits-without-a-fix.md#the-hubs-have-lost-every-entry-and-their-memory).
 
-- that the others serve and take loads after a restart with one hospital down, which is what the setting gives up;
-- that a request is acknowledged and fenced while the other hospitals are down.
-
-**What was tried.** We made `Fence` wait for the signatures of half the members, unless every holder had signed. With rule 2 that keeps `fenced` true among three or more hospitals. But then hospitals that hold nothing of a patient can
-put off a fence for good, which [was a bug of its own](two_sites_put_off_every_fence.md), and six tests that demand such a fence failed. It would not have kept the patient from being stored again either.
-
-**The outside check, after the fix.** Both runs had seed 62001, a debug build and the default setting, and both failed.
-
-| faults | requests | kept | broken |
-|---|---|---|---|
-| `roll-back-past-completion`, four times | 54,357 | 16 and 17 | 7, 8, 9, 11 and 18. The first violations of 8, 9, 11 and 18 were for requests that only the absent site had seen. |
-| `roll-back-past-request` three times, and `lose-ledger-and-site` twice | 54,873 | 16, 17, 18 and 33 | 1, 7, 11, 37 and 39. Also 27, since the audit did not know a site's new stamp, which is fixed. |
+**What failed.** We made `Fence` wait for the signatures of half the members. But then hospitals that hold nothing of a patient can put off a fence for good, which [was a bug of its own](two_sites_put_off_every_fence.md).
+`wait_for_all_sites = true` waits after every cold start. It is safe, but as a default it would let one dead hospital stop all predictions whenever the hubs' processes restart.

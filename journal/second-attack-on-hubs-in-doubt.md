@@ -32,7 +32,7 @@ By reading only: the scrub, the nested spools, the chains of versions, the move 
 ## Found by reading, and not reproduced
 
 - The rule that half the members must be heard counts those that the ledger knows to have started. If the lost entries had started or admitted more, a request that most of them saw can still be forgotten.
-  That is [the open case](rollback_in_place_serves_fenced_patient.md), and `wait_for_all_sites` closes it only for members that the ledger knows.
+  That was part of [the rollback in place](rollback_in_place_serves_fenced_patient.md), which has since been fixed.
 - A site noted its contribution only with a version that it installed, so one that only other sites had served could not be traced once the ledger was lost. [That is fixed](lost_version_cannot_be_traced.md#a-contribution-that-its-maker-never-served).
 
 ## The changed tests

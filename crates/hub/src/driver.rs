@@ -90,7 +90,7 @@ impl Driver {
             quota_bytes: config.quota_bytes,
             signer: Box::new(config.signing_key.clone()),
         };
-        let ledger = ledger_io::open(config.ledger.clone()).await?;
+        let ledger = ledger_io::open(config.ledger.clone(), config.witness.clone()).await?;
         let snapshot = snapshots::path(&config.data_dir);
         let shelf: Arc<dyn Shelf> = Arc::new(FileShelf::new(config.data_dir.clone()));
         let restoring =
@@ -182,6 +182,7 @@ impl Driver {
                 self.writing = false;
                 self.rules.set_hubs_voting(self.ledger.voting());
                 self.rules.written(now);
+                self.consult_witnesses();
                 self.carry_out();
             }
             Input::Overtaken | Input::Warned => {
@@ -234,12 +235,27 @@ impl Driver {
         2 * links().filter(|&is_sending| is_sending).count() > links().count()
     }
 
+    /// The hubs' witnesses vouch for the ledger after a cold start. One that cannot begins anew once
+    /// the sites have settled the doubt.
+    fn consult_witnesses(&mut self) {
+        if self.caught_up && self.rules.trusts_ledger() {
+            self.ledger.trust();
+        }
+        if let Some((log_index, leaders)) = self.rules.state().to_vouch_for()
+            && self.rules.is_leading()
+            && self.ledger.is_vouched_for(log_index, leaders)
+        {
+            self.rules.vouch(log_index);
+        }
+    }
+
     fn advance(&mut self) {
         self.compare_links();
         self.rules.set_relaying(self.is_relaying());
         if !self.writing && self.ledger.take_warning() {
             self.rules.doubt_ledger();
         }
+        self.consult_witnesses();
         if self.caught_up
             && !self.reading
             && !self.has_just_applied

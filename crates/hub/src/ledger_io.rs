@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tamsin_ledger::{Dialect, Error, Ledger, Outcome, Settings};
+use tamsin_ledger::{Dialect, Error, Ledger, Outcome, Settings, WitnessFile};
 use tamsin_node::clock;
 use tamsin_protocol::hub::Write;
 use tamsin_protocol::{Entry, Event, LogIndex, State};
@@ -20,11 +20,16 @@ use crate::snapshots::Snapshot;
 /// How often a follower reads. `Ledger` offers no way to wait for a change.
 const POLL: Duration = Duration::from_millis(50);
 const RETRY: Duration = Duration::from_millis(50);
+/// How often a new leader looks whether the other hubs have its claim.
+const SHARE_POLL: Duration = Duration::from_millis(10);
 /// A ledger that keeps failing is logged once in this many tries.
 const TRIES_PER_WARNING: u32 = 100;
 
 /// Opens a ledger that says so, in an entry, when it was taken from a copy.
-pub(crate) async fn open(settings: Settings) -> Result<Arc<dyn Ledger>, Error> {
+pub(crate) async fn open(
+    settings: Settings,
+    witness: WitnessFile,
+) -> Result<Arc<dyn Ledger>, Error> {
     let mark = || {
         let (time_ms, events) = (clock::wall_ms(), vec![Event::Restored]);
         Bytes::from(Entry { time_ms, events }.to_bytes())
@@ -33,7 +38,7 @@ pub(crate) async fn open(settings: Settings) -> Result<Arc<dyn Ledger>, Error> {
         mark,
         epoch_begun_by,
     };
-    tamsin_ledger::open_marking(settings, Some(dialect)).await
+    tamsin_ledger::open_marking(settings, Some(dialect), Some(witness)).await
 }
 
 fn epoch_begun_by(entry: &[u8]) -> Option<u32> {
@@ -82,11 +87,14 @@ pub(crate) async fn read(
         sleep(POLL).await;
     }
     let page = persist(|| ledger.read(from)).await?;
-    let entries = page
+    let entries: Vec<Entry> = page
         .entries
         .iter()
         .map(|bytes| Entry::from_bytes(bytes))
         .collect::<Result<_, _>>()?;
+    if entries.iter().any(is_claim) {
+        ledger.hurry();
+    }
     Ok(Input::Read {
         entries,
         length: page.length,
@@ -94,7 +102,30 @@ pub(crate) async fn read(
     })
 }
 
+fn is_claim(entry: &Entry) -> bool {
+    matches!(entry.events.last(), Some(Event::Lead { .. }))
+}
+
+/// A claim to the lead counts only once it [is shared](Ledger::is_shared). Until then the hub keeps
+/// up its heartbeat, and finds out if it is overtaken.
 pub(crate) async fn write(ledger: Arc<dyn Ledger>, write: Write) -> Result<Input, crate::Error> {
+    let claim = match &write {
+        Write::Append(log_index, entry) if is_claim(entry) => Some(*log_index),
+        _ => None,
+    };
+    let mut outcome = commit(&*ledger, write).await?;
+    while let (Some(length), Input::Written) = (claim, &outcome) {
+        if ledger.is_shared(length) {
+            break;
+        }
+        ledger.hurry();
+        sleep(SHARE_POLL).await;
+        outcome = commit(&*ledger, Write::Touch(length)).await?;
+    }
+    Ok(outcome)
+}
+
+async fn commit(ledger: &dyn Ledger, write: Write) -> Result<Input, crate::Error> {
     let (length, bytes) = match write {
         Write::Touch(length) => (length, None),
         Write::Append(log_index, entry) => (log_index, Some(Bytes::from(entry.to_bytes()))),
@@ -180,6 +211,12 @@ mod tests {
         fn voting(&self) -> u32 {
             unreachable!()
         }
+
+        fn is_vouched_for(&self, _: u64, _: &[u8]) -> bool {
+            false
+        }
+
+        fn trust(&self) {}
 
         fn report_sites_linked(&self, _: u32) {}
 

@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, ensure};
 use rustix::process::Signal;
 use tamsin_client::{Client, eventually};
+use tamsin_node::HubConfig;
 use tamsin_protocol::Digest;
 use tempfile::TempDir;
 
@@ -130,6 +131,11 @@ impl LocalFederation {
             scratch,
             ports,
         })
+    }
+
+    /// The file in memory by which a hub tells a restart from a rollback of its disk.
+    pub fn witness(&self, hub: &str) -> PathBuf {
+        HubConfig::witness_path(&self.dir.join(hub))
     }
 
     /// What it was founded from.
@@ -355,6 +361,9 @@ impl LocalFederation {
 impl Drop for LocalFederation {
     fn drop(&mut self) {
         self.kill_all();
+        for node in self.nodes() {
+            _ = fs::remove_file(self.witness(&node));
+        }
         if self.spec.print_logs {
             for node in self.nodes() {
                 eprintln!("--- the log of {node} ends:\n{}", self.log_tail(&node));

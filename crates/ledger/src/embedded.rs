@@ -10,7 +10,9 @@ use tokio::task::JoinSet;
 
 use crate::archive::{Anchor, Archive, Role};
 use crate::scrub::{Mender, Scrub};
-use crate::{Error, Fingerprint, Integrity, Ledger, Outcome, Page, blocking, check_size};
+use crate::{
+    Error, Fingerprint, Integrity, Ledger, Outcome, Page, WitnessFile, blocking, check_size,
+};
 
 pub(crate) struct Embedded {
     archive: Arc<Archive>,
@@ -21,12 +23,13 @@ pub(crate) struct Embedded {
 }
 
 impl Embedded {
-    pub(crate) async fn open(dir: PathBuf) -> Result<Self, Error> {
+    pub(crate) async fn open(dir: PathBuf, witness: Option<WitnessFile>) -> Result<Self, Error> {
         let archive = Arc::new(
-            blocking(move || Archive::open(&dir, Role::Original))
+            blocking(move || Archive::open(&dir, Role::Original)?.witnessed(witness))
                 .await
                 .map_err(lost)?,
         );
+        archive.witness.begin();
         let (scrub, mut workers) = (Arc::<Scrub>::default(), JoinSet::new());
         workers.spawn({
             let (scrub, archive) = (scrub.clone(), archive.clone());
@@ -112,6 +115,14 @@ impl Ledger for Embedded {
 
     fn voting(&self) -> u32 {
         1
+    }
+
+    fn is_vouched_for(&self, _: u64, _: &[u8]) -> bool {
+        self.archive.witness.is_intact()
+    }
+
+    fn trust(&self) {
+        self.archive.witness.trust();
     }
 
     fn report_sites_linked(&self, _: u32) {}

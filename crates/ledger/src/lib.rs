@@ -12,6 +12,7 @@ mod etcd;
 mod scrub;
 mod settings;
 mod stamp;
+mod witness;
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -25,6 +26,7 @@ use etcd::Etcd;
 pub use scrub::Integrity;
 pub use settings::{Address, Backend, External, Member, Settings, Tls};
 pub use stamp::{is_stamped_current, keep_stamping, stamp_as_current};
+pub use witness::WitnessFile;
 
 /// The longest entry that a ledger accepts. A longer one gets [`Error::TooLarge`], and nothing is
 /// written.
@@ -89,6 +91,23 @@ pub trait Ledger: Send + Sync {
         false
     }
 
+    /// Whether enough hubs have the first `length` entries that [`Ledger::is_vouched_for`] cannot
+    /// overlook their loss. A hub that has claimed the lead waits for this before it acts. Blocks.
+    fn is_shared(&self, _length: u64) -> bool {
+        true
+    }
+
+    /// Has this hub exchange news with the others now, since somebody waits for [`Ledger::is_shared`].
+    fn hurry(&self) {}
+
+    /// Whether the hubs' witnesses prove that nothing was lost before the entry at `log_index` that
+    /// a leader had acted on. `leaders` are those that the log names as having led last. Blocks.
+    fn is_vouched_for(&self, log_index: u64, leaders: &[u8]) -> bool;
+
+    /// The log is whole, or else says what it lost. So this hub may vouch for it from now on, even
+    /// if it could not vouch for its own disk when it started.
+    fn trust(&self);
+
     /// Tells the other hubs how many sites this one could serve if it led. A report that is not
     /// repeated lapses within seconds.
     fn report_sites_linked(&self, sites: u32);
@@ -103,7 +122,7 @@ pub trait Ledger: Send + Sync {
 /// Opens the ledger, without waiting for other hubs: until it has caught up with them, its calls
 /// fail with [`Error::Unavailable`]. Dropping it stops whatever it started.
 pub async fn open(settings: Settings) -> Result<Arc<dyn Ledger>, Error> {
-    open_marking(settings, None).await
+    open_marking(settings, None, None).await
 }
 
 /// Makes an entry which says that the log may have lost entries just before it.
@@ -121,15 +140,22 @@ pub struct Dialect {
 /// Like [`open`], and the ledger appends a mark whenever it is founded anew from the archives, or
 /// finds that an archive had entries which it lacks. As an entry, that news is durable, reaches
 /// every hub, and overtakes a writer that has noticed nothing.
+///
+/// Without a `witness`, the hub takes its disk for current.
 pub async fn open_marking(
     settings: Settings,
     dialect: Option<Dialect>,
+    witness: Option<WitnessFile>,
 ) -> Result<Arc<dyn Ledger>, Error> {
     let Settings { dir, backend } = settings;
     Ok(match backend {
-        Backend::Embedded => Arc::new(Embedded::open(dir).await?),
-        Backend::Member(member) => Arc::new(Etcd::with_member(dir, member, dialect).await?),
-        Backend::External(external) => Arc::new(Etcd::external(dir, external, dialect).await?),
+        Backend::Embedded => Arc::new(Embedded::open(dir, witness).await?),
+        Backend::Member(member) => {
+            Arc::new(Etcd::with_member(dir, member, dialect, witness).await?)
+        }
+        Backend::External(external) => {
+            Arc::new(Etcd::external(dir, external, dialect, witness).await?)
+        }
     })
 }
 

@@ -1,6 +1,7 @@
 //! A node's folder, read and checked.
 
 use std::net::SocketAddr;
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::available_parallelism;
@@ -8,7 +9,8 @@ use std::time::Duration;
 
 use ed25519_dalek::SigningKey;
 use rustls::ServerConfig;
-use tamsin_ledger::Backend;
+use sha2::{Digest as _, Sha256};
+use tamsin_ledger::{Backend, WitnessFile};
 use tamsin_protocol::{Keep, Layout, ModelSpec, ReceiptKey, SiteId, TrainingPlan};
 
 use crate::access::Gate;
@@ -219,8 +221,10 @@ fn read_site_settings(folder: &Path, trust: &Trust) -> Result<settings::Site, Er
 pub struct HubConfig {
     /// Which hub this is, from 1.
     pub index: u8,
-    /// The only place where it may write. It may not exist yet.
+    /// The only place on disk where it may write. It may not exist yet.
     pub data_dir: PathBuf,
+    /// Where, in memory, it notes how far that disk has come.
+    pub witness: WitnessFile,
     /// Its identity, for links and signatures.
     pub signing_key: SigningKey,
     /// The federation's founding keys.
@@ -246,6 +250,14 @@ pub struct HubConfig {
 }
 
 impl HubConfig {
+    /// The witness of the hub in `folder`. Every way to spell that folder gives the same.
+    pub fn witness_path(folder: &Path) -> PathBuf {
+        let folder = folder.canonicalize().unwrap_or_else(|_| folder.into());
+        let name = hex::encode(&Sha256::digest(folder.as_os_str().as_bytes())[..16]);
+        let user = rustix::process::geteuid().as_raw();
+        format!("/dev/shm/tamsin-hub-{user}-{name}").into()
+    }
+
     /// Like [`SiteConfig::claim_data`].
     pub fn claim_data(&self) -> Result<(), Error> {
         let folder = self.data_dir.parent().unwrap_or(&self.data_dir);
@@ -312,6 +324,10 @@ impl HubConfig {
         Ok(Self {
             index,
             data_dir: folder.join(files::DATA),
+            witness: WitnessFile {
+                path: Self::witness_path(&folder),
+                owner: signing_key.verifying_key().to_bytes(),
+            },
             signing_key,
             trust,
             listen: settings.listen,

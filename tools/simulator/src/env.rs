@@ -65,6 +65,8 @@ pub(crate) struct Env<'t> {
     pub wall_offset_ms: u64,
     /// By hub: whether it can tell that its disk is a copy.
     pub restored: Vec<bool>,
+    /// Whether the hubs' witnesses can vouch for the ledger.
+    pub is_intact: bool,
     /// The lists of identifiers that clients have linked, withdrawn or restored.
     pub linked_lists: Vec<Patients>,
     machines: Vec<Machine>,
@@ -86,6 +88,7 @@ impl<'t> Env<'t> {
             // A lone hub finds no stamp at its first start, and nor do hubs on the operator's own
             // etcd. Those that run etcd themselves, as in the other seeds, do not go by a stamp.
             restored: vec![scenario.hubs == 1 || scenario.seed.is_multiple_of(2); scenario.hubs],
+            is_intact: true,
             linked_lists: Vec::new(),
             machines: vec![Machine::default(); scenario.hubs + scenario.sites],
             agenda: BTreeMap::new(),

@@ -103,6 +103,12 @@ impl HubProcess {
                 }
             }
         }
+        env.is_intact |= self.hub.trusts_ledger();
+        if let Some((log_index, _)) = self.hub.state().to_vouch_for()
+            && env.is_intact
+        {
+            self.hub.vouch(log_index);
+        }
         if let Some(write) = self.hub.next_write(now, env.now + env.wall_offset_ms) {
             let attempt = env.serial();
             self.writing = Some((attempt, now));

@@ -39,9 +39,8 @@ impl World<'_> {
 
     /// Nobody can notice a rollback while all who know better are out of reach. So if a site that
     /// has saved a later head is healthy, it is kept so until the ledger halts, and every promise
-    /// must hold throughout. So must they if the hubs know their disks for copies, whoever is down.
-    /// Only if the disks went back in place, with no such witness, may sites serve from the old
-    /// state. Even then nothing may complete early.
+    /// must hold throughout. So must they whoever is down, since the hubs either know their disks
+    /// for copies or cannot vouch for them. Only new machines with no entries pass for a first start.
     pub(crate) fn roll_back_ledger(&mut self, until: Millis) {
         let length = self.ledger.entries().len();
         let length = length - self.env.dice.span(length as u64) as usize;
@@ -82,6 +81,8 @@ impl World<'_> {
 
         let in_place = self.env.dice.one_in(3);
         self.env.restored.fill(!in_place);
+        let is_first_start = !in_place && length == 0;
+        self.env.is_intact = is_first_start;
         let oracle = &mut self.env.oracle;
         oracle.owed_configuration =
             witness.and_then(|site| self.disks[site].recovery_log.configuration().cloned());
@@ -92,8 +93,7 @@ impl World<'_> {
                 forgotten[claim] |= missed[claim] & made;
             }
         }
-        // An empty ledger is taken for a first start.
-        oracle.is_unexposed_copy = witness.is_none() && !in_place && length > 0;
+        oracle.is_unexposed_copy = witness.is_none() && !is_first_start;
         if witness.is_none() && !oracle.is_unexposed_copy {
             oracle.promised = oracle.in_ledger();
         }

@@ -5,7 +5,7 @@ mod cluster;
 mod processes;
 mod ray;
 
-pub use cluster::{Cluster, SmallDisk, Usage, files_below};
+pub use cluster::{Cluster, MachineSnapshot, SmallDisk, Usage, files_below};
 pub use processes::{descendants, signal_all};
 pub use ray::Ray;
 pub use rustix::process::Signal;

@@ -24,6 +24,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::error::At;
+use crate::witness::{Witness, WitnessFile};
 use crate::{Error, locked};
 use catalog::Catalog;
 pub(crate) use mend::SegmentCopy;
@@ -87,6 +88,7 @@ pub(crate) struct Archive {
     /// disk.
     writer: Mutex<File>,
     catalog: Mutex<Catalog>,
+    pub witness: Witness,
     _lock: File,
 }
 
@@ -126,8 +128,22 @@ impl Archive {
             seal: Mutex::new(seal),
             writer,
             catalog: Mutex::new(catalog),
+            witness: Witness::default(),
             _lock: lock,
         })
+    }
+
+    /// Compares the archive with its witness, and keeps that current from now on.
+    pub fn witnessed(mut self, file: Option<WitnessFile>) -> Result<Self, Error> {
+        if let Some(file) = file {
+            self.witness = Witness::open(&file, self.tip(), |tip| self.passes(tip))?;
+        }
+        Ok(self)
+    }
+
+    /// Whether the log once ended at `tip`, as far as can be read.
+    pub fn passes(&self, tip: Tip) -> bool {
+        tip.length <= self.tip().length && self.tip_at(tip.length).is_ok_and(|own| own == tip)
     }
 
     pub fn tip(&self) -> Tip {
@@ -184,6 +200,7 @@ impl Archive {
             file.set_len(end).at(&self.dir)?;
         }
         written.at(&self.dir)?;
+        self.witness.advance(tip)?;
         let mut catalog = locked(&self.catalog);
         let offset = end + record.len() as u64;
         catalog.end = End {
@@ -217,6 +234,7 @@ impl Archive {
         let (mut seal, mut file) = (locked(&self.seal), locked(&self.writer));
         let mut catalog = locked(&self.catalog);
         let end = catalog.readable_end(length)?;
+        self.witness.cut(end.tip)?;
         let (kept, dropped): (Vec<_>, Vec<_>) = catalog
             .segments
             .iter()

@@ -1,35 +1,55 @@
 //! Noticing that this hub was out of touch for long enough to miss a rollback of etcd.
 //!
 //! A hub that has seen the lost entries shows the loss by its archive. One that has not was out of
-//! touch from before they were written until etcd was back. Of three hubs with members, it is warned
-//! by the hub that went back. An external etcd warns nobody, and of five hubs one may be out of reach
-//! for the warning, so those go by the time.
+//! touch from before they were written until etcd was back. It may have missed the
+//! warning of a hub that went back, and an external etcd warns nobody, so it goes by the time. Of three
+//! hubs with members, it first holds its writes for a moment, in which all can say that they are intact.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
 
 /// A rollback of etcd takes longer than this, and an ordinary election does not.
 pub(super) const ABSENCE: Duration = Duration::from_secs(4);
+/// How long the hubs have to say that they are intact.
+const EXPLANATION: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Absence {
     /// When the last write began that brought this hub level with etcd. A read may be stale.
     level_at: Option<Duration>,
-    /// Whether one has ended that nobody was told of.
-    has_ended: bool,
+    /// When one ended that nobody was told of.
+    ended_at: Option<Instant>,
 }
 
 impl Absence {
     /// A write that began at `began_at` has just brought this hub level with etcd.
     pub(super) fn level(&mut self, began_at: Duration) {
-        self.has_ended |= self.is_under_way();
+        if self.is_under_way() {
+            self.ended_at = Some(Instant::now());
+        }
         self.level_at = self.level_at.max(Some(began_at));
     }
 
     /// Whether there was one since the last call, or is one now.
     pub(super) fn take(&mut self) -> bool {
-        std::mem::take(&mut self.has_ended) || self.is_under_way()
+        self.ended_at.take().is_some() || self.is_under_way()
+    }
+
+    /// Whether one has ended since the last call, and was not explained in time.
+    pub(super) fn take_unexplained(&mut self) -> bool {
+        let is_overdue = |at: &mut Instant| at.elapsed() >= EXPLANATION;
+        self.ended_at.take_if(is_overdue).is_some()
+    }
+
+    /// Every hub has said, at `since` or later, that it has lost nothing.
+    pub(super) fn explain(&mut self, since: Instant) {
+        self.ended_at.take_if(|at| *at < since);
+    }
+
+    /// Whether there is one now, or one that has been neither explained nor taken.
+    pub(super) fn is_open(&self) -> bool {
+        self.ended_at.is_some() || self.is_under_way()
     }
 
     fn is_under_way(&self) -> bool {

@@ -14,6 +14,7 @@ mod store;
 mod upkeep;
 mod wire;
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -21,19 +22,20 @@ use std::time::Instant;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use tokio::sync::Notify;
 use tokio::task::JoinSet;
 
 use crate::archive::{Archive, Role, Tip};
 use crate::scrub::Scrub;
 use crate::{
     Address, Dialect, Error, External, Fingerprint, Integrity, Ledger, Member, Outcome, Page, Tls,
-    blocking, check_size, locked,
+    WitnessFile, blocking, check_size, locked, majority,
 };
 use absence::Absence;
 use client::Client;
 use loss::Losses;
 use member::{Signals, Supervisor};
-use store::{Head, Store, Swap};
+use store::{Head, HubStatus, Store, Swap};
 
 /// A pull ends with the first entry that takes it past this many bytes.
 const PULL_BYTES: usize = 1 << 20;
@@ -55,6 +57,8 @@ struct Replica {
     losses: Losses,
     scrub: Scrub,
     view: Mutex<View>,
+    /// Begins the next round of upkeep early.
+    hurry: Notify,
 }
 
 #[derive(Default)]
@@ -69,6 +73,8 @@ struct View {
     absence: Absence,
     heartbeat: u64,
     voting: u32,
+    /// By hub, as last heard. They may be of any age.
+    statuses: BTreeMap<u8, HubStatus>,
     /// This hub's last report of its sites, and when it was made.
     sites_linked: Option<(u32, Instant)>,
     sites_linked_elsewhere: u32,
@@ -89,11 +95,12 @@ impl Etcd {
         dir: PathBuf,
         member: Member,
         dialect: Option<Dialect>,
+        witness: Option<WitnessFile>,
     ) -> Result<Self, Error> {
         let losses = Losses::new(&dir, dialect);
         let (hub, hubs, pem) = (member.hub, member.members.len() as u8, member.tls.read()?);
         let client = Client::new(member.members.iter().map(Address::client_url), Some(&pem))?;
-        let archive = open_archive(dir.clone(), hub, hubs).await?;
+        let archive = open_archive(dir.clone(), hub, hubs, witness).await?;
         let supervisor = Supervisor::new(dir, member, &pem, client.clone()).await?;
         let mut ledger = Self::start(
             hub,
@@ -111,6 +118,7 @@ impl Etcd {
         dir: PathBuf,
         external: External,
         dialect: Option<Dialect>,
+        witness: Option<WitnessFile>,
     ) -> Result<Self, Error> {
         let losses = Losses::new(&dir, dialect);
         let External {
@@ -124,7 +132,7 @@ impl Etcd {
             hub,
             hubs,
             client,
-            open_archive(dir, hub, hubs).await?,
+            open_archive(dir, hub, hubs, witness).await?,
             losses,
             None,
         ))
@@ -148,6 +156,7 @@ impl Etcd {
             losses,
             scrub: Scrub::default(),
             view: Mutex::default(),
+            hurry: Notify::new(),
         });
         let mut workers = JoinSet::new();
         workers.spawn(upkeep::run(replica.clone()));
@@ -163,13 +172,18 @@ impl Etcd {
     }
 }
 
-async fn open_archive(dir: PathBuf, hub: u8, hubs: u8) -> Result<Archive, Error> {
+async fn open_archive(
+    dir: PathBuf,
+    hub: u8,
+    hubs: u8,
+    witness: Option<WitnessFile>,
+) -> Result<Archive, Error> {
     if !(1..=hubs).contains(&hub) {
         return Err(Error::Settings(format!(
             "the ledger's settings name hub {hub}, but there are {hubs} hubs"
         )));
     }
-    blocking(move || Archive::open(&dir, Role::Replica)).await
+    blocking(move || Archive::open(&dir, Role::Replica)?.witnessed(witness)).await
 }
 
 #[async_trait]
@@ -215,10 +229,42 @@ impl Ledger for Etcd {
     }
 
     fn take_warning(&self) -> bool {
-        let (hubs, member) = (self.replica.hubs, self.replica.member.as_ref());
-        let may_miss_warning = hubs > if member.is_some() { 3 } else { 1 };
-        let was_absent = may_miss_warning && self.replica.view().absence.take();
+        let (replica, member) = (&self.replica, self.replica.member.as_ref());
+        let was_absent = match replica.asks_after_absence() {
+            true => replica.view().absence.take_unexplained(),
+            false => replica.hubs > 1 && replica.view().absence.take(),
+        };
         member.is_some_and(|member| member.is_warned.swap(false, Ordering::SeqCst)) || was_absent
+    }
+
+    fn is_shared(&self, length: u64) -> bool {
+        let replica = &self.replica;
+        replica.member.is_none() || replica.holders(length).len() >= majority(replica.hubs.into())
+    }
+
+    fn hurry(&self) {
+        self.replica.hurry.notify_one();
+    }
+
+    // A lost entry was written by one of `leaders`, whose archive had it before anybody else knew.
+    // Or it follows a lost claim to the lead, which a majority had. On an external etcd one hub can
+    // lead alone, so all must vouch.
+    fn is_vouched_for(&self, log_index: u64, leaders: &[u8]) -> bool {
+        let (mut intact, hubs) = (self.replica.holders(log_index), self.replica.hubs.into());
+        intact.retain(|_, status| status.is_intact);
+        let needed = match self.replica.member {
+            Some(_) => majority(hubs),
+            None => hubs,
+        };
+        intact.len() >= needed && leaders.iter().all(|hub| intact.contains_key(hub))
+    }
+
+    fn trust(&self) {
+        // Held throughout, so that no cut can come in between.
+        let view = self.replica.view();
+        if view.caught_up && !view.rewound {
+            self.replica.archive.witness.trust();
+        }
     }
 
     fn report_sites_linked(&self, sites: u32) {
@@ -235,8 +281,24 @@ impl Ledger for Etcd {
 }
 
 impl Replica {
+    /// The hubs whose archives agree with this one, up to `length` at least. A status from before a
+    /// rollback cannot, if the entry at `length` came after it.
+    fn holders(&self, length: u64) -> BTreeMap<u8, HubStatus> {
+        let mut statuses = self.view().statuses.clone();
+        statuses.retain(|_, status| status.tip.length >= length && self.archive.passes(status.tip));
+        statuses
+    }
+
+    /// Whether the other hubs' witnesses may explain an [absence] away.
+    fn asks_after_absence(&self) -> bool {
+        self.member.is_some() && self.hubs == 3
+    }
+
     /// Appends `entry`, or with none just touches, if the log has `length` entries.
     async fn write(&self, length: u64, entry: Option<Bytes>) -> Result<Outcome, Error> {
+        if self.asks_after_absence() && self.view().absence.is_open() {
+            return Err(catching_up());
+        }
         if length > self.verified()? {
             self.pull().await?;
         }

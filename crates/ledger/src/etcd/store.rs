@@ -61,6 +61,8 @@ pub(super) struct HubStatus {
     pub sites_linked: u32,
     /// That of its archive. It is looked up only while etcd has no head.
     pub epoch: Option<Epoch>,
+    /// Whether its [witness](crate::witness) shows that the archive has lost nothing.
+    pub is_intact: bool,
 }
 
 /// The last epoch in an archive.

@@ -77,12 +77,12 @@ pub(super) async fn run(replica: Arc<Replica>) {
             // copy.
             let _ = upkeep.replica.pull().await;
         }
-        tokio::time::sleep(if round.is_ok() && busy {
+        let pause = if round.is_ok() && busy {
             BUSY_ROUND
         } else {
             ROUND
-        })
-        .await;
+        };
+        _ = tokio::time::timeout(pause, upkeep.replica.hurry.notified()).await;
     }
 }
 
@@ -109,6 +109,7 @@ impl Upkeep {
                     mark_cut(replica, head.tip).await?;
                     replica.view().absence.level(began_at);
                     replica.view().caught_up = true;
+                    self.explain_absence(head.tip);
                 }
                 self.dissolve_if_unreachable(head.tip).await?;
                 self.trim(&survey).await?;
@@ -139,7 +140,21 @@ impl Upkeep {
             stranded_below: self.catch_up.stranded_below(),
             sites_linked: report.map_or(0, |(sites, _)| sites),
             epoch: self.epoch,
+            is_intact: replica.archive.witness.is_intact(),
         })
+    }
+
+    /// If every hub is intact and none is ahead of the `head`, the ledger has lost nothing.
+    fn explain_absence(&self, head: Tip) {
+        let said_at = |hub| {
+            let Heard {
+                status, changed_at, ..
+            } = self.heard.get(&hub)?;
+            changed_at.filter(|_| status.is_intact && status.tip.length <= head.length)
+        };
+        if let Some(since) = (1..=self.replica.hubs).map(said_at).min().flatten() {
+            self.replica.view().absence.explain(since);
+        }
     }
 
     /// If every hub is up and none can reach the head, the entries between are lost, and waiting
@@ -179,6 +194,9 @@ impl Upkeep {
         let Some(best) = survey.best_archive() else {
             return Ok(());
         };
+        if best.length == 0 {
+            replica.archive.witness.begin();
+        }
         self.at_head = self
             .catch_up
             .step(replica, before, best, &mut survey)
@@ -196,6 +214,8 @@ impl Upkeep {
     }
 
     fn listen(&mut self, survey: &Survey) {
+        let statuses = survey.statuses.iter();
+        self.replica.view().statuses = statuses.map(|(&hub, &(it, _))| (hub, it)).collect();
         for (&hub, &(status, revision)) in &survey.statuses {
             let before = self.heard.get(&hub).map(|heard| heard.revision);
             if before != Some(revision) {

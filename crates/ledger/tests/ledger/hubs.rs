@@ -156,7 +156,7 @@ impl Hubs {
     }
 
     pub async fn start(&mut self, hub: usize) {
-        let opening = tamsin_ledger::open_marking(self.settings(hub), self.dialect);
+        let opening = tamsin_ledger::open_marking(self.settings(hub), self.dialect, None);
         self.ledgers[hub] = Some(opening.await.unwrap());
     }
 

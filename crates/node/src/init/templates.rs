@@ -118,8 +118,8 @@ listen = "{listen}"
 # How long a site may serve without hearing from a hub. Fixed at the founding.
 lease = "{lease}"
 
-# After the hubs have all been down, serve nothing until every hospital is heard or left out. Set it at every
-# hub if their disks can be rolled back in place, as a virtual machine's can.
+# After the hubs have all been down, serve nothing until every hospital is heard or left out, even if the hubs
+# can prove that their disks were not rolled back. After a reboot they cannot, and wait anyway.
 # wait_for_all_sites = true
 
 # How much one site may add to the ledger in a day, which is what keeps any from filling this hub.

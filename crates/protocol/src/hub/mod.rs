@@ -74,6 +74,8 @@ pub struct Hub {
     is_doubting: bool,
     /// See [`Hub::take_cold_starts_for_copies`].
     waits_for_all_sites: bool,
+    /// See [`Hub::vouch`].
+    vouched_to: LogIndex,
     /// Changes of heartbeat seen since the last [`Event::Lead`].
     heartbeats_seen: u32,
     links: BTreeMap<LinkId, VerifyingKey>,
@@ -96,6 +98,7 @@ impl Hub {
             witnessed: false,
             is_doubting: false,
             waits_for_all_sites: false,
+            vouched_to: 0,
             heartbeats_seen: 0,
             links: BTreeMap::new(),
             in_flight: None,
@@ -132,9 +135,20 @@ impl Hub {
     }
 
     /// After any cold start, nothing is served or answered until every member is heard or left out.
-    /// Only that is safe against every rollback in place.
+    /// That is so even if the hubs [vouch](Hub::vouch) for the ledger.
     pub fn take_cold_starts_for_copies(&mut self) {
         self.waits_for_all_sites = true;
+    }
+
+    /// The hubs have proved that the ledger lost nothing before `log_index`, which
+    /// [`State::to_vouch_for`] named. Only then may a survey end without some member.
+    pub fn vouch(&mut self, log_index: LogIndex) {
+        self.vouched_to = log_index;
+    }
+
+    /// Whether the ledger, as far as this hub has read, is whole or else says what it lost.
+    pub fn trusts_ledger(&self) -> bool {
+        self.witnessed && !self.is_doubting && self.state.to_vouch_for().is_none()
     }
 
     /// Whether the driver should read the ledger and call [`Hub::observe`].
@@ -279,6 +293,9 @@ impl Hub {
     /// input.
     pub fn next_write(&mut self, now: Millis, wall_ms: u64) -> Option<Write> {
         if let Role::Leading(leader) = &mut self.role {
+            if self.vouched_to >= self.state.started_at() {
+                leader.vouch();
+            }
             leader.tick(&self.state, &mut self.outputs, now);
         }
         if self.in_flight.is_some() {

@@ -2,8 +2,8 @@
 //!
 //! Any cold start may be on a ledger that has lost its end, and only a site can show that. So the
 //! leader listens until it has heard every member, or for one lease. Those that it has not heard
-//! then count as holders of everyone. If the ledger is known to come from a copy, a loss is likely,
-//! and the leader goes on waiting: any answer might be false.
+//! then count as holders of everyone. But that takes the hubs' word that nothing was lost. Without it,
+//! or if the ledger is known to come from a copy, the leader goes on waiting: any answer might be false.
 
 use std::collections::BTreeSet;
 
@@ -18,6 +18,8 @@ pub(super) struct Survey {
     unsure: BTreeSet<SiteId>,
     /// Whether a member's operator has consented to a recovery.
     has_consent: bool,
+    /// See [`Hub::vouch`](super::Hub::vouch).
+    pub(super) is_vouched_for: bool,
 }
 
 impl Survey {
@@ -28,6 +30,7 @@ impl Survey {
             heard: BTreeSet::new(),
             unsure: BTreeSet::new(),
             has_consent: false,
+            is_vouched_for: false,
         })
     }
 
@@ -48,6 +51,11 @@ impl Survey {
         self.left_ms == 0
     }
 
+    /// Whether it may not end while a member is unheard.
+    pub(super) fn needs_everyone(&self, state: &State) -> bool {
+        state.is_restored() || (state.to_vouch_for().is_some() && !self.is_vouched_for)
+    }
+
     pub(super) fn unheard(&self, state: &State) -> Vec<SiteId> {
         let sites = state.members().map(|(site, _)| site);
         let unheard = sites.filter(|site| state.belongs(*site) && !self.heard.contains(site));
@@ -57,7 +65,7 @@ impl Survey {
     /// The event that ends the wait, once there is one.
     pub(super) fn conclusion(&self, state: &State) -> Option<Event> {
         let mut unheard = self.unheard(state);
-        if unheard.is_empty() || (self.is_overdue() && !state.is_restored()) {
+        if unheard.is_empty() || (self.is_overdue() && !self.needs_everyone(state)) {
             unheard.extend(self.unsure.iter().filter(|&&site| state.belongs(site)));
             return Some(Event::Surveyed { unheard });
         }

@@ -187,7 +187,7 @@ pub enum Trouble {
     Renumbered(SiteId),
     /// The ledger was taken from a copy, and these members may know what it lacks.
     #[error(
-        "the hubs may have been restored from a copy, and wait to hear from {names}; start what is \
+        "the hubs cannot rule out that their disks are old, and wait to hear from {names}; start what is \
          down, or else go on with `tamsin recover --without {names}`",
         names = .0.iter().join(",")
     )]

@@ -85,6 +85,8 @@ pub struct State {
     fresh_retractions: OrdMap<([Pseudonym; 2], Option<[u8; 4]>), PatientLink>,
     /// The log index of the last cold start.
     started_at: LogIndex,
+    /// The hub that leads. During a survey, also all that led since just before it.
+    leaders: Vec<u8>,
     /// Whether a hospital was removed that had not been heard since a cold start.
     has_removed_unheard: bool,
     /// The links that wait in drafts, by site, position and ends.
@@ -135,6 +137,7 @@ impl State {
             links: Links::default(),
             fresh_retractions: OrdMap::new(),
             started_at: 1,
+            leaders: Vec::new(),
             has_removed_unheard: false,
             drafts: Map::default(),
             last_position: Position::default(),
@@ -217,7 +220,8 @@ impl State {
         match event {
             // The ledger's genesis overrules this hub's own settings.
             Event::Genesis(genesis) => *self = Self::new(genesis),
-            Event::Lead { .. } | Event::Describe { .. } => {}
+            Event::Lead { hub, .. } => self.note_leader(*hub),
+            Event::Describe { .. } => {}
             Event::Join(incarnation) => _ = self.incarnations.insert(*incarnation),
             Event::Lapse(incarnation) => _ = self.incarnations.remove(incarnation),
             Event::Enrol {

@@ -27,8 +27,22 @@ impl State {
         self.started_at
     }
 
+    pub(super) fn note_leader(&mut self, hub: u8) {
+        let is_surveying = self.is_surveying();
+        self.leaders.retain(|&other| is_surveying && other != hub);
+        self.leaders.push(hub);
+    }
+
+    /// While a survey needs the hubs' word that nothing was lost: where it began, and the hubs that
+    /// may have gone on leading in lost entries. A halt assumes a loss, and so needs no such word.
+    pub fn to_vouch_for(&self) -> Option<(LogIndex, &[u8])> {
+        let has_halted = self.epoch() > self.epoch_at(self.started_at);
+        (self.is_surveying() && !has_halted).then_some((self.started_at, &self.leaders))
+    }
+
     pub(super) fn end_survey(&mut self, log_index: LogIndex, unheard: &[SiteId]) {
         self.survey = None;
+        self.leaders = Vec::from_iter(self.leaders.pop());
         for &site in unheard {
             self.erasures.miss(site);
             self.unheard_at = log_index;

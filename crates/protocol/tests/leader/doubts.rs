@@ -300,9 +300,43 @@ fn consent_to_go_on_without_most_members_outlasts_the_survey() {
     assert!(is_welcomed(&script, HOLDER) && !script.hub.state().is_halted());
 }
 
-/// A known issue: see `journal/rollback_in_place_serves_fenced_patient.md`.
 #[test]
-#[should_panic(expected = "a site is leased a version that saw a fenced patient")]
+fn a_survey_goes_on_without_a_member_only_once_the_hubs_vouch_for_that_very_start() {
+    let first = Script::started(3, &Script::founded(3).entries, false);
+    let (earlier_start, _) = first.hub.state().to_vouch_for().unwrap();
+    let mut script = Script::of(unvouched_hub(1, 1, 3, false), &first.entries);
+    script.hub.vouch(earlier_start);
+    script.hello(HOLDER, 0, None);
+    script.hello(BYSTANDER, 0, None);
+    script.pass(10 * LEASE_MS, &[]);
+    assert!(!is_welcomed(&script, HOLDER) && !script.hub.trusts_ledger());
+
+    let (start, _) = script.hub.state().to_vouch_for().unwrap();
+    script.hub.vouch(start);
+    script.pass(100, &[]);
+    assert!(is_welcomed(&script, HOLDER) && script.hub.trusts_ledger());
+}
+
+/// Any of them may have gone on to end the survey, in entries that are lost.
+#[test]
+fn every_hub_that_led_since_just_before_a_survey_must_vouch() {
+    let mut state = Script::founded(3).hub.state().clone();
+    let mut leaders_after = |events| {
+        state.apply(&Entry { time_ms: 0, events });
+        state.to_vouch_for().map(|(_, leaders)| leaders.to_vec())
+    };
+    let lead = |hub| Event::Lead { hub, run: 0 };
+    assert_eq!(leaders_after(vec![lead(2)]), None);
+    assert_eq!(leaders_after(vec![Event::Survey, lead(3)]).unwrap(), [2, 3]);
+    assert_eq!(leaders_after(vec![lead(4)]).unwrap(), [2, 3, 4]);
+    assert_eq!(
+        leaders_after(vec![Event::Surveyed { unheard: vec![] }]),
+        None
+    );
+    assert_eq!(leaders_after(vec![Event::Survey, lead(1)]).unwrap(), [4, 1]);
+}
+
+#[test]
 fn a_hub_that_was_rolled_back_in_place_serves_no_fenced_patient() {
     let mut lost = Script::new();
     let snapshot = lost.entries.clone();
@@ -311,7 +345,7 @@ fn a_hub_that_was_rolled_back_in_place_serves_no_fenced_patient() {
     lost.pass(2 * LEASE_MS, &[BYSTANDER]);
     assert_eq!(lost.stage(), Stage::Fenced);
 
-    let mut script = Script::started(2, &snapshot, false);
+    let mut script = Script::of(unvouched_hub(1, 1, 2, false), &snapshot);
     script.hello(HOLDER, 0, None);
     script.pass(LEASE_MS + 500, &[]);
     script.offer(HOLDER, 0, "with the patient");

@@ -58,6 +58,13 @@ pub fn switching(seed: u64) -> (Change, Attachment) {
 }
 
 pub fn hub(index: u8, hubs: u8, sites: u16, restored: bool) -> Hub {
+    let mut hub = unvouched_hub(index, hubs, sites, restored);
+    hub.vouch(LogIndex::MAX);
+    hub
+}
+
+/// A hub that has no word from the witnesses, as after a reboot or a rollback.
+pub fn unvouched_hub(index: u8, hubs: u8, sites: u16, restored: bool) -> Hub {
     let genesis = Genesis {
         origin: "test".into(),
         sites: (1..=sites).map(|site| key(site).verifying_key()).collect(),
@@ -145,8 +152,12 @@ impl Script {
 
     /// A hub that starts cold on these entries.
     pub fn started(sites: u16, entries: &[Entry], restored: bool) -> Self {
+        Self::of(hub(1, 1, sites, restored), entries)
+    }
+
+    pub fn of(hub: Hub, entries: &[Entry]) -> Self {
         let mut script = Self {
-            hub: hub(1, 1, sites, restored),
+            hub,
             now: 0,
             said: Vec::new(),
             entries: entries.to_vec(),

@@ -2,12 +2,13 @@
 
 use std::fs;
 use std::os::unix::fs::FileExt;
+use std::process::Command;
 
 use anyhow::{Result, ensure};
 use tamsin_testbed::{PATIENCE, Spec, complete, erase, eventually};
 
 use crate::recovery::{hubs_wait_for, waits_for};
-use crate::support::Region;
+use crate::support::{Region, fenced};
 
 const HUBS: [&str; 3] = ["hub-1", "hub-2", "hub-3"];
 
@@ -164,4 +165,96 @@ async fn a_hub_that_ran_throughout_doubts_a_quorum_that_returns_without_the_thir
     region.start(others[0])?;
     let ids = erase(region.site(1), &region.held_by(&[1])[..1]).await?;
     waits_for(region.site(1), ids[0], "site-2").await
+}
+
+/// The followers' archives trail the leader's, so they cannot tell what it alone has acted on.
+#[tokio::test]
+async fn a_cold_start_without_a_site_waits_for_the_word_of_the_last_leader() -> Result<()> {
+    let region = Region::launch(Spec {
+        hubs: 3,
+        ..Spec::new(2)
+    })
+    .await?;
+    eventually("three hubs to vote", PATIENCE, || async {
+        ensure!(region.site(1).status().await?.hubs_voting == 3);
+        Ok(())
+    })
+    .await?;
+    let leader = region.leader().await?;
+    region.kill_all();
+    let mut others = HUBS.into_iter().filter(|hub| *hub != leader);
+    others.try_for_each(|hub| region.start(hub))?;
+    region.start("site-1")?;
+    hubs_wait_for(region.site(1), "site-2").await?;
+    region.start(&leader)?;
+    region.answers(region.site(1)).await.map(drop)
+}
+
+/// The sleeper has seen the ledger alive, is never warned, and would go on with no cold start.
+#[tokio::test]
+async fn a_hub_that_slept_through_a_rollback_of_both_the_others_doubts_the_ledger() -> Result<()> {
+    let region = Region::launch(Spec {
+        hubs: 3,
+        ..Spec::new(2)
+    })
+    .await?;
+    eventually("three hubs to vote", PATIENCE, || async {
+        ensure!(region.site(1).status().await?.hubs_voting == 3);
+        Ok(())
+    })
+    .await?;
+    let leader = region.leader().await?;
+    let sleeper = if leader == HUBS[0] { HUBS[1] } else { HUBS[0] };
+    let others = Vec::from_iter(HUBS.into_iter().filter(|hub| *hub != sleeper));
+    region.kill("site-1");
+    others.iter().for_each(|hub| region.kill(hub));
+    region.pause(sleeper);
+    let snapshots = [region.backup(others[0])?, region.backup(others[1])?];
+    others.iter().try_for_each(|hub| region.start(hub))?;
+    let ids = erase(region.site(2), &region.held_by(&[1])[..1]).await?;
+    fenced(region.site(2), ids[0]).await?;
+
+    region.kill("site-2");
+    others.iter().for_each(|hub| region.kill(hub));
+    for (hub, snapshot) in others.iter().zip(&snapshots) {
+        region.roll_back(hub, snapshot)?;
+    }
+    region.resume(sleeper);
+    others.iter().try_for_each(|hub| region.start(hub))?;
+    region.start("site-1")?;
+    hubs_wait_for(region.site(1), "site-2").await
+}
+
+/// The frozen hub's member still votes, but its witness would know nothing of a new leader.
+#[tokio::test]
+async fn a_hub_does_not_lead_until_a_majority_has_its_claim() -> Result<()> {
+    let region = Region::launch(Spec {
+        hubs: 3,
+        ..Spec::new(2)
+    })
+    .await?;
+    eventually("three hubs to vote", PATIENCE, || async {
+        ensure!(region.site(1).status().await?.hubs_voting == 3);
+        Ok(())
+    })
+    .await?;
+    let leader = region.leader().await?;
+    let follower = if leader == HUBS[0] { HUBS[1] } else { HUBS[0] };
+    for hub in [follower, &leader] {
+        let mut freeze = Command::new("bash");
+        let pid = region.pid(hub).unwrap().to_string();
+        ensure!(
+            freeze
+                .args(["-c", "kill -STOP $0", &pid])
+                .status()?
+                .success()
+        );
+    }
+    eventually("the leases to run out", PATIENCE, || async {
+        ensure!(!region.site(1).status().await?.serving);
+        Ok(())
+    })
+    .await?;
+    region.signal(follower, rustix::process::Signal::CONT);
+    region.answers(region.site(1)).await.map(drop)
 }

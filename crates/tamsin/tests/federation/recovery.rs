@@ -157,7 +157,8 @@ async fn a_hub_rolled_back_in_place_completes_nothing_while_the_site_that_knows_
 -> Result<()> {
     let region = Region::launch(Spec::new(2)).await?;
     region.kill_all();
-    let (backup, stay) = (region.backup("hub-1")?, region.population.arrival(0).1);
+    let backup = region.snapshot_machine("hub-1")?;
+    let stay = region.population.arrival(0).1;
     ["hub-1", "site-2"]
         .into_iter()
         .try_for_each(|node| region.start(node))?;
@@ -165,7 +166,7 @@ async fn a_hub_rolled_back_in_place_completes_nothing_while_the_site_that_knows_
     let lost = erase(region.site(2), &[region.population.arrival(1).1.patient]).await?;
     region.kill_all();
 
-    region.roll_back("hub-1", &backup)?;
+    region.roll_back_machine("hub-1", &backup)?;
     ["hub-1", "site-1"]
         .into_iter()
         .try_for_each(|node| region.start(node))?;
@@ -237,6 +238,95 @@ async fn a_hub_that_is_set_to_wait_for_all_sites_serves_nothing_after_a_rollback
 
     region.start("site-2")?;
     region.forget(patients).await
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Setback {
+    InPlace,
+    InPlaceWithReboot,
+    Emptied,
+}
+
+/// Only the second site sees a request. It is down when the hubs have lost that, and restart twice.
+async fn check_unseen_loss(hubs: usize, setback: Setback) -> Result<()> {
+    let region = Region::launch(Spec {
+        hubs,
+        ..Spec::new(2)
+    })
+    .await?;
+    let hubs = Vec::from_iter((1..=hubs).map(|hub| format!("hub-{hub}")));
+    region.kill_all();
+    let snapshots: Vec<_> = hubs.iter().map(|hub| region.backup(hub)).collect();
+    hubs.iter().try_for_each(|hub| region.start(hub))?;
+    region.start("site-2")?;
+    let ids = erase(region.site(2), &region.held_by(&[1])[..1]).await?;
+    fenced(region.site(2), ids[0]).await?;
+    region.kill_all();
+
+    for (hub, snapshot) in hubs.iter().zip(snapshots) {
+        match setback {
+            Setback::Emptied => region.wipe(hub)?,
+            _ => region.roll_back(hub, &snapshot?)?,
+        }
+        if setback == Setback::InPlaceWithReboot {
+            region.reboot(hub)?;
+        }
+    }
+    // A site that has seen no entry cannot show that an empty ledger is no first start.
+    if setback == Setback::Emptied {
+        region.wipe("site-1")?;
+    }
+    for _ in 0..2 {
+        region.kill_all();
+        hubs.iter().try_for_each(|hub| region.start(hub))?;
+        region.start("site-1")?;
+        hubs_wait_for(region.site(1), "site-2").await?;
+    }
+    region.start("site-2")?;
+    tamsin(region.dir(), "recover .").succeeds();
+    complete(region.site(1), &ids).await.map(drop)
+}
+
+#[tokio::test]
+async fn a_hub_that_was_rolled_back_in_place_waits_for_the_site_that_knows_better() -> Result<()> {
+    check_unseen_loss(1, Setback::InPlace).await
+}
+
+#[tokio::test]
+async fn a_hub_that_was_rolled_back_and_rebooted_waits_for_every_site() -> Result<()> {
+    check_unseen_loss(1, Setback::InPlaceWithReboot).await
+}
+
+#[tokio::test]
+async fn a_hub_that_was_emptied_does_not_take_that_for_a_first_start() -> Result<()> {
+    check_unseen_loss(1, Setback::Emptied).await
+}
+
+#[tokio::test]
+async fn three_hubs_that_were_rolled_back_in_place_wait_for_every_site() -> Result<()> {
+    check_unseen_loss(3, Setback::InPlace).await
+}
+
+#[tokio::test]
+async fn three_hubs_that_were_rolled_back_and_rebooted_wait_for_every_site() -> Result<()> {
+    check_unseen_loss(3, Setback::InPlaceWithReboot).await
+}
+
+#[tokio::test]
+async fn the_wait_after_a_reboot_ends_by_itself_and_does_not_return_with_a_restart() -> Result<()> {
+    let region = Region::launch(Spec::new(2)).await?;
+    region.kill_all();
+    region.reboot("hub-1")?;
+    region.start("hub-1")?;
+    region.start("site-1")?;
+    hubs_wait_for(region.site(1), "site-2").await?;
+    region.start("site-2")?;
+    region.answers(region.site(1)).await?;
+
+    region.kill_all();
+    region.start("hub-1")?;
+    region.start("site-1")?;
+    region.answers(region.site(1)).await.map(drop)
 }
 
 #[tokio::test]
@@ -579,6 +669,7 @@ async fn an_empty_site_that_was_welcomed_before_the_loss_was_shown_says_so() -> 
     let region = Region::launch(Spec::new(2)).await?;
     is_stamped(&region, "site-1").await?;
     region.kill_all();
+    region.reboot("hub-1")?;
     for node in ["hub-1", "site-2"] {
         region.wipe(node)?;
         region.start(node)?;
@@ -648,15 +739,15 @@ async fn a_patient_whom_only_a_mirror_remembers_is_found() -> Result<()> {
     );
     let rest = fs::read_to_string(&settings)?;
     fs::write(settings, format!("mirror = {mirror:?}\n{rest}"))?;
-    let backups = [region.backup("hub-1")?, region.backup("site-2")?];
+    let (snapshot, backup) = (region.snapshot_machine("hub-1")?, region.backup("site-2")?);
     region.start("hub-1")?;
     region.start("site-2")?;
     let stay = region.population.arrival(0).1;
     load(region.site(2), std::slice::from_ref(&stay)).await?;
     region.kill_all();
 
-    region.roll_back("hub-1", &backups[0])?;
-    region.restore("site-2", &backups[1])?;
+    region.roll_back_machine("hub-1", &snapshot)?;
+    region.restore("site-2", &backup)?;
     region.start("hub-1")?;
     region.start("site-1")?;
     let ids = erase(region.site(1), &[stay.patient]).await?;

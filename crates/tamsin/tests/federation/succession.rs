@@ -1,7 +1,6 @@
 //! An id keeps its meaning while hospitals leave, come back, and are given each other's numbers.
 
 use std::fs;
-use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
@@ -11,7 +10,7 @@ use tamsin_client::{Client, Error, Method};
 use tamsin_node::SiteConfig;
 use tamsin_protocol::SiteId;
 use tamsin_site::saved_governance;
-use tamsin_testbed::{Cluster, PATIENCE, Spec, complete, erase, eventually};
+use tamsin_testbed::{Cluster, MachineSnapshot, PATIENCE, Spec, complete, erase, eventually};
 
 use crate::TAMSIN;
 use crate::identifiers::{holds, ids, load, refused, try_to_erase};
@@ -84,11 +83,11 @@ async fn a_successor_takes_over_the_ids_suppressions_links_and_form() -> Result<
 }
 
 /// The hub is not restarted, since it would admit nobody before it had heard the other sites again.
-async fn snapshot_and_go_on_with_first_site(cluster: &Cluster) -> Result<PathBuf> {
+async fn snapshot_and_go_on_with_first_site(cluster: &Cluster) -> Result<MachineSnapshot> {
     cluster.settle().await?;
     (cluster.sites().iter()).for_each(|site| cluster.kill(site.name()));
     cluster.pause("hub-1");
-    let snapshot = cluster.backup("hub-1")?;
+    let snapshot = cluster.snapshot_machine("hub-1")?;
     cluster.resume("hub-1");
     cluster.start("site-1").map(|()| snapshot)
 }
@@ -110,7 +109,7 @@ async fn two_hospitals_that_were_given_one_number_keep_their_patients_apart() ->
         cluster.dir().join("site-3"),
         cluster.dir().join("riverside"),
     )?;
-    cluster.roll_back("hub-1", &backup)?;
+    cluster.roll_back_machine("hub-1", &backup)?;
     cluster.start("hub-1")?;
     cluster.start("site-2")?;
     run("invite site-2 --new --output ../file").succeeds();
@@ -167,7 +166,7 @@ async fn all_that_followed_a_displaced_newcomer_is_recovered() -> Result<()> {
     for (number, name) in [("site-4", "riverside"), ("site-5", "quayside")] {
         fs::rename(cluster.dir().join(number), cluster.dir().join(name))?;
     }
-    cluster.roll_back("hub-1", &backup)?;
+    cluster.roll_back_machine("hub-1", &backup)?;
     for node in ["hub-1", "site-2", "site-3"] {
         cluster.start(node)?;
     }

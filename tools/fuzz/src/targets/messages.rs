@@ -108,6 +108,7 @@ impl Hubs {
             quota_bytes: hub::QUOTA_BYTES_DEFAULT,
         };
         let mut leader = Hub::new(settings, follower.clone(), 0);
+        leader.vouch(1);
         leader.observe(0, &[], 0);
         let mut hubs = Self {
             leader,

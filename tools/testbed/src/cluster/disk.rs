@@ -91,6 +91,24 @@ impl Cluster {
         Ok(link_stamps(backup, &data)?)
     }
 
+    /// A stopped hub's machine loses all that it had in memory.
+    pub fn reboot(&self, hub: &str) -> Result<()> {
+        ensure!(self.pid(hub).is_none(), "{hub} is running");
+        Ok(fs::remove_file(self.witness(hub))?)
+    }
+
+    /// A [backup](Self::backup) of a stopped or paused hub, and of its machine's memory.
+    pub fn snapshot_machine(&self, hub: &str) -> Result<MachineSnapshot> {
+        let (disk, witness) = (self.backup(hub)?, fs::read(self.witness(hub))?);
+        Ok(MachineSnapshot { disk, witness })
+    }
+
+    /// [Rolls back](Self::roll_back) a stopped hub's memory with its disk, which only the sites can tell.
+    pub fn roll_back_machine(&self, hub: &str, snapshot: &MachineSnapshot) -> Result<()> {
+        self.roll_back(hub, &snapshot.disk)?;
+        Ok(fs::write(self.witness(hub), &snapshot.witness)?)
+    }
+
     /// Moves all that a stopped node has written to a disk of its own, with room for as much again
     /// and 64 MiB. Returns `None` where we may not mount one.
     pub fn small_disk(&self, node: &str) -> Result<Option<SmallDisk>> {
@@ -165,6 +183,12 @@ impl Cluster {
         }
         Ok(())
     }
+}
+
+/// See [`Cluster::snapshot_machine`].
+pub struct MachineSnapshot {
+    disk: PathBuf,
+    witness: Vec<u8>,
 }
 
 /// A file system in memory, mounted over a node's `data/` until it is dropped.

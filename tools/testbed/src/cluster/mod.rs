@@ -17,7 +17,7 @@ use tamsin_client::{Client, Method, eventually};
 use tamsin_launcher::{LocalFederation, PATIENCE, Ports, Spec};
 use tamsin_protocol::Digest;
 
-pub use self::disk::{SmallDisk, files_below};
+pub use self::disk::{MachineSnapshot, SmallDisk, files_below};
 pub use self::usage::Usage;
 use crate::processes;
 

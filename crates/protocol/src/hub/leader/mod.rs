@@ -101,6 +101,13 @@ impl LeaderState {
         }
     }
 
+    /// See [`Hub::vouch`](super::Hub::vouch).
+    pub(super) fn vouch(&mut self) {
+        if let Some(survey) = &mut self.survey {
+            survey.is_vouched_for = true;
+        }
+    }
+
     fn is_surveying(&self) -> bool {
         self.survey.is_some()
     }
@@ -174,10 +181,10 @@ impl LeaderState {
         }
     }
 
-    /// Tells the sites whom a restored ledger still waits for, whenever that changes.
+    /// Tells the sites whom a doubtful ledger still waits for, whenever that changes.
     fn announce_wait(&mut self, state: &State, outputs: &mut Vec<Output>) {
         let overdue = self.survey.as_ref().filter(|it| it.is_overdue());
-        let Some(survey) = overdue.filter(|_| state.is_restored()) else {
+        let Some(survey) = overdue.filter(|it| it.needs_everyone(state)) else {
             return;
         };
         let unheard = survey.unheard(state);

@@ -37,6 +37,8 @@ pub(in crate::run) struct Operator<'a> {
     pub(super) candidate_seed: Option<u64>,
     /// Once it has switched to one.
     pub serving_seed: Option<u64>,
+    /// Every second loss that only one site can show is a rollback in place.
+    pub(super) is_next_unseen_loss_in_place: bool,
     victims: Vec<Patient>,
 }
 
@@ -62,6 +64,7 @@ impl<'a> Operator<'a> {
             arrangement,
             candidate_seed: None,
             serving_seed: None,
+            is_next_unseen_loss_in_place: false,
             victims: all.drain(..all.len() / RESERVED).collect(),
         }
     }

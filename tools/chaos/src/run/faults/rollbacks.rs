@@ -125,6 +125,9 @@ impl Operator<'_> {
         for (hub, backup) in hubs.iter().zip(backups) {
             match self.fault {
                 Fault::RollBackLedger => cluster.roll_back(hub, &backup)?,
+                Fault::RestoreLedgerUnseen if self.is_next_unseen_loss_in_place => {
+                    cluster.roll_back(hub, &backup)?
+                }
                 _ => cluster.restore(hub, &backup)?,
             }
             fs::remove_dir_all(backup)?;
@@ -156,6 +159,7 @@ impl Operator<'_> {
             recovered: NEVER,
             without: None,
         };
+        self.is_next_unseen_loss_in_place ^= true;
         self.record_outage(others_down_at, others.clone(), Disk::Intact);
         let outcome = async {
             hubs.iter().try_for_each(|hub| cluster.start(hub))?;
