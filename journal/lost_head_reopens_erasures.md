@@ -12,6 +12,7 @@ stay `not_found` although it held them, which is the worse error.
 
 **Why there is no fix.** Take a hospital that held the patient, vouched from an empty disk, and then found its backup; and one that never held the patient and lies. Only the lost entries and that hospital's own disk ever differed, and the liar
 can send the very same messages. So the hubs treat both alike: either both open the erasure again, or a certificate says `not_found` of a patient who was held. We keep the answer that is right for honest hospitals.
+Proof of enrolment, signed by the hubs and kept with the records, would not end it. A member may enrol any id without holding a record, so the liar can collect such proofs beforehand, vouch for an empty roster, and show them later.
 The same goes for a member that says after a recovery that [its records turned up without a head](member_reopens_every_erasure.md).
 
 **Test.** `recovery::a_member_that_kept_a_lost_head_*` in `crates/protocol/tests/leader` is expected to fail.

@@ -29,9 +29,24 @@ These are two hospitals' figures, from real federations. Gains are in points of 
 
 Rules 2 and 3 were measured from outside, and not built into the site, since the bold figures rule them out.
 
-**What is left to try.** For shared members, a site could score its records with the other hospitals' members alone. It would have to remember that figure through a storm and a restart, and be told by the hub
-that a storm is under way. A hospital with several shards could do the same for members that stay at home, by scoring each shard's patients with its other shards' members. With one shard, only held-out patients can tell, which an operator has.
-Neither has been built or measured. The figure would itself owe something to the erased patients, and a slow model whose members matter would be refused on most ordinary days.
+**A fourth rule: the gain on patients whom the members have not seen.** A site can score its own records with the other hospitals' shared members alone. We built that estimate into
+`crates/unlearn/examples/blend_accuracy.rs`, and compared it with the true gain, for `mlp` at its default settings. Each figure is of one seed.
+
+| records | hospitals | gain on held-out patients | each hospital's estimate | hospitals that would still lose over a point |
+|---|---|---|---|---|
+| real | 4 | -0.1, +0.1 | -0.3 to -0.1 | none |
+| real | 40 | 0.0 | 0.0 | none |
+| synthetic, `--interaction 0.5` | 4 | +0.3, +0.5 | -0.1 to +0.5 | none |
+| synthetic, `--interaction 0.6` | 12 | +0.5 | +0.2 to +0.5 | none |
+| synthetic, `--interaction 0.75` | 4 | +2.0 | **+0.2** to +2.3 | 1 |
+| the same | 4 | +3.3 | **+0.4** to +3.1 | 1 |
+| the same | 12 | +1.7 | **+0.9** to +1.5 | 2 |
+
+It raises no false alarm, but some hospitals would not refuse when they should, and no threshold separates +0.2 at a true gain of 2.0 from +0.5 at a true gain of 0.5. So it was not built into the site.
+
+**Why no better estimate would do.** A hospital's only member, as with `trees.py`, stays at home and has seen every record that the site can score. And a storm can taint every member, so that any figure of their worth was
+made from the erased patients. No disk may keep it once they are purged. A site that restarts in the storm has only its records and the base, and can learn what members add only by training them, which is what it is waiting for.
+Until then it must treat worthless members and valuable ones alike. Refusing for both is rule 1, which keeps the point but stops most predictions of a slow model on an ordinary day. We think that the worse fault, so it is the operator's choice.
 
 **The tests.** In `depleted`, `every_route_says_that_the_members_are_missing` and `a_site_can_refuse_rather_than_answer_over_a_point_worse` pass.
 `by_default_no_answer_in_a_storm_is_over_a_point_worse` is expected to fail. `base::with_every_member_tainted_the_base_serves_as_if_it_were_alone` now leaves `min_serving_share` unset, which is the old behaviour.

@@ -202,5 +202,34 @@ fn measure(world: &World, seed: u64) -> Result<()> {
         level(&base),
     );
     println!("  at shares of {SHARES:?}: {:+.2?}", SHARES.map(gain_at));
+    let estimates = (0..world.hospitals.len())
+        .into_par_iter()
+        .map(|place| estimate_gain(&*learner, &contributions, place, &world.hospitals[place]));
+    let mut estimates = estimates.collect::<Result<Vec<_>>>()?;
+    estimates.sort_by(f64::total_cmp);
+    println!("  as each hospital would estimate it: {estimates:+.2?}");
     Ok(())
+}
+
+/// The points that the other hospitals' members add on the `stays` of the hospital at `place`. It
+/// is the one test on unseen patients that a site could make by itself.
+fn estimate_gain(
+    learner: &dyn Learner,
+    contributions: &[[Parts; 4]],
+    place: usize,
+    stays: &Stays,
+) -> Result<f64> {
+    let auroc = |with_members: bool| {
+        let moment = |other: usize| usize::from(!with_members || other == place);
+        let all = contributions.iter().enumerate();
+        let all = Vec::from_iter(all.map(|(other, moments)| moments[moment(other)].clone()));
+        let members = Members::among(&all, Some(place));
+        let model = learner.combiner().combine(&members).model;
+        let model = model.context("there are no records")?;
+        let risks = stays.iter().flat_map(|stay| model.risks(stay));
+        let labels = stays.iter().flatten().map(|row| row.label == Some(true));
+        let areas = metrics::areas(risks.zip(labels));
+        anyhow::Ok(areas.map_or(f64::NAN, |areas| 100.0 * areas.auroc))
+    };
+    Ok(auroc(true)? - auroc(false)?)
 }
