@@ -4,7 +4,7 @@ A reader who had not written these fixes tried to break them with real processes
 
 ## What broke
 
-- [A table that is sorted by hour, or two large tables at once,](sorted_table_kills_site.md) aborted the site. Fixed, but for a site that is short of memory.
+- [A table that is sorted by hour, or two large tables at once,](sorted_table_kills_site.md) aborted the site. Fixed.
 - [Four lookups of one erasure](references_exhaust_site.md) aborted it. Fixed.
 - [An honest list of 50,000 linked ids](linked_list_stalls_the_leader.md) stopped every hospital's predictions, before these fixes too. Fixed.
 - [An audit that passes in part exits with 0](audit_in_part_exits_with_0.md). Fixed.

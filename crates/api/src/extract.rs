@@ -280,29 +280,32 @@ pub async fn table(request: Request, schema: Schema) -> Result<(Batch, Room)> {
         request.headers().clone(),
     );
     let lane = &pass.lane;
-    let Upload { bytes, room } = Upload::read(request, weight).await?;
+    let Upload { bytes, room } = Upload::read(request, 1).await?;
+    lane.widen_towards(&room, bytes.len() * weight).await?;
     if format == Format::Parquet {
         let (bytes, columns) = (bytes.clone(), schema.columns.clone());
         pools::bulk(move || parquet_sandbox::check(&bytes, &columns)).await?;
     }
     // A few bytes can hold millions of rows, so reading stops where the room ends, and begins again
     // with more.
-    let (mut max_rows, mut has_turn) = (room.bytes() / ROW_BYTES, false);
+    let (mut max_rows, mut may_grow) = (room.bytes() / ROW_BYTES, true);
     loop {
         if max_rows > LARGE_ROWS && memory::are_addresses_limited() {
             pools::keep_to_one_thread();
         }
         let (bytes, schema) = (bytes.clone(), schema.clone());
         match pools::bulk(move || parse_within(max_rows, format, bytes, &schema)).await {
-            Err(tamsin_records::Error::TooLarge) if room.bytes() < BODY_BYTES_MAX => {
-                lane.widen(&room, room.bytes() * ROOM_GROWTH).await?;
+            Err(tamsin_records::Error::TooLarge) if may_grow && room.bytes() < BODY_BYTES_MAX => {
+                may_grow = lane
+                    .widen_towards(&room, room.bytes() * ROOM_GROWTH)
+                    .await?;
                 max_rows = room.bytes() / ROW_BYTES;
             }
-            Err(tamsin_records::Error::TooLarge) if !has_turn => {
-                (max_rows, has_turn) = (lane.take_turn(&room).await?, true);
+            Err(tamsin_records::Error::TooLarge) if may_grow => {
+                (max_rows, may_grow) = (lane.take_turn(&room).await?, false);
             }
             Err(tamsin_records::Error::TooLarge) if max_rows < ROWS_MAX => {
-                return Err(Refusal::Overloaded);
+                return Err(Refusal::ShortOfMemory);
             }
             parsed => return pass.confirm(&headers).and(Ok((parsed?, room))),
         }

@@ -6,7 +6,7 @@
 //! [memory](crate::memory) is short do large requests wait for those of other lanes.
 
 use std::pin::pin;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::Poll;
 use std::time::Duration;
@@ -19,7 +19,7 @@ use tokio::sync::{AcquireError, OwnedSemaphorePermit, Semaphore, SemaphorePermit
 use tokio::task::unconstrained;
 use tokio::time::timeout;
 
-use crate::memory::{MEMORY, Memory, Promise, bytes_for_one};
+use crate::memory::{MEMORY, Memory, Promise};
 use crate::pools;
 use crate::problem::{Refusal, Result};
 
@@ -37,6 +37,9 @@ const SHARE_BYTES_MAX: usize = 12 << 20;
 /// The most memory that a request was found to use for each byte of its room, and with the [`TURN`].
 const MEMORY_A_ROOM_BYTE: usize = 12;
 const TURN_MEMORY_BYTES: usize = 1_800 << 20;
+
+/// A room grows to this size without a look at the machine.
+const UNCHECKED_ROOM_BYTES: usize = 1 << 20;
 
 /// A room of this size passes to the next request only once its memory has gone back to the system.
 const TRIMMED_BYTES: usize = 16 << 20;
@@ -74,11 +77,19 @@ struct Occupied {
     share: Mutex<Option<OwnedSemaphorePermit>>,
     turn: Mutex<Option<SemaphorePermit<'static>>>,
     promise: Promise,
+    /// How much room the machine had memory for, when that was last asked.
+    affordable_bytes: AtomicUsize,
     is_abandoned: AtomicBool,
 }
 
 impl Room {
+    /// What the lane has given it, as far as the machine has memory for that.
     pub fn bytes(&self) -> usize {
+        let affordable_bytes = self.0.affordable_bytes.load(Ordering::Relaxed);
+        self.given_bytes().min(affordable_bytes)
+    }
+
+    fn given_bytes(&self) -> usize {
         let share = self.share();
         SMALL_BODY_BYTES + share.as_ref().map_or(0, OwnedSemaphorePermit::num_permits)
     }
@@ -161,13 +172,33 @@ impl Lane {
             share: Mutex::default(),
             turn: Mutex::default(),
             promise: Promise::new(self.memory),
+            affordable_bytes: AtomicUsize::new(UNCHECKED_ROOM_BYTES),
             is_abandoned: AtomicBool::new(false),
         })))
     }
 
-    /// Waits its turn for `room` to grow to `bytes`, or to the size of the largest body.
+    /// Waits its turn for `room` to grow to `bytes`, or to the size of the largest body. Refuses if
+    /// the machine lacks the memory for that.
     pub async fn widen(&self, room: &Room, bytes: usize) -> Result<()> {
-        let lacking = bytes.min(BODY_BYTES_MAX).saturating_sub(room.bytes());
+        match self.widen_towards(room, bytes).await? {
+            true => Ok(()),
+            false => Err(Refusal::ShortOfMemory),
+        }
+    }
+
+    /// The same for work that stops where its room ends. Says whether the room has grown all the way.
+    pub async fn widen_towards(&self, room: &Room, bytes: usize) -> Result<bool> {
+        let bytes = bytes.min(BODY_BYTES_MAX);
+        self.give(room, bytes).await?;
+        if room.bytes() < bytes {
+            let affordable_bytes = self.memory.bytes_for_one() / MEMORY_A_ROOM_BYTE;
+            (room.0.affordable_bytes).fetch_max(affordable_bytes, Ordering::Relaxed);
+        }
+        Ok(room.bytes() >= bytes)
+    }
+
+    async fn give(&self, room: &Room, bytes: usize) -> Result<()> {
+        let lacking = bytes.saturating_sub(room.given_bytes());
         if lacking == 0 {
             return Ok(());
         }
@@ -186,7 +217,8 @@ impl Lane {
         room.0.promise.suspend();
         let share = self.wait(ROOM_PATIENCE, grow).await?;
         *room.share() = Some(share);
-        self.promise(room, room.bytes() * MEMORY_A_ROOM_BYTE).await
+        self.promise(room, room.given_bytes() * MEMORY_A_ROOM_BYTE)
+            .await
     }
 
     /// Waits for the [`TURN`]. Its holder must need no more room. Returns how many rows there is
@@ -196,7 +228,7 @@ impl Lane {
         let turn = self.wait(ROOM_PATIENCE, TURN.acquire()).await?;
         *room.turn() = Some(turn);
         self.promise(room, TURN_MEMORY_BYTES).await?;
-        Ok(ROWS_MAX.min(bytes_for_one() / (TURN_MEMORY_BYTES / ROWS_MAX)))
+        Ok(ROWS_MAX.min(self.memory.bytes_for_one() / (TURN_MEMORY_BYTES / ROWS_MAX)))
     }
 
     async fn promise(&self, room: &Room, bytes: usize) -> Result<()> {
@@ -262,11 +294,22 @@ mod tests {
 
     use super::*;
 
-    /// A known issue: see `journal/sorted_table_kills_site.md`.
     #[tokio::test]
-    #[should_panic(expected = "given room that the machine lacks")]
+    async fn a_table_is_given_as_much_room_as_there_is_memory_for() {
+        static SHORT: Memory = Memory::new(|_| (64 + 240) << 20);
+        let lane = Lane {
+            memory: &SHORT,
+            ..Lane::new(&[], 1)
+        };
+        let room = lane.enter().await.ok().unwrap();
+        assert!(lane.widen(&room, 16 << 20).await.is_ok());
+        let is_whole = lane.widen_towards(&room, BODY_BYTES_MAX).await.ok();
+        assert_eq!((is_whole, room.bytes()), (Some(false), 20 << 20));
+    }
+
+    #[tokio::test]
     async fn a_request_that_is_alone_is_given_no_more_than_there_is() {
-        static EXHAUSTED: Memory = Memory::new(|| 0);
+        static EXHAUSTED: Memory = Memory::new(|_| 0);
         let lane = Lane {
             memory: &EXHAUSTED,
             ..Lane::new(&[], 1)
@@ -279,8 +322,8 @@ mod tests {
 
     #[tokio::test]
     async fn requests_that_each_want_more_memory_do_not_wait_for_each_other() {
-        static EXHAUSTED: Memory = Memory::new(|| 0);
-        let [first, second] = [(); 2].map(|()| Promise::new(&EXHAUSTED));
+        static SHORT: Memory = Memory::new(|_| 200 << 20);
+        let [first, second] = [(); 2].map(|()| Promise::new(&SHORT));
         first.resize(100 << 20).await;
         second.resize(100 << 20).await;
         assert!(first.resize(400 << 20).now_or_never().is_none());
@@ -289,8 +332,8 @@ mod tests {
 
     #[tokio::test]
     async fn the_largest_request_shares_the_site_only_if_there_is_memory_for_both() {
-        static SHORT: Memory = Memory::new(|| 2 << 30);
-        static AMPLE: Memory = Memory::new(|| 8 << 30);
+        static SHORT: Memory = Memory::new(|_| 2 << 30);
+        static AMPLE: Memory = Memory::new(|_| 8 << 30);
         for (memory, is_ample) in [(&SHORT, false), (&AMPLE, true)] {
             let [loads, batches] = [(); 2].map(|()| Lane {
                 memory,

@@ -10,9 +10,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
-/// Promises up to this much in all are made without a look at the machine.
-const UNCHECKED_BYTES: usize = 256 << 20;
-/// Beside promises of this much in all, a request counts as alone.
+/// Promises up to this much in all are made without a look at the machine. Beside them a request
+/// counts as alone, and must leave them their memory.
 const NEGLIGIBLE_BYTES: usize = 64 << 20;
 /// A promise is made at once if this many like it would fit.
 const SMALL_PROMISES: usize = 64;
@@ -24,15 +23,22 @@ pub static MEMORY: Memory = Memory::new(spare_bytes);
 
 pub struct Memory {
     promised_bytes: Mutex<usize>,
-    spare_bytes: fn() -> usize,
+    /// Is told how many of the addresses that count against the process can be used again.
+    spare_bytes: fn(usize) -> usize,
 }
 
 impl Memory {
-    pub const fn new(spare_bytes: fn() -> usize) -> Self {
+    pub const fn new(spare_bytes: fn(usize) -> usize) -> Self {
         Self {
             promised_bytes: Mutex::new(0),
             spare_bytes,
         }
+    }
+
+    /// The most that one request could take, if it were alone.
+    pub fn bytes_for_one(&self) -> usize {
+        let reusable_bytes = are_addresses_limited().then(freed_bytes);
+        (self.spare_bytes)(reusable_bytes.unwrap_or(0)).saturating_sub(NEGLIGIBLE_BYTES)
     }
 }
 
@@ -62,15 +68,15 @@ impl Promise {
         }
     }
 
-    /// A request that is alone is never held back, since few use all that they are promised.
+    /// A request that is alone has nobody to wait for. [`Memory::bytes_for_one`] bounds it.
     pub fn try_resize(&self, bytes: usize) -> bool {
         let promised = self.memory.promised_bytes.lock();
         let mut promised = promised.unwrap_or_else(PoisonError::into_inner);
         let others = *promised - self.bytes.load(Ordering::Relaxed);
         let total = others + bytes;
         let fits = others <= NEGLIGIBLE_BYTES
-            || total <= UNCHECKED_BYTES.max(*promised)
-            || total.min(SMALL_PROMISES * bytes) <= (self.memory.spare_bytes)();
+            || total <= NEGLIGIBLE_BYTES.max(*promised)
+            || total.min(SMALL_PROMISES * bytes) <= (self.memory.spare_bytes)(0);
         if fits {
             *promised = total;
             self.bytes.store(bytes, Ordering::Relaxed);
@@ -91,15 +97,34 @@ const OWN_LIMITS: [(&str, &str); 2] = [
     ("Max data size", "VmData:"),
 ];
 
-/// Whether the process has one of those.
+/// For each version of control groups: what precedes the process's group in `/proc/self/cgroup`,
+/// where the groups are, the file with a group's limit, and what counts against that. Cached files
+/// do not, since they give way when memory is short.
+const GROUP_VERSIONS: [(&str, &str, &str, &str); 2] = [
+    (
+        ":memory:/",
+        "/sys/fs/cgroup/memory",
+        "memory.limit_in_bytes",
+        "total_rss ",
+    ),
+    ("0::/", "/sys/fs/cgroup", "memory.max", "anon "),
+];
+
+/// Whether the process has one of [`OWN_LIMITS`].
 pub fn are_addresses_limited() -> bool {
     let limits = fs::read_to_string("/proc/self/limits").unwrap_or_default();
     (OWN_LIMITS.iter()).any(|(limit, _)| number_after(&limits, limit).is_some())
 }
 
-/// The most that one request could take, if it had the process to itself.
-pub fn bytes_for_one() -> usize {
-    spare_bytes_with(freed_bytes())
+/// Under a limit on addresses, has all threads share one heap. Otherwise glibc keeps what a thread
+/// has freed for that thread, and the limit counts it. Call it before any thread is started.
+#[allow(unsafe_code, reason = "the allocator has no other interface")]
+pub fn share_heap_if_addresses_are_limited() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    if are_addresses_limited() {
+        // SAFETY: it takes numbers, and changes only where later allocations are made.
+        unsafe { libc::mallopt(libc::M_ARENA_MAX, 1) };
+    }
 }
 
 /// What the allocator has mapped and does not use. It starts again from zero at 4 GiB.
@@ -112,13 +137,9 @@ fn freed_bytes() -> usize {
     0
 }
 
-fn spare_bytes() -> usize {
-    spare_bytes_with(0)
-}
-
 /// How much more this process can take, by the machine's memory, by its own limits and by those of
 /// its control groups. Whatever the system does not tell counts as endless.
-fn spare_bytes_with(reusable_bytes: usize) -> usize {
+fn spare_bytes(reusable_bytes: usize) -> usize {
     let read = |path: &Path| fs::read_to_string(path).unwrap_or_default();
     let [machine, status, limits, groups] =
         ["meminfo", "self/status", "self/limits", "self/cgroup"]
@@ -130,16 +151,19 @@ fn spare_bytes_with(reusable_bytes: usize) -> usize {
                 + reusable_bytes,
         )
     };
-    let in_group = |group: &Path| {
-        let limit: usize = read(&group.join("memory.max")).trim().parse().ok()?;
-        // Cached files give way when memory is short.
-        let used = number_after(&read(&group.join("memory.stat")), "anon ")?;
-        Some(limit.saturating_sub(used))
-    };
-    let group = groups.lines().find_map(|line| line.strip_prefix("0::/"));
-    let group = Path::new("/sys/fs/cgroup").join(group.unwrap_or_default());
+    let in_groups = GROUP_VERSIONS
+        .iter()
+        .flat_map(|&(marker, root, limit, used)| {
+            let group = groups.lines().find_map(|line| line.split_once(marker));
+            let group = Path::new(root).join(group.unwrap_or_default().1);
+            let in_group = |group: &Path| {
+                let limit: usize = read(&group.join(limit)).trim().parse().ok()?;
+                Some(limit.saturating_sub(number_after(&read(&group.join("memory.stat")), used)?))
+            };
+            Vec::from_iter(group.ancestors().filter_map(in_group))
+        });
     let spare = OWN_LIMITS.into_iter().filter_map(under_limit);
-    let spare = spare.chain(group.ancestors().filter_map(in_group));
+    let spare = spare.chain(in_groups);
     let spare = spare.chain(kilobytes(&machine, "MemAvailable:"));
     spare.min().unwrap_or(usize::MAX)
 }

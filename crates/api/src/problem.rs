@@ -57,6 +57,11 @@ pub enum Refusal {
     )]
     Overloaded,
     #[error(
+        "this site has too little memory to spare for a request of this size; nothing was done, so \
+         send it in smaller parts, or try again later"
+    )]
+    ShortOfMemory,
+    #[error(
         "NOTHING WAS ERASED OR REQUESTED: that is more patients than one person may erase here, so \
          the list waits as draft {0} until another person approves it"
     )]
@@ -144,7 +149,7 @@ impl Refusal {
             | Self::Office(
                 Office::Approved | Office::Cancelled | Office::InDoubt | Office::Spent,
             ) => (StatusCode::CONFLICT, "draft-decided"),
-            Self::Overloaded | Self::Office(Office::TooManyDrafts) => {
+            Self::Overloaded | Self::ShortOfMemory | Self::Office(Office::TooManyDrafts) => {
                 (StatusCode::SERVICE_UNAVAILABLE, "overloaded")
             }
             Self::Site(Site::Unavailable { .. }) | Self::Office(Office::Disk(_)) => {

@@ -19,6 +19,8 @@ pub(crate) const STAY_ROWS_MAX: usize = 2_000_000;
 
 /// The most memory that one request's stays may take besides their rows.
 const KEY_BYTES_MAX: usize = 128 << 20;
+/// The same for each row that it may have, so that a limit on rows is a limit on memory.
+const KEY_BYTES_A_ROW: usize = 256;
 
 /// The records of one request.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -160,9 +162,9 @@ impl BatchBuilder {
 
     /// Adds the next record.
     pub fn push(&mut self, record: Record) -> Result<(), Error> {
-        if self
-            .max_rows
-            .is_some_and(|max| self.batch.places.len() == max || self.key_bytes > KEY_BYTES_MAX)
+        if let Some(max_rows) = self.max_rows
+            && (self.batch.places.len() == max_rows
+                || self.key_bytes > KEY_BYTES_MAX.min(max_rows.saturating_mul(KEY_BYTES_A_ROW)))
         {
             return Err(Error::TooLarge);
         }
@@ -259,7 +261,18 @@ fn put_in_order(
 
 #[cfg(test)]
 mod tests {
-    use crate::{Format, Labels, parse};
+    use crate::{Error, Format, Labels, parse, parse_within};
+
+    #[test]
+    fn long_ids_count_against_the_limit_on_rows() {
+        let read = |id_bytes: usize| {
+            let rows = (0..100).map(|stay| format!("{stay:0id_bytes$},{stay:0id_bytes$},1\n"));
+            let csv = format!("patient_id,encounter_id,hour\n{}", String::from_iter(rows));
+            parse_within(100, Format::Csv, csv.into(), &Labels::Optional.into())
+        };
+        assert!(read(10).is_ok());
+        assert!(matches!(read(128), Err(Error::TooLarge)));
+    }
 
     #[test]
     fn stays_that_come_hour_by_hour_have_little_spare_room() {
