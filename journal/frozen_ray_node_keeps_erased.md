@@ -24,6 +24,25 @@ A site attests no retraining after a start until it has read that list, even if 
 That costs two ledger writes for each such run, so none begins while the hubs are out of reach. Hubs learn the machines' addresses. The ledger has a new event, and the wire and the snapshots new fields.
 A removed hospital can add nothing to the ledger, and relies on its notes. An entry that the ledger has lost is [written again](lost_ledger_forgets_a_run.md).
 
-**What is left.** No erasure waits for `tamsin audit` or its workers, and `test_an_audit_that_has_read_a_patient_is_over_before_the_erasure_is_complete` is expected to fail for that. There are two ways to end it, and each breaks a promise, so neither was built.
-If the erasure waits, an audit that takes days holds it past its 72 hours, and `test_audits_that_fill_the_cluster_give_way_to_an_erasure_and_then_pass` forbids that.
-If the audit gives up each shard that an erasure touches, it never finishes a shard that takes longer to train than the gap between two erasures. A stopped audit would have to be killed, too, and it may be another user's.
+**A note that outlived its run.** On a busy machine a restart once found a run away whose patients' erasures were complete. The site let go of a run before it removed the note, and now does that afterwards.
+
+## An audit had the patient
+
+**How it showed.** An erasure was complete while a running `tamsin audit`, or one of its workers, had the patient in memory.
+
+**Cause.** An audit is a process of its own, and the site knew nothing of what it had read.
+
+**Fix.** Before an audit reads a record, it makes a folder in `data/` and locks it (`crates/worker/src/custody/readings.rs`). A patient who is purged waits for the readings that are under way at that moment, and for no later one,
+so a series of audits cannot starve an erasure. The system frees the lock when the process dies, and a site that restarts finds it still held. The audit notes its workers' runs in that folder, and the site takes over any that it leaves behind.
+After five seconds the status names the audit's process. An audit that has kept an erasure waiting for 48 hours ends itself with exit code 3.
+Making the audit give up each shard that an erasure touches was rejected, since it would never finish a shard that takes longer to train than the gap between two erasures.
+
+**Tests.** `test_an_audit_that_has_read_a_patient_is_over_before_the_erasure_is_complete` and `test_the_site_answers_for_a_killed_audits_workers` in `tests/test_custody.py`, and those of `readings.rs`.
+`test_audits_that_fill_the_cluster_give_way_to_an_erasure_and_then_pass` demanded `complete` while an audit might still train on the patient. It now demands the retraining by then, and `complete` afterwards.
+
+**Cost.** Availability: all of a hospital's erasures wait for `complete` until the reading ends, even those of other shards, and the site reports that as trouble. The fence, the purge and the retraining do not wait.
+A suspended audit holds them until it is resumed or killed. An audit must be able to write in `data/`. If it is killed, its workers that the site cannot reach, such as another user's, are away until they are written off.
+No stored format and no message changed.
+
+**What it assumes.** The lock and the notes are in `data/` alone. A running audit ends itself if that is emptied or replaced, but a suspended one cannot, and its workers are then forgotten. So end any audit before you replace a site's disk.
+`tamsin evaluate --retrain` reads the records of a test federation, and no erasure waits for it.

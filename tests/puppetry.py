@@ -62,6 +62,19 @@ class Show:
                 lambda: self.net.call("site-1", f"/v1/erasures/{erasure}").json()["state"] == "complete"
             )
 
+    def retrain_without(self, patient):
+        """Erases the patient, and returns the erasure's path once every member serves again."""
+        (erasure,) = self.net.erase("site-1", [patient])
+        path = f"/v1/erasures/{erasure}"
+        eventually(lambda: self.net.persist("site-1", path)["state"] != "accepted")
+
+        def is_whole():
+            risk = self.net.persist("site-1", "/v1/predict", json={"hours": [{"hour": 1, "HR": 80}]})
+            return risk["shards_serving"] == risk["shards_total"]
+
+        eventually(is_whole)
+        return path
+
     def audit(self, *flags):
         """The exit code, and what it printed."""
         done = subprocess.run([TAMSIN, "audit", self.site, "--json", *flags], capture_output=True, text=True)

@@ -1,6 +1,7 @@
 """No erasure is complete while a worker may still have its patient."""
 
 import configparser
+import contextlib
 import json
 import os
 import shutil
@@ -252,21 +253,58 @@ def test_a_worker_that_has_the_sites_own_socket_serves_run_after_run(federation,
     assert len(set(strings.glob("supervisor-*")) - checkers) < 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no erasure waits for an audit, or stops it")
-def test_an_audit_that_has_read_a_patient_is_over_before_the_erasure_is_complete(federation, tmp_path, strings):
-    show = Show(federation, tmp_path)
-    show.begin().settled_version()
+@contextlib.contextmanager
+def stopped_audit(show, strings):
+    """An audit that has been stopped while a worker of its own has a shard."""
     (strings / "hold").touch()
     audit = subprocess.Popen([TAMSIN, "audit", show.site])
     try:
         eventually(lambda: list(strings.glob("held-*")))
         audit.send_signal(signal.SIGSTOP)
-        (strings / "hold").unlink()
-        show.complete(PATIENTS[:1])
-        assert audit.poll() is not None
+        yield audit
     finally:
         audit.kill()
         audit.wait()
+
+
+@pytest.mark.parametrize("end", ["goes on", "is killed"])
+def test_an_audit_that_has_read_a_patient_is_over_before_the_erasure_is_complete(
+    federation, tmp_path, strings, end
+):
+    show = Show(federation, tmp_path)
+    show.begin().settled_version()
+    with stopped_audit(show, strings) as audit:
+        (strings / "hold").unlink()
+        if end == "is killed":
+            show.restart()
+        erasure = show.retrain_without(PATIENTS[0])
+
+        def is_complete():
+            return show.net.persist("site-1", erasure)["state"] == "complete"
+
+        eventually(lambda: is_complete() or f"process {audit.pid})" in (show.status().get("trouble") or ""))
+        assert not is_complete()
+        audit.send_signal(signal.SIGCONT if end == "goes on" else signal.SIGKILL)
+        assert audit.wait() == (0 if end == "goes on" else -signal.SIGKILL)
+        eventually(is_complete)
+        assert not list(show.site.glob("data/reading-*"))
+
+
+def test_the_site_answers_for_a_killed_audits_workers(federation, tmp_path, strings):
+    show = Elsewhere(federation, tmp_path, strings)
+    with stopped_audit(show, strings):
+        show.go_to("b")
+    (strings / "hold").unlink()
+    erasures = show.net.erase("site-1", PATIENTS)
+
+    def are_all_complete():
+        states = (show.net.persist("site-1", f"/v1/erasures/{erasure}")["state"] for erasure in erasures)
+        return all(state == "complete" for state in states)
+
+    eventually(lambda: are_all_complete() or "workers on a " in (show.status().get("trouble") or ""))
+    assert not are_all_complete()
+    show.go_to("a")
+    eventually(are_all_complete)
 
 
 def test_the_systemd_unit_hides_neither_rays_sockets_nor_gpus():

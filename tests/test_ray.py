@@ -324,10 +324,11 @@ def test_audits_that_fill_the_cluster_give_way_to_an_erasure_and_then_pass(
             stack.callback(audit.kill)
         eventually(lambda: len(stage.held()) == places)
         (stage.strings / "catch").unlink()
-        show.complete(PATIENTS[:1])
+        show.retrain_without(PATIENTS[0])
         (stage.strings / "let-go").touch()
         eventually(lambda: all(audit.poll() is not None for audit in audits))
         assert [audit.returncode for audit in audits] == places * [0]
+        show.complete(PATIENTS[:1])
 
 
 def test_a_site_with_nothing_to_train_joins_the_cluster_ahead_of_need(stage, show):

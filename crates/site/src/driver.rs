@@ -200,7 +200,11 @@ impl Driver {
                 batch,
                 contribution,
             }) => self.rules.contributed(batch, contribution),
-            Input::Report(Report::Purged(purges)) => self.rules.purged(clock::now(), purges),
+            Input::Report(Report::Purged(purges)) => {
+                let patients = purges.iter().flat_map(|purge| &purge.pseudonyms);
+                self.custody.purged(patients.copied());
+                self.rules.purged(clock::now(), purges);
+            }
             Input::Report(Report::Retrained(purges)) => self.withheld.add(purges),
             Input::Report(Report::Damaged(pseudonyms)) => self.rules.damaged(pseudonyms),
             Input::Released(log_index) => self.rules.released(log_index),

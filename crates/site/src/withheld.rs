@@ -1,6 +1,6 @@
-//! Retraining that the site does not attest yet, because a worker may still have the patient.
+//! Retraining that the site does not attest yet, because a worker or an audit may still have the patient.
 //!
-//! The fence and the purge do not wait for a worker. Only `complete` does.
+//! The fence and the purge wait for neither. Only `complete` does.
 
 use tamsin_protocol::{Pseudonym, Purge};
 
@@ -12,7 +12,7 @@ impl Withheld {
         self.0.extend(purges);
     }
 
-    /// Takes out the patients whom no worker holds.
+    /// Takes out the patients whom none holds.
     pub(crate) fn release(&mut self, is_held: impl Fn(Pseudonym) -> bool) -> Vec<Purge> {
         let mut released = Vec::new();
         for purge in &mut self.0 {

@@ -276,6 +276,7 @@ impl Inspection {
                 .range(at.pseudonyms(plan.layout))
                 .map(|(_, frame)| frame.clone())
                 .collect();
+            run.attribute(patients.iter().map(|frame| frame.pseudonym));
             let slice_rows = run.read(&patients);
             state = loop {
                 let turn = turns.peek().ok_or(tamsin_learn::Error::Stopped)?;

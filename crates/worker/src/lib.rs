@@ -41,7 +41,7 @@ use tamsin_learn::{Error, Learner};
 use tamsin_protocol::{Layout, ModelSpec};
 
 pub use self::check::{Checked, Finding, check};
-pub use self::custody::{Away, Custody};
+pub use self::custody::{Away, Custody, Reading};
 pub use self::identity::{Identity, LEARNER, SampleModel};
 pub use self::installation::Installation;
 pub use self::launch::{Launch, Ray};
@@ -67,7 +67,7 @@ pub fn learner(spec: &ModelSpec, site_folder: Option<&Path>) -> Result<Arc<dyn L
     learner_in_custody(spec, site_folder, Arc::default())
 }
 
-/// The same for a running site, whose `custody` knows which workers may still have which patients.
+/// The same for a running site or an audit, whose `custody` knows which workers may still have which patients.
 pub fn learner_in_custody(
     spec: &ModelSpec,
     site_folder: Option<&Path>,
@@ -84,12 +84,13 @@ pub fn learner_in_custody(
 /// The Python learner that a model spec describes, trained by workers that `launch` starts. No
 /// site's files have a say in it. Fails unless those workers run the code that the spec pins, and
 /// make its sample model.
-pub fn brought_learner(spec: &ModelSpec, launch: &Launch) -> Result<Arc<dyn Learner>, Error> {
+pub fn brought_learner(
+    spec: &ModelSpec,
+    launch: &Launch,
+    custody: Arc<Custody>,
+) -> Result<Arc<dyn Learner>, Error> {
     let brought = Installation::of(launch, &Arc::new(Features::parse(&spec.features)?))?;
     brought.require(&Identity::in_spec(spec)?)?;
     let workers = Workers::Brought(Box::new(launch.clone()), brought.pinned);
-    tamsin_learn::with_base(
-        spec,
-        Arc::new(WorkerLearner::new(spec, workers, Arc::default())?),
-    )
+    tamsin_learn::with_base(spec, Arc::new(WorkerLearner::new(spec, workers, custody)?))
 }

@@ -110,7 +110,8 @@ async fn status_of(app: &App) -> Result<Status> {
             .or(engine.trouble)
             .or(app.office.trouble())
             .or_else(|| Some(app.site.engine().ensure_room().err()?.to_string()))
-            .or(workers_trouble),
+            .or(workers_trouble)
+            .or_else(|| super::workers::audit_trouble(app)),
         left_out: (status.left_out.into_iter())
             .map(|it| (it.site.to_string(), it.reason))
             .collect(),

@@ -41,6 +41,18 @@ pub async fn write_off(
     Ok(Json(WorkersWrittenOff { workers }))
 }
 
+/// The trouble if erasures have waited for an audit for a while.
+pub fn audit_trouble(app: &App) -> Option<String> {
+    let processes = app.site.custody().awaited_audits(SWEEPING);
+    (!processes.is_empty()).then(|| {
+        format!(
+            "`tamsin audit` (process {}) may have read patients who have been erased since, so \
+             their erasures are not complete; let it finish, or end it",
+            processes.join(", ")
+        )
+    })
+}
+
 /// The machines with workers that are away, and the trouble if some have been so for a while.
 pub fn away(app: &App) -> (Vec<WorkersAway>, Option<String>) {
     let away = app.site.custody().away();

@@ -8,15 +8,18 @@
 //! A run that a restart would not end is noted on disk, with its patients, and in the ledger, without
 //! them. Each of the two is filled in again from the other. After the disk was lost or restored, a
 //! run may have anyone.
+//!
+//! An audit has patients too, and the site waits for its readings in the same way.
 
 mod notes;
+mod readings;
 mod sweeper;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -25,6 +28,8 @@ use tamsin_protocol::Pseudonym;
 use tamsin_protocol::runs::{RUNS_MAX, RunNews};
 
 use self::notes::Notes;
+pub use self::readings::Reading;
+use self::readings::Readings;
 use self::sweeper::{Lost, Sweeper};
 use crate::cluster::Cluster;
 use crate::whereabouts::Whereabouts;
@@ -46,6 +51,10 @@ pub struct Custody {
     /// Whether the site has yet to hear which runs the ledger knows. One without a learner waits too,
     /// since it may have lost that with its notes.
     awaits_ledger: AtomicBool,
+    /// At a site, the audits that its erasures wait for.
+    readings: Readings,
+    /// In an audit, the reading whose runs these are.
+    own_reading: Mutex<Weak<Reading>>,
 }
 
 /// Where a run stands with the ledger.
@@ -67,6 +76,19 @@ struct Run {
     listing: Listing,
     /// The cluster that placed it, which is the quickest way to sweep it.
     cluster: Option<Arc<Cluster>>,
+}
+
+impl Run {
+    /// One that another process has left behind.
+    fn noted((whereabouts, patients): (Whereabouts, Option<BTreeSet<Pseudonym>>)) -> Self {
+        Self {
+            whereabouts,
+            patients: patients.map(Arc::new),
+            away_since: Some(Instant::now()),
+            listing: Listing::Due,
+            cluster: None,
+        }
+    }
 }
 
 /// A machine with workers that have not confirmed that they are clean.
@@ -94,13 +116,6 @@ impl Custody {
         if crate::Launch::all(site_folder).is_ok_and(|launches| !launches.is_empty()) {
             notes.prepare();
         }
-        let run = |(whereabouts, patients): (Whereabouts, Option<BTreeSet<Pseudonym>>)| Run {
-            whereabouts,
-            patients: patients.map(Arc::new),
-            away_since: Some(Instant::now()),
-            listing: Listing::Due,
-            cluster: None,
-        };
         let mut runs = notes.read()?;
         if may_be_old {
             for (whereabouts, patients) in &mut runs {
@@ -108,13 +123,26 @@ impl Custody {
                 *patients = None;
             }
         }
-        let runs = runs.into_iter().map(run);
+        let runs = runs.into_iter().map(Run::noted);
         let custody = Arc::new(Self {
             runs: Mutex::new(runs.map(|run| (run.whereabouts.number, run)).collect()),
             notes: Some(notes),
             on_news: Some(Box::new(on_news)),
             awaits_ledger: true.into(),
+            readings: Readings::new(data),
+            own_reading: Mutex::default(),
         });
+        // A sweep can take long, so the audits are watched by another thread.
+        let watched = Arc::downgrade(&custody);
+        let watch = move || {
+            while let Some(custody) = watched.upgrade() {
+                custody.readings.review(|folder| custody.take_over(folder));
+                thread::sleep(ROUND);
+            }
+        };
+        thread::Builder::new()
+            .name("tamsin-audits".into())
+            .spawn(watch)?;
         let (kept, mut sweeper) = (
             Arc::downgrade(&custody),
             Sweeper::new(PathBuf::from(site_folder)),
@@ -138,14 +166,71 @@ impl Custody {
         Whereabouts::from_name(name).is_some()
     }
 
-    /// Whether any worker may still have this patient.
+    /// Whether any worker or audit may still have this patient.
     pub fn holds(&self, patient: Pseudonym) -> bool {
         let has = |run: &Run| {
             run.patients
                 .as_ref()
                 .is_none_or(|sent| sent.contains(&patient))
         };
-        self.awaits_ledger.load(Ordering::SeqCst) || self.runs().values().any(has)
+        // In this order, since a reading's runs are taken over before the reading is let go.
+        self.awaits_ledger.load(Ordering::SeqCst)
+            || self.readings.holds(patient)
+            || self.runs().values().any(has)
+    }
+
+    /// These patients are gone from the site's files, so only the audits that are reading now can
+    /// have them. Call it before [`Self::holds`] is asked about them.
+    pub fn purged(&self, patients: impl IntoIterator<Item = Pseudonym>) {
+        if let Err(error) = self.readings.assign(patients) {
+            tracing::warn!(%error, "cannot tell whether an audit is under way, so erasures wait");
+        }
+    }
+
+    /// The process ids of the audits that erasures have waited for longer than `patience`.
+    pub fn awaited_audits(&self, patience: Duration) -> Vec<String> {
+        self.readings.awaited_for(patience)
+    }
+
+    /// Has the site in `data` wait for this process, and for the runs that it begins from now on.
+    pub fn begin_reading(&self, data: &Path) -> io::Result<Arc<Reading>> {
+        let reading = Reading::begin(data)?;
+        *self.own_reading() = Arc::downgrade(&reading);
+        Ok(reading)
+    }
+
+    /// The reading that this process has under way.
+    pub fn reading(&self) -> Option<Arc<Reading>> {
+        self.own_reading().upgrade()
+    }
+
+    fn own_reading(&self) -> MutexGuard<'_, Weak<Reading>> {
+        self.own_reading
+            .lock()
+            .expect("nothing panics while it holds this")
+    }
+
+    fn notes_of_reading(&self) -> Option<Notes> {
+        let reading = self.reading()?;
+        Some(Notes::of_reading(&reading.folder))
+    }
+
+    /// Answers from now on for the runs that an audit has left in the `folder` of its reading.
+    fn take_over(&self, folder: &Path) -> io::Result<()> {
+        for run in Notes::of_reading(folder)
+            .read()?
+            .into_iter()
+            .map(Run::noted)
+        {
+            match (&self.notes, &run.patients) {
+                (Some(notes), Some(patients)) => notes.write(&run.whereabouts, patients)?,
+                (Some(notes), None) => notes.write_for_everyone(&run.whereabouts)?,
+                (None, _) => {}
+            }
+            self.runs().entry(run.whereabouts.number).or_insert(run);
+            self.announce();
+        }
+        Ok(())
     }
 
     /// Takes up the runs that only the ledger lists, and has those listed again that it has lost. No
@@ -281,11 +366,14 @@ impl Custody {
         self.on_news.iter().for_each(|call| call());
     }
 
+    /// The note goes first, so that no restart finds it after its patients' erasures are complete.
     fn remove(&self, number: u64) {
-        let run = self.runs().remove(&number);
-        if let Some((run, notes)) = run.zip(self.notes.as_ref()) {
-            notes.remove(&run.whereabouts);
+        let run = self.runs().get(&number).map(|run| run.whereabouts.clone());
+        let of_reading = self.notes_of_reading();
+        if let Some((run, notes)) = run.zip(self.notes.as_ref().or(of_reading.as_ref())) {
+            notes.remove(&run);
         }
+        self.runs().remove(&number);
     }
 
     fn runs(&self) -> MutexGuard<'_, BTreeMap<u64, Run>> {
@@ -329,7 +417,7 @@ impl Charge {
             cluster: self.cluster.clone(),
         };
         custody.runs().insert(number, run);
-        if let Some(notes) = notes {
+        if let Some(notes) = notes.or(custody.notes_of_reading().as_ref()) {
             notes.write(&self.whereabouts, &all).map_err(|error| {
                 Error::Training(format!("cannot note whom a worker is sent: {error}"))
             })?;

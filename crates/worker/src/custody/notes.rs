@@ -29,6 +29,14 @@ impl Notes {
         }
     }
 
+    /// Those of an audit's runs, which lie in the folder of its reading.
+    pub fn of_reading(folder: &Path) -> Self {
+        Self {
+            own: folder.to_owned(),
+            mirror: None,
+        }
+    }
+
     /// Makes the folder while the disk has room. [`Self::write`] tries again, and reports a failure.
     pub fn prepare(&self) {
         _ = make_folder(&self.own);
@@ -86,7 +94,7 @@ impl Notes {
     }
 }
 
-fn make_folder(folder: &Path) -> io::Result<()> {
+pub fn make_folder(folder: &Path) -> io::Result<()> {
     match fs::create_dir(folder) {
         Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
         made => made.and_then(|()| File::open(folder.join(".."))?.sync_all()),

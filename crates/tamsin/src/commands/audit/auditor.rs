@@ -9,6 +9,7 @@
 //! differs at a site that denies it, the audit gives no verdict or a pass in part.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -19,7 +20,7 @@ use tamsin_node::SiteConfig;
 use tamsin_proof::audit::{Annex, Challenge, Files, Reading, Replay, Report, Scope, Statement};
 use tamsin_protocol::{Digest, Layout, Pseudonym, ShardId};
 use tamsin_unlearn::{Inspection, Retrained, TrainingPlan};
-use tamsin_worker::Launch;
+use tamsin_worker::{Custody, Launch};
 
 use super::retraining::retrain_all;
 use super::survey::Survey;
@@ -107,6 +108,8 @@ pub struct Auditor<'a> {
     pub choice: Choice,
     /// Starts the auditor's own copy of a Python learner.
     pub worker: Option<Launch>,
+    /// Makes the site's erasures wait for what this process and its workers have read.
+    pub custody: Arc<Custody>,
     /// Counted from the last reading that settled anything.
     pub patience: Duration,
 }
@@ -117,10 +120,13 @@ impl Auditor<'_> {
         let (annex, layout) = (statement.annex, statement.layout);
         let is_removed = self.is_removed(&annex)?;
         let needs_workers = annex.spec.learner == tamsin_worker::LEARNER;
+        let custody = Arc::clone(&self.custody);
         let learner = match self.worker.as_ref().filter(|_| needs_workers) {
-            Some(worker) => tamsin_worker::brought_learner(&annex.spec, worker)
+            Some(worker) => tamsin_worker::brought_learner(&annex.spec, worker, custody)
                 .context("--worker does not start the learner that the model spec pins")?,
-            None => tamsin_worker::learner(&annex.spec, Some(&self.config.folder))?,
+            None => {
+                tamsin_worker::learner_in_custody(&annex.spec, Some(&self.config.folder), custody)?
+            }
         };
         let plan = TrainingPlan {
             spec: annex.spec,
@@ -133,7 +139,9 @@ impl Auditor<'_> {
             false => self.choice.shards(&plan)?,
         };
         let settings = tamsin_site::engine_settings(self.config);
+        let counting = self.begin_reading()?;
         let rows_held = Inspection::read(&settings, plan.clone(), &[])?.rows;
+        drop(counting);
         let rows_of = |shard: &ShardId| match shard {
             ShardId::Member(_) => rows_held.div_ceil(layout.shards.into()),
             ShardId::Base(_) => rows_held.div_ceil(Layout::BASE.shards.into()),
@@ -183,6 +191,16 @@ impl Auditor<'_> {
             }
         }
         Ok(report)
+    }
+
+    fn begin_reading(&self) -> Result<Arc<tamsin_worker::Reading>> {
+        let data = &self.config.data_dir;
+        self.custody.begin_reading(data).with_context(|| {
+            format!(
+                "cannot make a folder in {}, by which the site's erasures know to wait for the audit",
+                data.display()
+            )
+        })
     }
 
     async fn challenge(&self, pause_loads: bool) -> Result<Statement> {
@@ -237,6 +255,8 @@ impl Auditor<'_> {
         progress: &ProgressBar,
     ) -> Result<(Reading, Standing)> {
         let before = self.challenge(true).await?;
+        // It comes before all that is read, and so is dropped after it.
+        let _reading = self.begin_reading()?;
         let settings = tamsin_site::engine_settings(self.config);
         let inspection = Inspection::read(&settings, plan.clone(), shards);
         let survey = Survey::of(&settings).context("cannot list the site's folders");

@@ -7,6 +7,8 @@ mod survey;
 use std::fs;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::thread;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
@@ -15,7 +17,7 @@ use tamsin_client::Client;
 use tamsin_learn::Error::UnlikeHardware;
 use tamsin_node::SiteConfig;
 use tamsin_proof::{Certificate, Signed};
-use tamsin_worker::Launch;
+use tamsin_worker::{Custody, Launch};
 
 use self::auditor::{Auditor, Choice};
 use crate::exit::Exit;
@@ -23,8 +25,9 @@ use crate::exit::Exit;
 /// Retrain a running site's shards from nothing, and compare every bit with the ledger
 ///
 /// Run it on the site's machine. It reads the site's files and retrains in its own process, so the
-/// site has no say in the outcome. Erasures and predictions go on meanwhile; loads wait while the
-/// files are read.
+/// site has no say in the outcome. Predictions go on meanwhile, and loads wait while the files are
+/// read. Erasures are fenced and purged as usual, and are complete once the audit has let go of the
+/// records that it had read by then.
 ///
 /// If the learner is written in Python, bring your own copy of it with --worker. Without that, the
 /// site's own worker retrains the members, on half of its Ray cluster if it has one, and the report
@@ -73,7 +76,10 @@ pub async fn run(args: Args) -> Result<()> {
         (None, Some(shards)) => Choice::Sample(shards.get()),
         (None, None) => Choice::All,
     };
+    let custody = Arc::new(Custody::default());
+    end_when_in_the_way(Arc::clone(&custody));
     let report = Auditor {
+        custody,
         config: &config,
         site,
         choice,
@@ -106,6 +112,23 @@ pub async fn run(args: Args) -> Result<()> {
         Exit::TryAgain("the audit could not make every check, so it is not a pass".into())
     );
     Ok(())
+}
+
+/// Ends the process if it may not keep what it has read. Nothing gentler reaches a learner that is
+/// stuck, and the site sweeps the workers.
+fn end_when_in_the_way(custody: Arc<Custody>) {
+    thread::spawn(move || {
+        loop {
+            if let Some(reason) = custody
+                .reading()
+                .and_then(|reading| reading.reason_to_end())
+            {
+                eprintln!("The audit has ended without a verdict, because {reason}.");
+                std::process::exit(3);
+            }
+            thread::sleep(Duration::from_secs(1));
+        }
+    });
 }
 
 /// Unlike hardware gives other bits through nobody's fault, so the site has neither passed nor

@@ -8,6 +8,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use tamsin_unlearn::{FileContent, Settings};
+use tamsin_worker::{Custody, Reading};
 
 /// The files that are not plainly what they should be, named from `data/` or `mirror/`.
 #[derive(Default)]
@@ -27,7 +28,7 @@ enum Place {
     Segment,
     Checkpoint,
     Label,
-    /// The mark of a folder's owner, or the byte with which a failing disk is tested.
+    /// The mark of a folder's owner or of a waiting erasure, or the byte with which a failing disk is tested.
     Mark,
     Bookkeeping,
     /// The file system's own folder, which only root may list.
@@ -52,9 +53,14 @@ fn place(is_mirror: bool, path: &str) -> Place {
         ["office", folder] if is_set_aside(folder) => Place::Folder,
         ["office", _, name] if is_trail(name) => Place::Bookkeeping,
         ["workers"] => Place::Folder,
-        ["workers", name] if tamsin_worker::Custody::is_note(name) => Place::Bookkeeping,
+        ["workers", name] if Custody::is_note(name) => Place::Bookkeeping,
         _ if is_mirror => Place::Unknown,
         ["checkpoints" | "contributed" | "retired" | "recovery-log" | "audits"] => Place::Folder,
+        [folder] if Reading::is_folder(folder) => Place::Folder,
+        [folder, name] if Reading::is_folder(folder) && Reading::is_mark(name) => Place::Mark,
+        [folder, name] if Reading::is_folder(folder) && Custody::is_note(name) => {
+            Place::Bookkeeping
+        }
         ["checkpoints", _] => Place::Checkpoint,
         ["contributed", _] => Place::Label,
         ["mirror-mount-point" | "webhook.json" | "webhook.new"]
