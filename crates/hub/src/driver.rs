@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tamsin_ledger::{Backend, Ledger};
-use tamsin_node::wire::Exchange;
+use tamsin_node::wire::{Exchange, Message};
 use tamsin_node::{HubConfig, clock};
 use tamsin_protocol::hub::{Hub, LinkId, Output, Settings, Write};
 use tamsin_protocol::{Genesis, LogIndex, Query, State, ToSite};
@@ -178,6 +178,8 @@ impl Driver {
                 self.has_just_applied = !entries.is_empty();
                 (self.reading, self.caught_up) = (false, self.rules.state().last_index() >= length);
             }
+            Input::Touching => self.rules.touching(),
+            Input::Touched => self.rules.touched(now),
             Input::Written => {
                 self.writing = false;
                 self.rules.set_hubs_voting(self.ledger.voting());
@@ -263,7 +265,8 @@ impl Driver {
         {
             let (Write::Append(length, _) | Write::Touch(length)) = write;
             (self.writing, self.written_length) = (true, length);
-            self.spawn(ledger_io::write(Arc::clone(&self.ledger), write));
+            let (ledger, inputs) = (Arc::clone(&self.ledger), self.inputs.clone());
+            self.spawn(ledger_io::write(ledger, write, inputs));
         }
         if self.rules.is_following() && !self.reading {
             self.reading = true;
@@ -335,7 +338,7 @@ impl Driver {
     }
 
     fn send(&mut self, link: LinkId, message: ToSite) {
-        if let (ToSite::Version { .. }, Some(exchange)) = (&message, self.exchanges.get(&link)) {
+        if let (Some(_), Some(exchange)) = (message.parts(), self.exchanges.get(&link)) {
             exchange.set_sending_parts(true);
         }
         if self

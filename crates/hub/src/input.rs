@@ -28,6 +28,10 @@ pub(crate) enum Input {
         length: LogIndex,
         heartbeat: u64,
     },
+    /// A touch is about to begin, beside an entry that is slow to arrive.
+    Touching,
+    /// That touch has succeeded.
+    Touched,
     Written,
     /// The write in flight lost to another hub's.
     Overtaken,

@@ -11,6 +11,7 @@ use tamsin_node::clock;
 use tamsin_protocol::hub::Write;
 use tamsin_protocol::{Entry, Event, LogIndex, State};
 use tamsin_transparency::{Shelf, shelving_while_reading};
+use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
@@ -22,6 +23,9 @@ const POLL: Duration = Duration::from_millis(50);
 const RETRY: Duration = Duration::from_millis(50);
 /// How often a new leader looks whether the other hubs have its claim.
 const SHARE_POLL: Duration = Duration::from_millis(10);
+/// An entry of this size may be long on its way between hubs, so leases do not wait for it.
+const LARGE_ENTRY_BYTES: usize = 64 << 10;
+const TOUCH_EVERY: Duration = Duration::from_millis(250);
 /// A ledger that keeps failing is logged once in this many tries.
 const TRIES_PER_WARNING: u32 = 100;
 
@@ -108,24 +112,32 @@ fn is_claim(entry: &Entry) -> bool {
 
 /// A claim to the lead counts only once it [is shared](Ledger::is_shared). Until then the hub keeps
 /// up its heartbeat, and finds out if it is overtaken.
-pub(crate) async fn write(ledger: Arc<dyn Ledger>, write: Write) -> Result<Input, crate::Error> {
+pub(crate) async fn write(
+    ledger: Arc<dyn Ledger>,
+    write: Write,
+    inputs: mpsc::Sender<Input>,
+) -> Result<Input, crate::Error> {
     let claim = match &write {
         Write::Append(log_index, entry) if is_claim(entry) => Some(*log_index),
         _ => None,
     };
-    let mut outcome = commit(&*ledger, write).await?;
+    let mut outcome = commit(&*ledger, write, &inputs).await?;
     while let (Some(length), Input::Written) = (claim, &outcome) {
         if ledger.is_shared(length) {
             break;
         }
         ledger.hurry();
         sleep(SHARE_POLL).await;
-        outcome = commit(&*ledger, Write::Touch(length)).await?;
+        outcome = commit(&*ledger, Write::Touch(length), &inputs).await?;
     }
     Ok(outcome)
 }
 
-async fn commit(ledger: &dyn Ledger, write: Write) -> Result<Input, crate::Error> {
+async fn commit(
+    ledger: &dyn Ledger,
+    write: Write,
+    inputs: &mpsc::Sender<Input>,
+) -> Result<Input, crate::Error> {
     let (length, bytes) = match write {
         Write::Touch(length) => (length, None),
         Write::Append(log_index, entry) => (log_index, Some(Bytes::from(entry.to_bytes()))),
@@ -137,7 +149,17 @@ async fn commit(ledger: &dyn Ledger, write: Write) -> Result<Input, crate::Error
         }
         let outcome = match &bytes {
             None => ledger.touch(length).await?,
-            Some(bytes) => ledger.append(length, bytes.clone()).await?,
+            Some(bytes) => {
+                let mut appending = ledger.append(length, bytes.clone());
+                let touching = touch_until_warned(ledger, length - 1, inputs);
+                tokio::select! {
+                    outcome = &mut appending => outcome?,
+                    () = touching, if bytes.len() >= LARGE_ENTRY_BYTES => {
+                        _ = appending.await;
+                        return Ok(Input::Warned);
+                    }
+                }
+            }
         };
         Ok(match outcome {
             Outcome::Written => Input::Written,
@@ -145,6 +167,20 @@ async fn commit(ledger: &dyn Ledger, write: Write) -> Result<Input, crate::Error
         })
     };
     Ok(persist(attempt).await?)
+}
+
+/// The driver takes its inputs in order, so whatever it has heard by `Touching` came before the touch.
+async fn touch_until_warned(ledger: &dyn Ledger, length: LogIndex, inputs: &mpsc::Sender<Input>) {
+    loop {
+        sleep(TOUCH_EVERY).await;
+        _ = inputs.send(Input::Touching).await;
+        if ledger.take_warning() {
+            return;
+        }
+        if let Ok(Outcome::Written) = ledger.touch(length).await {
+            _ = inputs.send(Input::Touched).await;
+        }
+    }
 }
 
 async fn persist<T, F: Future<Output = Result<T, Error>>>(

@@ -6,36 +6,39 @@
 //!
 //! A site's first blob may instead name the parts that it has kept from its link to an earlier
 //! leader. They then count as the last message's.
+//!
+//! Messages keep their order, except that those which keep a lease alive may [overtake](Overtaking)
+//! long ones. Inside a blob, an empty frame says that the next frame is such a message's envelope.
 
 mod bounded;
 mod exchange;
+mod message;
+mod sending;
 
-use std::collections::HashMap;
 use std::io;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tamsin_protocol::{Digest, Part, ToHub, ToSite};
-use tokio::sync::mpsc;
+use tamsin_protocol::{Digest, Part};
 use tokio::time::{Instant, timeout};
 
-use crate::link::{FrameReader, FrameWriter};
+use crate::link::FrameReader;
 pub use exchange::Exchange;
+pub use message::{Message, Overtaking};
+pub use sending::{send_all, send_all_in};
 
 /// The first byte of every envelope.
 const FORMAT: u8 = 7;
 /// The first byte of a blob that names kept parts, whose digests follow.
 const KEPT: u8 = 0;
+/// The longest frame that is read.
 const FRAME_BYTES: usize = 256 << 10;
 /// The most bytes of one envelope, and of one message's parts.
 pub const BYTES_MAX: usize = 512 << 20;
 /// What a part counts for besides its bytes, so that empty ones are not free.
 const PART_OVERHEAD_BYTES: usize = size_of::<Part>();
 
-const KEEPALIVE: Duration = Duration::from_secs(1);
 const SILENCE_MAX: Duration = Duration::from_secs(5);
 /// How often a receiver looks whether part of a frame has arrived.
 const LOOK_EVERY: Duration = Duration::from_millis(200);
@@ -49,46 +52,6 @@ const PARSED_SLACK_BYTES: usize = 64 << 10;
 /// up from a new welcome.
 pub const OUTBOX_MESSAGES: usize = 8_192;
 
-/// A message that may carry parts. Each that does supersedes the one before.
-pub trait Message: Serialize + DeserializeOwned {
-    /// The parts, if it is of the kind that has them.
-    fn parts(&self) -> Option<&[Part]>;
-    /// Puts them back.
-    fn set_parts(&mut self, parts: Vec<Part>);
-}
-
-impl Message for ToHub {
-    fn parts(&self) -> Option<&[Part]> {
-        if let Self::Offer { contribution, .. } = self {
-            Some(&contribution.members)
-        } else {
-            None
-        }
-    }
-
-    fn set_parts(&mut self, parts: Vec<Part>) {
-        if let Self::Offer { contribution, .. } = self {
-            Arc::make_mut(contribution).members = parts;
-        }
-    }
-}
-
-impl Message for ToSite {
-    fn parts(&self) -> Option<&[Part]> {
-        if let Self::Version { version, .. } = self {
-            Some(&version.parts)
-        } else {
-            None
-        }
-    }
-
-    fn set_parts(&mut self, parts: Vec<Part>) {
-        if let Self::Version { version, .. } = self {
-            version.parts = parts.into();
-        }
-    }
-}
-
 /// A stretch of a message's parts. A version of 400 hospitals in which one has changed is a few of
 /// these, where a list of digests would be far longer than the change.
 #[derive(Serialize, Deserialize)]
@@ -99,100 +62,8 @@ enum Stretch {
     New,
 }
 
-/// `peer_has` gives the place of each part in the last such message.
-fn stretches(parts: &[Part], peer_has: &HashMap<Digest, usize>) -> Vec<Stretch> {
-    let mut stretches = Vec::new();
-    for part in parts {
-        match (peer_has.get(&part.digest()), stretches.last_mut()) {
-            (Some(&at), Some(Stretch::Kept { start, count })) if at == *start + *count => {
-                *count += 1
-            }
-            (Some(&start), _) => stretches.push(Stretch::Kept { start, count: 1 }),
-            (None, _) => stretches.push(Stretch::New),
-        }
-    }
-    stretches
-}
-
 fn invalid(problem: impl Into<String>) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, problem.into())
-}
-
-/// Sends all that is put in `outbox`, until it is closed or the link breaks.
-pub async fn send_all<M: Message>(
-    frames: FrameWriter,
-    outbox: mpsc::Receiver<M>,
-) -> io::Result<()> {
-    send_all_in(&Exchange::default(), frames, outbox).await
-}
-
-/// The same, on a link whose [`Inbox`] shares `exchange`.
-pub async fn send_all_in<M: Message>(
-    exchange: &Exchange,
-    mut frames: FrameWriter,
-    mut outbox: mpsc::Receiver<M>,
-) -> io::Result<()> {
-    let mut peer_has = HashMap::new();
-    let mut batch = Vec::new();
-    loop {
-        match timeout(KEEPALIVE, outbox.recv_many(&mut batch, OUTBOX_MESSAGES)).await {
-            Ok(0) => return Ok(()),
-            Ok(_) => {}
-            Err(_) => frames.feed(&[]).await?,
-        }
-        if let Some(digests) = exchange.take_kept_here() {
-            let digests = digests.iter().flat_map(|digest| digest.0);
-            send_blob(
-                &mut frames,
-                &Vec::from_iter([KEPT].into_iter().chain(digests)),
-            )
-            .await?;
-        }
-        if let Some(digests) = exchange.take_kept_by_peer() {
-            peer_has = digests.into_iter().zip(0..).collect();
-        }
-        let newest = batch.iter().rposition(|message| message.parts().is_some());
-        if newest.is_some() {
-            exchange.set_sending_parts(true);
-        }
-        for (index, message) in batch.drain(..).enumerate() {
-            let parts = match message.parts() {
-                Some(_) if Some(index) != newest => continue,
-                parts => parts,
-            };
-            let stretches = stretches(parts.unwrap_or_default(), &peer_has);
-            let envelope =
-                postcard::to_stdvec(&(FORMAT, &message, &stretches)).map_err(io::Error::other)?;
-            send_blob(&mut frames, &envelope).await?;
-            if let Some(parts) = parts {
-                for part in parts
-                    .iter()
-                    .filter(|part| !peer_has.contains_key(&part.digest()))
-                {
-                    send_blob(&mut frames, part.bytes()).await?;
-                }
-                peer_has = parts.iter().map(Part::digest).zip(0..).collect();
-            }
-        }
-        frames.flush().await?;
-        if newest.is_some() {
-            exchange.set_sending_parts(false);
-        }
-    }
-}
-
-async fn send_blob(frames: &mut FrameWriter, blob: &[u8]) -> io::Result<()> {
-    frames
-        .feed(
-            &u32::try_from(blob.len())
-                .map_err(io::Error::other)?
-                .to_le_bytes(),
-        )
-        .await?;
-    for chunk in blob.chunks(FRAME_BYTES) {
-        frames.feed(chunk).await?;
-    }
-    Ok(())
 }
 
 /// Reads an envelope: a message without its parts, and where to find those.
@@ -209,6 +80,40 @@ fn open_envelope<M: Message>(
     }
 }
 
+enum Piece {
+    Blob(Bytes),
+    /// The envelope of a message that has overtaken the blob under way.
+    Overtaking(Bytes),
+}
+
+/// A message whose parts are still arriving.
+struct Unfinished {
+    envelope: Bytes,
+    stretches: std::vec::IntoIter<Stretch>,
+    parts: Vec<Part>,
+    /// How many more bytes its parts may take.
+    room: usize,
+}
+
+impl Unfinished {
+    /// Takes the kept parts that come next, and returns whether a new one follows them.
+    fn awaits_blob(&mut self, last_parts: &[Part]) -> io::Result<bool> {
+        for stretch in &mut self.stretches {
+            let Stretch::Kept { start, count } = stretch else {
+                take(&mut self.room, PART_OVERHEAD_BYTES)?;
+                return Ok(true);
+            };
+            let kept = (last_parts.get(start..start.saturating_add(count)))
+                .ok_or_else(|| invalid("the peer named parts that it never sent"))?;
+            for part in kept {
+                take(&mut self.room, PART_OVERHEAD_BYTES + part.bytes().len())?;
+            }
+            self.parts.extend_from_slice(kept);
+        }
+        Ok(false)
+    }
+}
+
 /// The receiving end of a link.
 pub struct Inbox {
     frames: FrameReader,
@@ -218,6 +123,9 @@ pub struct Inbox {
     swelling_max: usize,
     exchange: Exchange,
     is_first_blob: bool,
+    unfinished: Option<Unfinished>,
+    /// The start of a blob that was overtaken, and its full length.
+    interrupted: Option<(BytesMut, usize)>,
 }
 
 impl Inbox {
@@ -246,6 +154,8 @@ impl Inbox {
             swelling_max: SWELLING_MAX,
             exchange: Exchange::default(),
             is_first_blob: true,
+            unfinished: None,
+            interrupted: None,
         }
     }
 
@@ -273,45 +183,85 @@ impl Inbox {
         &mut self,
         mut progress: impl FnMut(),
     ) -> io::Result<M> {
-        let mut room = self.envelope_bytes_max;
-        let mut envelope = self.blob(&mut room, &mut progress).await?;
-        if std::mem::take(&mut self.is_first_blob)
-            && let [KEPT, digests @ ..] = &envelope[..]
-        {
-            let digests = digests.as_chunks().0.iter().copied().map(Digest);
-            self.exchange.set_kept_by_peer(digests.collect());
-            envelope = self.blob(&mut room, &mut progress).await?;
-        }
-        let parsed_bytes_max =
-            (envelope.len().saturating_mul(self.swelling_max)).min(2 * self.envelope_bytes_max);
-        let (mut message, stretches) =
-            open_envelope::<M>(&envelope, parsed_bytes_max + PARSED_SLACK_BYTES)?;
-        drop(envelope);
-        if message.parts().is_some() {
-            let (mut parts, mut room) = (Vec::new(), self.parts_bytes_max);
-            for stretch in stretches {
-                match stretch {
-                    Stretch::New => {
-                        take(&mut room, PART_OVERHEAD_BYTES)?;
-                        parts.push(Part::new(self.blob(&mut room, &mut progress).await?));
+        loop {
+            let blob = match self.piece(&mut progress).await? {
+                Piece::Blob(blob) => blob,
+                Piece::Overtaking(envelope) => {
+                    let (message, _) = self.open::<M>(&envelope)?;
+                    return match message.overtaking() {
+                        Some(_) => Ok(message),
+                        None => Err(invalid("the peer sent a message out of its turn")),
+                    };
+                }
+            };
+            let mut unfinished = match (self.unfinished.take(), &blob[..]) {
+                (Some(mut unfinished), _) => {
+                    unfinished.parts.push(Part::new(blob));
+                    unfinished
+                }
+                (None, [KEPT, digests @ ..]) if std::mem::take(&mut self.is_first_blob) => {
+                    let digests = digests.as_chunks().0.iter().copied().map(Digest);
+                    self.exchange.set_kept_by_peer(digests.collect());
+                    continue;
+                }
+                (None, _) => {
+                    self.is_first_blob = false;
+                    let (message, stretches) = self.open::<M>(&blob)?;
+                    if message.parts().is_none() {
+                        return Ok(message);
                     }
-                    Stretch::Kept { start, count } => {
-                        let kept = (self.last_parts.get(start..start.saturating_add(count)))
-                            .ok_or_else(|| invalid("the peer named parts that it never sent"))?;
-                        for part in kept {
-                            take(&mut room, PART_OVERHEAD_BYTES + part.bytes().len())?;
-                        }
-                        parts.extend_from_slice(kept);
+                    Unfinished {
+                        envelope: blob,
+                        stretches: stretches.into_iter(),
+                        parts: Vec::new(),
+                        room: self.parts_bytes_max,
                     }
                 }
+            };
+            if unfinished.awaits_blob(&self.last_parts)? {
+                self.unfinished = Some(unfinished);
+            } else {
+                let (mut message, _) = self.open::<M>(&unfinished.envelope)?;
+                self.last_parts.clone_from(&unfinished.parts);
+                message.set_parts(unfinished.parts);
+                return Ok(message);
             }
-            self.last_parts.clone_from(&parts);
-            message.set_parts(parts);
         }
-        Ok(message)
     }
 
-    async fn blob(&mut self, room: &mut usize, progress: &mut impl FnMut()) -> io::Result<Bytes> {
+    fn open<M: Message>(&self, envelope: &[u8]) -> io::Result<(M, Vec<Stretch>)> {
+        let parsed_bytes_max =
+            (envelope.len().saturating_mul(self.swelling_max)).min(2 * self.envelope_bytes_max);
+        open_envelope(envelope, parsed_bytes_max + PARSED_SLACK_BYTES)
+    }
+
+    async fn piece(&mut self, progress: &mut impl FnMut()) -> io::Result<Piece> {
+        let (mut blob, length) = match self.interrupted.take() {
+            Some(interrupted) => interrupted,
+            None => {
+                let length = self.next_length(progress).await?;
+                // Copied, so that a part that lives long does not pin the link's buffer.
+                (BytesMut::with_capacity(length), length)
+            }
+        };
+        while blob.len() < length {
+            progress();
+            let frame = self.frame(progress).await?;
+            if frame.is_empty() {
+                self.interrupted = Some((blob, length));
+                return self.frame(progress).await.map(Piece::Overtaking);
+            }
+            blob.extend_from_slice(&frame);
+        }
+        if blob.len() == length {
+            Ok(Piece::Blob(blob.freeze()))
+        } else {
+            Err(invalid("a blob is longer than announced"))
+        }
+    }
+
+    /// The length of the next blob, if there is room for it.
+    async fn next_length(&mut self, progress: &mut impl FnMut()) -> io::Result<usize> {
         let length = loop {
             match *self.frame(progress).await? {
                 [] => {}
@@ -319,18 +269,10 @@ impl Inbox {
                 _ => return Err(invalid("the peer sent a malformed frame")),
             }
         };
-        take(room, length)?;
-        // Copied, so that a part that lives long does not pin the link's buffer.
-        let mut blob = BytesMut::with_capacity(length);
-        while blob.len() < length {
-            progress();
-            blob.extend_from_slice(&self.frame(progress).await?);
-        }
-        if blob.len() == length {
-            Ok(blob.freeze())
-        } else {
-            Err(invalid("a blob is longer than announced"))
-        }
+        let mut envelope_room = self.envelope_bytes_max;
+        let parts_room = self.unfinished.as_mut().map(|message| &mut message.room);
+        take(parts_room.unwrap_or(&mut envelope_room), length)?;
+        Ok(length)
     }
 
     async fn frame(&mut self, progress: &mut impl FnMut()) -> io::Result<Bytes> {

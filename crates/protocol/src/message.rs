@@ -1,4 +1,5 @@
-//! What sites and hubs say to each other, over a link that keeps order but may break at any time.
+//! What sites and hubs say to each other, over a link that may break at any time. It keeps order,
+//! except that asking for a lease, and a lease that brings no new watermark, may overtake.
 
 use std::sync::Arc;
 
@@ -12,8 +13,8 @@ use crate::trail::{Deposit, TrailMark};
 use crate::{
     Admitted, Answer, Application, Attestation, Bookmark, Commitment, ConfigChange, CopyName,
     Denial, Endorsement, ErasureOrder, ErasureStatus, Incarnation, LinkChange, LinkRefusal, Linked,
-    LogIndex, Millis, Page, Provenance, Pseudonym, Query, Receipt, RosterSignature, RosterStatus,
-    Seal, SealedReceipt, SignedConfiguration, SignedHead, SiteId, Version,
+    LogIndex, Millis, Page, Part, Provenance, Pseudonym, Query, Receipt, RosterSignature,
+    RosterStatus, Seal, SealedReceipt, SignedConfiguration, SignedHead, SiteId, Version,
 };
 
 /// Matches a reply to its call.
@@ -264,6 +265,9 @@ pub enum ToSite {
         unheard: Vec<SiteId>,
         hubs_voting: u32,
     },
+    /// The parts of a large version that is about to be published. The site does nothing with them,
+    /// but its link need not carry them again. A link sends these apart from the rest.
+    Coming(#[serde(skip)] Arc<[Part]>),
 }
 
 impl ToSite {

@@ -6,13 +6,19 @@ use ed25519_dalek::SigningKey;
 use tamsin_node::link::{self, FrameReader, Listener};
 use tamsin_node::wire::{self, Exchange, Inbox};
 use tamsin_protocol::sealing::SealedContribution;
-use tamsin_protocol::{Call, LinkAction, LinkChange, Manifest, Part, Pseudonym, Tag, ToHub};
+use tamsin_protocol::{
+    Call, LinkAction, LinkChange, Manifest, Part, Provenance, Pseudonym, SignedHead, Tag, ToHub,
+    ToSite, Version,
+};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 
 /// A link whose bytes only trickle for `narrow_for`, from just after its handshake.
-async fn connect(narrow_for: Duration) -> (mpsc::Sender<ToHub>, FrameReader) {
+async fn connect<M>(narrow_for: Duration) -> (mpsc::Sender<M>, FrameReader)
+where
+    M: wire::Message + Send + 'static,
+{
     let key = SigningKey::from_bytes(&[1; 32]);
     let mut hub = Listener::bind(([127, 0, 0, 1], 0).into(), &key)
         .await
@@ -51,6 +57,98 @@ async fn a_frame_may_take_any_time_to_arrive_and_shows_life_all_the_while() {
     let received = inbox.receive_noting::<ToHub>(|| signs += 1).await;
     assert!(received.unwrap() == erasure_of(1_000));
     assert!(signs > 3, "{signs}");
+}
+
+#[tokio::test]
+async fn asking_for_a_lease_overtakes_a_long_message_that_has_begun() {
+    let (outbox, reader) = connect(Duration::ZERO).await;
+    // More than the buffers on the way can hold.
+    let long = ToHub::Call(0, Call::CheckLoad(vec![Pseudonym([7; 16]); 2 << 20]));
+    outbox.send(long.clone()).await.unwrap();
+    let (mut inbox, ask) = (Inbox::new(reader), ToHub::Ask { asked_at: 1 });
+    let mut later = vec![ask.clone(), erasure_of(1)];
+    let send_later = || _ = later.pop().map(|message| outbox.try_send(message));
+    assert!(inbox.receive_noting::<ToHub>(send_later).await.unwrap() == ask);
+    assert!(inbox.receive::<ToHub>().await.unwrap() == long);
+    assert!(inbox.receive::<ToHub>().await.unwrap() == erasure_of(1));
+}
+
+/// Gives a link all the messages at once. Returns the places of those that arrive, in that order.
+async fn arrivals(messages: &[ToSite], count: usize) -> Vec<usize> {
+    let (outbox, reader) = connect(Duration::ZERO).await;
+    for message in messages {
+        outbox.try_send(message.clone()).unwrap();
+    }
+    let (mut inbox, mut places) = (Inbox::new(reader), Vec::new());
+    while places.len() < count {
+        let received: ToSite = inbox.receive().await.unwrap();
+        places.push(messages.iter().position(|sent| *sent == received).unwrap());
+    }
+    places
+}
+
+fn large_parts(first: u8) -> std::sync::Arc<[Part]> {
+    let part = |byte| Part::new(vec![byte; 100_000]);
+    [part(first), part(first + 1)].into()
+}
+
+fn large_version() -> ToSite {
+    let provenance: Provenance = postcard::from_bytes(&[0; 512]).unwrap();
+    ToSite::Version {
+        version: Version {
+            parts: large_parts(0),
+            ..Version::default()
+        },
+        provenance: Box::new(provenance),
+    }
+}
+
+#[tokio::test]
+async fn a_lease_overtakes_a_version_but_never_the_news_of_its_watermark_or_another_lease() {
+    let head = |watermark| {
+        let mut head: SignedHead = postcard::from_bytes(&[0; 512]).unwrap();
+        head.head.watermark = watermark;
+        let proof = Vec::new();
+        ToSite::Head { head, proof }
+    };
+    let grant = |asked_at, watermark| ToSite::Grant {
+        asked_at,
+        watermark,
+        hubs_voting: 1,
+    };
+    let messages = [
+        head(5),
+        large_version(),
+        grant(1, 5),
+        head(9),
+        grant(2, 9),
+        grant(3, 5),
+    ];
+    assert_eq!(arrivals(&messages, 6).await, [0, 2, 1, 3, 4, 5]);
+    assert_eq!(arrivals(&[large_version(), grant(1, 0)], 2).await, [0, 1]);
+
+    let renewal = |asked_at, watermark| ToSite::Renewal {
+        asked_at,
+        watermark,
+    };
+    let long = ToSite::Attested(vec![Pseudonym::default(); 10_000]);
+    let messages = [renewal(1, 5), long, renewal(2, 5), renewal(3, 6)];
+    assert_eq!(arrivals(&messages, 4).await, [0, 2, 1, 3]);
+}
+
+#[tokio::test]
+async fn parts_that_are_sent_ahead_displace_no_version_and_cross_once() {
+    let messages = [large_version(), ToSite::Coming(large_parts(2))];
+    assert_eq!(arrivals(&messages, 2).await, [0, 1]);
+
+    let (outbox, reader) = connect(Duration::ZERO).await;
+    let (mut inbox, mut places) = (Inbox::new(reader), Vec::new());
+    for message in [ToSite::Coming(large_parts(0)), large_version()] {
+        outbox.send(message).await.unwrap();
+        let received: ToSite = inbox.receive().await.unwrap();
+        places.push(wire::Message::parts(&received).unwrap()[1].clone());
+    }
+    assert_eq!(places[0].bytes().as_ptr(), places[1].bytes().as_ptr());
 }
 
 #[tokio::test]

@@ -370,6 +370,31 @@ impl Hub {
         events
     }
 
+    /// The entry in flight is slow to arrive, and the driver is about to touch the ledger beside it.
+    pub fn touching(&mut self) {
+        if let (Role::Leading(leader), Some(Write::Append(_, entry))) =
+            (&mut self.role, &self.in_flight)
+        {
+            leader.note_askings(&self.state, &entry.events);
+        }
+    }
+
+    /// That touch has found the ledger as long as it was before the entry.
+    pub fn touched(&mut self, now: Millis) {
+        if let Role::Leading(leader) = &mut self.role
+            && !self.is_doubting
+        {
+            let touch = leader::Written {
+                state: &self.state,
+                events: &[],
+                signer: &self.settings.signer,
+                hubs_voting: self.hubs_voting,
+                now,
+            };
+            leader.grant_noted(&touch, &mut self.outputs);
+        }
+    }
+
     /// The write in flight is durable.
     pub fn written(&mut self, now: Millis) {
         let entry = match self.in_flight.take() {

@@ -1,6 +1,6 @@
 //! How many new bytes the next version may bring.
 //!
-//! A grant waits on a link behind the version that it covers, and a site's lease runs on meanwhile.
+//! After an erasure, a site needs the new version before the older one's lease has run out.
 //! So only one version is under way at a time, and it is kept small enough to cross the links in a
 //! fraction of a lease. Offers that do not fit wait for a later one.
 
@@ -24,7 +24,7 @@ pub(super) struct Pace {
     measured_at: Millis,
     /// The new bytes that the next version has so far.
     taken_bytes: u64,
-    /// The new bytes of the version that is under way, and when it was published.
+    /// The new bytes of the version that is under way, and when it was sent.
     under_way: Option<(u64, Millis)>,
 }
 
@@ -48,10 +48,10 @@ impl Pace {
         if now >= self.measured_at + lease_ms {
             self.allowance_bytes = self.allowance_bytes.min(FIRST_ALLOWANCE_BYTES);
         }
-        let Some((bytes, published_at)) = self.under_way.take_if(|_| !self.is_relaying) else {
+        let Some((bytes, sent_at)) = self.under_way.take_if(|_| !self.is_relaying) else {
             return;
         };
-        let (took_ms, aim_ms) = (now.saturating_sub(published_at), lease_ms / LEASE_DIVISOR);
+        let (took_ms, aim_ms) = (now.saturating_sub(sent_at), lease_ms / LEASE_DIVISOR);
         let fitting_bytes = bytes.saturating_mul(aim_ms) / took_ms.max(1);
         // A small version vanishes into buffers, which says little about a large one.
         if took_ms > aim_ms || 2 * bytes >= self.allowance_bytes {
@@ -67,11 +67,17 @@ impl Pace {
         is_taken
     }
 
+    /// Whether the next version has an offer that does not fit even by itself.
+    pub(super) fn is_oversized(&self) -> bool {
+        self.taken_bytes > self.allowance_bytes
+    }
+
     pub(super) fn forget_taken(&mut self) {
         self.taken_bytes = 0;
     }
 
-    pub(super) fn published(&mut self, now: Millis) {
+    /// The next version's parts are given to the links.
+    pub(super) fn sent(&mut self, now: Millis) {
         if self.taken_bytes > 0 {
             self.busy_since = now;
             self.under_way = Some((std::mem::take(&mut self.taken_bytes), now));

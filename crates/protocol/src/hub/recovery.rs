@@ -70,6 +70,14 @@ impl RollbackEvidence {
         self.heard.extend(site.filter(|_| remembers));
     }
 
+    /// Whether a hello has shown something that may stop leases, and is in no entry yet.
+    pub(super) fn has_news(&self) -> bool {
+        self.lost_epoch.is_some()
+            || self.has_consent
+            || !self.configurations.is_empty()
+            || !self.doubted.is_empty()
+    }
+
     /// The next events that the evidence calls for. They change the rules, so they need an entry of
     /// their own.
     pub(super) fn take_events(&mut self, state: &State) -> Vec<Event> {

@@ -7,7 +7,7 @@ use super::output::LinkId;
 use crate::sealing::KeyringTree;
 use crate::{
     Attestation, Bookmark, Call, CallId, Claim, CopyName, Hello, Incarnation, LogIndex, Millis,
-    Pseudonym, Query, Reach, Reply, SealedReceipt, SiteId, State, encoded_bytes,
+    Pseudonym, Query, Reach, Reply, SealedReceipt, SignedHead, SiteId, State, encoded_bytes,
 };
 
 /// A site's calls are turned away once this many wait, or this many bytes of them.
@@ -24,6 +24,8 @@ pub(super) struct Session {
     pub(super) incarnation: Incarnation,
     /// Until it is answered.
     pub(super) hello: Option<Hello>,
+    /// The head that it showed.
+    pub(super) shown: Option<SignedHead>,
     /// The newest request for a lease that no write has followed yet.
     pub(super) asked_at: Option<Millis>,
     /// The same for a renewal.
@@ -68,6 +70,7 @@ impl Session {
             link,
             incarnation: hello.incarnation,
             has_unnoted_records: hello.has_unnoted_records,
+            shown: hello.head,
             hello: Some(hello),
             asked_at: None,
             renewing_at: None,

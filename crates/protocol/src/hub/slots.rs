@@ -2,6 +2,8 @@
 //! long.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
 
 use super::held_back::HeldBack;
 use super::pace::Pace;
@@ -9,8 +11,8 @@ use super::quota::{OVERHEAD_BYTES, Priority, Quotas};
 use super::relay::{Keyrings, Offer, Place, Relay};
 use super::settings::GRACE_MS;
 use crate::{
-    Attestation, Claim, Digest, Event, LogIndex, Member, Millis, Publication, SiteId, SlotChange,
-    State, encoded_bytes,
+    Attestation, Claim, Digest, Event, LogIndex, Member, Millis, Part, Publication, SiteId,
+    SlotChange, State, encoded_bytes,
 };
 
 /// Versions that clear no erasure are at least this far apart.
@@ -21,6 +23,9 @@ const REFRESH_MS: Millis = 250;
 pub(super) const PATIENCE_MS: Millis = 10_000;
 /// How long sites have to answer when all of them are asked for a new offer.
 const CALL_MS: Millis = 3 * GRACE_MS;
+/// An erasure waits for a large version's parts to arrive until it is this many leases old. The
+/// older version is then served for one lease more at most.
+const AHEAD_LEASES: Millis = 2;
 
 #[derive(Default)]
 struct SiteProgress {
@@ -59,6 +64,8 @@ struct Next {
     relay: Relay,
     /// The manifests that are not in the ledger yet.
     descriptions: Vec<Event>,
+    /// If its parts were sent ahead: when, and until when it may wait for them to arrive.
+    ahead: Option<Range<Millis>>,
 }
 
 /// The leading hub's contributions and version. They live in memory only.
@@ -306,6 +313,25 @@ impl Slots {
         Some(excluded)
     }
 
+    /// The parts of the version that was just planned, if they should cross the links before it is
+    /// published. Publishing it would end the renewals of the older version's lease, and the parts
+    /// may take longer than that has left.
+    pub(super) fn send_ahead(&mut self, state: &State, now: Millis) -> Option<Arc<[Part]>> {
+        let next = self.next.as_mut().filter(|_| self.pace.is_oversized())?;
+        let raises_watermark = next.changes.iter().any(|change| {
+            let before = state.member(change.site);
+            before.is_some_and(|member| member.slot.clean_through < change.slot.clean_through)
+        });
+        let pending = self.sites.values().flat_map(|progress| &progress.pending);
+        let oldest = pending.map(|&(_, written_at)| written_at).min()?;
+        let wait = now..oldest + AHEAD_LEASES * state.lease_ms();
+        (raises_watermark && !wait.is_empty()).then(|| {
+            next.ahead = Some(wait);
+            self.pace.sent(now);
+            Arc::clone(&next.relay.version.parts)
+        })
+    }
+
     /// The sites whose attestations follow no offer that is still queued.
     fn unqueued(&mut self) -> impl Iterator<Item = &mut SiteProgress> {
         let sites = self.sites.values_mut();
@@ -375,10 +401,16 @@ impl Slots {
 
     /// The next event of the version on its way: its manifests one by one, and then the version
     /// itself.
-    pub(super) fn next_publishing(&mut self) -> Option<Event> {
+    pub(super) fn next_publishing(&mut self, now: Millis) -> Option<Event> {
         let next = self.next.as_mut().filter(|next| !next.is_being_written)?;
         if let Some(description) = next.descriptions.pop() {
             return Some(description);
+        }
+        // At the moment of sending, the links have yet to say that they are busy.
+        if (next.ahead.as_ref())
+            .is_some_and(|wait| wait.contains(&now) && (now == wait.start || self.pace.is_relaying))
+        {
+            return None;
         }
         next.is_being_written = true;
         self.sites
@@ -407,7 +439,7 @@ impl Slots {
 
     /// The publication is in the ledger. Returns the keyrings that are new in it.
     pub(super) fn published(&mut self, state: &State, now: Millis) -> Keyrings {
-        self.pace.published(now);
+        self.pace.sent(now);
         for (site, member) in state.members() {
             self.progress(site)
                 .pending
@@ -450,6 +482,7 @@ fn assemble(spec: Digest, choices: Vec<Choice>) -> (Next, Vec<SiteId>) {
         changes,
         relay: Relay::new(spec, &slots),
         descriptions,
+        ahead: None,
     };
     (next, excluded)
 }

@@ -148,6 +148,8 @@ impl Site {
                 let core = &mut self.core;
                 return (core.serving).renew(&mut core.outputs, now, asked_at, watermark);
             }
+            // The last renewals arrive behind the welcome.
+            (_, ToSite::Renewal { .. } | ToSite::Coming(_)) => return,
             (Link::Greeted, ToSite::Awaiting(sites)) => {
                 self.core.withdraw();
                 self.core.trouble = Some(Trouble::Awaiting(sites));

@@ -219,6 +219,7 @@ impl Session {
             ToSite::Reply(id, reply) => self.replied(core, now, id, reply),
             ToSite::Greeting
             | ToSite::Renewal { .. }
+            | ToSite::Coming(_)
             | ToSite::Welcome(_)
             | ToSite::Awaiting(_)
             | ToSite::Diverged

@@ -390,8 +390,10 @@ fn a_new_leader_welcomes_large_rosters_a_write_apart_and_renews_the_leases_of_th
             said.map(|&(site, _)| site).collect()
         };
         assert_eq!(told(|it| matches!(it, ToSite::Welcome(_))), [turn]);
-        let renewed = told(|it| matches!(it, ToSite::Renewal { .. }));
-        assert_eq!(renewed, sites[usize::from(turn) - 1..]);
+        // Those who were welcomed before ask as well, so their welcomes are still on their way.
+        let mut renewed = told(|it| matches!(it, ToSite::Renewal { .. }));
+        renewed.sort();
+        assert_eq!(renewed, sites);
         script.now += 400;
     }
 }

@@ -57,24 +57,133 @@ fn each_version_crosses_narrow_links_well_within_a_lease_and_every_offer_gets_it
     }
 }
 
-/// A known issue: see `journal/large_message_outlasts_a_lease.md`.
+/// The holder has retrained, and its offer is far more than the links are known to carry. They stay
+/// busy from then on. Returns the low watermark from before.
+fn retrain_large_member(script: &mut Script) -> LogIndex {
+    let (before, applied) = (script.hub.state().watermark(), script.erase());
+    for mut message in offer(&SITES, applied, "without", 1) {
+        if let ToHub::Offer { contribution, .. } = &mut message {
+            Arc::make_mut(contribution).members = vec![Part::new(vec![1; 10 * MEMBER_BYTES])];
+        }
+        script.say(HOLDER, message);
+    }
+    script.attest(HOLDER);
+    script.hub.set_relaying(true);
+    before
+}
+
 #[test]
-#[should_panic(expected = "one version takes the links for longer than a lease")]
-fn one_large_offer_crosses_narrow_links_in_parts() {
-    const BYTES_A_MS: usize = 5;
+fn the_older_version_keeps_its_lease_while_one_large_offer_crosses_narrow_links() {
     let mut script = serving();
-    offer_member(&mut script, HOLDER, 0, "large");
-    script.pass(1_000, &SITES);
-    let versions = script.said.iter().filter_map(|(_, said)| match said {
-        ToSite::Version { version, .. } => Some(version),
+    let before = retrain_large_member(&mut script);
+    script.pass(LEASE_MS * 3 / 2, &SITES);
+    let said = || script.said.iter().filter(|(to, _)| *to == BYSTANDER);
+    let lease = said().rev().find_map(|(_, message)| match *message {
+        ToSite::Grant {
+            asked_at,
+            watermark,
+            ..
+        } if watermark == before => Some(asked_at + LEASE_MS),
         _ => None,
     });
-    let sizes = versions.map(|version| version.parts.iter().map(|part| part.bytes().len()).sum());
-    let largest: usize = sizes.max().unwrap();
-    assert!(
-        ((largest / BYTES_A_MS) as Millis) < LEASE_MS,
-        "one version takes the links for longer than a lease"
-    );
+    assert!(lease > Some(script.now), "the lease has run out");
+    let ahead = said().find_map(|(_, message)| match message {
+        ToSite::Coming(parts) => Some(Arc::clone(parts)),
+        _ => None,
+    });
+    assert_eq!(script.stage(), Stage::Accepted);
+
+    script.hub.set_relaying(false);
+    script.pass(50, &SITES);
+    let published = script.said.iter().rev().find_map(|said| match said {
+        (BYSTANDER, ToSite::Version { version, .. }) => Some(version),
+        _ => None,
+    });
+    let published = published.unwrap();
+    assert_eq!(published.log_index, script.hub.state().watermark());
+    assert!(ahead.unwrap() == published.parts);
+}
+
+#[test]
+fn an_offer_that_never_arrives_delays_its_fence_by_two_leases_at_most() {
+    let mut script = serving();
+    retrain_large_member(&mut script);
+    script.pass(3 * LEASE_MS + 200, &SITES);
+    assert_eq!(script.stage(), Stage::Complete);
+}
+
+#[test]
+fn a_lease_is_renewed_for_as_long_as_the_welcome_is_on_its_way() {
+    let mut script = Script::new();
+    let hello = Hello {
+        recovering: false,
+        ..script.memory(HOLDER)
+    };
+    script.show(hello);
+    script.pass(1_000, &[BYSTANDER]);
+    let (asked_at, watermark) = (script.now, script.hub.state().watermark());
+    script.say(HOLDER, ToHub::Renew { asked_at });
+    script.pass(200, &[BYSTANDER]);
+    let renewal = ToSite::Renewal {
+        asked_at,
+        watermark,
+    };
+    assert!(script.said.contains(&(HOLDER, renewal.clone())));
+
+    // One that arrives behind the welcome gives nothing, and ends nothing.
+    let mut site = welcomed_site();
+    site.take_outputs();
+    site.receive(0, renewal, &Empty);
+    assert!(site.is_connected() && site.take_outputs().is_empty());
+}
+
+/// Leaves an entry in flight, and returns the sites that are granted a lease by a touch beside it.
+/// The holder asks before the touch begins, and the bystander after.
+fn granted_beside_an_entry(script: &mut Script, meanwhile: impl Fn(&mut Script)) -> Vec<u64> {
+    let erase = ToHub::Call(0, Call::erase([PATIENT]));
+    script.hub.receive(script.now, BYSTANDER.into(), erase);
+    let write = script.hub.next_write(script.now, script.now);
+    assert!(matches!(write, Some(hub::Write::Append(..))));
+    script.hub.take_outputs();
+    script.now += 1_000;
+    meanwhile(script);
+    let (now, hub) = (script.now, &mut script.hub);
+    hub.receive(now, HOLDER.into(), ToHub::Ask { asked_at: now });
+    hub.touching();
+    hub.receive(now, BYSTANDER.into(), ToHub::Ask { asked_at: now });
+    assert!(hub.take_outputs().is_empty());
+    hub.touched(now);
+    let outputs = hub.take_outputs().into_iter();
+    let grants = outputs.filter_map(|output| match output {
+        hub::Output::Send(link, ToSite::Grant { asked_at, .. }) if asked_at == now => Some(link),
+        _ => None,
+    });
+    grants.collect()
+}
+
+#[test]
+fn a_touch_beside_a_slow_entry_grants_the_leases_that_were_asked_for_before_it() {
+    let granted = granted_beside_an_entry(&mut Script::new(), |_| {});
+    assert_eq!(granted, [HOLDER.into()]);
+}
+
+#[test]
+fn a_touch_grants_nothing_beside_a_lapse_or_once_the_ledger_is_in_doubt() {
+    let mut script = Script::new();
+    script.now += LEASE_MS;
+    assert!(granted_beside_an_entry(&mut script, |_| {}).is_empty());
+
+    let warn = |script: &mut Script| script.hub.doubt_ledger();
+    assert!(granted_beside_an_entry(&mut Script::new(), warn).is_empty());
+
+    let show_lost_head = |script: &mut Script| {
+        let mut hello = script.memory(3);
+        hello.head.as_mut().unwrap().head.size += 100;
+        script.hub.connect(3, key(3).verifying_key());
+        script.hub.receive(script.now, 3, ToHub::Hello(hello));
+        script.hub.take_outputs();
+    };
+    assert!(granted_beside_an_entry(&mut Script::new(), show_lost_head).is_empty());
 }
 
 #[test]

@@ -22,6 +22,7 @@ impl LeaderState {
     /// Tells the sites what a write has changed, and then sends the replies that waited for it.
     pub(in crate::hub) fn announce(&mut self, written: &Written, outputs: &mut Vec<Output>) {
         let Written { state, now, .. } = *written;
+        self.meanwhile = None;
         if self.head.is_none() {
             // Sites are greeted only now, however long the first write took.
             self.heard_at = now;
@@ -169,7 +170,7 @@ impl LeaderState {
         }
     }
 
-    fn send_deferred(
+    pub(super) fn send_deferred(
         &mut self,
         written: &Written,
         outputs: &mut Vec<Output>,

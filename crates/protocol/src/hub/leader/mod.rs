@@ -3,6 +3,7 @@
 
 mod announce;
 mod copies;
+mod meanwhile;
 mod next_entry;
 mod receive;
 mod taking_back;
@@ -53,6 +54,9 @@ pub(super) struct LeaderState {
     roster_snapshots: RosterSnapshots,
     /// What to say once the write in flight succeeds.
     deferred: Vec<(LinkId, DeferredReply)>,
+    /// What to grant once the touch beside that write succeeds. Nothing unless the write is one that
+    /// grants leases itself.
+    meanwhile: Option<Vec<(LinkId, DeferredReply)>>,
     /// Confirmations that wait for a second member's disk.
     held: Vec<Held>,
     /// The copies that this halt has taken back. Every member has the same, and is asked only for
@@ -87,6 +91,7 @@ impl LeaderState {
             slots: Slots::new(state, now),
             roster_snapshots: RosterSnapshots::default(),
             deferred: Vec::new(),
+            meanwhile: None,
             held: Vec::new(),
             taken_back: HashSet::new(),
             sealed_pages: BTreeMap::new(),
@@ -178,6 +183,13 @@ impl LeaderState {
             excluded
                 .into_iter()
                 .for_each(|site| self.dismiss(outputs, site));
+            if let Some(parts) = self.slots.send_ahead(state, now) {
+                let readers = (self.sessions.iter())
+                    .filter(|&(&site, session)| session.is_welcomed() && state.belongs(site));
+                outputs.extend(readers.map(|(_, session)| {
+                    Output::Send(session.link, ToSite::Coming(Arc::clone(&parts)))
+                }));
+            }
         }
     }
 

@@ -73,7 +73,7 @@ impl LeaderState {
                 entry.events.push(Event::Judge(STEP_ERASURES));
             }
             entry.events.extend(self.leases.fence(state, now));
-            entry.take_share(|| self.slots.next_publishing());
+            entry.take_share(|| self.slots.next_publishing(now));
             entry.take_share(|| self.slots.next_attestation());
             entry.resolve_persons(&mut self.slots.held_back);
             self.add_applications(&mut entry);
@@ -98,9 +98,10 @@ impl LeaderState {
         }
         if trusted {
             self.add_leases(&mut entry);
+            self.meanwhile = Some(Vec::new());
         }
-        if (!trusted || has_queue) && !state.is_halted() {
-            self.add_renewals(state);
+        if !state.is_halted() {
+            self.add_renewals(state, !trusted || has_queue);
         }
         self.built_at = now;
         Some(entry.events)
@@ -238,9 +239,17 @@ impl LeaderState {
     }
 
     /// While one site is down, a survey lasts a whole lease, and a queue for welcomes may last
-    /// longer. Those who wait must not lose their leases.
-    fn add_renewals(&mut self, state: &State) {
-        for session in self.sessions.values_mut() {
+    /// longer. Those who wait must not lose their leases, and nor must those whose welcome is still
+    /// on its way, where a grant would cover as much.
+    fn add_renewals(&mut self, state: &State, has_queue: bool) {
+        let would_grant = self.is_trusted(state)
+            && state.leased_from() == state.watermark()
+            && state.too_many_unheard().is_none();
+        let is_due = |session: &&mut Session| match session.is_welcomed() {
+            true => would_grant,
+            false => has_queue,
+        };
+        for session in self.sessions.values_mut().filter(is_due) {
             let renewal = take_renewal(state, session);
             self.deferred.extend(renewal.map(|it| (session.link, it)));
         }
@@ -277,7 +286,7 @@ impl LeaderState {
 /// The renewal that a site has asked for, if it may have one.
 fn take_renewal(state: &State, session: &mut Session) -> Option<DeferredReply> {
     let asked_at = session.renewing_at.take()?;
-    let signed = session.hello.as_ref()?.head?;
+    let signed = session.shown?;
     let may_renew = state.contains(&signed.head)
         && state.belongs(session.incarnation.site)
         && state.incarnations().contains(&session.incarnation);
