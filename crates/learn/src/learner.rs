@@ -181,6 +181,12 @@ pub struct Combined {
 pub trait Combiner: Send {
     /// Combines the members.
     fn combine(&mut self, members: &Members) -> Combined;
+
+    /// A combiner that shares the members which the last call loaded, and leaves out all others
+    /// unread. Unlike this one's, its result depends on that call. Only an ensemble has one.
+    fn loaded_only(&self) -> Option<Box<dyn Combiner>> {
+        None
+    }
 }
 
 /// A measurement's share in a risk.

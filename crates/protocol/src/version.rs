@@ -24,11 +24,27 @@ pub struct Version {
     pub parts: Arc<[Part]>,
 }
 
+/// A stopgap's name begins with this many bytes of its version's, inverted.
+const TRACED_BYTES: usize = 24;
+
 impl Version {
     /// The name under which a site serves the base of the version `name` without its members, which
     /// is another function. Given that name, it gives the version's again.
     pub fn name_of_base(name: Digest) -> Digest {
         Digest(name.0.map(|byte| !byte))
+    }
+
+    /// The name under which a site serves only some `members` of the version `name`.
+    pub fn name_of_some(name: Digest, members: impl Iterator<Item = Digest>) -> Digest {
+        let members = Vec::from_iter(members.flat_map(|member| member.0));
+        let mut some = Digest::of("tamsin some members", &[&name.0, &members]);
+        some.0[..TRACED_BYTES].copy_from_slice(&Self::name_of_base(name).0[..TRACED_BYTES]);
+        some
+    }
+
+    /// Whether `served` names the version `name`, its base, or some of its members.
+    pub fn is_served_as(name: Digest, served: Digest) -> bool {
+        served == name || served.0[..TRACED_BYTES] == Self::name_of_base(name).0[..TRACED_BYTES]
     }
 }
 

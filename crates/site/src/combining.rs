@@ -43,6 +43,12 @@ impl Verdicts {
         }
     }
 
+    /// The digests of the members that are served.
+    pub(crate) fn served(&self) -> impl Iterator<Item = Digest> {
+        let members = self.members.iter().map(|(_, member)| member);
+        members.filter_map(|member| member.refusal.is_none().then_some(member.part))
+    }
+
     /// As of now: a member can also fail in a prediction.
     pub(crate) fn left_out(&self) -> Vec<LeftOut> {
         let mut reasons: BTreeMap<SiteId, Vec<String>> = BTreeMap::new();
@@ -115,6 +121,19 @@ impl Combining {
     /// One for the same site, that has combined nothing.
     pub(crate) fn another(&self) -> Self {
         Self::new(self.site, self.min_share)
+    }
+
+    /// One that serves only members which this one has loaded, if it has combined an ensemble.
+    pub(crate) fn loaded_only(&self) -> Option<Self> {
+        let (spec, combiner) = self.combiner.as_ref()?;
+        Some(Self {
+            combiner: Some((*spec, combiner.loaded_only()?)),
+            ..self.another()
+        })
+    }
+
+    pub(crate) fn has_combined(&self, spec: Digest) -> bool {
+        (self.combiner.as_ref()).is_some_and(|(combined, _)| *combined == spec)
     }
 
     /// A site without a version hears of no erasure, so it may keep nothing that was learned.

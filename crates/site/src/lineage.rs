@@ -12,21 +12,14 @@ use crate::{Error, Site};
 const PATIENCE: Duration = Duration::from_secs(2);
 
 impl Site {
-    /// The contributions in a version, which may have been served [without members](Version::name_of_base).
+    /// The contributions in a version, which may have been [served in part](Version::is_served_as).
     pub async fn version(&self, name: Digest) -> Result<Vec<(SiteId, Digest)>, Error> {
-        match self.whole_version(name).await {
-            Err(Error::NotFound) => self.whole_version(Version::name_of_base(name)).await,
-            outcome => outcome,
-        }
-    }
-
-    async fn whole_version(&self, name: Digest) -> Result<Vec<(SiteId, Digest)>, Error> {
         match self.ask(Query::Version(name)).await {
             Ok(Answer::Version(contributions)) => Ok(contributions),
             Ok(other) => Err(other.into()),
             Err(Error::NotFound) => {
-                let served = self.find_noted(&[SERVED], move |lineage| lineage.version == name);
-                Ok(served.await?.contributions)
+                let is_wanted = move |noted: &Lineage| Version::is_served_as(noted.version, name);
+                Ok(self.find_noted(&[SERVED], is_wanted).await?.contributions)
             }
             Err(error) => Err(error),
         }

@@ -5,12 +5,13 @@
 //! asked to let go early, and start again on the new version.
 //!
 //! While a version's members are slow to load, its base is made ready as a *stopgap*, which serves
-//! only if the older version has lost its lease.
+//! only if the older version has lost its lease. Without a base, the stopgap is those of its members
+//! that the older version has too.
 
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
@@ -75,6 +76,8 @@ impl Drop for Lease {
 struct Leased {
     model: Result<(Arc<dyn Model>, Extent), Error>,
     verdicts: Verdicts,
+    /// Its members, for a stopgap that has no base.
+    loaded: Option<Mutex<Combining>>,
     version: Version,
     lease: Arc<Lease>,
 }
@@ -182,6 +185,12 @@ impl Serving {
             .map_or(Vec::new(), |leased| leased.verdicts.left_out())
     }
 
+    fn loaded_only(&self, spec: Digest) -> Option<Combining> {
+        let current = self.current.load_full()?;
+        let loaded = current.loaded.as_ref()?.lock().ok()?.loaded_only()?;
+        loaded.has_combined(spec).then_some(loaded)
+    }
+
     /// The version before lives on until its last prediction ends.
     fn replace(&self, combining: &mut Combining, delivery: Option<Delivery>) {
         let Some(delivery) = delivery else {
@@ -193,6 +202,7 @@ impl Serving {
         self.current.store(Some(Arc::new(Leased {
             model,
             verdicts: combining.verdicts().clone(),
+            loaded: combining.loaded_only().map(Mutex::new),
             version: delivery.version,
             lease: delivery.lease,
         })));
@@ -227,7 +237,7 @@ fn keep_stopgap(serving: &Serving, blank: &Combining, queue: &mpsc::Receiver<Opt
         match &awaited {
             Some(_) if is_covered => {}
             Some(delivery) if clock::now() >= since + STOPGAP_AFTER_MS => {
-                serving.stopgap.store(delivery.stopgap(blank.another()));
+                serving.stopgap.store(delivery.stopgap(serving, blank));
                 is_covered = true;
             }
             _ => serving.stopgap.store(None),
@@ -245,16 +255,26 @@ struct Delivery {
 }
 
 impl Delivery {
-    /// Nothing if its learner has no base.
-    fn stopgap(&self, mut combining: Combining) -> Option<Arc<Leased>> {
-        let plan = self
-            .plan
-            .as_ref()
-            .filter(|plan| plan.learner.base().is_some())?;
-        let (version, members) = without_members(&self.version, &self.members);
+    /// Nothing if its learner has no base, and no members of that learner are loaded.
+    fn stopgap(&self, serving: &Serving, blank: &Combining) -> Option<Arc<Leased>> {
+        let plan = self.plan.as_ref()?;
+        let (model, version) = if plan.learner.base().is_some() {
+            let (version, members) = without_members(&self.version, &self.members);
+            (
+                blank.another().model(&version, &members, Some(plan)),
+                version,
+            )
+        } else {
+            let mut combining = serving.loaded_only(self.version.spec)?;
+            let model = combining.model(&self.version, &self.members, Some(plan));
+            let mut version = self.version.clone();
+            version.name = Version::name_of_some(version.name, combining.verdicts().served());
+            (model, version)
+        };
         Some(Arc::new(Leased {
-            model: combining.model(&version, &members, Some(plan)),
+            model,
             verdicts: Verdicts::default(),
+            loaded: None,
             version,
             lease: Arc::clone(&self.lease),
         }))
@@ -358,7 +378,7 @@ mod tests {
     use std::sync::Barrier;
 
     use tamsin_learn::blend::Bundle;
-    use tamsin_learn::{Combined, Combiner, Learner, Run, Seed, Tally};
+    use tamsin_learn::{Combined, Combiner, Learner, Run, Seed, Tally, ensemble};
     use tamsin_protocol::{Budget, Part, Parts, Presence, SiteId};
     use tamsin_records::Row;
 
@@ -395,6 +415,7 @@ mod tests {
         serving.current.store(Some(Arc::new(Leased {
             model: Ok((Arc::new(Blank), Extent::default())),
             verdicts: Verdicts::default(),
+            loaded: None,
             version,
             lease,
         })));
@@ -438,6 +459,44 @@ mod tests {
     struct SlowToLoad {
         has_begun: Arc<Barrier>,
         may_end: Arc<Barrier>,
+        is_ensemble: bool,
+    }
+
+    /// In an ensemble only a member with this model is slow.
+    const SLOW: u8 = 99;
+
+    /// Its risk is the sum of its members' models.
+    struct Sum(u8);
+
+    impl Model for Sum {
+        fn risk(&self, _: &[Row]) -> f64 {
+            self.0.into()
+        }
+
+        fn risks(&self, _: &[Row]) -> Vec<f64> {
+            Vec::new()
+        }
+    }
+
+    impl ensemble::Runtime for SlowToLoad {
+        type Loaded = u8;
+
+        fn cost(&self, _: &Part) -> Result<Budget, tamsin_learn::Error> {
+            Ok(Budget::relaying(0))
+        }
+
+        fn load(&self, member: &Part) -> Result<u8, tamsin_learn::Error> {
+            let model = ensemble::read_member(member)?.model[0];
+            if model == SLOW {
+                self.has_begun.wait();
+                self.may_end.wait();
+            }
+            Ok(model)
+        }
+
+        fn ensemble(&self, members: Vec<u8>, _: ensemble::Ballot, _: usize) -> Arc<dyn Model> {
+            Arc::new(Sum(members.iter().sum()))
+        }
     }
 
     impl Combiner for SlowToLoad {
@@ -471,7 +530,10 @@ mod tests {
         }
 
         fn combiner(&self) -> Box<dyn Combiner> {
-            Box::new(self.clone())
+            match self.is_ensemble {
+                true => ensemble::combiner(self.clone()),
+                false => Box::new(self.clone()),
+            }
         }
     }
 
@@ -481,6 +543,7 @@ mod tests {
         let base = SlowToLoad {
             has_begun: passable(),
             may_end: passable(),
+            is_ensemble: false,
         };
         tamsin_learn::blend::over(Arc::new(base), Arc::new(members))
     }
@@ -496,6 +559,7 @@ mod tests {
         let learner = SlowToLoad {
             has_begun: Arc::new(Barrier::new(2)),
             may_end: Arc::new(Barrier::new(2)),
+            is_ensemble: false,
         };
         let mut install = |log_index: LogIndex| {
             let plan = ServingPlan {
@@ -556,47 +620,86 @@ mod tests {
         assert!(matches!(inbox.blocking_recv(), Some(Input::Released(2))));
     }
 
-    /// A known issue: see `journal/slow_member_lets_the_lease_run_out.md`.
     #[test]
-    #[should_panic(expected = "predictions wait for a member to load")]
     fn without_a_base_a_member_that_is_slow_to_load_costs_no_prediction() {
         let (serving, (inputs, _inbox)) = (
             Arc::new(Serving::new()),
             tokio::sync::mpsc::unbounded_channel(),
         );
-        serve(&serving, &inputs, 1, 1);
         let combining = Combining::new(SiteId(1), None);
         let mut installer = Installer::start(serving.clone(), combining, inputs).unwrap();
         let learner = SlowToLoad {
             has_begun: Arc::new(Barrier::new(2)),
             may_end: Arc::new(Barrier::new(2)),
+            is_ensemble: true,
         };
-        let plan = ServingPlan {
-            learner: Arc::new(learner.clone()),
-            budget: Budget::WHOLE,
+        let name = |log_index: LogIndex| Digest([log_index as u8; 32]);
+        let part = |&model: &u8| {
+            let member = ensemble::Member {
+                rows: 1,
+                shard: 0,
+                has_seen_sepsis: true,
+                model: &[model],
+            };
+            member.part()
         };
-        let version = Version {
-            log_index: 2,
-            presence: vec![Presence {
-                site: SiteId(2),
-                shards_serving: 1,
-                shards_total: 1,
-                share_serving: Some(1.0),
-            }],
-            ..Version::default()
+        // Each version follows an erasure, and the leases of the older ones have run out.
+        let mut install = |log_index: LogIndex, models: [u8; 3]| {
+            let plan = ServingPlan {
+                learner: Arc::new(learner.clone()),
+                budget: Budget::WHOLE,
+            };
+            let version = Version {
+                log_index,
+                name: name(log_index),
+                presence: vec![Presence {
+                    site: SiteId(2),
+                    shards_serving: 3,
+                    shards_total: 3,
+                    share_serving: Some(1.0),
+                }],
+                ..Version::default()
+            };
+            let members = Members {
+                others: vec![(SiteId(2), models.iter().map(part).collect())],
+                ..Members::default()
+            };
+            installer.extend(0, 0);
+            installer.install(version, members, Some(plan), log_index, Millis::MAX);
         };
-        let members = Members {
-            others: vec![(SiteId(2), [Part::new(vec![1])].into())],
-            ..Members::default()
+        let answer = || {
+            let deadline = clock::now() + 60_000;
+            loop {
+                match serving.predict(|model| model.risk(&[])) {
+                    Ok(served) => return served,
+                    _ => assert!(clock::now() < deadline, "predictions wait for a member"),
+                }
+                std::thread::sleep(Duration::from_millis(5));
+            }
+        };
+        let name_of = |log_index, models: &[u8]| {
+            let members = models.iter().map(|model| part(model).digest());
+            Version::name_of_some(name(log_index), members)
         };
 
-        // An erasure has raised the watermark, so the older version's lease is not renewed.
-        let older = serving.current.load_full().unwrap();
-        installer.install(version, members, Some(plan), 2, Millis::MAX);
+        install(1, [1, 2, 4]);
+        assert_eq!(answer().value, 7.0);
+        install(2, [SLOW, 2, 4]);
         learner.has_begun.wait();
-        older.lease.until.store(0, Ordering::SeqCst);
-        let served = serving.predict(|_| ());
+        let served = answer();
+        assert_eq!((served.value, served.version), (6.0, name_of(2, &[2, 4])));
+        assert!(served.extent.is_partial() && served.extent.shards_serving == 2);
+        assert_ne!(served.version, name_of(2, &[4]));
+
+        // Another erasure comes before the member has loaded.
+        install(3, [SLOW, 8, 4]);
+        let served = answer();
+        assert_eq!((served.value, served.version), (4.0, name_of(3, &[4])));
+
         learner.may_end.wait();
-        assert!(served.is_ok(), "predictions wait for a member to load");
+        while answer().version != name(3) {
+            std::thread::sleep(Duration::from_millis(5));
+        }
+        assert_eq!(answer().value, 111.0);
     }
 }

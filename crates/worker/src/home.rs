@@ -38,6 +38,10 @@ impl Combiner for AtHome<dyn Combiner> {
             ..self.0.combine(&own)
         }
     }
+
+    fn loaded_only(&self) -> Option<Box<dyn Combiner>> {
+        Some(Box::new(AtHome(self.0.loaded_only()?)))
+    }
 }
 
 #[cfg(test)]

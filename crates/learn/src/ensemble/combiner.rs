@@ -12,7 +12,7 @@ use crate::budget::Meter;
 use crate::{Combined, Combiner, Error, Members, Model};
 
 /// How one learner's members are read and run.
-pub trait Runtime: Send + 'static {
+pub trait Runtime: Clone + Send + 'static {
     /// A member that is ready to run.
     type Loaded: Clone + Send;
 
@@ -67,22 +67,30 @@ pub fn combiner<R: Runtime>(runtime: R) -> Box<dyn Combiner> {
         runtime,
         known,
         previous,
+        may_load: true,
+        runs_max: 1,
     })
 }
 
 /// What has been worked out about one part, so that a new version costs only what changed.
+#[derive(Clone)]
 struct Known<R: Runtime> {
     cost: Result<Budget, Error>,
     loaded: OnceCell<Result<R::Loaded, Error>>,
     has_failed: Arc<AtomicBool>,
 }
 
+#[derive(Clone)]
 struct Assembler<R: Runtime> {
     runtime: R,
     /// The parts of the newest version.
     known: HashMap<Digest, Known<R>>,
     /// Those of the version before. It is empty between calls, since they may have been erased.
     previous: HashMap<Digest, Known<R>>,
+    /// If not, it serves only members that it has already.
+    may_load: bool,
+    /// As of the last call that could load. Members that are left out meanwhile still take memory.
+    runs_max: usize,
 }
 
 impl<R: Runtime> Assembler<R> {
@@ -90,7 +98,10 @@ impl<R: Runtime> Assembler<R> {
         let known = self.known.entry(part.digest()).or_insert_with(|| {
             let kept = self.previous.remove(&part.digest());
             kept.unwrap_or_else(|| Known {
-                cost: read_member(part).and_then(|_| self.runtime.cost(part)),
+                cost: match self.may_load {
+                    true => read_member(part).and_then(|_| self.runtime.cost(part)),
+                    false => Ok(Budget::relaying(0)),
+                },
                 loaded: OnceCell::new(),
                 has_failed: Arc::default(),
             })
@@ -108,7 +119,7 @@ impl<R: Runtime> Assembler<R> {
 
     /// How many runs of a member fit in `memory_bytes` at once. Each member's cost includes one
     /// run, and each further run is charged as much as the costliest member.
-    fn runs_max(&self, members: &[MemberStatus], memory_bytes: u64) -> usize {
+    fn runs_that_fit(&self, members: &[MemberStatus], memory_bytes: u64) -> usize {
         let costs = members
             .iter()
             .filter(|member| member.refusal.is_none())
@@ -131,8 +142,12 @@ impl<R: Runtime> Assembler<R> {
             let Ok(member) = read_member(part) else {
                 continue;
             };
+            let may_load = self.may_load;
             let (runtime, known) = self.read(part);
-            let load = || known.cost.clone().and_then(|_| runtime.load(part));
+            let load = || match may_load {
+                true => known.cost.clone().and_then(|_| runtime.load(part)),
+                false => Err(Error::Unservable("it is still being loaded".into())),
+            };
             let outcome = known.loaded.get_or_init(load);
             if let Ok(ready) = outcome {
                 loaded.push(ready.clone());
@@ -169,14 +184,23 @@ impl<R: Runtime> Combiner for Assembler<R> {
         }
         self.previous.clear();
         let hospitals = others.len() as u32 + u32::from(all.own.is_some());
-        let runs_max = self.runs_max(&members, all.budget.times(hospitals).memory_bytes);
+        if self.may_load {
+            self.runs_max = self.runs_that_fit(&members, all.budget.times(hospitals).memory_bytes);
+        }
         let (has_members, ballot) = (!loaded.is_empty(), Ballot::new(own, others));
         let mut served = members.iter().filter(|member| member.refusal.is_none());
         Combined {
             has_seen_sepsis: served.any(|member| member.has_seen_sepsis),
-            model: has_members.then(|| self.runtime.ensemble(loaded, ballot, runs_max)),
+            model: has_members.then(|| self.runtime.ensemble(loaded, ballot, self.runs_max)),
             refused,
             members,
         }
+    }
+
+    fn loaded_only(&self) -> Option<Box<dyn Combiner>> {
+        Some(Box::new(Self {
+            may_load: false,
+            ..self.clone()
+        }))
     }
 }

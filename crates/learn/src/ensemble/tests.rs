@@ -17,7 +17,7 @@ const COST: Budget = Budget {
 };
 
 /// Counts the members that it has measured.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Constants(Arc<AtomicUsize>);
 
 impl Runtime for Constants {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tamsin_transparency::{Shelf, Spool};
 
 use super::paged::Map;
-use crate::{Digest, LogIndex};
+use crate::{Digest, LogIndex, Version};
 
 /// Names that begin with the same so many bits are in one chain. With 20, the chains' ends take at
 /// most 10 MB, and a year of four versions a second adds 120 steps to the search for an unknown name.
@@ -32,12 +32,18 @@ impl Versions {
         self.places.insert(chain_of(name), place);
     }
 
-    /// Where this name was last published.
-    pub(super) fn get(&self, name: Digest) -> Option<LogIndex> {
+    /// Where the version that is [served](Version::is_served_as) under this name was last published.
+    pub(super) fn get(&self, served: Digest) -> Option<LogIndex> {
         let at = |place: Option<Place>| self.published.get(place? as usize);
-        let newest = at(self.places.get(chain_of(name)));
-        std::iter::successors(newest, |&(.., earlier)| at(earlier))
-            .find_map(|(other, log_index, _)| (other == name).then_some(log_index))
+        let chain = |name| {
+            let newest = at(self.places.get(chain_of(name)));
+            std::iter::successors(newest, |&(.., earlier)| at(earlier))
+        };
+        let names = [served, Version::name_of_base(served)];
+        let mut published = names.into_iter().flat_map(chain);
+        let (_, log_index, _) =
+            published.find(|&(name, ..)| Version::is_served_as(name, served))?;
+        Some(log_index)
     }
 
     pub(super) fn shelve(&mut self, shelf: &Arc<dyn Shelf>) {
@@ -71,6 +77,18 @@ mod tests {
         fn get(&self, ticket: Ticket) -> Vec<u8> {
             self.0.lock().unwrap()[ticket as usize].clone()
         }
+    }
+
+    #[test]
+    fn a_stopgaps_name_leads_to_its_version_and_a_mistyped_name_to_none() {
+        let (mut versions, mut name) = (Versions::default(), Digest::of("test", &[]));
+        versions.insert(name, 7);
+        let some = Version::name_of_some(name, [Digest([1; 32])].into_iter());
+        for served in [name, Version::name_of_base(name), some] {
+            assert_eq!(versions.get(served), Some(7));
+        }
+        name.0[31] ^= 1;
+        assert_eq!(versions.get(name), None);
     }
 
     #[test]
