@@ -18,6 +18,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
@@ -30,10 +31,11 @@ use crate::{Error, checked};
 
 /// The first byte under the checksum of every value but a part.
 const FORMAT: u8 = 2;
-/// etcd passes writes on in order, so whatever is in flight holds up every hub's signs of life. Both
-/// bounds together take 0.4 s at 5 Mbit/s.
+/// etcd passes writes on in order, so whatever is in flight holds up every hub's signs of life, and
+/// every lease. So parts go one at a time, and more at once only while each is quick.
 const PART_BYTES: usize = 64 << 10;
 const PARTS_IN_FLIGHT_MAX: usize = 4;
+const PART_QUICK: Duration = Duration::from_millis(250);
 const ENTRIES_PER_READ: u64 = 64;
 
 /// The log's end, as one member had it.
@@ -353,12 +355,16 @@ impl Store {
             return Ok(Payload::Inline(bytes));
         }
         let prefix = format!("{prefix}{}/", blake3::hash(&bytes));
-        let mut puts = tokio::task::JoinSet::new();
+        let (mut puts, mut in_flight_max) = (tokio::task::JoinSet::new(), 1);
         for (number, part) in bytes.chunks(PART_BYTES).enumerate() {
-            if puts.len() == PARTS_IN_FLIGHT_MAX
+            while puts.len() >= in_flight_max
                 && let Some(put) = puts.join_next().await
             {
-                put.expect("a panic ends the process")?;
+                let took: Result<Duration, Error> = put.expect("a panic ends the process");
+                in_flight_max = match took? < PART_QUICK {
+                    true => PARTS_IN_FLIGHT_MAX.min(in_flight_max + 1),
+                    false => 1,
+                };
             }
             let put = || Op::put(format!("{prefix}{number:04}"), bytes.slice_ref(part));
             let request = match touching {
@@ -370,7 +376,11 @@ impl Store {
                 None => Txn::of([put()]),
             };
             let client = self.0.clone();
-            puts.spawn(async move { client.call_patiently(request).await });
+            puts.spawn(async move {
+                let began_at = Instant::now();
+                client.call_patiently(request).await?;
+                Ok(began_at.elapsed())
+            });
         }
         puts.join_all()
             .await
