@@ -15,5 +15,5 @@ from three to ten seconds, for the offer of a site that is alive. The default le
 renewal for the site that is being welcomed too.
 
 **Cost.** The wire has a new first blob, of 32 bytes for each part. After a takeover, a site that is alive but slow to offer holds up the
-first version, and so fences, for up to ten seconds instead of three. Rosters and offers still cross the links whole, so the rosters of all
-sites must fit into one lease.
+first version, and so fences, for up to ten seconds instead of three. Rosters and offers still cross the links whole, but
+[leases overtake them](large_message_outlasts_a_lease.md).

@@ -8,10 +8,13 @@ No answer was wrong. This was found by reading, and has not been seen with a rea
 **Fix.** Once versions have waited half a second for their members, a second thread combines the newest one's base alone. That *stopgap* serves only while no whole version has a lease, and under the newest one's.
 It is another function, so it has another name: the version's, with every bit inverted. `GET /v1/versions` gives the version's contributions for it. Its risks have the warning `partial_model`, and `min_serving_share` applies.
 
-**Test.** `serving::tests::the_base_serves_under_its_own_name_while_a_member_is_slow_to_load` in `crates/site`.
+**Without a base,** the stopgap is those of the new version's members that the site has loaded already, since the older version has them too. The others are left out unread, so `partial_model` and `min_serving_share` apply as for any missing member.
+Which members those are depends on timing, and one name must mean one function. So the last 8 bytes of the name are a hash of the version and of the members that are served. The first 24 are the version's, inverted, and lead to its contributions.
 
-**Cost.** One more thread, and a second question to the hubs for a version's name that they do not know. Leases, formats and messages are unchanged.
+**Tests.** `the_base_serves_under_its_own_name_while_a_member_is_slow_to_load` and `without_a_base_a_member_that_is_slow_to_load_costs_no_prediction` in `crates/site/src/serving.rs`,
+and `a_stopgaps_name_leads_to_its_version_and_a_mistyped_name_to_none` in `crates/protocol/src/state/versions.rs`.
 
-**What remains.** With `--no-base` there is nothing to stand in, and predictions still get 503. Serving whichever members have loaded would give one name many functions, and the older version owes something to an erased patient.
-Only a change of the protocol is left, in which sites load a member before a version names it. That was not tried, since the slowest site would then hold up everybody's members.
-Keep members small enough to load well within a lease. `without_a_base_a_member_that_is_slow_to_load_costs_no_prediction` is expected to fail.
+**Cost.** One more thread, and a hub searches twice for a name that it does not know. Leases and formats are unchanged.
+
+**What has no fix.** With `--no-base`, erasures can touch every member that a site has loaded, or so many that less than `min_serving_share` is left. Nothing clean is then there to answer from, and predictions get 503 until the new members have loaded.
+Any other answer would come from a member that saw an erased patient. A base avoids that.

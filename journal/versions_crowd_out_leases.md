@@ -15,8 +15,8 @@ in this queue keeps its slot, and its attestation waits with the offer. Leases a
 `pace::a_holder_whose_offer_waits_for_room_keeps_its_slot_and_its_erasure_waits_too`.
 
 **Cost.** A burst of large offers takes a few more versions, also on a fast network. On narrow links a fence waits for its holder's turn,
-which can be longer than the ten seconds after which a holder used to be withdrawn. An offer is never split, so a single one that cannot
-reach all sites within about half a lease still costs refusals, as does a link that is much narrower than most.
+which can be longer than the ten seconds after which a holder used to be withdrawn. A single offer that is too large for the links
+has [a page of its own](large_message_outlasts_a_lease.md).
 
 **What failed.** At first the allowance was remembered for good. What it had learned on a fast link then let one version take four seconds
 on a link that had become narrow.

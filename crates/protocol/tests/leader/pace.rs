@@ -112,6 +112,26 @@ fn an_offer_that_never_arrives_delays_its_fence_by_two_leases_at_most() {
     assert_eq!(script.stage(), Stage::Complete);
 }
 
+/// A known issue: see `journal/large_message_outlasts_a_lease.md`.
+#[test]
+#[should_panic(expected = "the only clean version needs parts that have not arrived")]
+fn an_erasure_that_can_wait_no_longer_leaves_a_version_that_the_sites_have() {
+    let mut script = serving();
+    retrain_large_member(&mut script);
+    script.pass(3 * LEASE_MS, &SITES);
+    let watermark = script.hub.state().watermark();
+    let has_clean_version = script.said.iter().any(|(_, said)| match said {
+        ToSite::Version { version, .. } if version.log_index >= watermark => {
+            (version.parts.iter()).all(|part| part.bytes().len() < MEMBER_BYTES)
+        }
+        _ => false,
+    });
+    assert!(
+        has_clean_version,
+        "the only clean version needs parts that have not arrived"
+    );
+}
+
 #[test]
 fn a_lease_is_renewed_for_as_long_as_the_welcome_is_on_its_way() {
     let mut script = Script::new();
