@@ -67,7 +67,7 @@ async fn asking_for_a_lease_overtakes_a_long_message_that_has_begun() {
     outbox.send(long.clone()).await.unwrap();
     let (mut inbox, ask) = (Inbox::new(reader), ToHub::Ask { asked_at: 1 });
     let mut later = vec![ask.clone(), erasure_of(1)];
-    let send_later = || _ = later.pop().map(|message| outbox.try_send(message));
+    let send_later = || _ = later.pop().map(|message| outbox.try_send(message).is_ok());
     assert!(inbox.receive_noting::<ToHub>(send_later).await.unwrap() == ask);
     assert!(inbox.receive::<ToHub>().await.unwrap() == long);
     assert!(inbox.receive::<ToHub>().await.unwrap() == erasure_of(1));
