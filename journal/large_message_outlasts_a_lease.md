@@ -26,7 +26,11 @@
 
 **Tests.** In `crates/node`: `wire::asking_for_a_lease_overtakes_a_long_message_that_has_begun`, `a_lease_overtakes_a_version_but_never_the_news_of_its_watermark_or_another_lease` and `parts_that_are_sent_ahead_displace_no_version_and_cross_once`.
 In `crates/protocol/tests/leader/pace.rs`: `the_older_version_keeps_its_lease_while_one_large_offer_crosses_narrow_links`, `an_offer_that_never_arrives_delays_its_fence_by_two_leases_at_most`, `a_lease_is_renewed_for_as_long_as_the_welcome_is_on_its_way`, and the two that begin with `a_touch_`.
+In `crates/hub`: `only_a_touch_that_succeeds_without_a_warning_counts_beside_a_large_entry`.
 The simulator's links never overtake, and its hubs make no touch beside an entry. The welcome was not measured on a narrow link, and the pace of an entry's parts has no test.
+
+**Checked from outside.** One run of the check of the promises with this change (seed 7101, `mlp`, 48 faults, 288,521 requests) had 14 violations, of promises 8, 9 and 11.
+All began in `roll-back-past-request`, [which was not yet fixed in that build](rollback_in_place_serves_fenced_patient.md).
 
 **Cost.** The wire's format is 7. On narrow links the older version can serve for up to two leases longer after an erasure is accepted, and other versions wait meanwhile. It is fenced within three.
 A large entry takes two more round trips. At 5 Mbit/s that load's 3 MB took 23 s, and requests waited behind it.

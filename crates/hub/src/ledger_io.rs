@@ -213,11 +213,16 @@ mod tests {
     #[derive(Default)]
     struct RolledBack {
         tries: AtomicU32,
+        /// A large entry is on its way until this is notified.
+        arrival: tokio::sync::Notify,
     }
 
     #[async_trait::async_trait]
     impl Ledger for RolledBack {
-        async fn append(&self, log_index: u64, _: Bytes) -> Result<Outcome, Error> {
+        async fn append(&self, log_index: u64, entry: Bytes) -> Result<Outcome, Error> {
+            if entry.len() >= LARGE_ENTRY_BYTES {
+                self.arrival.notified().await;
+            }
             self.touch(log_index).await
         }
 
@@ -270,9 +275,25 @@ mod tests {
         let (time_ms, events) = (0, vec![Event::Resume]);
         for begun in [Write::Touch(1), Write::Append(2, Entry { time_ms, events })] {
             let ledger = Arc::new(RolledBack::default());
-            let outcome = write(ledger.clone(), begun).await;
+            let outcome = write(ledger.clone(), begun, mpsc::channel(1).0).await;
             assert_eq!(ledger.tries.load(Ordering::SeqCst), 1, "it was tried again");
             assert!(matches!(outcome, Ok(Input::Warned)));
+        }
+    }
+
+    #[tokio::test]
+    async fn only_a_touch_that_succeeds_without_a_warning_counts_beside_a_large_entry() {
+        for (tries, is_sound) in [(0, false), (2, true)] {
+            let (ledger, (inputs, mut inbox)) = (Arc::new(RolledBack::default()), mpsc::channel(8));
+            ledger.tries.store(tries, Ordering::SeqCst);
+            let (time_ms, events) = (0, vec![Event::Resume; LARGE_ENTRY_BYTES]);
+            let large = Write::Append(2, Entry { time_ms, events });
+            let writing = tokio::spawn(write(ledger.clone(), large, inputs));
+            assert!(matches!(inbox.recv().await, Some(Input::Touching)));
+            assert_eq!(matches!(inbox.recv().await, Some(Input::Touched)), is_sound);
+            ledger.arrival.notify_one();
+            let outcome = writing.await.unwrap();
+            assert_eq!(matches!(outcome, Ok(Input::Warned)), !is_sound);
         }
     }
 
