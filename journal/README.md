@@ -126,8 +126,8 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [A member that is slow to load let the lease run out](slow_member_lets_the_lease_run_out.md)
 - [A member that kept a lost head can open erasures again](lost_head_reopens_erasures.md)
 - [`records_missing` stayed true after a full resend](records_missing_never_clears.md)
-- [An older withdrawal undoes a restoration](older_withdrawal_undoes_a_restoration.md)
-- [A held-back request forgets that it saw a link](held_back_request_forgets_its_link.md)
+- [An older withdrawal undid a restoration](older_withdrawal_undoes_a_restoration.md)
+- [A held-back request forgot that it saw a link](held_back_request_forgets_its_link.md)
 - [Records that rot while their confirmation is lost are not missed](rot_with_a_lost_confirmation.md)
 - [The hubs wait for a newcomer that never heard of its admission](unaware_newcomer_is_awaited.md)
 - [Which limits have no fix, and why?](limits-without-a-fix.md)

@@ -21,7 +21,7 @@ An earlier, narrower fix stays (`state/retractions.rs`). If the hubs have not re
 The simulator no longer excuses any erasure across a link in the wrong order. It allows a draft in the two cases above instead, and `unseen_rollbacks_with_wrong_clocks_erase_no_stranger` strikes there.
 That found a fault in the first version, which noted only when a list was first said in doubt: a request that was held back lost its link when an older copy of the list returned. Each word is now noted.
 
-**What it cost.** Some links that would rightly have been followed after a second fault now need an approval: one that was made in doubt, lost, and given back after its request and a further cold start; or whose request was lost before it had crossed or noted the order; or one that was restored while a withdrawal from a time of doubt was lost.
+**What it cost.** Some links that would rightly have been followed after a second fault now need an approval: one that was made in doubt, lost, and given back after its request and a further cold start; or whose request was lost before it had crossed or noted the order; or one that was restored while a withdrawal from a time of doubt was lost, [if a cold start precedes its return](older_withdrawal_undoes_a_restoration.md).
 [A second reader](second-attack-on-links.md) narrowed these.
 Restoring a contested link again settles it. After 256 withdrawals in doubt, a pair is only ever a draft. A word that is written in doubt takes up to twice the room in the ledger and in copies. A hospital that is removed unheard leaves the ledger in doubt for good.
 The ledger has a new event and receipts a new subject, and snapshots and messages have new formats. Words that earlier releases wrote have no remarks, and are ordered as they were.

@@ -15,6 +15,6 @@ If the ledger still has one as the Patient's, the export is refused until `--fhi
 `fhir::an_import_finds_the_wrong_links_that_an_earlier_release_made_of_it` and the four tests after it show this; three came from [an attack](second-attack-on-ids-and-workers.md).
 
 **What is open.** Until that import, a wrong link stands. `fhir::a_wrong_link_of_an_earlier_release_erases_nobody_before_the_next_import` is expected to fail for that.
-No rule at the hubs can mend it. The ledger does not say that a link came from an export, and two hospitals that join strangers through `MRN` leave the same entries as two that rightly join
+[No fix exists](limits-without-a-fix.md#an-earlier-release-linked-two-hospitals-numbers). The ledger does not say that a link came from an export, and two hospitals that join strangers through `MRN` leave the same entries as two that rightly join
 one person through `national`, but for the name. To stop following all old links would leave those people half erased. Only the export and its operator know which are wrong.
 The import does not look for old links through a number that it now leaves out as shared, since the guide tells operators to send the right ones of those by hand.

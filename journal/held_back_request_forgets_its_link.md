@@ -1,11 +1,16 @@
-# A held-back request forgets that it saw a link
+# A held-back request forgot that it saw a link
 
-**This is open.** No fix has been tried.
+**How it showed.** While two hospitals were away, two ids were linked, and then one was erased. The ledger was lost just after it had sent out the request's copy. After the recovery the other id was a draft, where it should have been erased.
 
-**How it shows.** While two hospitals are away, two ids are linked, and then one is erased. The ledger is lost just after it has sent out the request's copy. After the recovery the other id is a draft, where it should be erased.
+**Cause.** A link from a time of doubt is followed by a request that returns only if `Remark::Precedes` returns too. The leader wrote that in a later entry than the request.
 
-**Cause.** A link from a time of doubt is followed by a request that returns only if `Remark::Precedes` returns too. The leader writes that in a later entry than the request.
+**Fix.** `EntryBuilder::erase` works out which links the request will follow, and writes those remarks in the request's own entry. Pages of copies have links and remarks first, so whoever has the request's copy has them too.
+The simulator then showed two more ways to the same draft. The site that took the request got receipts only for the links of the id that was asked for, and now gets those of the whole person.
+And a remark that returned after its request changed nothing, where it now has the request follow the link.
 
-**What a fix needs.** `EntryBuilder::erase` must write those remarks in the request's own entry.
+**Tests.** `copies::and_if_it_is_lost_as_soon_as_the_request_has_a_copy` and the one after it, in `crates/protocol`.
 
-**Test.** `copies::and_if_it_is_lost_as_soon_as_the_request_has_a_copy`, in `crates/protocol`, is expected to fail.
+**Cost.** The leader walks a held-back request's links once more, and each remark counts 32 bytes against the site's quota. Remarks are written as a new event, so that the entries of earlier releases add up as they did.
+
+**What it does not cover.** A holder is sent only its own id's request. If that is all that returns, because every site with the remarks or with the other ids' requests is away or has lost its disk,
+the link [is a draft](limits-without-a-fix.md#only-a-clock-could-order-a-link) until one of those is back.

@@ -27,6 +27,16 @@ Otherwise it [leaves the link in a draft](clock_orders_two_histories.md), since 
 
 So read the drafts after every recovery, and approve those that are right.
 
+## An earlier release linked two hospitals' numbers
+
+Take two pasts. In one, two hospitals share a register that both exports call `MRN`, and their patients 5 are one person. In the other, each has its own register of that name, and they are strangers.
+[An earlier release](fhir_local_system_name_joins_hospitals.md) confirmed the same links in both, and kept nothing of the exports but keyed hashes. The erasure of one must take the other in the first past, and must not in the second.
+
+Making every such link a draft only moves the error: a link that was confirmed is then not followed, and its patient goes on serving. It would also have to be every link of every earlier release, since a vendor's URI and a merge
+from another server look like any right link. The hospitals' operators alone know which past is theirs.
+
+So after the upgrade, load each full export again, which lists the links in doubt.
+
 ## A hospital whose roster is unknown has lost its keys
 
 A hospital that never started, or that a recovery left out, may hold anyone. The others see the same whether its disks are destroyed, or are sound and out of reach with the patient on them.

@@ -1,16 +1,28 @@
-# An older withdrawal undoes a restoration
+# An older withdrawal undid a restoration
 
-**This is open.** No fix has been tried.
+**How it showed.** A link was withdrawn, and the hubs lost that entry. While a hospital was unheard, somebody restored the link, which was confirmed. The withdrawal then came back.
 
-**How it shows.** A link is withdrawn, and the hubs lose that entry. While a hospital is unheard, somebody restores the link, which is confirmed. The withdrawal then comes back.
+- If its clock had been ahead of the restoration's, the link was withdrawn again without a word. A later erasure left the other id alone, and no draft named it.
+- If it had been made while a hospital was unheard, the link was only a draft, even with every clock right.
 
-- If its clock was ahead of the restoration's, the link is withdrawn again without a word. A later erasure leaves the other id alone, and no draft names it.
-- If it was made while a hospital was unheard, the link is only a draft, even with every clock right.
+**Cause.** The ledger ordered the two by position, or asked whether the restoration had seen the withdrawal. But it knows more: whatever returns is older than its last cold start. Nothing used that when the later word was a restoration.
 
-**Cause.** The ledger orders the two by position, or asks whether the restoration had seen the withdrawal. But it knows more: whatever returns is older than its last cold start.
-`state/retractions.rs` uses that when the later word is a withdrawal, and nothing does when it is a restoration. The first case is as old as links. The simulator excuses both.
+**Fix.** The order is now written down, in remarks on the pair (`remark.rs`, `state/pair.rs`). Cancellations are treated as withdrawals are, and a plain list that follows a restoration as that restoration is.
 
-**What a fix needs.** The ledger must note the restorations since its last cold start, and say one again past a withdrawal that returns.
-If the hubs have restarted between the restoration and that return, [no order is known](limits-without-a-fix.md#only-a-clock-could-order-a-link). Even then the link could be a draft, rather than vanish.
+- A restoration in doubt is noted as `Unopposed`. A withdrawal whose ledger has that note replaces it with `TakenBack`, and only then does the restoration fall for good. Until then a withdrawal can at most make it a draft, whatever the clocks say.
+- It is also noted as `Fresh`, which no receipt or copy carries, and which means nothing after a cold start. When a withdrawal returns, the ledger notes that each fresh word `Outlasts` it. That note travels, so later recoveries keep the order.
+- In the same way, an unopposed word that returns is `TakenBack` by a withdrawal that is fresh.
 
-**Tests.** `lost_links::a_restoration_outlasts_an_older_withdrawal_*` and `lost_links::a_restoration_since_the_hubs_started_*`, in `crates/protocol`, are expected to fail.
+So the link holds if the hubs have not restarted between the restoration and the withdrawal's return. If they have, [no order is known](limits-without-a-fix.md#only-a-clock-could-order-a-link), and it is a draft.
+
+Such a draft led to a second fault, which drafts of this kind had had before. A feed that sent the link again had it approved as a late link, across a withdrawal that may have been the last word. That row is now skipped as withdrawn.
+
+**Tests.** `lost_links::a_restoration_since_the_hubs_started_outlasts_*` and the eight after it, in `crates/protocol`. The simulator's model [no longer excuses either case](the-link-models-allowances.md).
+
+**Cost.** A withdrawal that truly came after a restoration in doubt, and had not seen it, now leaves a draft where a right clock used to settle it, unless the restoration returns before the next cold start.
+A list's first restoration in doubt after each cold start takes two more remarks, and a withdrawal in doubt one. Ledgers and copies have new kinds of remark, which earlier releases cannot read. Words that earlier releases wrote are ordered as they were.
+
+**What it assumes.** A restoration that is made with every hospital heard has no such note. It relies, [as all words do](clock_orders_two_histories.md), on those hospitals having shown what was lost.
+A plain list has none if its ledger knew of no restoration. A wrong clock can put it before a withdrawal that returns together with its restoration, and the pair is then joined by the restored list alone.
+
+**What was weighed.** Saying the restoration again past the withdrawal, as is done the other way round, would put it after the requests that came in between, and these would no longer follow it.

@@ -18,7 +18,7 @@ Each test was seen to fail without its fix. No format or message changes.
 ## What the pages did not say
 
 - An erasure from before the upgrade still misses the records with spaces, until it is asked for again. Only its hash was kept, so [that has no fix](limits-without-a-fix.md#an-id-was-stored-with-padding-that-nobody-tries). The upgrade's steps now say to send it again.
-- A request for a patient who is stored with spaces needs a link, and was refused whenever that link was. It got 503 while every other hospital is down, and 422 for a person with 64 identifiers. [That is fixed](padded_spelling_holds_up_an_erasure.md), but for a link that was withdrawn.
+- A request for a patient who is stored with spaces needs a link, and was refused whenever that link was. It got 503 while every other hospital is down, and 422 for a person with 64 identifiers. [That is fixed](padded_spelling_holds_up_an_erasure.md).
 - A preview of an id that is mistyped with a space found the patient, and left that spelling linked to them. It now finds nobody and links nothing, just as an erasure refuses that id. `identifiers::a_preview_links_no_mistyped_id` shows it.
 
 ## What held

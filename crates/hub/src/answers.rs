@@ -115,6 +115,10 @@ impl Question {
                     pseudonyms.iter().map(holders).collect(),
                 )))
             }
+            Query::Withdrawn(pairs) => {
+                let answers = pairs.iter().map(|&pair| state.is_withdrawn(pair));
+                Ok(Some(Answer::Withdrawn(answers.collect())))
+            }
             Query::Within(range) => Ok(Some(Answer::Within(state.erasures().within(range)))),
             &Query::Trail(after) => Ok(state.trail_page(self.site, after).map(Answer::Trail)),
             Query::Deposited => {

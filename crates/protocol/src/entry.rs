@@ -248,14 +248,17 @@ pub enum Event {
     Judge(usize),
     /// A site has given back receipts which say that hospitals held these erased identifiers.
     WereHeld(Vec<Pseudonym>),
-    /// Remarks on pairs. They come ahead of the links that they qualify.
-    Remarks(Vec<PairRemark>),
+    /// Only earlier releases wrote this, for what is now [`Event::Remarks`]. It reopens no erasure.
+    EarlierRemarks(Vec<PairRemark>),
     /// Some of the audit trail of `site`, which only that site can read.
     Deposit { site: SiteId, deposit: Deposit },
     /// `site` has lost records together with the ledger, or its operator has written those off.
     UnknownLoss { site: SiteId, stands: bool },
     /// What has become of some runs that `site` has on other machines.
     NoteRuns { site: SiteId, news: RunNews },
+    /// Remarks on pairs. They come ahead of the links that they qualify, and may by themselves change
+    /// which links stand, or which a request follows.
+    Remarks(Vec<PairRemark>),
 }
 
 /// The terms on which a federation starts.

@@ -202,6 +202,8 @@ pub enum LinkAction {
     Withdraw(Vec<Vec<Identifier>>),
     /// Cancels the list that these links of a draft came from, unless it was approved first.
     Cancel(Vec<PatientLink>),
+    /// As [`Self::Add`], for links that an erasure needs first. They may use the quota kept for erasures.
+    AddForErasure(Vec<Vec<Identifier>>),
 }
 
 impl LinkChange {
@@ -222,7 +224,10 @@ impl LinkChange {
     /// How many links it names. A list that is too short to have one counts as one.
     pub(crate) fn links(&self) -> usize {
         match &self.action {
-            LinkAction::Add(lists) | LinkAction::Restore(lists) | LinkAction::Withdraw(lists) => {
+            LinkAction::Add(lists)
+            | LinkAction::AddForErasure(lists)
+            | LinkAction::Restore(lists)
+            | LinkAction::Withdraw(lists) => {
                 lists.iter().map(|list| Self::links_in(list).max(1)).sum()
             }
             LinkAction::Cancel(links) => links.len(),
@@ -232,7 +237,10 @@ impl LinkChange {
     /// The identifiers that it names.
     pub(crate) fn pseudonyms(&self) -> Vec<Pseudonym> {
         match &self.action {
-            LinkAction::Add(lists) | LinkAction::Restore(lists) | LinkAction::Withdraw(lists) => {
+            LinkAction::Add(lists)
+            | LinkAction::AddForErasure(lists)
+            | LinkAction::Restore(lists)
+            | LinkAction::Withdraw(lists) => {
                 lists.iter().flatten().map(|end| end.pseudonym).collect()
             }
             LinkAction::Cancel(links) => links.iter().flat_map(|link| link.ends).collect(),

@@ -94,6 +94,8 @@ pub enum Query {
     Runs,
     /// See [`State::members_with_lost_spellings`](crate::State::members_with_lost_spellings).
     LostSpellings,
+    /// Whether a link between each of these two identifiers would be skipped as withdrawn.
+    Withdrawn(Vec<[Pseudonym; 2]>),
 }
 
 /// The proofs that a hub gives.
@@ -166,4 +168,6 @@ pub enum Answer {
     Runs(Vec<String>),
     /// Those members.
     LostSpellings(Vec<SiteId>),
+    /// In the order asked.
+    Withdrawn(Vec<bool>),
 }

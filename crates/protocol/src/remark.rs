@@ -1,6 +1,6 @@
 //! What the ledger notes on a pair of identifiers, besides whether they are linked.
 //!
-//! Remarks travel with the links, in receipts and sealed copies, and so outlive the ledger. Four of
+//! Remarks travel with the links, in receipts and sealed copies, and so outlive the ledger. Most of
 //! them keep the hubs' clocks from deciding who is erased. A ledger is *in doubt* while a hospital
 //! that it has not heard may bring back lost entries. Those entries are older than what the ledger
 //! writes meanwhile, yet a clock that was set back gives them the later positions. So an erasure
@@ -51,6 +51,25 @@ pub enum Remark {
         position: Position,
         request: Position,
     },
+    /// The list's word at `position` is a restoration that was said in doubt, or came after one. A
+    /// retraction that had not seen it may be the older of the two, and so leaves it as a draft.
+    Unopposed { list: [u8; 4], position: Position },
+    /// That word is no longer unopposed: a retraction is known to be later.
+    TakenBack { list: [u8; 4], position: Position },
+    /// The list's word at `position` is known to be later than the retraction at `retraction`.
+    Outlasts {
+        list: [u8; 4],
+        position: Position,
+        retraction: Position,
+    },
+    /// This very ledger took that unopposed word from a client. Until its next cold start, whatever
+    /// returns from lost entries is older.
+    Fresh { list: [u8; 4], position: Position },
+    /// The same for a [retraction in doubt](Self::RetractedInDoubt).
+    FreshRetraction {
+        list: Option<[u8; 4]>,
+        position: Position,
+    },
 }
 
 impl Remark {
@@ -60,9 +79,14 @@ impl Remark {
         site: SiteId(0),
     };
 
+    /// Whether it goes into receipts and sealed copies. The others would be false in another ledger.
+    pub(crate) fn travels(self) -> bool {
+        !matches!(self, Self::Fresh { .. } | Self::FreshRetraction { .. })
+    }
+
     /// Whether a pair that has this remark need not keep `other`.
     pub(crate) fn covers(self, other: Self) -> bool {
-        use Remark::{Cancelled, Overruled};
+        use Remark::{Cancelled, FreshRetraction, Overruled, TakenBack, Unopposed};
         match (self, other) {
             (Cancelled { list, draft }, Cancelled { list: l, draft: d }) => list == l && draft >= d,
             (
@@ -77,6 +101,16 @@ impl Remark {
                     position: p,
                 },
             ) => list == l && retractions >= r && position.precedes(p),
+            (TakenBack { list, position }, Unopposed { .. }) => {
+                other == Unopposed { list, position }
+            }
+            (
+                FreshRetraction { list, position },
+                FreshRetraction {
+                    list: l,
+                    position: p,
+                },
+            ) => list == l && p.precedes(position),
             _ => self == other,
         }
     }

@@ -127,6 +127,18 @@ impl Site {
         Ok((all, unknown))
     }
 
+    /// Whether a link between each of these two would be skipped, because it was withdrawn.
+    pub async fn are_withdrawn(&self, pairs: &[[Pseudonym; 2]]) -> Result<Vec<bool>, Error> {
+        let mut all = Vec::new();
+        for some in pairs.chunks(CALL_PATIENTS_MAX / 2) {
+            match self.ask(Query::Withdrawn(some.to_vec())).await? {
+                Answer::Withdrawn(answers) if answers.len() == some.len() => all.extend(answers),
+                other => return Err(other.into()),
+            }
+        }
+        Ok(all)
+    }
+
     async fn send_links(&self, who: &str, action: LinkAction) -> Result<Linked, Error> {
         let change = LinkChange::new(self.tag_of(who), action);
         match self.call(ClientRequest::Link(change)).await? {

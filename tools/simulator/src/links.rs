@@ -7,8 +7,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tamsin_protocol::{
-    Identifier, LinkAction, LinkChange, LinkState, Linked, PatientLink, Position, Pseudonym, State,
-    Tag,
+    Identifier, LinkAction, LinkChange, LinkState, Linked, ListMark, PairRemark, PatientLink,
+    Position, Pseudonym, Remark, State, Tag,
 };
 
 use crate::Patients;
@@ -46,6 +46,9 @@ pub(crate) struct Word {
     pub late: bool,
     /// Whether it cancelled the pair's last list, after which only a restoration joins the two.
     closes: bool,
+    /// Whether it is a restoration from a time of doubt, or a plain list of such a time that stood
+    /// through one. No clock excuses its silent loss.
+    is_guarded: bool,
 }
 
 impl Word {
@@ -53,8 +56,50 @@ impl Word {
         matches!(self.state, LinkState::Withdrawn | LinkState::Cancelled)
     }
 
+    /// Whether it is a retraction that concerns the list of `word`.
+    fn is_against(&self, word: &Word) -> bool {
+        self.state == LinkState::Withdrawn || (self.is_retraction() && self.list == word.list)
+    }
+
+    /// How the ledger's remarks name it.
+    fn name(&self) -> ([u8; 4], Position) {
+        (ListMark::hash_of(self.list.pseudonyms()), self.at.position)
+    }
+
+    /// Whether it surely stands in a ledger that has these `words` and `remarks` on its pair, or
+    /// only as a draft. Nothing if it has fallen.
+    fn shown(&self, words: &[Word], remarks: &[Remark]) -> Option<bool> {
+        if remarks.is_empty() {
+            return self.stands(words, SHOWN).then_some(true);
+        }
+        let is_noted = |one: &Word, other: &Word| {
+            let ((list, position), retraction) = (other.name(), one.at.position);
+            let remark = Remark::Outlasts {
+                list,
+                position,
+                retraction,
+            };
+            one.is_retraction() && remarks.contains(&remark)
+        };
+        let is_before = |one: &Word, other: &Word| {
+            SHOWN(one, other) || (is_noted(one, other) && (SHOWN(one, self) || is_noted(one, self)))
+        };
+        if self.stands(words, is_before) {
+            return Some(true);
+        }
+        let (list, position) = self.name();
+        let is_unopposed = remarks.contains(&Remark::Unopposed { list, position })
+            && !remarks.contains(&Remark::TakenBack { list, position });
+        let counts = |other: &Word| match (self.state, other.state) {
+            (LinkState::Made, LinkState::Cancelled) if other.list == self.list => true,
+            _ => !other.is_retraction() || SHOWN(other, self),
+        };
+        let earlier = Vec::from_iter(words.iter().copied().filter(counts));
+        (is_unopposed && self.stands(&earlier, is_before)).then_some(false)
+    }
+
     /// Whether it joins its pair, in spite of the other `words` on that.
-    fn stands(&self, words: &[Word], is_before: Order) -> bool {
+    fn stands(&self, words: &[Word], is_before: impl Fn(&Word, &Word) -> bool) -> bool {
         use LinkState::{Cancelled, Made, Restored, Withdrawn};
         let is_reopened = |closed: &Word| {
             let mut restorations = words.iter().filter(|word| word.state == Restored);
@@ -83,6 +128,8 @@ pub(crate) struct Standing {
     pub started: u64,
     /// When it stood again after it had fallen, because a restoration had returned. Otherwise zero.
     pub revived: u64,
+    /// False if it stands only as a draft, against a retraction that may be the later word.
+    is_sure: bool,
 }
 
 /// A call that a site has sent.
@@ -108,7 +155,12 @@ pub(crate) struct Links {
     /// Those that it has written, and those of them that stand.
     written: BTreeMap<Ends, Vec<Standing>>,
     standing: BTreeMap<Ends, Vec<Standing>>,
-    /// The withdrawals and cancellations that were first written since the hubs last started cold.
+    /// The remarks on the order of those words, each with when it was written. They say how the
+    /// ledger must read the positions, and what stands by them is still judged by the true order.
+    remarks: BTreeMap<Ends, Vec<(u64, Remark)>>,
+    /// For each retraction, the words on its pair that its own ledger had written.
+    opposed: BTreeMap<(Ends, Tag), Vec<Word>>,
+    /// The words that were first written since the hubs last started cold.
     fresh: BTreeMap<Ends, Vec<Word>>,
     /// When that was, as a [`Moment::order`].
     started: u64,
@@ -131,7 +183,9 @@ impl Links {
             (ends_of(pairs.iter()), pairs)
         };
         let (state, (list, pairs)) = match &change.action {
-            LinkAction::Add(lists) => (LinkState::Made, named(lists)),
+            LinkAction::Add(lists) | LinkAction::AddForErasure(lists) => {
+                (LinkState::Made, named(lists))
+            }
             LinkAction::Restore(lists) => (LinkState::Restored, named(lists)),
             LinkAction::Withdraw(lists) => (LinkState::Withdrawn, named(lists)),
             LinkAction::Cancel(links) => {
@@ -161,12 +215,17 @@ impl Links {
         let sent = &self.calls[&call];
         let (state, pairs) = (sent.state, &sent.pairs);
         // The hub may have taken the call at any moment between its sending and its reply.
-        let written = || pairs.iter().filter_map(|ends| self.written.get(ends));
-        let changes = written().flatten().map(|each| each.since);
+        let written = pairs.iter().filter_map(|ends| self.written.get(ends));
+        let remarks = pairs.iter().filter_map(|ends| self.remarks.get(ends));
+        let changes = written.flatten().map(|each| each.since);
+        let changes = changes.chain(remarks.flatten().map(|&(since, _)| since));
         let meanwhile = changes.filter(|&since| since > sent.at.order);
+        let was_refused = !reply.withdrawn.is_empty();
         let is_true = meanwhile.chain([sent.at.order]).any(|order| {
-            let is_refused = state == LinkState::Made && written().any(|it| bars(it, sent, order));
-            is_refused != reply.withdrawn.is_empty()
+            // A link that may be a draft may be refused too.
+            let is_unclear = |each: &Standing| was_refused && self.is_contested(each);
+            let mut pairs = pairs.iter().filter(|_| state == LinkState::Made);
+            pairs.any(|&ends| self.bars(ends, sent, order, is_unclear)) == was_refused
         });
         if sent.at.history == now.history && !is_true {
             return Err(LinkViolation::WrongReply(ends_of(pairs.iter())));
@@ -192,6 +251,124 @@ impl Links {
         self.told.clear();
         self.written.clear();
         self.standing.clear();
+        self.remarks.clear();
+    }
+
+    /// The ledger writes `remarks`. One that says that a word is later than a retraction must be true.
+    pub fn note(&mut self, remarks: &[PairRemark], since: u64) -> Verdict {
+        for &PairRemark { ends, remark } in remarks {
+            let mut has_returned = false;
+            match remark {
+                Remark::Outlasts {
+                    list,
+                    position,
+                    retraction,
+                } => {
+                    let repeats = self.repeats.iter().filter(|(name, _)| name.0 == ends);
+                    let words = self.all_words(ends).map(|(_, word)| word);
+                    let words = Vec::from_iter(words.chain(repeats.map(|(_, word)| word)));
+                    let is_older = |word: &Word| {
+                        let mut named = words.iter().filter(|it| it.at.position == retraction);
+                        named.any(|it| it.is_retraction() && TRUE(it, word))
+                    };
+                    let mut named = words.iter().filter(|word| word.name() == (list, position));
+                    let Some(word) = named.find(|word| is_older(word)) else {
+                        return Err(LinkViolation::Lost(ends.into_iter().collect()));
+                    };
+                    has_returned = !self.is_fresh(ends, word);
+                }
+                Remark::Overruled { list, position, .. }
+                | Remark::Precedes { list, position, .. } => {
+                    let mut words = self.all_words(ends).map(|(_, word)| word);
+                    has_returned = words
+                        .any(|word| word.name() == (list, position) && !self.is_fresh(ends, word));
+                }
+                Remark::Unopposed { .. } | Remark::TakenBack { .. } => {}
+                _ => continue,
+            }
+            self.remarks.entry(ends).or_default().push((since, remark));
+            if self.written.contains_key(&ends) {
+                let mut standing = self.standing_after(ends, since, has_returned);
+                for each in standing.iter_mut().filter(|_| has_returned) {
+                    each.revived = since;
+                }
+                self.standing.insert(ends, standing);
+            }
+        }
+        Ok(())
+    }
+
+    fn is_fresh(&self, ends: Ends, word: &Word) -> bool {
+        self.fresh.get(&ends).is_some_and(|all| all.contains(word))
+    }
+
+    /// The words and the remarks that this history had on a pair by `order`.
+    fn said_by(&self, ends: Ends, order: u64) -> (Vec<Word>, Vec<Remark>) {
+        let written = self.written.get(&ends).into_iter().flatten();
+        let words = written.filter_map(|each| (each.since <= order).then_some(each.word));
+        let remarks = self.remarks.get(&ends).into_iter().flatten();
+        let remarks = remarks.filter_map(|&(since, remark)| (since <= order).then_some(remark));
+        (words.collect(), remarks.collect())
+    }
+
+    /// Those of the words that stood then.
+    fn standing_at(&self, ends: Ends, order: u64) -> Vec<Standing> {
+        let (words, remarks) = self.said_by(ends, order);
+        let written = self.written.get(&ends).into_iter().flatten();
+        let standing = written
+            .filter(|each| each.since <= order)
+            .filter_map(|&each| {
+                let is_sure = each.word.shown(&words, &remarks)?;
+                Some(Standing { is_sure, ..each })
+            });
+        standing.collect()
+    }
+
+    /// The same after the change at `since`, with when each was revived.
+    fn standing_after(&self, ends: Ends, since: u64, has_returned: bool) -> Vec<Standing> {
+        let mut standing = self.standing_at(ends, since);
+        for each in standing.iter_mut().filter(|each| each.since < since) {
+            let mut before = self.standing.get(&ends).into_iter().flatten();
+            each.revived = match before.find(|it| it.since == each.since) {
+                Some(known) if known.is_sure >= each.is_sure => known.revived,
+                _ if has_returned => since,
+                _ => 0,
+            };
+        }
+        standing
+    }
+
+    /// Whether what a pair had by `order` keeps a plain list, `sent` after that, from standing. It
+    /// does if every word that stands is only a draft, or `is_unclear`.
+    fn bars(
+        &self,
+        ends: Ends,
+        sent: &Sent,
+        order: u64,
+        is_unclear: impl Fn(&Standing) -> bool,
+    ) -> bool {
+        let position = Position {
+            epoch: u32::MAX,
+            tick: u64::MAX,
+        };
+        let (mut words, remarks) = self.said_by(ends, order);
+        words.push(Word {
+            state: LinkState::Made,
+            list: sent.list,
+            at: Moment {
+                order: u64::MAX,
+                position,
+                ..sent.at
+            },
+            late: false,
+            closes: false,
+            is_guarded: false,
+        });
+        let standing = self.standing_at(ends, order);
+        let is_draft = |each: &Standing| !each.is_sure || is_unclear(each);
+        let mut of_list = words.iter().filter(|word| word.list == sent.list);
+        (!standing.is_empty() && standing.iter().all(is_draft))
+            || !of_list.any(|word| word.shown(&words, &remarks).is_some())
     }
 
     /// The ledger writes `link`, for the first time or because a site gave it back.
@@ -207,12 +384,16 @@ impl Links {
         };
         let standing = self.standing.get(&link.ends).into_iter().flatten();
         let (own, others): (Vec<&Standing>, Vec<_>) = standing.partition(|it| it.word.list == list);
+        let is_restored = state == LinkState::Restored
+            || (state == LinkState::Made
+                && others.iter().any(|it| it.word.state == LinkState::Restored));
         let new = Word {
             state,
             list,
             at,
             late,
             closes: others.is_empty(),
+            is_guarded: is_restored && at.in_doubt,
         };
         let word = *self.words.entry((link.ends, call)).or_insert(new);
         if state == LinkState::Restored && word.at == at {
@@ -220,6 +401,18 @@ impl Links {
             self.seen.insert((link.ends, call), told);
         }
         let written = self.written.get(&link.ends).map_or(&[][..], Vec::as_slice);
+        if word.is_retraction() && word.at == at {
+            let opposed = written.iter().map(|each| each.word).collect();
+            self.opposed.insert((link.ends, call), opposed);
+        }
+        // No clock excuses a returned retraction that fells a restoration from after the cold start.
+        let has_lost_order =
+            word.is_retraction() && word.at != at && !self.is_fresh(link.ends, &word);
+        let stood = own.iter().chain(&others).map(|each| each.word);
+        let must_stand = Vec::from_iter(stood.filter(|word| {
+            let is_restoration = word.state == LinkState::Restored && word.is_guarded;
+            has_lost_order && is_restoration && self.is_fresh(link.ends, word)
+        }));
         let was_taken_back = own.is_empty() && written.iter().any(|it| it.word.list == list);
         let is_joined = !(own.is_empty() && others.is_empty());
         let is_too_late = match state {
@@ -234,11 +427,12 @@ impl Links {
         let fresh = self.fresh.entry(link.ends).or_default();
         let is_overruled = |later: &Word| match later.state {
             LinkState::Cancelled => later.list == list && own.is_empty(),
-            _ => !is_joined,
+            LinkState::Withdrawn => !is_joined,
+            LinkState::Made | LinkState::Restored => false,
         };
         let has_returned = word.at != at && state == LinkState::Restored;
         let must_fall = has_returned && fresh.iter().any(is_overruled);
-        if word.is_retraction() && word.at == at {
+        if word.at == at {
             fresh.push(word);
         }
         let word = if word.at.position == link.position {
@@ -254,17 +448,16 @@ impl Links {
             since,
             started: self.started,
             revived: 0,
+            is_sure: true,
         });
-        let words = Vec::from_iter(written.iter().map(|each| each.word));
-        let mut standing = written.clone();
-        standing.retain(|each| each.word.stands(&words, SHOWN));
-        for each in standing.iter_mut().filter(|each| each.since < since) {
-            let mut before = self.standing.get(&link.ends).into_iter().flatten();
-            each.revived = match before.find(|it| it.since == each.since) {
-                Some(known) => known.revived,
-                None if has_returned => since,
-                None => 0,
-            };
+        let standing = self.standing_after(link.ends, since, has_returned);
+        let still_stands = |word: &Word| {
+            standing
+                .iter()
+                .any(|it| it.is_sure && it.word.list == word.list)
+        };
+        if !must_stand.iter().all(still_stands) {
+            return Err(LinkViolation::Lost(both));
         }
         // No clock excuses a returned restoration that overrules a word from after the cold start.
         if must_fall && standing.iter().any(|each| each.link == link) {
@@ -326,10 +519,22 @@ impl Links {
                 let name = |word: &Word| (word.state, word.list, word.at.position);
                 name(&each.word) == name(word)
             };
-            let is_kept = standing.iter().any(is_copy);
+            let kept = standing.iter().find(|each| is_copy(each));
+            let is_kept = kept.is_some();
+            // Another word that stands may speak for it, as a link or in a draft.
+            let speaks =
+                |each: &Standing| word.state == LinkState::Made || each.word.list == word.list;
+            let may_fall = || !word.is_guarded || standing.iter().any(speaks);
+            let was_opposed = |&call: &Tag| {
+                let opposed = self.opposed.get(&(ends, call));
+                self.words[&(ends, call)].is_against(word)
+                    && opposed.is_some_and(|all| all.contains(word))
+            };
+            let may_be_draft = || word.at.in_doubt && !self.told[&ends].iter().any(was_opposed);
             match is_kept {
                 _ if is_kept == word.stands(&told, TRUE) => {}
-                false if !word.stands(&told, CLEAR) => self.lost_restoration = true,
+                true if kept.is_some_and(|kept| !kept.is_sure) && may_be_draft() => {}
+                false if !word.stands(&told, CLEAR) && may_fall() => self.lost_restoration = true,
                 true if word.stands(&told, POSSIBLE) => self.lost_withdrawal = true,
                 _ => return Err(lost),
             }
@@ -350,9 +555,23 @@ impl Links {
         word.stands(&told, TRUE)
     }
 
-    /// Whether it stands through a restoration that had not seen a retraction from a time of doubt,
-    /// which this history has been told.
-    pub fn is_contested(&self, Standing { link, word, .. }: &Standing) -> bool {
+    /// Whether it stands only as a draft, or through a restoration that had not seen a retraction from
+    /// a time of doubt which this history has been told. A restoration since the last cold start is
+    /// later than any of those.
+    pub fn is_contested(
+        &self,
+        Standing {
+            link,
+            word,
+            is_sure,
+            ..
+        }: &Standing,
+    ) -> bool {
+        if !is_sure {
+            return true;
+        } else if word.state == LinkState::Restored && self.is_fresh(link.ends, word) {
+            return false;
+        }
         let has_missed = |call: Tag| {
             let own = self.seen.get(&(link.ends, link.author.name));
             let mut seen = self.seen.iter().filter(|((ends, _), _)| *ends == link.ends);
@@ -366,12 +585,8 @@ impl Links {
             }
         };
         self.all_words(link.ends).any(|(call, other)| {
-            let is_against = match other.state {
-                LinkState::Cancelled => other.list == word.list,
-                state => state == LinkState::Withdrawn,
-            };
             let is_told = self.told[&link.ends].contains(&call);
-            is_against && is_told && other.at.in_doubt && has_missed(call)
+            other.is_against(word) && is_told && other.at.in_doubt && has_missed(call)
         })
     }
 
@@ -392,29 +607,6 @@ impl Links {
         let first = of_list.min_by_key(|each| each.link.position);
         first.is_some_and(|first| first.link.author == link.author)
     }
-}
-
-/// Whether the words that a `pair` had by `order` keep a plain list, `sent` after them, from standing.
-fn bars(pair: &[Standing], sent: &Sent, order: u64) -> bool {
-    let position = Position {
-        epoch: u32::MAX,
-        tick: u64::MAX,
-    };
-    let new = Word {
-        state: LinkState::Made,
-        list: sent.list,
-        at: Moment {
-            order: u64::MAX,
-            position,
-            ..sent.at
-        },
-        late: false,
-        closes: false,
-    };
-    let earlier = pair.iter().filter(|each| each.since <= order);
-    let words = Vec::from_iter(earlier.map(|each| each.word).chain([new]));
-    let mut of_list = words.iter().filter(|word| word.list == sent.list);
-    !of_list.any(|word| word.stands(&words, SHOWN))
 }
 
 fn ends_of<'a>(pairs: impl Iterator<Item = &'a Ends>) -> Patients {

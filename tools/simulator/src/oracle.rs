@@ -243,7 +243,7 @@ impl Oracle {
             self.require(verdict);
             if let Event::Erase { requests, .. } = event {
                 counts.linked += requests.iter().filter(|request| !request.asked).count() as u64;
-            } else if let Event::Link(_) = event {
+            } else if let Event::Link(_) | Event::Remarks(_) = event {
                 // Another site may bring the link's withdrawal in the same entry.
                 grown |= self.persons.grown_since(order);
             }
@@ -256,6 +256,7 @@ impl Oracle {
             matches!(
                 event,
                 Event::Link(_)
+                    | Event::Remarks(_)
                     | Event::Erase { .. }
                     | Event::Enact(_)
                     | Event::Admit(_)

@@ -168,6 +168,10 @@ impl Persons {
     pub fn follow(&mut self, event: &Event) -> Verdict {
         match event {
             Event::Link(links) => links.iter().try_for_each(|&link| self.link(link)),
+            Event::Remarks(remarks) => {
+                let order = self.now().order;
+                self.links.note(remarks, order)
+            }
             Event::Erase {
                 site,
                 requests,

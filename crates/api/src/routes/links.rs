@@ -1,12 +1,10 @@
 //! Saying that identifiers are one person, and taking that back.
 
-use std::collections::BTreeSet;
-
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use axum::Json;
 use axum::extract::State;
-use itertools::Itertools;
+use itertools::{Either, Itertools};
 use serde::Deserialize;
 use tamsin_client::shapes::{LinkReply, Links, WithdrawReply};
 use tamsin_node::access::Role;
@@ -79,24 +77,36 @@ pub async fn reach_spellings(
     ids: &[PatientId],
 ) -> Result<Vec<Pseudonym>> {
     let persons = app.site.other_spellings(ids).await?;
-    let (mut parts, mut unreached) = (vec![&persons[..]], Vec::new());
+    let (mut parts, mut unreached) = (vec![persons], Vec::new());
     while let Some(part) = parts.pop() {
         if part.is_empty() {
             continue;
         }
-        match make(app, who, may_erase, part, Options { restore: false }).await {
+        // The caller waits for the trail itself, and a broken disk must keep no patient in the model.
+        app.office
+            .note(Event::new(Action::Linked, who).about(pseudonyms(&part)));
+        match send(app, who, may_erase, &part, LinkAction::AddForErasure).await {
             Ok(_) => {}
             // A row counts as refused only if it is so by itself.
-            Err(Refusal::Site(Error::Link { row, .. })) => match part {
+            Err(Refusal::Site(Error::Link { row, .. })) => match &part[..] {
                 [only] => unreached.push(only[1].pseudonym),
-                _ => parts.extend([&part[..row], &part[row..=row], &part[row + 1..]]),
+                _ => parts
+                    .extend([&part[..row], &part[row..=row], &part[row + 1..]].map(<[_]>::to_vec)),
             },
             Err(refusal @ Refusal::Site(Error::Unavailable { .. })) => {
-                are_written(app, part).await?.then_some(()).ok_or(refusal)?;
+                let sent = part.len();
+                let (written, unwritten) =
+                    split_written(app, not_withdrawn(app, part).await?).await?;
+                if unwritten.len() == sent {
+                    return Err(refusal);
+                }
+                // A long list is sent in several calls, and ends at the first that is refused.
+                parts.push(unwritten);
                 if may_erase {
-                    let spellings = HashSet::<_>::from_iter(pseudonyms(part));
+                    let pairs = written.iter().map(|pair| BTreeSet::from(ends(pair)));
+                    let pairs = HashSet::<_>::from_iter(pairs);
                     let mut waiting = app.site.waiting_links(None).await?;
-                    waiting.retain(|each| each.link.ends.iter().all(|end| spellings.contains(end)));
+                    waiting.retain(|each| pairs.contains(&each.link.ends.into()));
                     erase_late_ends(app, who, &mut waiting).await?;
                 }
             }
@@ -106,16 +116,35 @@ pub async fn reach_spellings(
     Ok(unreached)
 }
 
+/// Each is an id and one of its other spellings.
+type Spellings = Vec<Vec<Identifier>>;
+
+fn ends(pair: &[Identifier]) -> [Pseudonym; 2] {
+    [pair[0].pseudonym, pair[1].pseudonym]
+}
+
+/// Leaves out the spellings that somebody has parted from their ids. No request reaches those.
+async fn not_withdrawn(app: &App, pairs: Spellings) -> Result<Spellings> {
+    let asked = Vec::from_iter(pairs.iter().map(|pair| ends(pair)));
+    let pairs = std::iter::zip(pairs, app.site.are_withdrawn(&asked).await?);
+    Ok(Vec::from_iter(pairs.filter_map(|(pair, is_withdrawn)| {
+        (!is_withdrawn).then_some(pair)
+    })))
+}
+
 /// The ledger has a link before another hospital has saved it, and a request follows it even then.
-/// Says whether each of these pairs is linked, waits in a draft, or has its other end erased.
-async fn are_written(app: &App, pairs: &[Vec<Identifier>]) -> Result<bool> {
-    let all = Vec::from_iter(pairs.iter().flatten().map(|each| each.pseudonym));
-    let (previews, _) = app.site.preview(&all).await?;
-    let mut pairs = std::iter::zip(pairs, previews.as_chunks().0);
-    Ok(pairs.all(|(pair, [own, other])| {
-        other.erased
+/// Returns the pairs that are linked, wait in a draft or have their other end erased, and the rest.
+async fn split_written(app: &App, pairs: Spellings) -> Result<(Spellings, Spellings)> {
+    let (previews, _) = app.site.preview(&pseudonyms(&pairs)).await?;
+    let pairs = std::iter::zip(pairs, previews.as_chunks().0);
+    Ok(pairs.partition_map(|(pair, [own, other])| {
+        let is_written = other.erased
             || own.linked.iter().any(|(linked, _)| *linked == pair[1])
-            || other.drafts.iter().any(|draft| own.drafts.contains(draft))
+            || other.drafts.iter().any(|draft| own.drafts.contains(draft));
+        match is_written {
+            true => Either::Left(pair),
+            false => Either::Right(pair),
+        }
     }))
 }
 
@@ -132,6 +161,16 @@ async fn make(
     };
     let event = Event::new(recorded, who).about(pseudonyms(persons));
     app.office.record_if_room(event).await?;
+    send(app, who, may_erase, persons, action).await
+}
+
+async fn send(
+    app: &App,
+    who: &str,
+    may_erase: bool,
+    persons: &[Vec<Identifier>],
+    action: fn(Vec<Vec<Identifier>>) -> LinkAction,
+) -> Result<LinkReply> {
     let linked = app.site.change_links(who, action, persons).await?;
     let (mut erasures, mut waiting) = (linked.erasures, linked.waiting);
     let has_drafts = !waiting.is_empty();

@@ -125,6 +125,7 @@ impl EntryBuilder<'_> {
         }
         let position = self.next_position();
         let (mut batch, mut outcome) = (Batch::default(), Ok(()));
+        let mut remarks = Vec::new();
         for order in orders {
             match self.request_for(&batch, order.pseudonym) {
                 Some(earlier) => batch.ask_by_name(earlier),
@@ -146,8 +147,14 @@ impl EntryBuilder<'_> {
                     };
                     batch.open(request, Some(origin));
                     if !may_follow {
-                        // This leaves it to `resolve_persons`.
+                        // This leaves it to `resolve_persons`. What it will follow is noted now,
+                        // since the ledger may be lost as soon as the request has a copy.
                         batch.requests[index].linked = self.links.person(order.pseudonym).len() > 1;
+                        let mut trial = Batch::default();
+                        trial.push(request);
+                        self.follow_links(&mut trial, order.pseudonym, &[]);
+                        batch.listed += trial.remarks.len();
+                        remarks.extend(trial.remarks);
                         continue;
                     }
                     let reviewed = order.reviewed.as_deref().unwrap_or_default();
@@ -159,7 +166,9 @@ impl EntryBuilder<'_> {
                 }
             }
         }
-        self.commit(Some(quotas), site, batch, false).and(outcome)
+        self.commit(Some(quotas), site, batch, false)?;
+        self.restore_links(remarks, Vec::new());
+        outcome
     }
 
     /// Erases every identifier that the erasures around `start` take with them. A reviewed erasure

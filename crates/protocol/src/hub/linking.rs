@@ -9,7 +9,8 @@ use super::quota::{OVERHEAD_BYTES, Priority, Quotas};
 use crate::state::{Graph, ends};
 use crate::{
     Author, Event, Identifier, LinkAction, LinkChange, LinkRefusal, LinkState, ListMark, LogIndex,
-    PERSON_IDENTIFIERS_MAX, PairRemark, PatientLink, Remark, Reply, SiteId, encoded_bytes,
+    PERSON_IDENTIFIERS_MAX, PairRemark, PatientLink, Pseudonym, Remark, Reply, SiteId,
+    encoded_bytes,
 };
 
 /// How far back a leader looks for the first sending of a repeated call.
@@ -28,12 +29,15 @@ struct Attempt<'a> {
 impl Attempt<'_> {
     /// Adds a word that a client has called for, with the remarks that go with it.
     fn say_anew(&mut self, link: PatientLink) {
-        let ends = link.ends;
-        let remarks = self.graph.pair(ends).remarks_for(&link, self.is_in_doubt);
-        if self.say(link) {
-            for remark in remarks {
-                self.note(PairRemark { ends, remark });
-            }
+        let pair = self.graph.pair(link.ends);
+        let remarks = pair.remarks_for(&link, self.is_in_doubt, self.started_at);
+        self.note_all(link.ends, remarks);
+        self.say(link);
+    }
+
+    fn note_all(&mut self, ends: [Pseudonym; 2], remarks: Vec<Remark>) {
+        for remark in remarks {
+            self.note(PairRemark { ends, remark });
         }
     }
 
@@ -72,8 +76,10 @@ impl<'a> EntryBuilder<'a> {
         let name = change.author;
         let author = Author { site, name };
         // Whether a list is late, or too late to withdraw, depends on whether its ends are erased.
-        if let LinkAction::Add(lists) | LinkAction::Restore(lists) | LinkAction::Withdraw(lists) =
-            &change.action
+        if let LinkAction::Add(lists)
+        | LinkAction::AddForErasure(lists)
+        | LinkAction::Restore(lists)
+        | LinkAction::Withdraw(lists) = &change.action
         {
             let undecided = lists
                 .iter()
@@ -84,8 +90,13 @@ impl<'a> EntryBuilder<'a> {
             }
         }
         match &change.action {
-            LinkAction::Add(lists) => self.link(quotas, author, lists, false),
-            LinkAction::Restore(lists) => self.link(quotas, author, lists, true),
+            LinkAction::Add(lists) => self.link(quotas, author, lists, false, Priority::Ordinary),
+            LinkAction::AddForErasure(lists) => {
+                self.link(quotas, author, lists, false, Priority::Vital)
+            }
+            LinkAction::Restore(lists) => {
+                self.link(quotas, author, lists, true, Priority::Ordinary)
+            }
             LinkAction::Withdraw(lists) => {
                 self.withdraw(quotas, author, lists, change.first_sent_at)
             }
@@ -126,6 +137,7 @@ impl<'a> EntryBuilder<'a> {
         author: Author,
         lists: &[Vec<Identifier>],
         restores: bool,
+        priority: Priority,
     ) -> Result<LinkReply, Reply> {
         let (mut attempt, mut reply) = (self.attempt(), LinkReply::default());
         for (row, list) in lists.iter().enumerate() {
@@ -171,7 +183,7 @@ impl<'a> EntryBuilder<'a> {
                 counted.extend(person);
             }
         }
-        self.commit_links(quotas, author.site, attempt, Priority::Ordinary)?;
+        self.commit_links(quotas, author.site, attempt, priority)?;
         Ok(reply)
     }
 
@@ -283,9 +295,18 @@ impl<'a> EntryBuilder<'a> {
     /// Puts back those of `remarks` and `links` that the ledger lacks.
     pub(super) fn restore_links(&mut self, remarks: Vec<PairRemark>, links: Vec<PatientLink>) {
         let mut attempt = self.attempt();
-        remarks.into_iter().for_each(|remark| attempt.note(remark));
+        let started_at = attempt.started_at;
+        for returned @ PairRemark { ends, remark } in remarks {
+            let order = attempt
+                .graph
+                .pair(ends)
+                .remarks_for_returned(remark, started_at);
+            attempt.note(returned);
+            attempt.note_all(ends, order);
+        }
         for link in links {
             let pair = attempt.graph.pair(link.ends);
+            attempt.note_all(link.ends, pair.remarks_for_returned_word(link, started_at));
             if let Some(retraction) = self.state.wrongly_overruled(&pair, link) {
                 // It is said again past the restoration, so that every later recovery keeps that order.
                 self.position = self.position.join(link.position);

@@ -108,7 +108,9 @@ impl Links {
         if let Remark::Cancelled { list, draft } = remark {
             self.cancelled.insert((draft, ends), list);
         }
-        self.changes.push_back((log_index, ends));
+        if remark.travels() {
+            self.changes.push_back((log_index, ends));
+        }
     }
 
     fn remarks(&self, ends: [Pseudonym; 2]) -> impl Iterator<Item = (Remark, LogIndex)> {
@@ -155,7 +157,7 @@ impl Links {
 
     /// All that has been said of a pair, the remarks first. Whoever keeps a copy of a link needs it all.
     pub(crate) fn subjects(&self, ends: [Pseudonym; 2]) -> impl Iterator<Item = Subject> {
-        let remarks = self.remarks(ends);
+        let remarks = self.remarks(ends).filter(|(remark, _)| remark.travels());
         let remarks = remarks.map(move |(remark, _)| Subject::Remark(PairRemark { ends, remark }));
         remarks.chain(self.words(ends).into_iter().map(Subject::Link))
     }

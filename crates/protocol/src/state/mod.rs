@@ -263,7 +263,8 @@ impl State {
             }
             Event::Link(links) => self.link(log_index, links),
             Event::ShowDrafts { site, links } => self.show_drafts(log_index, *site, links),
-            Event::Remarks(remarks) => self.remark(log_index, remarks),
+            Event::EarlierRemarks(remarks) => self.remark(log_index, remarks),
+            Event::Remarks(remarks) => self.reorder(log_index, remarks),
             Event::WereComplete(completions) => {
                 for &completion in completions {
                     self.restore_completion(completion);
@@ -356,23 +357,53 @@ impl State {
         }
     }
 
+    /// Notes `remarks`, and acts on what they change as on a new word.
+    fn reorder(&mut self, log_index: LogIndex, remarks: &[PairRemark]) {
+        let pairs = BTreeSet::from_iter(remarks.iter().map(|each| each.ends));
+        let pairs = Vec::from_iter(pairs.into_iter().map(|ends| (ends, self.links.pair(ends))));
+        self.remark(log_index, remarks);
+        let mut overtaken = Vec::new();
+        for (ends, before) in pairs {
+            let after = self.links.pair(ends);
+            overtaken.extend(self.overtaken(ends, &before, &after));
+            if !before.lists().eq(after.lists()) {
+                self.refile_drafts(&before, &after);
+                self.links.set(log_index, &after);
+            }
+        }
+        if !overtaken.is_empty() {
+            self.erasures
+                .doubt_persons(log_index, overtaken.into_iter());
+        }
+    }
+
+    /// The erased `ends` whose requests follow their pair only `after` a change. Only a recovery
+    /// writes a link after an erasure that it precedes.
+    fn overtaken(
+        &self,
+        ends: [Pseudonym; 2],
+        before: &Pair,
+        after: &Pair,
+    ) -> impl Iterator<Item = Pseudonym> {
+        ends.into_iter().filter(|&end| {
+            self.erasures
+                .get(end)
+                .is_some_and(|&Erasure { position, .. }| {
+                    let is_news = |seen| {
+                        after.is_surely_followed_at(position, seen)
+                            && !before.is_surely_followed_at(position, seen)
+                    };
+                    is_news(LogIndex::MAX) || is_news(self.erasures.taken_from_client(end))
+                })
+        })
+    }
+
     fn link(&mut self, log_index: LogIndex, links: &[PatientLink]) {
         let mut overtaken = Vec::new();
         for &link in links {
             let before = self.links.pair(link.ends);
             let after = before.with(link);
-            // Only a recovery writes a link after an erasure that it precedes.
-            overtaken.extend(link.ends.into_iter().filter(|&end| {
-                self.erasures
-                    .get(end)
-                    .is_some_and(|&Erasure { position, .. }| {
-                        let is_news = |seen| {
-                            after.is_surely_followed_at(position, seen)
-                                && !before.is_surely_followed_at(position, seen)
-                        };
-                        is_news(LogIndex::MAX) || is_news(self.erasures.taken_from_client(end))
-                    })
-            }));
+            overtaken.extend(self.overtaken(link.ends, &before, &after));
             self.refile_drafts(&before, &after);
             self.links.set(log_index, &after);
             self.note_retraction(link);

@@ -2,7 +2,7 @@
 //!
 //! Each [`PatientLink`] is one *word* on a pair: a list made or restored it, a list was cancelled,
 //! or the pair was withdrawn. The pair holds while one list's word *stands*. Which words stand
-//! depends only on the set of them, so a recovery may bring them back in any order.
+//! depends only on the set of them and of the [remarks](Remark), so a recovery may bring them back in any order.
 
 use itertools::Itertools;
 
@@ -44,13 +44,17 @@ fn is_same_list(one: &PatientLink, other: &PatientLink) -> bool {
     one.list.hash == other.list.hash
 }
 
-/// Whether nothing that is said later can make `word` count again, because of `other`.
-fn is_void(word: &PatientLink, other: &PatientLink) -> bool {
-    match (word.state, other.state) {
-        (Made | Restored, Withdrawn) => !is_before(other, word),
-        (Made, Cancelled) => is_same_list(word, other),
-        (Withdrawn, Withdrawn) => word.position.precedes(other.position),
-        _ => false,
+/// Whether a retraction of the list `retracted`, or of every list if that is none, concerns `list`.
+fn is_against(retracted: Option<[u8; 4]>, list: [u8; 4]) -> bool {
+    retracted.is_none_or(|retracted| retracted == list)
+}
+
+/// The remark that `word` is later than the retraction at `retraction`.
+fn outlasts(word: &PatientLink, retraction: Position) -> Remark {
+    Remark::Outlasts {
+        list: word.list.hash,
+        position: word.position,
+        retraction,
     }
 }
 
@@ -77,8 +81,8 @@ impl Pair {
         let is_copy = |word: &&mut PatientLink| is_repeat(word) && word.position == new.position;
         if let Some(known) = words.iter_mut().find(is_copy) {
             known.seconded |= new.seconded;
-        } else if !words.iter().any(|other| is_void(&new, other)) {
-            words.retain(|word| !is_void(word, &new));
+        } else if !words.iter().any(|other| self.is_void(&new, other)) {
+            words.retain(|word| !self.is_void(word, &new));
             words.push(new);
         }
         let pair = self.with_words(words);
@@ -97,10 +101,56 @@ impl Pair {
             return pair;
         }
         // The first restoration after a cancellation is no mere repeat: other lists stand through it.
+        // Nor is the last one that is unopposed, since it speaks for those after it.
+        let unopposed = repeats.iter().rfind(|word| self.is_unopposed(word));
         let inner = repeats[1..repeats.len() - 1].iter().rev();
+        let inner = inner.filter(|&repeat| Some(repeat) != unopposed);
         let mut shorter = inner.map(|&repeat| pair.without(repeat));
         let same = shorter.find(|shorter| shorter.lists().eq(pair.lists()));
         same.unwrap_or(pair)
+    }
+
+    /// Whether nothing that is said later can make `word` count again, because of `other`.
+    fn is_void(&self, word: &PatientLink, other: &PatientLink) -> bool {
+        match (word.state, other.state) {
+            (Made | Restored, Withdrawn) => !self.is_after(word, other) && !self.is_unopposed(word),
+            (Made, Cancelled) => is_same_list(word, other),
+            (Withdrawn, Withdrawn) => {
+                word.position.precedes(other.position) && !self.is_outlasted(other)
+            }
+            _ => false,
+        }
+    }
+
+    /// Whether the positions or a remark say that `word` is later than `retraction`.
+    fn is_after(&self, word: &PatientLink, retraction: &PatientLink) -> bool {
+        is_before(retraction, word)
+            || self
+                .remarks()
+                .contains(&outlasts(word, retraction.position))
+    }
+
+    fn is_outlasted(&self, word: &PatientLink) -> bool {
+        self.remarks().any(
+            |remark| matches!(remark, Remark::Outlasts { retraction, .. } if retraction == word.position),
+        )
+    }
+
+    fn is_unopposed(&self, word: &PatientLink) -> bool {
+        let (list, position) = (word.list.hash, word.position);
+        word.holds()
+            && self
+                .remarks()
+                .contains(&Remark::Unopposed { list, position })
+    }
+
+    /// The words that are [fresh](Remark::Fresh), if the last cold start was at `started_at`.
+    fn fresh(&self, started_at: LogIndex) -> impl Iterator<Item = &PatientLink> {
+        self.words.iter().filter(move |word| {
+            let (list, position) = (word.list.hash, word.position);
+            let fresh = (Remark::Fresh { list, position }, started_at);
+            word.holds() && self.remarks.contains(&fresh)
+        })
     }
 
     fn without(&self, word: &PatientLink) -> Self {
@@ -130,30 +180,123 @@ impl Pair {
     }
 
     /// What must be noted when a client's call adds `word` to the pair.
-    pub(crate) fn remarks_for(&self, word: &PatientLink, is_in_doubt: bool) -> Vec<Remark> {
+    pub(crate) fn remarks_for(
+        &self,
+        word: &PatientLink,
+        is_in_doubt: bool,
+        started_at: LogIndex,
+    ) -> Vec<Remark> {
         let (list, position) = (word.list.hash, word.position);
         let mut remarks = Vec::new();
         if word.holds() {
             if is_in_doubt && !self.has_too_many_in_doubt(list) {
                 remarks.push(Remark::MadeInDoubt { list, position });
             }
+            // The first one since the cold start speaks for its repeats.
+            let is_repeat = self.fresh(started_at).any(|first| {
+                first.state == word.state && is_same_list(first, word) && self.is_unopposed(first)
+            });
+            let mut words = self.words.iter().chain([word]);
+            if is_in_doubt && !is_repeat && words.any(|word| word.state == Restored) {
+                remarks.push(Remark::Unopposed { list, position });
+                remarks.push(Remark::Fresh { list, position });
+            }
             // A plain list overrules nothing itself, but stands through another's restoration.
-            let is_sure = |other: PatientLink| !self.may_be_retracted(&other);
             let retractions = self.retractions_in_doubt(list);
-            if retractions > 0 && (word.state == Restored || self.standing().any(is_sure)) {
+            if retractions > 0
+                && (word.state == Restored || self.surely_standing().next().is_some())
+            {
                 remarks.push(Remark::Overruled {
                     list,
                     retractions,
                     position,
                 });
             }
-        } else if is_in_doubt && !self.has_too_many_retractions() {
-            let list = (word.state == Cancelled).then_some(list);
-            remarks.push(Remark::RetractedInDoubt { list, position });
+        } else {
+            let retracted = (word.state == Cancelled).then_some(list);
+            remarks.extend(self.remarks().filter_map(|remark| match remark {
+                Remark::Unopposed { list, position } if is_against(retracted, list) => {
+                    Some(Remark::TakenBack { list, position })
+                }
+                _ => None,
+            }));
+            let list = retracted;
+            if is_in_doubt && !self.has_too_many_retractions() {
+                remarks.push(Remark::RetractedInDoubt { list, position });
+            }
+            if is_in_doubt {
+                remarks.push(Remark::FreshRetraction { list, position });
+            }
         }
         if let Some(cancelled) = self.list_of(word).filter(|_| word.state == Cancelled) {
             let draft = cancelled.position;
             remarks.push(Remark::Cancelled { list, draft });
+        }
+        remarks
+    }
+
+    /// What must be noted when `returned` comes back from lost entries. Those are older than all that
+    /// clients have said since the cold start at `started_at`, and only this ledger knows that.
+    pub(crate) fn remarks_for_returned_word(
+        &self,
+        returned: PatientLink,
+        started_at: LogIndex,
+    ) -> Vec<Remark> {
+        let is_known = |word: &PatientLink| !word.holds() && word.position == returned.position;
+        let is_void = |other| self.is_void(&returned, other);
+        if returned.holds()
+            || self
+                .words
+                .iter()
+                .any(|word| is_known(word) || is_void(word))
+        {
+            return Vec::new();
+        }
+        let misordered = self
+            .fresh(started_at)
+            .filter(|word| !is_before(&returned, word));
+        Vec::from_iter(misordered.map(|word| outlasts(word, returned.position)))
+    }
+
+    /// The same for a remark that comes back.
+    pub(crate) fn remarks_for_returned(
+        &self,
+        returned: Remark,
+        started_at: LogIndex,
+    ) -> Vec<Remark> {
+        let mut remarks = Vec::new();
+        match returned {
+            _ if self.remarks().any(|known| known.covers(returned)) => {}
+            Remark::Unopposed { list, position } => {
+                let is_later = |&(remark, since): &(Remark, LogIndex)| {
+                    matches!(remark, Remark::FreshRetraction { list: retracted, .. }
+                        if since == started_at && is_against(retracted, list))
+                };
+                if self.remarks.iter().any(is_later) {
+                    remarks.push(Remark::TakenBack { list, position });
+                }
+            }
+            Remark::RetractedInDoubt {
+                list: retracted,
+                position,
+            } => {
+                // A plain list overrules it only through a restoration that is fresh too.
+                for word in self
+                    .fresh(started_at)
+                    .skip_while(|word| word.state != Restored)
+                {
+                    remarks.push(outlasts(word, position));
+                    let list = word.list.hash;
+                    if is_against(retracted, list) && self.surely_standing().contains(word) {
+                        remarks.push(Remark::Overruled {
+                            list,
+                            retractions: self.retractions_in_doubt(list) + 1,
+                            position: word.position,
+                        });
+                    }
+                }
+            }
+            _ => {}
         }
         remarks
     }
@@ -170,11 +313,11 @@ impl Pair {
 
     /// How many of those are against the list with this hash.
     fn retractions_in_doubt(&self, hash: [u8; 4]) -> u16 {
-        let is_against = |remark: &Remark| match remark {
-            Remark::RetractedInDoubt { list, .. } => list.is_none_or(|list| list == hash),
+        let counts = |remark: &Remark| match *remark {
+            Remark::RetractedInDoubt { list, .. } => is_against(list, hash),
             _ => false,
         };
-        self.remarks().filter(is_against).count() as u16
+        self.remarks().filter(counts).count() as u16
     }
 
     /// Whether `word` stands only by its position against a retraction that was said in doubt.
@@ -200,9 +343,13 @@ impl Pair {
         repeaters.chain(copies.map(|copy| copy.author.site))
     }
 
-    /// Whether the list of `link` was cancelled, or the pair withdrawn, and not restored since.
+    /// Whether the list of `link` was cancelled, or the pair withdrawn, and not surely restored since.
+    /// A feed that sent a contested link again would otherwise approve its draft.
     pub(crate) fn bars(&self, link: PatientLink) -> bool {
-        self.words.iter().any(|word| !word.holds()) && self.with(link).list_of(&link).is_none()
+        let is_contested =
+            || self.standing().next().is_some() && self.surely_standing().next().is_none();
+        self.words.iter().any(|word| !word.holds())
+            && (self.with(link).list_of(&link).is_none() || is_contested())
     }
 
     /// Whether it is too long to be given another list.
@@ -214,15 +361,16 @@ impl Pair {
     /// cancellation prevails wherever the order is unclear.
     fn stands(&self, word: &PatientLink, retractions: &[PatientLink]) -> bool {
         let was_restored_after = |retraction: &PatientLink| {
-            self.words.iter().any(|other| {
-                other.state == Restored
-                    && is_before(retraction, other)
-                    && other.position.precedes(word.position)
-            })
+            self.is_after(word, retraction)
+                && self.words.iter().any(|other| {
+                    other.state == Restored
+                        && self.is_after(other, retraction)
+                        && other.position.precedes(word.position)
+                })
         };
         let survives = |other: &PatientLink| match (word.state, other.state) {
             (_, Made | Restored) => true,
-            (Restored, Cancelled) => !is_same_list(word, other) || is_before(other, word),
+            (Restored, Cancelled) => !is_same_list(word, other) || self.is_after(word, other),
             // Cancelling the last list closes the pair to new ones, as a withdrawal does.
             (_, Cancelled) => other.seconded || is_before(word, other) || was_restored_after(other),
             (_, Withdrawn) => was_restored_after(other),
@@ -238,11 +386,24 @@ impl Pair {
     /// draft and never to an erasure.
     fn standing(&self) -> impl Iterator<Item = PatientLink> {
         let (words, retractions) = (self.words.iter().copied(), self.retractions());
-        let standing = words.filter(move |word| self.stands(word, &retractions));
-        standing.map(|mut word| {
-            word.late |= self.orphans.contains(&word.position) || self.may_be_retracted(&word);
-            word
+        words.filter_map(move |mut word| {
+            let stands = self.stands(&word, &retractions);
+            word.late |=
+                !stands || self.orphans.contains(&word.position) || self.may_be_retracted(&word);
+            (stands || self.may_stand(&word, &retractions)).then_some(word)
         })
+    }
+
+    /// Whether `word` has fallen only to retractions that may truly be older.
+    fn may_stand(&self, word: &PatientLink, retractions: &[PatientLink]) -> bool {
+        let earlier = retractions.iter().copied().filter(|it| is_before(it, word));
+        self.is_unopposed(word) && self.stands(word, &earlier.collect_vec())
+    }
+
+    /// The words that stand, and that no retraction contests.
+    fn surely_standing(&self) -> impl Iterator<Item = &PatientLink> {
+        let (words, retractions) = (self.words.iter(), self.retractions());
+        words.filter(move |word| self.stands(word, &retractions) && !self.may_be_retracted(word))
     }
 
     /// The first word that stands for each list.

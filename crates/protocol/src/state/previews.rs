@@ -6,7 +6,7 @@ use std::rc::Rc;
 use itertools::Itertools;
 
 use super::{State, ends};
-use crate::{PatientLink, Preview, Pseudonym, Remainder};
+use crate::{Author, LinkState, ListMark, PatientLink, Preview, Pseudonym, Remainder, SiteId, Tag};
 
 /// A [`Remainder`] lists this many drafts, and as many erasures. One reply may have 50,000.
 const LISTED_MAX: usize = 4;
@@ -88,6 +88,27 @@ impl State {
     /// The first word that stands for each list which joins these two identifiers.
     pub fn lists_joining(&self, ends: [Pseudonym; 2]) -> Vec<PatientLink> {
         self.links.pair(ends).lists().collect()
+    }
+
+    /// Whether a list of just these two would be skipped now, because their link is withdrawn.
+    pub fn is_withdrawn(&self, [one, other]: [Pseudonym; 2]) -> bool {
+        let ends = ends(one, other);
+        self.links.pair(ends).bars(PatientLink {
+            ends,
+            systems: Default::default(),
+            state: LinkState::Made,
+            late: false,
+            seconded: false,
+            list: ListMark {
+                hash: ListMark::hash_of(ends.into_iter()),
+                late: false,
+            },
+            author: Author {
+                site: SiteId::UNKNOWN,
+                name: Tag::default(),
+            },
+            position: self.last_position.next(self.epoch(), 0),
+        })
     }
 
     fn preview(&self, asked: Pseudonym, remainders: &mut Remainders, work: &mut usize) -> Preview {

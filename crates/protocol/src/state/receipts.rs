@@ -33,6 +33,24 @@ impl State {
                     .map(move |to| ends(from, to))
             },
         );
+        // A request that is held back needs the order of every link that it is yet to cross.
+        let mut further = Vec::new();
+        let (graph, mut reached) = (self.links.graph(), BTreeSet::new());
+        for &ErasureRequest { pseudonym, .. } in requests
+            .iter()
+            .filter(|request| request.linked && !request.reviewed)
+        {
+            if self.erasures.unresolved(pseudonym).is_some() && !reached.contains(&pseudonym) {
+                let person = graph.person(pseudonym);
+                for &from in person.difference(&seen) {
+                    let others = self.links.neighbours(from);
+                    let others = others.filter(|to| from < *to && !seen.contains(to));
+                    further.extend(others.map(|to| ends(from, to)));
+                }
+                reached.extend(person);
+            }
+        }
+        let links = links.chain(further);
         let mut subjects: Vec<_> = links.flat_map(|ends| self.links.subjects(ends)).collect();
         subjects.extend(requests.into_iter().map(|request| self.subject_of(request)));
         subjects

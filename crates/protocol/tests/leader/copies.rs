@@ -288,12 +288,10 @@ fn it_does_so_if_the_ledger_is_lost_while_it_is_held_back() {
     assert_eq!(script.status(PATIENT).unwrap().identifiers, 3);
 }
 
-/// A known issue: see `journal/held_back_request_forgets_its_link.md`.
 #[test]
-#[should_panic(expected = "the alias waits in a draft")]
 fn and_if_it_is_lost_as_soon_as_the_request_has_a_copy() {
     let mut lost = with_two_away(&Script::founded(4));
-    lost.call(1, add(&[&PERSON]));
+    lost.call(1, add(&[&PERSON, &[ALIAS, UNHELD]]));
     let (before, request) = (lost.copies(2).len(), Call::erase([PATIENT]));
     lost.hub.receive(lost.now, 2, ToHub::Call(0, request));
     while lost.copies(2).len() == before {
@@ -302,7 +300,21 @@ fn and_if_it_is_lost_as_soon_as_the_request_has_a_copy() {
     let script = recovered(&lost, 2, &[1, 2, 3, 4]);
     let status = script.status(PATIENT).unwrap();
     assert!(status.drafts.is_empty(), "the alias waits in a draft");
-    assert_eq!(status.identifiers, 2);
+    assert_eq!(status.identifiers, 3);
+}
+
+#[test]
+fn and_if_only_the_site_that_took_it_has_it_and_its_holder_is_first_to_give_it_back() {
+    let mut lost = with_two_away(&Script::founded(4));
+    lost.call(1, add(&[&PERSON, &[ALIAS, UNHELD]]));
+    lost.call(2, Call::erase([PATIENT]));
+    let mut script = Script::founded(4);
+    let mut first = lost.readable(1);
+    first.extend(lost.readable(2).iter().filter(|it| it.request().is_some()));
+    script.call(1, Call::RestoreRequests(first));
+    assert_eq!(script.status(ALIAS), None);
+    script.call(2, Call::RestoreRequests(lost.readable(2)));
+    assert_eq!(script.status(PATIENT).unwrap().identifiers, 3);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use tamsin_protocol::hub::{CALL_PATIENTS_MAX, Output};
 use tamsin_protocol::*;
 
-use crate::links::withdraw;
+use crate::links::{change, withdraw};
 use crate::lost_links::give_back;
 use crate::script::*;
 
@@ -152,6 +152,11 @@ fn withdrawals_leave_quota_for_erasures_and_cost_none_to_give_back() {
     let erasures = || Call::erase(pseudonyms(1_000_000, 1_000));
     let is_refused = |reply| matches!(reply, None | Some(Reply::Unavailable(_)));
     assert!(!is_refused(flooded.call(HOLDER, erasures())));
+    let link = |action| change(action, &[pseudonyms(2_000_000, 2)]);
+    assert!(is_refused(flooded.call(HOLDER, link(LinkAction::Add))));
+    assert!(!is_refused(
+        flooded.call(HOLDER, link(LinkAction::AddForErasure))
+    ));
 
     let mut recovering = Script::new();
     for count in [CALL_PATIENTS_MAX, 1_000, 30, 1] {

@@ -321,33 +321,171 @@ fn a_link_holds_only_if_it_was_clearly_restored_after_every_withdrawal() {
     }
 }
 
-/// A history that restores the link after its own start, and so after all that the `lost` one did.
-fn restored_after(lost: &Script) -> Script {
+/// A history that has restored the link after its own start, and so after all that is lost.
+fn restored_in_doubt() -> Script {
     let mut script = restarted(&Script::founded(3));
     script.pass(10 * LEASE_MS, &[HOLDER, BYSTANDER]);
     linked(script.call(HOLDER, restore()));
-    script.call(HOLDER, Call::RestoreRequests(lost.receipts(HOLDER)));
     script
 }
 
-/// A known issue: see `journal/older_withdrawal_undoes_a_restoration.md`.
-#[test]
-#[should_panic(expected = "the alias is neither erased nor in a draft")]
-fn a_restoration_outlasts_an_older_withdrawal_whose_clock_was_ahead() {
-    let mut script = restored_after(&ahead(withdraw(&PERSON)));
-    script.erase();
-    let is_known = script.status(ALIAS).is_some() || alias_waits(&script);
-    assert!(is_known, "the alias is neither erased nor in a draft");
+/// A history that has withdrawn the link at this time, while it had not heard the third site.
+fn withdrawn_in_doubt(after_ms: Millis) -> Script {
+    let mut lost = restarted(&Script::founded(3));
+    lost.now += after_ms;
+    (1..=2).for_each(|site| lost.hello(site, 0, None));
+    lost.call(HOLDER, withdraw(&PERSON));
+    lost
 }
 
-/// The same known issue, with every clock right.
+/// Histories whose withdrawals only a clock could set against [`restored_in_doubt`].
+fn lost_withdrawals() -> [Script; 3] {
+    let sure = ahead(withdraw(&PERSON));
+    [
+        sure,
+        withdrawn_in_doubt(0),
+        withdrawn_in_doubt(AN_HOUR_AHEAD),
+    ]
+}
+
+fn give_back_all(script: &mut Script, lost: &Script) {
+    for receipt in lost.receipts(HOLDER) {
+        script.call(HOLDER, Call::RestoreRequests(vec![receipt]));
+    }
+}
+
 #[test]
-#[should_panic(expected = "the alias waits in a draft")]
-fn a_restoration_since_the_hubs_started_overrules_a_withdrawal_from_a_time_of_doubt() {
-    let mut lost = restarted(&Script::founded(3));
-    lost.call(HOLDER, withdraw(&PERSON));
-    let mut script = restored_after(&lost);
-    script.erase();
-    assert!(!alias_waits(&script), "the alias waits in a draft");
-    assert!(script.status(ALIAS).is_some());
+fn a_restoration_since_the_hubs_started_outlasts_a_withdrawal_that_returns() {
+    for lost in lost_withdrawals() {
+        let mut script = restored_in_doubt();
+        let unaware = restarted(&script);
+        give_back_all(&mut script, &lost);
+        // Every later ledger keeps that order.
+        let mut late = merged([&unaware, &lost]);
+        give_back_all(&mut late, &script);
+        let others = [restarted(&script), merged([&lost, &script]), late];
+        assert!(others.into_iter().chain([script]).all(erases_the_alias));
+    }
+}
+
+#[test]
+fn it_does_so_if_both_are_in_one_entry_and_however_often_it_is_repeated() {
+    for (lost, repeats) in lost_withdrawals().iter().cartesian_product([0, 40]) {
+        let mut script = restarted(&Script::founded(3));
+        for _ in 0..repeats {
+            linked(script.call(HOLDER, restore()));
+        }
+        for call in [restore(), Call::RestoreRequests(lost.receipts(HOLDER))] {
+            script
+                .hub
+                .receive(script.now, HOLDER.into(), ToHub::Call(0, call));
+        }
+        script.pass(1_000, &[HOLDER, BYSTANDER]);
+        assert!(erases_the_alias(script));
+    }
+}
+
+#[test]
+fn so_does_a_plain_list_that_came_after_it_but_none_that_came_before() {
+    for lost in lost_withdrawals() {
+        let mut script = restarted(&Script::founded(3));
+        script.pass(10 * LEASE_MS, &[HOLDER, BYSTANDER]);
+        let [before, after] = [
+            [PATIENT, ALIAS, UNHELD],
+            [PATIENT, ALIAS, Pseudonym([3; 16])],
+        ];
+        for call in [add(&[&before]), restore(), add(&[&after])] {
+            linked(script.call(HOLDER, call));
+        }
+        give_back_all(&mut script, &lost);
+        let lists = script.hub.state().lists_joining(PERSON);
+        let lists = Vec::from_iter(lists.iter().map(|link| (link.list.hash, link.late)));
+        let sure = |list: &[Pseudonym]| (ListMark::hash_of(list.iter().copied()), false);
+        assert_eq!(lists, [sure(&PERSON), sure(&after)]);
+    }
+}
+
+#[test]
+fn so_does_the_restoration_of_a_list_whose_cancellation_returns() {
+    let mut script = restored_in_doubt();
+    let mut link = script.hub.state().lists_joining(PERSON)[0];
+    (link.state, link.position.tick) = (LinkState::Cancelled, AN_HOUR_AHEAD * 1_000);
+    script.call(HOLDER, give_back_link(link));
+    assert!(erases_the_alias(script));
+}
+
+#[test]
+fn if_the_hubs_restart_before_the_withdrawal_returns_the_link_is_a_draft() {
+    for lost in lost_withdrawals() {
+        let restored = restored_in_doubt();
+        let mut script = restarted(&restored);
+        give_back_all(&mut script, &lost);
+        for mut script in [
+            script,
+            merged([&lost, &restored]),
+            merged([&restored, &lost]),
+        ] {
+            script.erase();
+            assert!(alias_waits(&script), "a clock has decided");
+        }
+    }
+}
+
+#[test]
+fn a_request_that_waits_for_that_order_follows_the_link_once_it_is_given_back() {
+    for lost in lost_withdrawals() {
+        let mut aware = restored_in_doubt();
+        let mut script = restarted(&aware);
+        give_back_all(&mut script, &lost);
+        script.erase();
+        give_back_all(&mut aware, &lost);
+        give_back_all(&mut script, &aware);
+        assert!(script.status(ALIAS).is_some());
+    }
+}
+
+#[test]
+fn a_feed_cannot_settle_such_a_draft_but_a_restoration_or_a_withdrawal_does() {
+    for lost in lost_withdrawals() {
+        let contested = || merged([&lost, &restored_in_doubt()]);
+        let mut script = contested();
+        script.erase();
+        let reply = linked(script.call(HOLDER, add(&[&PERSON])));
+        assert_eq!((reply.withdrawn, reply.waiting), (vec![0], Vec::new()));
+
+        let mut script = contested();
+        script.call(HOLDER, restore());
+        assert!(erases_the_alias(script));
+
+        let mut script = contested();
+        script.call(HOLDER, withdraw(&PERSON));
+        assert_eq!(script.hub.state().lists_joining(PERSON), []);
+    }
+}
+
+#[test]
+fn a_withdrawal_that_is_known_to_be_later_than_a_restoration_in_doubt_leaves_no_draft() {
+    let restored = restored_in_doubt();
+    let mut seen = restarted(&restored);
+    seen.call(HOLDER, withdraw(&PERSON));
+    let mut unseen = withdrawn_in_doubt(0);
+    give_back_all(&mut unseen, &restored);
+    let mut fresh = restored_in_doubt();
+    fresh.call(HOLDER, withdraw(&PERSON));
+    give_back_all(&mut fresh, &withdrawn_in_doubt(AN_HOUR_AHEAD));
+    for script in [seen, unseen, fresh] {
+        let others = [merged([&restored, &script]), merged([&script, &restored])];
+        for script in others.into_iter().chain([script]) {
+            assert_eq!(script.hub.state().lists_joining(PERSON), []);
+        }
+    }
+}
+
+#[test]
+fn a_request_that_returns_with_the_withdrawal_does_not_follow_the_later_restoration() {
+    let mut lost = ahead(withdraw(&PERSON));
+    lost.erase();
+    let mut script = restored_in_doubt();
+    give_back_all(&mut script, &lost);
+    assert!(alias_waits(&script));
 }

@@ -549,6 +549,27 @@ async fn a_backup_from_after_the_upgrade_has_every_spelling() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn so_it_is_if_the_asking_site_cannot_write_its_audit_trail() -> Result<()> {
+    let cluster = upgraded().await?;
+    let holder = holding_padded(&cluster, &["A1  "]).await?;
+    cluster.kill("site-1");
+    let trail = cluster.dir().join("site-1/data/office");
+    if trail.exists() {
+        std::fs::remove_dir_all(&trail)?;
+    }
+    std::fs::write(trail, "not a folder")?;
+    cluster.start("site-1")?;
+    let (site, patient) = (cluster.site(1), ids(&["site-2|A1"]));
+    eventually("the padded id to be purged", PATIENCE, || async {
+        let outcome = site.erase(&patient, State::Accepted).await;
+        assert!(outcome.is_err(), "acknowledged without a trail");
+        ensure!(holder.engine().status().patients == 0);
+        Ok(())
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_preview_links_no_mistyped_id() -> Result<()> {
     let cluster = upgraded().await?;
     let (site, typed) = (cluster.site(1), [ids(&["A1 "]), ids(&["A1"])]);
@@ -559,34 +580,34 @@ async fn a_preview_links_no_mistyped_id() -> Result<()> {
     Ok(())
 }
 
-/// A known issue: see `journal/padded_spelling_holds_up_an_erasure.md`.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "no other hospital has saved this link yet")]
-async fn an_id_that_was_parted_from_its_padded_spelling_is_erased_while_the_others_are_down() {
-    let ask = async || -> Result<()> {
-        let cluster = upgraded().await?;
-        let (site, pair) = (cluster.site(1), [ids(&["site-2|A1", "site-2|A1  "])]);
-        tokio::task::block_in_place(|| {
-            tokio::runtime::Runtime::new()?.block_on(async {
-                let _holder = holding_padded(&cluster, &["A1  "]).await?;
-                retry(PATIENCE, || site.link(&pair)).await?;
-                retry(PATIENCE, || site.withdraw_links(&pair)).await?;
-                anyhow::Ok(())
-            })
-        })?;
-        // A link is acknowledged once the others have saved all that came before it.
-        let unsaved = [ids(&["B1", "B2"])];
-        eventually("a link to go unsaved", PATIENCE, || async {
-            let refusal = site.link(&unsaved).await.err();
-            ensure!(refusal.is_some_and(|it| it.to_string().contains("saved this link")));
-            Ok(())
+async fn an_id_that_was_parted_from_its_padded_spelling_is_erased_while_the_others_are_down()
+-> Result<()> {
+    let cluster = upgraded().await?;
+    let (site, pair) = (cluster.site(1), [ids(&["site-2|A1", "site-2|A1  "])]);
+    let padded = tokio::task::block_in_place(|| {
+        tokio::runtime::Runtime::new()?.block_on(async {
+            let spellings = ["A1  ", "A2  "];
+            let holder = holding_padded(&cluster, &spellings).await?;
+            retry(PATIENCE, || site.link(&pair)).await?;
+            retry(PATIENCE, || site.withdraw_links(&pair)).await?;
+            anyhow::Ok(holder.identify_for_lookup(&ids(&spellings)).await?)
         })
-        .await
-        .map_err(|_| anyhow::anyhow!("the second site is not down"))?;
-        site.erase(&pair[0][..1], State::Accepted).await?;
+    })?;
+    // A link is acknowledged once the others have saved all that came before it.
+    let unsaved = [ids(&["B1", "B2"])];
+    eventually("a link to go unsaved", PATIENCE, || async {
+        let refusal = site.link(&unsaved).await.err();
+        ensure!(refusal.is_some_and(|it| it.to_string().contains("saved this link")));
         Ok(())
-    };
-    ask().await.unwrap();
+    })
+    .await?;
+    let patients = ids(&["site-2|A1", "site-2|A2"]);
+    retry(PATIENCE, || site.erase(&patients, State::Accepted)).await?;
+    let erasures = retry(PATIENCE, || site.lookup(&padded)).await?;
+    assert!(erasures[0].is_none(), "erased across a withdrawn link");
+    assert!(erasures[1].is_some(), "the other spelling was missed");
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -326,6 +326,7 @@ fn answering_bytes(entry: &EntryBuilder, site: SiteId, call: &Call) -> usize {
         }) => named.len() * (SHARE_BYTES / STATUSES_MAX) + bytes(links(named)),
         Call::CheckLoad(named) => bytes(links(named)),
         Call::Query(Query::Holders(named)) => bytes(named.len()),
+        Call::Query(Query::Withdrawn(pairs)) => bytes(pairs.len()),
         Call::Query(Query::Preview(named)) => bytes(named.len() + links(named)),
         Call::Link(change) => bytes(call.pseudonyms() + links(&change.pseudonyms())),
         _ => 0,
