@@ -62,7 +62,7 @@ pub enum Remark {
         position: Position,
         retraction: Position,
     },
-    /// This very ledger took that unopposed word from a client. Until its next cold start, whatever
+    /// This very ledger took the list's word at `position` from a client, in doubt. Until its next cold start, whatever
     /// returns from lost entries is older.
     Fresh { list: [u8; 4], position: Position },
     /// The same for a [retraction in doubt](Self::RetractedInDoubt).

@@ -296,16 +296,16 @@ impl<'a> EntryBuilder<'a> {
     pub(super) fn restore_links(&mut self, remarks: Vec<PairRemark>, links: Vec<PatientLink>) {
         let mut attempt = self.attempt();
         let started_at = attempt.started_at;
+        let mut with_fresh_words = BTreeSet::new();
         for returned @ PairRemark { ends, remark } in remarks {
-            let order = attempt
-                .graph
-                .pair(ends)
-                .remarks_for_returned(remark, started_at);
+            let pair = attempt.graph.pair(ends);
+            with_fresh_words.extend(pair.fresh(started_at).map(|word| word.ends));
             attempt.note(returned);
-            attempt.note_all(ends, order);
+            attempt.note_all(ends, pair.remarks_for_returned(remark, started_at));
         }
         for link in links {
             let pair = attempt.graph.pair(link.ends);
+            with_fresh_words.extend(pair.fresh(started_at).map(|word| word.ends));
             attempt.note_all(link.ends, pair.remarks_for_returned_word(link, started_at));
             if let Some(retraction) = self.state.wrongly_overruled(&pair, link) {
                 // It is said again past the restoration, so that every later recovery keeps that order.
@@ -319,6 +319,10 @@ impl<'a> EntryBuilder<'a> {
             if attempt.say(link) {
                 self.position = self.position.join(link.position);
             }
+        }
+        for ends in with_fresh_words {
+            let remarks = attempt.graph.pair(ends).remarks_for_fresh_lists(started_at);
+            attempt.note_all(ends, remarks);
         }
         self.add_attempt(attempt);
     }
@@ -350,7 +354,9 @@ impl<'a> EntryBuilder<'a> {
         attempt: Attempt<'a>,
         priority: Priority,
     ) -> Outcome {
-        let count = attempt.changed.len() + attempt.remarks.len();
+        // Each of the other remarks comes with a word, and no member keeps a copy of it.
+        let copied = attempt.remarks.iter().filter(|each| each.remark.travels());
+        let count = attempt.changed.len() + copied.count();
         let bytes = encoded_bytes(&(&attempt.changed, &attempt.remarks));
         let bytes = bytes + (1 + count) * OVERHEAD_BYTES;
         if count > 0 && !quotas.spend(self.now, site, bytes, priority) {

@@ -49,6 +49,15 @@ fn is_against(retracted: Option<[u8; 4]>, list: [u8; 4]) -> bool {
     retracted.is_none_or(|retracted| retracted == list)
 }
 
+/// The remark that `word` is later than this many retractions in doubt against its list.
+fn overruled(word: &PatientLink, retractions: u16) -> Remark {
+    Remark::Overruled {
+        list: word.list.hash,
+        retractions,
+        position: word.position,
+    }
+}
+
 /// The remark that `word` is later than the retraction at `retraction`.
 fn outlasts(word: &PatientLink, retraction: Position) -> Remark {
     Remark::Outlasts {
@@ -145,7 +154,7 @@ impl Pair {
     }
 
     /// The words that are [fresh](Remark::Fresh), if the last cold start was at `started_at`.
-    fn fresh(&self, started_at: LogIndex) -> impl Iterator<Item = &PatientLink> {
+    pub(crate) fn fresh(&self, started_at: LogIndex) -> impl Iterator<Item = &PatientLink> {
         self.words.iter().filter(move |word| {
             let (list, position) = (word.list.hash, word.position);
             let fresh = (Remark::Fresh { list, position }, started_at);
@@ -196,21 +205,19 @@ impl Pair {
             let is_repeat = self.fresh(started_at).any(|first| {
                 first.state == word.state && is_same_list(first, word) && self.is_unopposed(first)
             });
-            let mut words = self.words.iter().chain([word]);
-            if is_in_doubt && !is_repeat && words.any(|word| word.state == Restored) {
-                remarks.push(Remark::Unopposed { list, position });
+            if is_in_doubt && !is_repeat {
                 remarks.push(Remark::Fresh { list, position });
+                let mut words = self.words.iter().chain([word]);
+                if words.any(|word| word.state == Restored) {
+                    remarks.push(Remark::Unopposed { list, position });
+                }
             }
             // A plain list overrules nothing itself, but stands through another's restoration.
             let retractions = self.retractions_in_doubt(list);
             if retractions > 0
                 && (word.state == Restored || self.surely_standing().next().is_some())
             {
-                remarks.push(Remark::Overruled {
-                    list,
-                    retractions,
-                    position,
-                });
+                remarks.push(overruled(word, retractions));
             }
         } else {
             let retracted = (word.state == Cancelled).then_some(list);
@@ -254,7 +261,7 @@ impl Pair {
         }
         let misordered = self
             .fresh(started_at)
-            .filter(|word| !is_before(&returned, word));
+            .filter(|word| self.is_unopposed(word) && !is_before(&returned, word));
         Vec::from_iter(misordered.map(|word| outlasts(word, returned.position)))
     }
 
@@ -277,28 +284,34 @@ impl Pair {
                 }
             }
             Remark::RetractedInDoubt {
-                list: retracted,
-                position,
+                list: retracted, ..
             } => {
-                // A plain list overrules it only through a restoration that is fresh too.
-                for word in self
-                    .fresh(started_at)
-                    .skip_while(|word| word.state != Restored)
-                {
-                    remarks.push(outlasts(word, position));
+                for word in self.fresh(started_at).filter(|word| word.state == Restored) {
                     let list = word.list.hash;
                     if is_against(retracted, list) && self.surely_standing().contains(word) {
-                        remarks.push(Remark::Overruled {
-                            list,
-                            retractions: self.retractions_in_doubt(list) + 1,
-                            position: word.position,
-                        });
+                        remarks.push(overruled(word, self.retractions_in_doubt(list) + 1));
                     }
                 }
             }
             _ => {}
         }
         remarks
+    }
+
+    /// What must be noted once anything has come back. A fresh plain list overrules the retractions
+    /// that an earlier word has overruled, whenever the ledger learns of that word.
+    pub(crate) fn remarks_for_fresh_lists(&self, started_at: LogIndex) -> Vec<Remark> {
+        let follows_sure_word = |word: &&PatientLink| {
+            let mut sure = self.surely_standing();
+            sure.any(|other| is_before(other, word) || !self.fresh(started_at).contains(other))
+        };
+        let contested = self
+            .fresh(started_at)
+            .filter(|word| word.state == Made && self.may_be_retracted(word));
+        let settled = contested.filter(follows_sure_word);
+        Vec::from_iter(
+            settled.map(|word| overruled(word, self.retractions_in_doubt(word.list.hash))),
+        )
     }
 
     fn has_too_many_in_doubt(&self, hash: [u8; 4]) -> bool {
@@ -322,12 +335,8 @@ impl Pair {
 
     /// Whether `word` stands only by its position against a retraction that was said in doubt.
     fn may_be_retracted(&self, word: &PatientLink) -> bool {
-        let (list, retractions) = (word.list.hash, self.retractions_in_doubt(word.list.hash));
-        let overruled = Remark::Overruled {
-            list,
-            retractions,
-            position: word.position,
-        };
+        let retractions = self.retractions_in_doubt(word.list.hash);
+        let overruled = overruled(word, retractions);
         let is_overruled = retractions == 0 || self.remarks().any(|it| it.covers(overruled));
         !is_overruled || self.has_too_many_retractions()
     }

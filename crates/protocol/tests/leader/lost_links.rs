@@ -406,7 +406,22 @@ fn so_does_a_plain_list_that_came_after_it_but_none_that_came_before() {
 }
 
 #[test]
-fn so_does_the_restoration_of_a_list_whose_cancellation_returns() {
+fn a_plain_list_is_as_sure_as_a_restoration_that_returns_with_its_withdrawal() {
+    let mut lost = withdrawn_in_doubt(0);
+    linked(lost.call(HOLDER, restore()));
+    let mut script = restarted(&Script::founded(3));
+    script.pass(10 * LEASE_MS, &[HOLDER, BYSTANDER]);
+    linked(script.call(HOLDER, add(&[&[PATIENT, ALIAS, UNHELD]])));
+    script.call(HOLDER, Call::RestoreRequests(lost.receipts(HOLDER)));
+    let lists = script.hub.state().lists_joining(PERSON);
+    assert_eq!(
+        Vec::from_iter(lists.iter().map(|link| link.late)),
+        [false; 2]
+    );
+}
+
+#[test]
+fn a_restoration_since_the_hubs_started_outlasts_a_cancellation_that_returns() {
     let mut script = restored_in_doubt();
     let mut link = script.hub.state().lists_joining(PERSON)[0];
     (link.state, link.position.tick) = (LinkState::Cancelled, AN_HOUR_AHEAD * 1_000);
