@@ -30,3 +30,14 @@ Two losses still cannot be told: [a hub that is resumed with its memory](limits-
 
 **What failed.** We made `Fence` wait for the signatures of half the members. But then hospitals that hold nothing of a patient can put off a fence for good, which [was a bug of its own](two_sites_put_off_every_fence.md).
 `wait_for_all_sites = true` waits after every cold start. It is safe, but as a default it would let one dead hospital stop all predictions whenever the hubs' processes restart.
+
+**The outside check, after the fix.** Three runs with a debug build and chosen faults found no violation. Each had `roll-back-past-request` and `roll-back-past-completion`, which broke promises before.
+Each ended as incomplete, since some promises need faults that it left out.
+
+| seed | hubs | faults | requests |
+|---|---|---|---|
+| 62001 | 3 | 10 | 103,409 |
+| 62002 | 1 | 8 | 124,230 |
+| 62003 | 3 | 19 | 101,252 |
+
+The simulator kept every promise in the 30,000 seeds from 7,100,000. It models only whether the hubs can vouch, and not each hub's witness. In chaos, every second `restore-ledger-unseen` is now a rollback in place.
