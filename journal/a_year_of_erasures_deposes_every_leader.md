@@ -32,5 +32,18 @@ The leader's pulse keeps it in office through such a step.
 | a hospital is removed | 8 s | 0 | none |
 | every hub is emptied, and the ledger recovered | 149 s | 0 | all, until then |
 
-A new erasure was accepted after each. In the recovery a hub had up to 1.9 GB when we looked, and paused for about a second for each snapshot. We did not wait for the restored erasures to complete again, and did not try 40 hospitals at this size.
+A new erasure was accepted after each. In the recovery a hub had up to 1.9 GB when we looked, and paused for about a second for each snapshot. We did not wait for the restored erasures to complete again.
 Five years in five minutes need `site_quota_mib` raised: with the default, a first try had its loads refused from about 2 million on.
+
+**Five years, with more hospitals.** At 855788f, a release build with 3 hubs took and erased the same 3.65 million patients, once for each size. The load average was 35 to 125, and most folders were in memory.
+The figures are the time until every member had served again for 6 s or more. No leader was deposed, except the one that we killed, and a new erasure was accepted after each step that ended.
+
+| what | 16 hospitals | 40 hospitals |
+|---|---|---|
+| the leader is killed | 8 s | 8 s |
+| a site's disk is emptied | 9 s | 16 s |
+| a hospital is removed | 7 s | 8 s |
+| every hub is emptied, and the ledger recovered | 288 s | not seen to its end |
+
+The site that we watched refused no prediction in the first three steps, and all until the recovery had ended. A hub had up to 2.8 GB, and a site's folder had about 1 GB, most of it the sealed copies and their spare.
+At 40 hospitals those two files were one file under two names, so that the run would fit. We still had to stop it about 330 s into the recovery, when it passed the 35 GB of memory that we could give it. Takeovers were not counted for that step.
