@@ -128,8 +128,8 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [`records_missing` stayed true after a full resend](records_missing_never_clears.md)
 - [An older withdrawal undid a restoration](older_withdrawal_undoes_a_restoration.md)
 - [A held-back request forgot that it saw a link](held_back_request_forgets_its_link.md)
-- [Records that rot while their confirmation is lost are not missed](rot_with_a_lost_confirmation.md)
-- [The hubs wait for a newcomer that never heard of its admission](unaware_newcomer_is_awaited.md)
+- [Records that rotted while their confirmation was lost were not missed](rot_with_a_lost_confirmation.md)
+- [The hubs waited for a newcomer that never heard of its admission](unaware_newcomer_is_awaited.md)
 - [Which limits have no fix, and why?](limits-without-a-fix.md)
 
 ### Suspects, and attacks on the fixes

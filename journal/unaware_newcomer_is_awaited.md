@@ -1,18 +1,16 @@
-# The hubs wait for a newcomer that never heard of its admission
+# The hubs waited for a newcomer that never heard of its admission
 
-**This is open.** Nothing is lost, and no answer is wrong.
+**How it showed.** `tamsin-lab simulate --seed 9027238` ended with "the faults are long over, but site-1 has no session". It was one of two failures in 50,000 fresh seeds.
 
-**How it showed.** `tamsin-lab simulate --seed 9027238` ends with "the faults are long over, but site-1 has no session". It was one of two failures in 50,000 fresh seeds.
+**Cause.** The ledger admits site-3, and every node dies before the newcomer hears so. The next leader takes the ledger for a copy, and so [waits for every member](../docs/guarantees.md#if-the-ledger-is-lost).
+Site-3 is one. It cannot start until its application is answered, and a leader that waits answers none. Only `tamsin recover --without` ended that.
 
-**Cause.** The ledger admits site-3, and every node dies before the newcomer hears so. A hub that has yet to stamp its folder leads next, and so takes the ledger for a copy.
-The hubs then [wait for every member](../docs/guarantees.md), and site-3 is one. It cannot start until its application is answered, and a leader that waits answers none.
+**Fix.** Running `tamsin join` again ends the wait. Its application says whether a site has ever run with its key. If none has, the newcomer has seen no entry and can show no loss, so the leader counts it as heard, as it would a site with an empty disk.
+It does not if the ledger lists a patient at that site. The application is still answered only once every other member is heard, so a lost removal returns first. The newcomer holds everyone until its site has started.
 
-Each site says whom the hubs wait for, and names the way out: `tamsin recover --without site-3`. The simulator's operator takes that way only after a real rollback, and this seed has none.
-So the wait is the product's documented one, and that it never ends is the model's fault. With an operator who consents, and an oracle that allows the halt that follows, the seed passes.
+A recovery from a loss that was really shown still waits for such a newcomer, and names it, until its operator passes `--without`.
 
-**Why it is not fixed.** That change to the model weakens the check that no recovery begins without a rollback. It should allow only a halt to which an operator consented, and needs a second reader.
-The product could instead answer a member's repeated application while it waits. But the ledger in doubt may have lost that member's removal, so this is not plainly safe, and it was not tried.
+**Test.** `doubts::a_newcomer_that_never_heard_of_its_admission_*` in `crates/protocol/tests/leader`, which failed before the fix. The simulated newcomer now says that it has never run, as the real one does.
+The model's checks are unchanged: no recovery may begin without a rollback.
 
-**Test.** `a_newcomer_that_never_heard_of_its_admission_*` in the simulator is expected to fail. It replays the seed, so a change to the order of events can also turn it red.
-
-**Meanwhile.** Run `tamsin recover --without` the newcomer, and then have it run `tamsin join` again.
+**Cost.** None.

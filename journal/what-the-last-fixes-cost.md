@@ -57,5 +57,5 @@ and [can now be traced](lost_version_cannot_be_traced.md), so at b1553be one suc
 
 ## The simulator
 
-At 855788f, 49,998 of the 50,000 new seeds from 9,000,000 kept every promise. One failure is [a gap in the program](rot_with_a_lost_confirmation.md), and one [a fault of the model](unaware_newcomer_is_awaited.md).
+At 855788f, 49,998 of the 50,000 new seeds from 9,000,000 kept every promise. The failures were [damage that went unreported](rot_with_a_lost_confirmation.md) and [a wait for a newcomer](unaware_newcomer_is_awaited.md). Both are fixed.
 Of the planted bugs, only the eleven about links were planted again.

@@ -7,6 +7,7 @@ use tamsin_protocol::site::{Note, Outcome, Recalled};
 use tamsin_protocol::{Page, Reply, SignedHead, Turn};
 use tokio::sync::mpsc::UnboundedSender;
 
+use crate::confirmed::Confirmation;
 use crate::input::{Input, LinkId, Waiter};
 use crate::recovery_log::RecoveryLog;
 
@@ -39,32 +40,32 @@ pub(crate) fn start(
 fn run(mut recovery_log: RecoveryLog, queue: &Receiver<LogTask>, inputs: &UnboundedSender<Input>) {
     while let Ok(first) = queue.recv() {
         let (mut newest, mut batch, mut waiters, mut recall) = (None, Vec::new(), Vec::new(), None);
-        let mut page = None;
+        let (mut page, mut confirmations, mut loads) = (None, Vec::new(), Vec::new());
         for task in [first].into_iter().chain(queue.try_iter()) {
             match task {
                 LogTask::Save { head, notes, then } => {
                     newest = Some(*head);
+                    let earlier = confirmations.len();
+                    confirmations.extend(notes.iter().filter_map(confirmation));
+                    match confirmations.len() > earlier {
+                        true => loads.extend(then),
+                        false => waiters.extend(then),
+                    }
                     batch.extend(notes);
-                    waiters.extend(then);
                 }
                 LogTask::Keep(head, next) => (newest, page) = (Some(*head), Some(*next)),
                 LogTask::Recall(link, copies) => recall = Some((link, copies)),
             }
         }
-        let saved = newest.map_or(Ok(()), |head| {
-            recovery_log.save(head, &batch, !waiters.is_empty() || page.is_some())
-        });
-        let failure = saved
-            .err()
-            .map(|error| format!("this site cannot write its recovery log: {error}"));
-        if let Some(failure) = &failure {
-            tracing::error!("{failure}");
-        }
-        for (waiter, outcome) in waiters {
-            _ = waiter.send(failure.clone().map_or(outcome, |failure| {
-                Outcome::Reply(Reply::Unavailable(failure))
-            }));
-        }
+        let durable = !waiters.is_empty() || !loads.is_empty() || page.is_some();
+        let saved = newest.map_or(Ok(()), |head| recovery_log.save(head, &batch, durable));
+        let failure = failure_of(saved);
+        answer(waiters, failure.as_ref());
+        // Only loads wait for this file, and only they fail with it.
+        let confirmed = recovery_log
+            .confirmed
+            .save(&confirmations, !loads.is_empty());
+        answer(loads, failure_of(confirmed).as_ref().or(failure.as_ref()));
         if let Some(page) = page {
             let bookmark = page.next;
             let is_kept = failure.is_none()
@@ -82,5 +83,27 @@ fn run(mut recovery_log: RecoveryLog, queue: &Receiver<LogTask>, inputs: &Unboun
             let recalled = recalled.expect("a site that cannot read its recovery log must stop");
             _ = inputs.send(Input::Recalled(link, recalled));
         }
+    }
+}
+
+fn confirmation(note: &Note) -> Option<Confirmation> {
+    match *note {
+        Note::Confirmed(pseudonym, holding) => Some((pseudonym, holding)),
+        _ => None,
+    }
+}
+
+/// Logs a failure, and returns what clients are told of it.
+fn failure_of(saved: io::Result<()>) -> Option<String> {
+    let failure = format!("this site cannot write its recovery log: {}", saved.err()?);
+    tracing::error!("{failure}");
+    Some(failure)
+}
+
+fn answer(waiters: Vec<(Waiter, Outcome)>, failure: Option<&String>) {
+    for (waiter, outcome) in waiters {
+        _ = waiter.send(failure.map_or(outcome, |failure| {
+            Outcome::Reply(Reply::Unavailable(failure.clone()))
+        }));
     }
 }

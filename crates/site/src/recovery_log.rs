@@ -17,19 +17,18 @@ use serde::{Deserialize, Serialize};
 use tamsin_node::SiteConfig;
 use tamsin_protocol::governance::Governance;
 use tamsin_protocol::site::{Memory, Note};
-use tamsin_protocol::{Pseudonym, Receipt, SignedConfiguration, SignedHead, encoded_bytes};
+use tamsin_protocol::{Pseudonym, Receipt, SignedConfiguration, SignedHead};
 
+use crate::confirmed::Confirmed;
 use crate::copy_log::CopyLog;
 use crate::error::StartError;
+use crate::log_record::{bytes_for, decode, encode};
 use crate::paired_file::{self, PairedFile};
 
 /// Under the site's data folder.
 const FOLDER: &str = "recovery-log";
-/// The first byte of every record.
-const FORMAT: u8 = 4;
 pub(crate) const CONFIGURATION: &str = "configuration";
 pub(crate) const LOSSES: &str = "losses";
-const CHECKSUM_BYTES: usize = 8;
 const NOTE_BYTES: usize = 112;
 /// A record must have room for a link, and so has room for this many pseudonyms.
 const ENROLLED_PER_RECORD: usize = 5;
@@ -72,6 +71,8 @@ impl Record {
                 }
                 (Note::Enrolled(pseudonym), _) => records.push(Self::Enrolled(vec![pseudonym])),
                 (Note::UnknownLoss(stands), _) => records.push(Self::UnknownLoss(stands)),
+                // They have a file of their own, which does not grow with every load.
+                (Note::Confirmed(..), _) => {}
             }
         }
         records
@@ -88,6 +89,7 @@ impl Record {
 
 pub(crate) struct RecoveryLog {
     pub(crate) copies: CopyLog,
+    pub(crate) confirmed: Confirmed,
     heads: PairedFile,
     notes: PairedFile,
     /// How much of the file is durable.
@@ -119,6 +121,7 @@ impl RecoveryLog {
             }
         }
         let (copies, bookmark) = CopyLog::open(dir)?;
+        let (confirmed, holdings) = Confirmed::open(dir)?;
         // What an earlier run wrote and did not sync is about to be relied on.
         heads.sync_data()?;
         notes.sync_data()?;
@@ -144,6 +147,7 @@ impl RecoveryLog {
         let head = whole.max_by_key(|slot| slot.sequence).map(|slot| slot.head);
         let recovery_log = Self {
             copies,
+            confirmed,
             notes_end: notes.length()?.next_multiple_of(NOTE_BYTES as u64),
             unsynced: Vec::new(),
             written_bytes: 0,
@@ -155,6 +159,7 @@ impl RecoveryLog {
         let mut memory = Memory {
             head,
             bookmark,
+            confirmed: holdings.into_iter().collect(),
             configuration: read_whole(dir, CONFIGURATION)?,
             losses: read_whole(dir, LOSSES)?.unwrap_or_default(),
             ..Memory::default()
@@ -264,33 +269,8 @@ pub fn saved_governance(config: &SiteConfig) -> Option<Governance> {
 
 /// Durably replaces [`CONFIGURATION`] or [`LOSSES`].
 pub(crate) fn write_whole(data_dir: &Path, name: &str, value: &impl Serialize) -> io::Result<()> {
-    let record = encode(value, encoded_bytes(&(FORMAT, value)) + CHECKSUM_BYTES);
+    let record = encode(value, bytes_for(value));
     paired_file::write(&data_dir.join(FOLDER).join(name), &record)
-}
-
-fn encode(value: &impl Serialize, record_bytes: usize) -> Vec<u8> {
-    let mut record = vec![0; record_bytes];
-    let (body, checksum) = record.split_at_mut(record_bytes - CHECKSUM_BYTES);
-    postcard::to_slice(&(FORMAT, value), body).expect("a record has room for the largest value");
-    checksum.copy_from_slice(&blake3::hash(body).as_bytes()[..CHECKSUM_BYTES]);
-    record
-}
-
-/// Nothing for a record that is torn or damaged; an error for an intact one that cannot be
-/// understood.
-fn decode<T: DeserializeOwned>(record: &[u8]) -> io::Result<Option<T>> {
-    let intact = record
-        .split_last_chunk::<CHECKSUM_BYTES>()
-        .filter(|(body, checksum)| blake3::hash(body).as_bytes().starts_with(*checksum));
-    match intact {
-        None => Ok(None),
-        Some(([FORMAT, rest @ ..], _)) => postcard::from_bytes(rest)
-            .map(Some)
-            .map_err(io::Error::other),
-        Some(_) => Err(io::Error::other(format!(
-            "it is not in format {FORMAT}; a newer release wrote it"
-        ))),
-    }
 }
 
 #[cfg(test)]

@@ -38,6 +38,8 @@ pub(crate) struct Disk {
     pub layout: Option<Layout>,
     /// When room is made on it again, provided that the site owes no purge by then.
     pub full_until: Option<Millis>,
+    /// The patients of the loads that the site has acknowledged with this disk.
+    pub acknowledged: Patients,
     /// Whether a bit has flipped, so that records which seem to be held may be lost.
     pub has_rotted: bool,
     /// The oracle's knowledge of whom each checkpoint saw, which all copies of the disk share.

@@ -102,8 +102,9 @@ impl World<'_> {
         };
         let (change, attachment) = ticket(inviter).invitation(None, Succession::New, [0; 32]);
         self.propose(inviter, change, attachment);
-        let application =
+        let mut application =
             ticket(self.env.dice.index(newcomer)).application(ORIGIN, &site_key(newcomer), None);
+        application.has_never_run = true;
         let link = self.env.serial();
         self.visit(0, link, newcomer, vec![ToHub::Apply(application)]);
     }

@@ -101,8 +101,9 @@ impl World<'_> {
         (0..self.sites.len()).for_each(|site| self.release_lost_records(site));
     }
 
-    /// A site need not report records that it lost together with the ledger's note of them. Only a
-    /// fault calls this, so a site that forgets a loss of its own accord still breaks a promise.
+    /// A site need not report records that it lost together with the ledger's note of them, if its
+    /// disk has been swapped for one from before their load. Only a fault calls this, so a site that
+    /// forgets a loss of its own accord still breaks a promise.
     pub(crate) fn release_lost_records(&mut self, site: usize) {
         let (disk, oracle) = (&self.disks[site], &mut self.env.oracle);
         if !oracle.rolled_back {
@@ -122,9 +123,9 @@ impl World<'_> {
             .iter()
             .filter_map(|it| it.site.missing(|pseudonym| it.engine.holding(pseudonym)));
         let held = if disk.has_rotted {
-            Patients::default()
+            disk.acknowledged
         } else {
-            disk.held
+            disk.acknowledged | disk.held
         };
         let shown = (self.sites[site].as_ref()).map_or(Patients::default(), |it| it.shown_lost);
         oracle.accountable[site] &=

@@ -333,7 +333,7 @@ impl SiteProcess {
     }
 
     /// Tells a client how its request ended.
-    fn finish(&mut self, env: &mut Env, disk: &Disk, id: CallId, outcome: Outcome) {
+    fn finish(&mut self, env: &mut Env, disk: &mut Disk, id: CallId, outcome: Outcome) {
         env.note(format_args!("{:?} answers: {outcome:?}", self.process.node));
         match (self.waiting.remove(&id), outcome) {
             (_, Outcome::Enrolled(enrolled)) => {
@@ -362,6 +362,7 @@ impl SiteProcess {
             (Some(Waiting::Load(patients)), Outcome::Reply(Reply::Done)) => {
                 env.oracle.confirmed[self.index] |= patients;
                 env.oracle.accountable[self.index] |= patients;
+                disk.acknowledged |= patients;
             }
             (Some(Waiting::Erasure(orders, before)), Outcome::Reply(Reply::Accepted(statuses))) => {
                 env.oracle.persons.settle(site_id(self.index), &orders);

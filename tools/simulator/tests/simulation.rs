@@ -176,20 +176,26 @@ fn unseen_rollbacks_with_wrong_clocks_erase_no_stranger() {
     }
 }
 
-/// Open: see `journal/unaware_newcomer_is_awaited.md`.
 #[test]
-#[should_panic(expected = "site-1 has no session")]
-fn a_newcomer_that_never_heard_of_its_admission_holds_up_nobody() {
-    if let Err(failure) = run(Scenario::of(9_027_238), None) {
-        panic!("{failure}");
+fn records_that_rot_while_their_confirmation_is_lost_are_missed() {
+    for seed in 0..100 {
+        let scenario = Scenario {
+            faults: vec![Fault::Rot, Fault::RollBackLedger, Fault::CrashSite],
+            always_serving: false,
+            ..Scenario::of(seed)
+        };
+        if let Err(failure) = run(scenario, None) {
+            panic!("{failure}");
+        }
     }
 }
 
-/// Open: see `journal/rot_with_a_lost_confirmation.md`.
+/// They found `journal/unaware_newcomer_is_awaited.md` and `journal/rot_with_a_lost_confirmation.md`.
 #[test]
-#[should_panic(expected = "site-4 lacks the confirmed records of {a0}, and does not say so")]
-fn records_that_rot_while_their_confirmation_is_lost_are_missed() {
-    if let Err(failure) = run(Scenario::of(9_049_263), None) {
-        panic!("{failure}");
+fn seeds_that_once_failed_keep_every_promise() {
+    for seed in [9_027_238, 9_049_263] {
+        if let Err(failure) = run(Scenario::of(seed), None) {
+            panic!("{failure}");
+        }
     }
 }

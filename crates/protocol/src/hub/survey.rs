@@ -43,6 +43,15 @@ impl Survey {
         self.has_consent |= hello.recovering && state.belongs(site);
     }
 
+    /// A member applies again, and says that no site has run with its key. Then it has seen no entry,
+    /// and it cannot start until the survey is over and it has its answer.
+    pub(super) fn hear_newcomer(&mut self, state: &State, site: SiteId) {
+        if state.member(site).is_some_and(|it| it.roster.is_empty()) {
+            self.heard.insert(site);
+            self.unsure.insert(site);
+        }
+    }
+
     pub(super) fn listened(&mut self, duration_ms: Millis) {
         self.left_ms = self.left_ms.saturating_sub(duration_ms);
     }

@@ -159,6 +159,25 @@ impl Core {
         }
     }
 
+    /// Copies what is now confirmed of these patients to the memory, and returns what must be saved.
+    fn note_confirmed(&mut self, pseudonyms: impl Iterator<Item = Pseudonym>) -> Vec<Note> {
+        let note = |pseudonym| Note::Confirmed(pseudonym, self.holdings.confirmed(pseudonym));
+        let notes = Vec::from_iter(pseudonyms.map(note));
+        notes.iter().for_each(|&note| self.memory.recall(note));
+        notes
+    }
+
+    /// Saves that, for those of whom it is news.
+    pub(super) fn save_confirmed(&mut self, pseudonyms: impl Iterator<Item = Pseudonym>) {
+        let saved = |pseudonym| self.memory.confirmed.get(&pseudonym).copied();
+        let news =
+            Vec::from_iter(pseudonyms.filter(|&it| saved(it) != self.holdings.confirmed(it)));
+        if !news.is_empty() {
+            let notes = self.note_confirmed(news.into_iter());
+            self.save(notes);
+        }
+    }
+
     pub(super) fn set_unknown_loss(&mut self, stands: bool) {
         if std::mem::replace(&mut self.memory.has_unknown_loss, stands) != stands {
             self.save(vec![Note::UnknownLoss(stands)]);
@@ -220,11 +239,17 @@ impl Core {
     }
 
     pub(super) fn finish_once_saved(&mut self, id: CallId, outcome: Outcome) {
-        self.requests.remove(&id);
+        // Even what is no news, because saving it may have failed before.
+        let notes = match self.requests.remove(&id).map(|pending| pending.request) {
+            Some(ClientRequest::Confirm(holdings)) => {
+                self.note_confirmed(holdings.into_iter().map(|(pseudonym, _)| pseudonym))
+            }
+            _ => Vec::new(),
+        };
         let head = (self.memory.head).expect("a welcome leaves a site with a head");
         self.outputs.push(Output::Save {
             head,
-            notes: Vec::new(),
+            notes,
             then: Some((id, outcome)),
         });
     }

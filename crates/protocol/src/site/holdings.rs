@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tamsin_transparency::{Hash, Roster};
 
 use super::interface::Disk;
+use super::memory::Memory;
 use crate::{Claim, Holding, Pseudonym, RosterStatus, Seal, SiteId};
 
 /// Built afresh from each welcome, because the disk may have been swapped since the last. It is
@@ -32,7 +33,7 @@ pub(super) struct CatchUp {
     pub(super) to_erase: Vec<Pseudonym>,
     /// Patients long gone, of whom the disk need keep no note.
     pub(super) attested: Vec<Pseudonym>,
-    /// Loads that reached the disk but not the ledger, and losses that only the site remembers.
+    /// Loads that reached the disk but not the ledger, and those that only the site remembers.
     pub(super) unconfirmed: Vec<(Pseudonym, Seal)>,
 }
 
@@ -42,7 +43,7 @@ impl Holdings {
         secret: [u8; 32],
         listings: &[(Pseudonym, RosterStatus)],
         disk: Vec<(Pseudonym, Holding)>,
-        losses: &[(Pseudonym, Seal)],
+        memory: &Memory,
     ) -> (Self, CatchUp) {
         let mut disk: BTreeMap<Pseudonym, Holding> = disk.into_iter().collect();
         let mut roster = Roster::new(site.0);
@@ -87,7 +88,9 @@ impl Holdings {
             };
             list.push(pseudonym);
         }
-        let losses = (losses.iter()).map(|(pseudonym, seal)| (*pseudonym, seal.open(&secret)));
+        let losses = (memory.losses.iter()).map(|(it, seal)| (*it, seal.open(&secret)));
+        let saved = memory.confirmed.iter().map(|(&it, &holding)| (it, holding));
+        let losses = losses.chain(saved);
         catch_up.unconfirmed = this.confirm(&Vec::from_iter(losses.chain(on_disk)));
         (this, catch_up)
     }
@@ -122,6 +125,14 @@ impl Holdings {
     /// The ledger would not enrol `pseudonyms`, because they are erased.
     pub(super) fn refuse(&mut self, pseudonyms: &[Pseudonym]) {
         self.erased.extend(pseudonyms);
+        for pseudonym in pseudonyms {
+            self.confirmed.remove(pseudonym);
+        }
+    }
+
+    /// What was last confirmed of a patient who is not erased.
+    pub(super) fn confirmed(&self, pseudonym: Pseudonym) -> Option<Holding> {
+        self.confirmed.get(&pseudonym).copied()
     }
 
     /// Those of `pseudonyms` whose records may be written, each with what was last confirmed.

@@ -1,11 +1,13 @@
 //! What a site keeps on its disk about the ledger.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Bookmark, Pseudonym, Receipt, ReceiptTag, Seal, SignedConfiguration, SignedHead};
+use crate::{
+    Bookmark, Holding, Pseudonym, Receipt, ReceiptTag, Seal, SignedConfiguration, SignedHead,
+};
 
 /// All that exposes a ledger which has lost entries, and, with the saved requests, all that
 /// recovers it.
@@ -22,8 +24,11 @@ pub struct Memory {
     pub links: BTreeSet<ReceiptTag>,
     /// How far its sealed copies go.
     pub bookmark: Option<Bookmark>,
-    /// What was confirmed of the patients whose records it lacks. Otherwise only the ledger would
-    /// know.
+    /// What was last confirmed of each patient who is not erased. It is durable before a load is
+    /// acknowledged, so that damage to the records shows even if the ledger loses that load.
+    pub confirmed: BTreeMap<Pseudonym, Holding>,
+    /// The same for the patients whose records it lacks, saved at once. An old disk learns that from
+    /// a ledger which may lose it in the next moment.
     pub losses: Vec<(Pseudonym, Seal)>,
     /// Whether it began empty or from a backup on a ledger that had lost entries, so that nobody
     /// knows what it had confirmed. Only an operator ends that.
@@ -40,6 +45,8 @@ impl Memory {
             Note::Receipt(receipt) => self.links.extend(receipt.link_tag()),
             Note::Enrolled(pseudonym) => _ = self.roster.insert(pseudonym),
             Note::UnknownLoss(stands) => self.has_unknown_loss = stands,
+            Note::Confirmed(pseudonym, Some(it)) => _ = self.confirmed.insert(pseudonym, it),
+            Note::Confirmed(pseudonym, None) => _ = self.confirmed.remove(&pseudonym),
         }
     }
 }
@@ -53,4 +60,6 @@ pub enum Note {
     Enrolled(Pseudonym),
     /// See [`Memory::has_unknown_loss`]. The last one counts.
     UnknownLoss(bool),
+    /// A patient's entry in [`Memory::confirmed`], or nothing if they are erased. The last one counts.
+    Confirmed(Pseudonym, Option<Holding>),
 }

@@ -68,7 +68,7 @@ impl Site {
             saved.and_then(|it| settings.founding.replay(&it.configuration.records).ok());
         memory.configuration.take_if(|_| replayed.is_none());
         let (site, secret) = (settings.incarnation.site, settings.secret);
-        let (holdings, _) = Holdings::reconcile(site, secret, &[], Vec::new(), &memory.losses);
+        let (holdings, _) = Holdings::reconcile(site, secret, &[], Vec::new(), &memory);
         let core = Core {
             governance: replayed.unwrap_or_else(|| settings.founding.clone()),
             accepted: None,
@@ -422,7 +422,7 @@ impl Core {
             (known.difference(&listed)).partition(|stray| self.erased_strays.contains(stray));
         let (site, secret) = (self.settings.incarnation.site, self.settings.secret);
         let (holdings, mut catch_up) =
-            Holdings::reconcile(site, secret, &welcome.roster, on_disk, &self.memory.losses);
+            Holdings::reconcile(site, secret, &welcome.roster, on_disk, &self.memory);
         (self.holdings, self.losses_saved) = (holdings, false);
         self.save_losses(disk);
         let diverged = !history.is_consistent();
@@ -446,6 +446,8 @@ impl Core {
             self.save_losses(disk);
             catch_up.to_erase.extend(strays);
             self.holdings.refuse(&erased);
+            (catch_up.unconfirmed).retain(|(pseudonym, _)| listed.contains(pseudonym));
+            self.save_confirmed(listed.iter().chain(&erased).copied());
             catch_up.to_erase.extend(erased);
             Link::Open(Box::new(Session::open(
                 self, history, welcome, catch_up, disk,

@@ -239,6 +239,7 @@ impl Session {
         pseudonyms
             .iter()
             .for_each(|&pseudonym| core.holdings.owe(pseudonym));
+        core.save_confirmed(pseudonyms.iter().copied());
         self.batch(core, log_index, pseudonyms);
         // A second copy, in case the site that took the requests loses its own.
         core.save_receipts(requests);

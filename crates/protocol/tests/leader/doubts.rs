@@ -59,6 +59,46 @@ fn an_operator_can_end_the_wait_of_a_copy_and_the_absent_site_then_holds_everyon
     assert_eq!(script.stage(), Stage::Fenced);
 }
 
+/// It cannot start before its application is answered, and a leader that waits answers none.
+#[test]
+fn a_newcomer_that_never_heard_of_its_admission_ends_the_wait_of_a_copy_by_joining_again() {
+    let (ticket, newcomer) = (Ticket(key(103)), key(ABSENT).verifying_key());
+    let join = |script: &mut Script, has_never_run| {
+        let mut application = ticket.application("test", &newcomer, None);
+        application.has_never_run = has_never_run;
+        script.hub.disconnect(ABSENT.into());
+        script.hub.connect(ABSENT.into(), newcomer);
+        script.say(ABSENT, ToHub::Apply(application));
+        let mut said = script.said.iter();
+        said.any(|said| matches!(said, (ABSENT, ToSite::Decision(Ok(_)))))
+    };
+    let copy_of = |before: &Script| {
+        let mut script = Script::started(2, &before.entries, true);
+        script.hello(HOLDER, 0, None);
+        script.hello(BYSTANDER, 0, None);
+        script.pass(LEASE_MS + 500, &[]);
+        script
+    };
+    let mut before = Script::founded(2);
+    before.decide(HOLDER, ticket.invitation(None, Succession::New, [0; 32]));
+    assert!(join(&mut before, true));
+
+    // A site that has run may have seen entries that the copy lacks.
+    let mut script = copy_of(&before);
+    assert!(!join(&mut script, false) && !is_welcomed(&script, HOLDER));
+    assert!(join(&mut script, true) && is_welcomed(&script, HOLDER));
+    assert_eq!(script.hub.state().epoch(), 0);
+    // Only its site can say whom it holds.
+    script.erase();
+    assert_eq!(script.stage(), Stage::Fenced);
+
+    // Here the ledger knows better than the applicant, whose folder must be an old one.
+    before.hello(ABSENT, 0, None);
+    assert_eq!(before.enrol(ABSENT, PATIENT), Some(Reply::Done));
+    let mut script = copy_of(&before);
+    assert!(!join(&mut script, true) && !is_welcomed(&script, HOLDER));
+}
+
 #[test]
 fn a_first_start_is_no_copy() {
     assert!(is_welcomed(&started_without_a_site(&[], true), HOLDER));

@@ -631,6 +631,43 @@ async fn a_site_that_went_back_to_a_backup_together_with_the_ledger_says_so() {
     );
 }
 
+#[tokio::test]
+async fn records_that_rot_while_the_ledger_loses_their_confirmation_are_missed() -> Result<()> {
+    let region = Region::launch(Spec::new(2)).await?;
+    is_stamped(&region, "site-2").await?;
+    region.kill("site-2");
+    let segments = || -> Result<Vec<_>> {
+        let files = fs::read_dir(region.data("site-2").join("records"))?;
+        Ok(files.flatten().map(|file| file.path()).collect())
+    };
+    let (sound, stay) = (segments()?, [region.population.arrival(0).1]);
+    // Each run begins a segment of its own.
+    region.start("site-2")?;
+    load(region.site(2), &stay).await?;
+    region.kill("site-2");
+    for segment in segments()?.iter().filter(|path| !sound.contains(path)) {
+        let mut bytes = fs::read(segment)?;
+        bytes[0] ^= 1;
+        fs::write(segment, bytes)?;
+    }
+    lose_the_ledger(&region)?;
+    region.start("site-2")?;
+    tamsin(region.dir(), "recover .").succeeds();
+    let site = region.site(2);
+    region.answers(site).await?;
+    assert!(site.status().await?.records_missing);
+    let patients = [stay[0].patient.clone(), region.held_by(&[2])[0].clone()];
+    let asked = retry(PATIENCE, || site.missing(&patients)).await?;
+    assert_eq!(asked.missing, [true, false]);
+
+    load(site, &stay).await?;
+    eventually("the records to be back", PATIENCE, || async {
+        ensure!(!site.status().await?.records_missing);
+        Ok(())
+    })
+    .await
+}
+
 /// A known issue: see `journal/records_lost_with_the_ledger_are_not_missed.md`.
 #[tokio::test]
 #[should_panic(expected = "the site does not say that it lacks records")]

@@ -25,6 +25,11 @@ impl LeaderState {
         let site = match (&message, self.site_at(link)) {
             (ToHub::Hello(hello), None) => hello.incarnation.site,
             (ToHub::Apply(application), None) => {
+                if let Some(survey) = self.survey.as_mut().filter(|_| application.has_never_run)
+                    && let Some(site) = state.site_of(key.as_bytes())
+                {
+                    survey.hear_newcomer(state, site);
+                }
                 self.applicants.insert(link, (*key, application.clone()));
                 return;
             }
