@@ -120,7 +120,7 @@ One page for each: how it showed, its cause, the fix and its test, and what the 
 The README's [known issues](../README.md#known-issues) also have what remains of some that are fixed.
 
 - [Hubs that were rolled back in place served a fenced patient](rollback_in_place_serves_fenced_patient.md)
-- [Records that are lost together with the ledger are not missed](records_lost_with_the_ledger_are_not_missed.md)
+- [Records that are lost together with the ledger were not missed](records_lost_with_the_ledger_are_not_missed.md)
 - [A storm cost eleven points, in silence](storm_loses_accuracy_silently.md)
 - [One large message on a narrow link outlasted a lease](large_message_outlasts_a_lease.md)
 - [A member that is slow to load let the lease run out](slow_member_lets_the_lease_run_out.md)

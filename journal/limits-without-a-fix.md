@@ -58,6 +58,7 @@ So send the patient index and the earlier requests again after the upgrade, whic
 A site [stamps its folder](records_lost_with_the_ledger_are_not_missed.md) only once every member is heard. Take two pasts. In one, a hospital starts for the first time. In the other it has loaded records,
 and then lost its disk while the hubs went back to before its start. In both it now runs while some member is unheard, and then meets a recovery. It has the same bytes in both, and the ledger that could have told them apart is lost.
 The members keep no count of each other's records. So it either says `records_missing` in both, or hides a real loss. It says so. A folder that was moved, restored or upgraded is in the same position, since it may be an old copy.
+So is a machine that was rebooted, since one that is started from a snapshot of its disk looks just the same.
 
 So send that hospital's records again, and then run `tamsin missing --write-off-all`. The flag [does not return](written_off_loss_returns.md).
 

@@ -1,6 +1,4 @@
-# Records that are lost together with the ledger are not missed
-
-**This is fixed for a site that comes back empty or from a backup, and open for one whose disk is rolled back in place.**
+# Records that are lost together with the ledger were not missed
 
 **How it showed.** A site and the ledger both lost their disks. After the recovery the site served with no records, and `records_missing` was false.
 
@@ -25,31 +23,21 @@ A site without a current stamp that meets a recovery notes the loss. It also has
 **Cost.** A site without a current stamp raises the flag in a recovery even if it lacks nothing: one whose backup or mirror was current, or that has not served with every member heard since it was founded, moved or upgraded.
 A site writes its stamp every five seconds. The ledger has a new kind of event, and the wire three messages. Writing off all needs the hubs.
 
-**What is open.** A snapshot keeps the stamp. A site that is rolled back in place while the ledger is lost has the same bytes as one that was down since the snapshot, and so does every other node if it took the loads alone.
-Only a flag at every site after every recovery would cover that, and it would then say nothing. Delete `data/stamp` before you start a site from a snapshot.
-`recovery::a_site_that_was_rolled_back_in_place_*` is expected to fail.
+## A rollback in place
 
-## An attempt: other members keep each site's last load
+**How it showed.** A snapshot keeps the stamp. A site that was rolled back in place while the ledger was lost had the same bytes as one that was down since the snapshot, and said nothing.
 
-**What members keep today does not show it.** A later head, or a version with a later contribution of the site, is also what they have if the site was merely down.
-The log index of its last load would not do either: a site can be killed between the ledger's write and saving that head, and has then lost nothing.
-And the sealed copies are only ever appended to, so a copy for each load would make them grow with every load.
+**Fix.** Before a load is acknowledged, the site saves a new random mark with [its confirmations](rot_with_a_lost_confirmation.md), and then copies the mark to a *witness* in `/dev/shm`, [as a hub does](../docs/ledger.md#when-a-disk-goes-back-in-time) with the end of its archive.
+A disk that went back past a load has another mark, and a machine that was started from a snapshot has no witness. In both cases the site deletes its stamp at its start, and is then treated as a backup is.
+It needs no other member, and it covers corrections, concurrent loads and patients who have been erased since.
 
-**What was built.** The ledger noted the last patient of each site's last confirmed load, with the sealed checksum. Records reach the disk before they are confirmed, so a site that was merely down always has those.
-The leader encrypted the list of these notes under the receipt key, and two other members each kept it in one file, in place of the last. A load's reply waited for one of them, for two seconds at most.
-In a recovery they gave the list back. The site set its own note against its disk, and noted a loss of unknown extent if the disk was behind. No member could read or forge a note.
+**Tests.** `recovery::a_site_that_was_rolled_back_in_place_*`, which failed before the fix, and `recovery::a_correction_that_a_lone_site_took_*`, in which a site that was merely down also stays quiet.
+`confirmed::tests` and `recovery_log::tests::a_doubt_about_the_disk_*` in `crates/site` have the kills and restarts in between.
 
-**What it did.** The expected failure above passed. So did new tests of rolled-back corrections and of a site that was merely down, the other `recovery::` tests and the simulator, which however does not demand the flag in this case.
-The leader's tests passed once their scripted sites acknowledged the list.
+**Cost.** A site whose machine was rebooted raises the flag though it lacks nothing, if it meets a recovery before it has run with every member heard. [That has no fix](limits-without-a-fix.md#a-sites-disk-was-never-set-against-a-whole-ledger).
+The same goes for every start where `/dev/shm` does not outlive the process, as in a new container. The flag stops nothing, but such a start also [distrusts the notes of runs that are away](snapshot_understates_a_run.md). The mark takes no sync of its own but one at such a start.
 
-**Why it is not in.** It narrows the bug and does not close it, and it changes the path of every load.
+**What no fix covers.** A site that is resumed from a snapshot of its memory has the witness of that time, and cannot tell that from a pause. And if the ledger and every member go back together, no recovery begins, since nobody has a later head.
 
-- A test showed that the site still says nothing if the patient of its last load has been erased since. That hides the loss of every earlier correction too.
-- Another showed the same if no other member was running during the loads. No fix can cover that, as said above.
-- By reading, the load that was confirmed last need not be the one that was written last, so a snapshot taken between two concurrent loads can pass.
-- Every load waits for another hospital's disk, and tells that hospital when a load happens, which [security.md](../docs/security.md) does not list. The wait was not measured.
-- The keeper wrote the file on the thread that asks for its leases, and acknowledged it even if the write failed.
-- It takes a new kind of event, four messages and a file. Nobody else has tried to break it, and `tamsin-lab chaos` was not run on it.
-
-**What is left to try.** A count of loads that the site writes together with the records would outlast an erasure, and would order concurrent loads. That changes the store's format.
-It could travel as the notes did, with the keeper's write moved to the recovery log's thread.
+**What failed.** An earlier attempt had two other members keep a sealed note of each site's last load. It missed a rollback once that load's patient was erased, or if no other member was running.
+It also made every load wait for another hospital's disk, and told that hospital when loads happen.

@@ -9,6 +9,6 @@ The erasure of a patient of the second slice became `complete`, while that machi
 
 **Test.** `test_a_snapshot_from_the_middle_of_a_run_does_not_say_whom_it_was_sent` in `tests/test_custody.py`. Without the fix, the same steps ended in `complete`.
 
-**Cost.** If a run is away when a site's folder is restored, moved or first stamped, all of that hospital's erasures wait for its machine.
+**Cost.** If a run is away when a site's folder is restored, moved or first stamped, or its machine is rebooted, all of that hospital's erasures wait for its machine.
 
 **What it assumes.** The site can tell the snapshot from its own folder. [The runbook](../docs/guides/runbooks.md) says to delete `data/stamp` first, for a snapshot that keeps its inodes.

@@ -89,9 +89,9 @@ class Federation:
     def close(self):
         for name in list(self.processes):
             self.kill(name)
-        for hub in self.folder.glob("hub-*"):
-            name = hashlib.sha256(bytes(hub.resolve())).hexdigest()[:32]
-            Path(f"/dev/shm/tamsin-hub-{os.geteuid()}-{name}").unlink(missing_ok=True)
+        for node in self.folder.glob("*-*"):
+            name = hashlib.sha256(bytes(node.resolve())).hexdigest()[:32]
+            Path(f"/dev/shm/tamsin-node-{os.geteuid()}-{name}").unlink(missing_ok=True)
 
     def url(self, name):
         return self.nodes[name]["url"]

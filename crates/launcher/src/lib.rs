@@ -15,7 +15,6 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, ensure};
 use rustix::process::Signal;
 use tamsin_client::{Client, eventually};
-use tamsin_node::HubConfig;
 use tamsin_protocol::Digest;
 use tempfile::TempDir;
 
@@ -133,9 +132,9 @@ impl LocalFederation {
         })
     }
 
-    /// The file in memory by which a hub tells a restart from a rollback of its disk.
-    pub fn witness(&self, hub: &str) -> PathBuf {
-        HubConfig::witness_path(&self.dir.join(hub))
+    /// The file in memory by which a node tells a restart from a rollback of its disk.
+    pub fn witness(&self, node: &str) -> PathBuf {
+        tamsin_node::witness_path(&self.dir.join(node))
     }
 
     /// What it was founded from.

@@ -88,8 +88,8 @@ pub(crate) fn renew(dir: &Path, stamp: Stamp) -> Result<(), Error> {
     dir.ancestors().take(2).try_for_each(sync)
 }
 
-/// Makes sure that this folder's member is never started again.
-pub(crate) fn revoke(dir: &Path) -> Result<(), Error> {
+/// Has `dir` pass for a copy from now on. The etcd member of such a folder is never started again.
+pub fn revoke(dir: &Path) -> Result<(), Error> {
     match fs::remove_file(dir.join(NAME)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         removed => removed.at(dir).and_then(|()| sync(dir)),

@@ -55,7 +55,7 @@ pub(crate) struct Witness {
 impl Witness {
     /// Compares the witness with an archive that ends at `tip`, and `passes` through earlier ones.
     pub fn open(at: &WitnessFile, tip: Tip, passes: impl Fn(Tip) -> bool) -> Result<Self, Error> {
-        let (file, found) = match open_private(&at.path) {
+        let (file, found) = match open_in_memory(&at.path) {
             Ok((file, found)) => (Some((file, at.path.clone())), found),
             Err(error) => {
                 tracing::warn!(
@@ -147,7 +147,7 @@ impl Witness {
 }
 
 /// Opens or creates a file in memory that only this user can reach, and reads it.
-fn open_private(path: &Path) -> io::Result<(File, Vec<u8>)> {
+pub fn open_in_memory(path: &Path) -> io::Result<(File, Vec<u8>)> {
     let flags = OFlags::RDWR | OFlags::CREATE | OFlags::NOFOLLOW | OFlags::CLOEXEC;
     let mut file = File::from(rustix::fs::open(path, flags, Mode::RUSR | Mode::WUSR)?);
     let metadata = file.metadata()?;

@@ -48,6 +48,15 @@ impl Node {
     }
 }
 
+/// The file in memory by which the node in `folder` tells a restart from a rollback of its disk.
+/// Every way to spell that folder gives the same.
+pub fn witness_path(folder: &Path) -> PathBuf {
+    let folder = folder.canonicalize().unwrap_or_else(|_| folder.into());
+    let name = hex::encode(&Sha256::digest(folder.as_os_str().as_bytes())[..16]);
+    let user = rustix::process::geteuid().as_raw();
+    format!("/dev/shm/tamsin-node-{user}-{name}").into()
+}
+
 /// A site's settings and keys.
 #[derive(Clone)]
 pub struct SiteConfig {
@@ -250,14 +259,6 @@ pub struct HubConfig {
 }
 
 impl HubConfig {
-    /// The witness of the hub in `folder`. Every way to spell that folder gives the same.
-    pub fn witness_path(folder: &Path) -> PathBuf {
-        let folder = folder.canonicalize().unwrap_or_else(|_| folder.into());
-        let name = hex::encode(&Sha256::digest(folder.as_os_str().as_bytes())[..16]);
-        let user = rustix::process::geteuid().as_raw();
-        format!("/dev/shm/tamsin-hub-{user}-{name}").into()
-    }
-
     /// Like [`SiteConfig::claim_data`].
     pub fn claim_data(&self) -> Result<(), Error> {
         let folder = self.data_dir.parent().unwrap_or(&self.data_dir);
@@ -325,7 +326,7 @@ impl HubConfig {
             index,
             data_dir: folder.join(files::DATA),
             witness: WitnessFile {
-                path: Self::witness_path(&folder),
+                path: witness_path(&folder),
                 owner: signing_key.verifying_key().to_bytes(),
             },
             signing_key,

@@ -25,7 +25,7 @@ mod settings;
 pub mod tls;
 pub mod wire;
 
-pub use config::{HubConfig, Node, SiteConfig};
+pub use config::{HubConfig, Node, SiteConfig, witness_path};
 pub use error::Error;
 pub use host::Host;
 pub use init::{InitOptions, init};

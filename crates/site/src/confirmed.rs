@@ -3,6 +3,8 @@
 //!
 //! Each patient has one place in the file, which is overwritten, so it does not grow with the loads.
 //! Whatever is damaged or unreadable here comes back from the ledger with the next welcome.
+//!
+//! The first place has the last two marks, by which the [witness](crate::witness) knows this disk.
 
 use std::collections::HashMap;
 use std::fs::{self, File};
@@ -13,6 +15,7 @@ use std::path::Path;
 use tamsin_protocol::{Holding, Pseudonym};
 
 use crate::log_record::{decode, encode};
+use crate::witness::{Mark, Witness};
 
 /// Room for the largest holding.
 const PLACE_BYTES: usize = 192;
@@ -22,6 +25,7 @@ pub(crate) type Confirmation = (Pseudonym, Option<Holding>);
 
 pub(crate) struct Confirmed {
     file: File,
+    witness: Witness,
     /// Each patient's offset.
     places: HashMap<Pseudonym, u64>,
     /// The other offsets before `end`.
@@ -31,7 +35,10 @@ pub(crate) struct Confirmed {
 
 impl Confirmed {
     /// Also returns what the file has. The caller syncs the folder.
-    pub(crate) fn open(dir: &Path) -> io::Result<(Self, Vec<(Pseudonym, Holding)>)> {
+    pub(crate) fn open(
+        dir: &Path,
+        witness: &Path,
+    ) -> io::Result<(Self, Vec<(Pseudonym, Holding)>)> {
         let path = dir.join("confirmed");
         let bytes = match fs::read(&path) {
             Ok(bytes) => bytes,
@@ -41,14 +48,17 @@ impl Confirmed {
                 fs::remove_file(&path).map(|()| Vec::new())?
             }
         };
+        let mut records = bytes.chunks(PLACE_BYTES);
+        let marks: Option<[Mark; 2]> = decode(records.next().unwrap_or_default())?;
         let mut this = Self {
+            witness: Witness::open(witness, marks.as_slice().as_flattened()),
             file: (File::options().write(true).create(true).truncate(false)).open(path)?,
             places: HashMap::new(),
             free: Vec::new(),
-            end: 0,
+            end: PLACE_BYTES as u64,
         };
         let mut holdings = Vec::new();
-        for record in bytes.chunks(PLACE_BYTES) {
+        for record in records {
             match decode(record)? {
                 Some((pseudonym, holding)) if !this.places.contains_key(&pseudonym) => {
                     this.places.insert(pseudonym, this.end);
@@ -67,6 +77,20 @@ impl Confirmed {
         Ok((this, holdings))
     }
 
+    /// Whether the witness shows that this disk has every load that was acknowledged.
+    pub(crate) fn is_witnessed(&self) -> bool {
+        self.witness.mark().is_some()
+    }
+
+    /// Has the witness vouch for the disk as it is now, if that can be written.
+    pub(crate) fn begin_anew(&mut self) -> io::Result<()> {
+        self.witness.move_to(None)?;
+        if let Err(error) = self.sync_with_new_mark() {
+            tracing::warn!(%error, "cannot mark this site's disk, so the next start will doubt it");
+        }
+        Ok(())
+    }
+
     /// Writes, and if `durable` also waits for the disk. A failed write holds up no other.
     pub(crate) fn save(&mut self, news: &[Confirmation], durable: bool) -> io::Result<()> {
         let mut outcome = Ok(());
@@ -77,9 +101,19 @@ impl Confirmed {
             });
         }
         if durable {
-            outcome = outcome.and(self.file.sync_data());
+            outcome = outcome.and(self.sync_with_new_mark());
         }
         outcome
+    }
+
+    /// The last mark stays beside the new one, since a kill can come before the witness has that.
+    fn sync_with_new_mark(&mut self) -> io::Result<()> {
+        let mut mark = Mark::default();
+        getrandom::fill(&mut mark).map_err(|error| io::Error::other(error.to_string()))?;
+        let marks = [mark, self.witness.mark().unwrap_or(mark)];
+        self.file.write_all_at(&encode(&marks, PLACE_BYTES), 0)?;
+        self.file.sync_data()?;
+        self.witness.move_to(Some(mark))
     }
 
     fn put(&mut self, pseudonym: Pseudonym, holding: Holding) -> io::Result<()> {
@@ -104,8 +138,49 @@ impl Confirmed {
 
 #[cfg(test)]
 mod tests {
+    use std::path::PathBuf;
+
+    use tempfile::TempDir;
+
     use super::*;
     use crate::paired_file::tests::make_unreadable;
+
+    struct Machine {
+        disk: TempDir,
+        memory: TempDir,
+    }
+
+    impl Machine {
+        fn new() -> Self {
+            Self {
+                disk: tempfile::tempdir().unwrap(),
+                memory: tempfile::tempdir_in("/dev/shm").unwrap(),
+            }
+        }
+
+        fn file(&self) -> PathBuf {
+            self.disk.path().join("confirmed")
+        }
+
+        fn witness(&self) -> PathBuf {
+            self.memory.path().join("witness")
+        }
+
+        fn start(&self) -> (Confirmed, Vec<(Pseudonym, Holding)>) {
+            Confirmed::open(self.disk.path(), &self.witness()).unwrap()
+        }
+
+        fn is_witnessed(&self) -> bool {
+            self.start().0.is_witnessed()
+        }
+
+        /// Returns a snapshot of the disk after it.
+        fn load(&self) -> Vec<u8> {
+            let news = [(patient(1), Some(Holding::default()))];
+            self.start().0.save(&news, true).unwrap();
+            fs::read(self.file()).unwrap()
+        }
+    }
 
     fn patient(number: u8) -> Pseudonym {
         Pseudonym([number; 16])
@@ -120,31 +195,63 @@ mod tests {
 
     #[test]
     fn each_patient_has_one_place_which_an_erasure_clears_for_the_next() {
-        let dir = tempfile::tempdir().unwrap();
-        let bytes = || fs::read(dir.path().join("confirmed")).unwrap();
+        let machine = Machine::new();
+        let bytes = || fs::read(machine.file()).unwrap();
         let save = |news: &[Confirmation]| {
-            let (mut confirmed, _) = Confirmed::open(dir.path()).unwrap();
+            let (mut confirmed, _) = machine.start();
             confirmed.save(news, true).unwrap();
-            Confirmed::open(dir.path()).unwrap().1
+            machine.start().1
         };
         let (first, last) = (Holding::default(), largest());
         save(&[(patient(1), Some(first)), (patient(2), Some(first))]);
         let kept = save(&[(patient(1), None), (patient(2), Some(last))]);
         assert_eq!(kept, [(patient(2), last)]);
-        assert_eq!(bytes()[..PLACE_BYTES], [0; PLACE_BYTES]);
+        assert_eq!(bytes()[PLACE_BYTES..2 * PLACE_BYTES], [0; PLACE_BYTES]);
         let kept = save(&[(patient(3), Some(last))]);
         assert_eq!(kept, [(patient(3), last), (patient(2), last)]);
-        assert_eq!(bytes().len(), 2 * PLACE_BYTES);
+        assert_eq!(bytes().len(), 3 * PLACE_BYTES);
     }
 
     #[test]
     fn a_file_that_cannot_be_read_is_made_anew() {
-        let dir = tempfile::tempdir().unwrap();
-        Confirmed::open(dir.path()).unwrap();
-        make_unreadable(&dir.path().join("confirmed"));
-        let (mut confirmed, _) = Confirmed::open(dir.path()).unwrap();
+        let machine = Machine::new();
+        machine.start();
+        make_unreadable(&machine.file());
+        let (mut confirmed, _) = machine.start();
         let news = [(patient(1), Some(largest()))];
         confirmed.save(&news, true).unwrap();
-        assert_eq!(Confirmed::open(dir.path()).unwrap().1.len(), 1);
+        assert_eq!(machine.start().1.len(), 1);
+    }
+
+    #[test]
+    fn only_the_disk_with_the_last_load_is_witnessed_and_none_after_a_reboot() {
+        let machine = Machine::new();
+        let (old, new) = (machine.load(), machine.load());
+        assert!(machine.is_witnessed());
+        fs::write(machine.file(), &old).unwrap();
+        assert!(!machine.is_witnessed());
+
+        // The site goes on from the snapshot, and neither earlier disk passes for that one.
+        machine.start().0.begin_anew().unwrap();
+        assert!(machine.is_witnessed());
+        for earlier in [old, new] {
+            fs::write(machine.file(), earlier).unwrap();
+            assert!(!machine.is_witnessed());
+        }
+        machine.load();
+        fs::remove_file(machine.witness()).unwrap();
+        assert!(!machine.is_witnessed());
+    }
+
+    #[test]
+    fn a_kill_between_the_disk_and_the_witness_raises_no_doubt() {
+        let machine = Machine::new();
+        machine.load();
+        let witness = fs::read(machine.witness()).unwrap();
+        for _ in 0..2 {
+            machine.load();
+            fs::write(machine.witness(), &witness).unwrap();
+            assert!(machine.is_witnessed());
+        }
     }
 }

@@ -34,6 +34,7 @@ mod serving;
 mod status;
 mod systems;
 mod withheld;
+mod witness;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU8;
@@ -118,9 +119,9 @@ impl Site {
         let engine = Engine::open(engine_settings(&config), move |report| {
             _ = reports.send(Input::Report(report))
         })?;
-        let (recovery_log, mut memory) = RecoveryLog::open(&config.data_dir)?;
-        let may_be_old = !tamsin_ledger::is_stamped_current(&config.data_dir);
-        memory.may_be_old = may_be_old;
+        let witness = tamsin_node::witness_path(&config.folder);
+        let (recovery_log, memory) = RecoveryLog::open(&config.data_dir, &witness)?;
+        let may_be_old = memory.may_be_old;
         let settings = rules_settings(&config, getrandom::u64().map_err(StartError::Random)?);
         let serving = Arc::new(Serving::new());
         let rules = rules::Site::new(settings, memory);

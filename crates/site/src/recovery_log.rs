@@ -105,12 +105,22 @@ pub(crate) struct RecoveryLog {
 }
 
 impl RecoveryLog {
-    pub(crate) fn open(data_dir: &Path) -> Result<(Self, Memory), StartError> {
+    pub(crate) fn open(data_dir: &Path, witness: &Path) -> Result<(Self, Memory), StartError> {
         let dir = data_dir.join(FOLDER);
-        Self::open_in(&dir).map_err(|error| StartError::RecoveryLog(dir, error))
+        let open = || {
+            let (mut recovery_log, mut memory) = Self::open_in(&dir, witness)?;
+            if !recovery_log.confirmed.is_witnessed() {
+                // The stamp goes first, so that the doubt outlasts a restart.
+                tamsin_ledger::revoke_stamp(data_dir).map_err(io::Error::other)?;
+                recovery_log.confirmed.begin_anew()?;
+            }
+            memory.may_be_old = !tamsin_ledger::is_stamped_current(data_dir);
+            Ok((recovery_log, memory))
+        };
+        open().map_err(|error| StartError::RecoveryLog(dir.clone(), error))
     }
 
-    fn open_in(dir: &Path) -> io::Result<(Self, Memory)> {
+    fn open_in(dir: &Path, witness: &Path) -> io::Result<(Self, Memory)> {
         fs::create_dir_all(dir)?;
         let heads = PairedFile::open(&dir.join("heads"))?;
         let notes = PairedFile::open(&dir.join("notes"))?;
@@ -121,7 +131,7 @@ impl RecoveryLog {
             }
         }
         let (copies, bookmark) = CopyLog::open(dir)?;
-        let (confirmed, holdings) = Confirmed::open(dir)?;
+        let (confirmed, holdings) = Confirmed::open(dir, witness)?;
         // What an earlier run wrote and did not sync is about to be relied on.
         heads.sync_data()?;
         notes.sync_data()?;
@@ -283,6 +293,11 @@ mod tests {
     use super::*;
     use crate::paired_file::tests::make_unreadable;
 
+    /// On a machine that can keep no witness.
+    fn start(data_dir: &Path) -> Result<(RecoveryLog, Memory), StartError> {
+        RecoveryLog::open(data_dir, &data_dir.join("missing/witness"))
+    }
+
     fn head(size: u64) -> SignedHead {
         let signature = ed25519_dalek::Signature::from_bytes(&[7; 64]);
         SignedHead {
@@ -302,7 +317,7 @@ mod tests {
     }
 
     fn requests_on_disk(data_dir: &Path) -> io::Result<Vec<Note>> {
-        Ok(RecoveryLog::open(data_dir)
+        Ok(start(data_dir)
             .unwrap()
             .0
             .requests()?
@@ -318,22 +333,41 @@ mod tests {
     }
 
     #[test]
+    fn a_doubt_about_the_disk_lasts_until_it_is_stamped_again() {
+        let (dir, memory) = (tempfile::tempdir(), tempfile::tempdir_in("/dev/shm"));
+        let (dir, memory) = (dir.unwrap(), memory.unwrap());
+        let witness = memory.path().join("witness");
+        let may_be_old = || {
+            RecoveryLog::open(dir.path(), &witness)
+                .unwrap()
+                .1
+                .may_be_old
+        };
+        for _ in 0..2 {
+            assert!(may_be_old() && may_be_old());
+            tamsin_ledger::stamp_as_current(dir.path()).unwrap();
+            assert!(!may_be_old());
+            fs::remove_file(&witness).unwrap();
+        }
+    }
+
+    #[test]
     fn enrolments_share_records_and_come_back_in_order() {
         let dir = tempfile::tempdir().unwrap();
-        let (mut recovery_log, _) = RecoveryLog::open(dir.path()).unwrap();
+        let (mut recovery_log, _) = start(dir.path()).unwrap();
         let enrolled = |number| Note::Enrolled(Pseudonym([number; 16]));
         let mut notes: Vec<_> = (0..12).map(enrolled).collect();
         notes.insert(7, request(1));
         recovery_log.save(head(1), &notes, true).unwrap();
         assert_eq!(recovery_log.notes_end, 4 * NOTE_BYTES as u64);
-        let (reopened, _) = RecoveryLog::open(dir.path()).unwrap();
+        let (reopened, _) = start(dir.path()).unwrap();
         assert_eq!(Vec::from_iter(reopened.notes().unwrap()), notes);
     }
 
     #[test]
     fn a_file_that_cannot_be_read_keeps_no_site_from_starting_and_costs_it_no_memory() {
         let dir = tempfile::tempdir().unwrap();
-        let (mut recovery_log, _) = RecoveryLog::open(dir.path()).unwrap();
+        let (mut recovery_log, _) = start(dir.path()).unwrap();
         let patient = Pseudonym([9; 16]);
         let losses = vec![(patient, Holding::default().seal(&[0; 32]))];
         write_whole(dir.path(), LOSSES, &losses).unwrap();
@@ -347,7 +381,7 @@ mod tests {
 
             make_unreadable(&dir.path().join(FOLDER).join(file));
             let memory;
-            (recovery_log, memory) = RecoveryLog::open(dir.path()).expect("the site can start");
+            (recovery_log, memory) = start(dir.path()).expect("the site can start");
             assert_eq!(memory.head, Some(head(number.into())));
             assert!(memory.roster.contains(&patient) && memory.losses == losses);
             let recalled = recovery_log.requests().unwrap().into_iter();
@@ -358,7 +392,7 @@ mod tests {
     #[test]
     fn notes_that_become_unreadable_while_the_site_runs_are_all_recalled() {
         let dir = tempfile::tempdir().unwrap();
-        let (mut recovery_log, _) = RecoveryLog::open(dir.path()).unwrap();
+        let (mut recovery_log, _) = start(dir.path()).unwrap();
         recovery_log
             .save(head(1), &[request(1); 100], true)
             .unwrap();
@@ -369,17 +403,17 @@ mod tests {
     #[test]
     fn the_last_head_wins_even_if_smaller_and_a_damaged_one_gives_way_to_the_one_before() {
         let dir = tempfile::tempdir().unwrap();
-        let (mut recovery_log, none) = RecoveryLog::open(dir.path()).unwrap();
+        let (mut recovery_log, none) = start(dir.path()).unwrap();
         assert_eq!(none.head, None);
         for (size, durable) in [(8, true), (9, true), (3, false)] {
             recovery_log.save(head(size), &[], durable).unwrap();
         }
-        assert_eq!(RecoveryLog::open(dir.path()).unwrap().1.head, Some(head(3)));
+        assert_eq!(start(dir.path()).unwrap().1.head, Some(head(3)));
         flip(
             &dir.path().join(FOLDER).join("heads"),
             LAZY_SLOT as usize * SLOT_BYTES + 5,
         );
-        assert_eq!(RecoveryLog::open(dir.path()).unwrap().1.head, Some(head(9)));
+        assert_eq!(start(dir.path()).unwrap().1.head, Some(head(9)));
     }
 
     #[test]
@@ -387,7 +421,7 @@ mod tests {
         // The first refuses writes. The second swallows them, and refuses to sync.
         for broken in [File::open("/dev/null"), File::create("/dev/null")] {
             let dir = tempfile::tempdir().unwrap();
-            let (mut recovery_log, _) = RecoveryLog::open(dir.path()).unwrap();
+            let (mut recovery_log, _) = start(dir.path()).unwrap();
             let sound = std::mem::replace(&mut recovery_log.notes.own, broken.unwrap());
             _ = recovery_log.save(head(1), &[request(1)], false);
             assert!(recovery_log.save(head(2), &[request(2)], true).is_err());
@@ -404,7 +438,7 @@ mod tests {
     #[test]
     fn a_save_is_not_durable_unless_both_files_are_synced() {
         let dir = tempfile::tempdir().unwrap();
-        let open = || RecoveryLog::open(dir.path()).unwrap().0;
+        let open = || start(dir.path()).unwrap().0;
         // This file takes every write and fails every sync.
         let null = || PairedFile::alone(File::options().write(true).open("/dev/null").unwrap());
         let logs = [
@@ -435,18 +469,18 @@ mod tests {
     #[test]
     fn a_head_that_outran_its_requests_in_a_power_cut_gives_way_to_the_one_before() {
         let dir = tempfile::tempdir().unwrap();
-        let (mut recovery_log, _) = RecoveryLog::open(dir.path()).unwrap();
+        let (mut recovery_log, _) = start(dir.path()).unwrap();
         recovery_log.save(head(1), &[request(1)], true).unwrap();
         recovery_log.save(head(2), &[request(2)], false).unwrap();
-        assert_eq!(RecoveryLog::open(dir.path()).unwrap().1.head, Some(head(2)));
+        assert_eq!(start(dir.path()).unwrap().1.head, Some(head(2)));
         recovery_log.notes.own.set_len(NOTE_BYTES as u64).unwrap();
-        assert_eq!(RecoveryLog::open(dir.path()).unwrap().1.head, Some(head(1)));
+        assert_eq!(start(dir.path()).unwrap().1.head, Some(head(1)));
     }
 
     #[test]
     fn saves_need_no_more_of_the_disk_than_was_set_aside() {
         let dir = tempfile::tempdir().unwrap();
-        let (mut recovery_log, _) = RecoveryLog::open(dir.path()).unwrap();
+        let (mut recovery_log, _) = start(dir.path()).unwrap();
         let blocks = |recovery_log: &RecoveryLog| {
             [&recovery_log.heads, &recovery_log.notes]
                 .map(|file| file.own.metadata().unwrap().blocks())
@@ -461,7 +495,7 @@ mod tests {
     #[test]
     fn damage_and_a_torn_tail_cost_only_the_requests_hit() {
         let dir = tempfile::tempdir().unwrap();
-        let (mut recovery_log, _) = RecoveryLog::open(dir.path()).unwrap();
+        let (mut recovery_log, _) = start(dir.path()).unwrap();
         recovery_log
             .save(head(1), &[request(1), request(2), request(3)], true)
             .unwrap();
@@ -472,7 +506,7 @@ mod tests {
             .set_len(3 * NOTE_BYTES as u64 - 5)
             .unwrap();
 
-        let (mut recovery_log, _) = RecoveryLog::open(dir.path()).unwrap();
+        let (mut recovery_log, _) = start(dir.path()).unwrap();
         recovery_log.save(head(2), &[request(4)], true).unwrap();
         assert_eq!(
             requests_on_disk(dir.path()).unwrap(),

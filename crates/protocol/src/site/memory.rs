@@ -33,7 +33,7 @@ pub struct Memory {
     /// Whether it began empty or from a backup on a ledger that had lost entries, so that nobody
     /// knows what it had confirmed. Only an operator ends that.
     pub has_unknown_loss: bool,
-    /// Whether the disk was empty or a copy, and since then has neither been set against a whole
+    /// Whether the disk was empty, or may have been a copy or a snapshot, and since then has neither been set against a whole
     /// ledger nor had its loss written off.
     pub may_be_old: bool,
 }

@@ -668,9 +668,7 @@ async fn records_that_rot_while_the_ledger_loses_their_confirmation_are_missed()
     .await
 }
 
-/// A known issue: see `journal/records_lost_with_the_ledger_are_not_missed.md`.
 #[tokio::test]
-#[should_panic(expected = "the site does not say that it lacks records")]
 async fn a_site_that_was_rolled_back_in_place_while_the_ledger_was_lost_says_so() {
     let says_so = async || -> Result<bool> {
         let region = Region::launch(Spec::new(2)).await?;
@@ -691,6 +689,35 @@ async fn a_site_that_was_rolled_back_in_place_while_the_ledger_was_lost_says_so(
         says_so().await.unwrap(),
         "the site does not say that it lacks records"
     );
+}
+
+/// No other node sees the load, and it adds no patient.
+#[tokio::test]
+async fn a_correction_that_a_lone_site_took_is_missed_after_a_rollback_and_a_reboot() -> Result<()>
+{
+    let region = Region::launch(Spec::new(2)).await?;
+    is_stamped(&region, "site-1").await?;
+    is_stamped(&region, "site-2").await?;
+    region.kill("site-1");
+    region.kill("site-2");
+    let snapshot = region.backup("site-2")?;
+    region.start("site-2")?;
+    let mut stay = region.stays(2).remove(0);
+    stay.rows[0].values[0] = 187.0;
+    load(region.site(2), &[stay]).await?;
+    region.kill("site-2");
+    region.roll_back("site-2", &snapshot)?;
+    region.reboot("site-2")?;
+    lose_the_ledger(&region)?;
+    region.start("site-1")?;
+    region.start("site-2")?;
+    tamsin(region.dir(), "recover .").succeeds();
+    // The first site was merely down.
+    for (site, lacks_records) in [(region.site(1), false), (region.site(2), true)] {
+        region.answers(site).await?;
+        assert_eq!(site.status().await?.records_missing, lacks_records);
+    }
+    Ok(())
 }
 
 async fn is_stamped(region: &Region, site: &str) -> Result<()> {

@@ -91,10 +91,10 @@ impl Cluster {
         Ok(link_stamps(backup, &data)?)
     }
 
-    /// A stopped hub's machine loses all that it had in memory.
-    pub fn reboot(&self, hub: &str) -> Result<()> {
-        ensure!(self.pid(hub).is_none(), "{hub} is running");
-        Ok(fs::remove_file(self.witness(hub))?)
+    /// A stopped node's machine loses all that it had in memory.
+    pub fn reboot(&self, node: &str) -> Result<()> {
+        ensure!(self.pid(node).is_none(), "{node} is running");
+        Ok(fs::remove_file(self.witness(node))?)
     }
 
     /// A [backup](Self::backup) of a stopped or paused hub, and of its machine's memory.

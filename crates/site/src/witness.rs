@@ -1,0 +1,51 @@
+//! Telling a site's disk from a snapshot of it.
+//!
+//! A disk that is rolled back in place has the same bytes as one that was merely idle, so only
+//! something off that disk can tell them apart. Before a load is acknowledged, the site saves a new
+//! random *mark*, and then copies it to a file in the machine's memory, the *witness*. A disk that has
+//! the witness's mark has every load. After a reboot nothing vouches for the disk.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+pub(crate) type Mark = [u8; 16];
+
+pub(crate) struct Witness {
+    file: Option<File>,
+    /// The mark on the disk that it vouches for.
+    mark: Option<Mark>,
+}
+
+impl Witness {
+    /// Sets the witness at `path` against the `marks` that the disk has.
+    pub(crate) fn open(path: &Path, marks: &[Mark]) -> Self {
+        let opened = tamsin_ledger::open_in_memory(path).inspect_err(|error| {
+            tracing::warn!(
+                %error,
+                path = %path.display(),
+                "cannot keep a witness in memory, so every start will doubt this site's disk"
+            );
+            // What an earlier run left there would fall behind, and vouch for an old disk.
+            _ = fs::remove_file(path);
+        });
+        let (file, found) = opened.ok().unzip();
+        let mark = found.and_then(|found| marks.iter().copied().find(|mark| *mark == *found));
+        Self { file, mark }
+    }
+
+    pub(crate) fn mark(&self) -> Option<Mark> {
+        self.mark
+    }
+
+    /// Vouches for `mark`, or else for nothing. It fails only if it may still vouch for the last one.
+    pub(crate) fn move_to(&mut self, mark: Option<Mark>) -> io::Result<()> {
+        if let Some(file) = &self.file {
+            let written = mark.filter(|mark| file.write_all_at(mark, 0).is_ok());
+            file.set_len(written.map_or(0, |mark| mark.len() as u64))?;
+        }
+        self.mark = mark;
+        Ok(())
+    }
+}
