@@ -12,7 +12,10 @@ And a remark that returned after its request changed nothing, where it now has t
 
 **Cost.** The leader walks a held-back request's links once more, and each remark counts 32 bytes against the site's quota. Remarks are written as a new event, so that the entries of earlier releases add up as they did.
 
-**What it does not cover.** A holder is sent only its own id's request. If that is all that returns, because every site with the remarks or with the other ids' requests is away or has lost its disk,
+**When only a holder has the request.** Seed 10018690 of the simulator lost the ledger and the taker's disk before any page had the request, and the holders had not been sent the remarks.
+A holder of a held-back request now gets them ahead of it: `copies::and_if_only_its_holder_has_saved_it`, which failed before. They name the pseudonyms in its patient's links from a time of doubt, which a preview would show it too.
+
+**What it does not cover.** The holder of a request that was not held back is sent only its own id's request. If that is all that returns, because every site with the remarks or with the other ids' requests is away or has lost its disk,
 the link [is a draft](limits-without-a-fix.md#only-a-clock-could-order-a-link) until one of those is back. A request that was acknowledged is saved with all of that by the site that took it, and by another if one is connected.
 The simulator's model does not allow for such a draft, so a rare seed fails.
-With nothing but crashes, swapped disks, rollbacks and wrong clocks, five runs of 20,000 end in such a draft, before this fix and after it. None erased a stranger.
+With nothing but crashes, swapped disks, rollbacks and wrong clocks, five runs of 20,000 ended in such a draft, before the first fix and after it; that was not counted again once holders got the remarks. None erased a stranger.

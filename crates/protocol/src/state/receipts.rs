@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use itertools::Itertools;
 
 use super::{State, ends};
-use crate::{ErasureRequest, Pseudonym, Subject};
+use crate::{ErasureRequest, Pseudonym, Remark, Subject};
 
 impl State {
     /// The requests for these identifiers and for the others of their persons, with their links.
@@ -66,6 +66,20 @@ impl State {
         });
         let earlier = earlier.unique_by(|request| request.pseudonym);
         earlier.map(|request| self.subject_of(request)).collect()
+    }
+
+    /// Which links precede those of these `requests` that are held back. A request that comes back
+    /// without that would leave those links in drafts.
+    pub(crate) fn orders_of(&self, requests: &[ErasureRequest]) -> Vec<Subject> {
+        let linked = requests.iter().filter(|request| request.linked);
+        let pseudonyms = linked.map(|request| request.pseudonym);
+        let held_back = pseudonyms.filter(|&it| self.erasures.unresolved(it).is_some());
+        let mut subjects = self.subjects_for(held_back);
+        subjects.retain(|subject| match subject {
+            Subject::Remark(noted) => matches!(noted.remark, Remark::Precedes { .. }),
+            _ => false,
+        });
+        subjects
     }
 
     /// What the receipt for `request` says.

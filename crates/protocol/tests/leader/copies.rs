@@ -318,6 +318,18 @@ fn and_if_only_the_site_that_took_it_has_it_and_its_holder_is_first_to_give_it_b
 }
 
 #[test]
+fn and_if_only_its_holder_has_saved_it() {
+    let mut lost = with_two_away(&Script::founded(4));
+    lost.call(2, add(&[&PERSON, &[ALIAS, UNHELD]]));
+    let links = lost.copies(2);
+    lost.call(2, Call::erase([ALIAS]));
+    let mut script = Script::founded(4);
+    script.call(2, Call::RestoreCopies(links));
+    script.call(1, Call::RestoreRequests(lost.readable(1)));
+    assert_eq!(script.status(ALIAS).unwrap().identifiers, 3);
+}
+
+#[test]
 fn while_two_members_are_away_a_review_of_linked_identifiers_is_not_carried_out() {
     let mut lost = Script::founded(4);
     lost.call(1, add(&[&PERSON]));

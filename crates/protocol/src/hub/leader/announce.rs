@@ -93,6 +93,7 @@ impl LeaderState {
         for (site, requests) in state.erasures().pending_at(log_index) {
             self.slots.assign(now, site, log_index);
             self.tell_receipts(state, outputs, site, state.earlier_requests(&requests));
+            self.tell_receipts(state, outputs, site, state.orders_of(&requests));
             let requests = requests
                 .iter()
                 .map(|&request| state.subject_of(request))
