@@ -17,5 +17,5 @@ A holder of a held-back request now gets them ahead of it: `copies::and_if_only_
 
 **What it does not cover.** The holder of a request that was not held back is sent only its own id's request. If that is all that returns, because every site with the remarks or with the other ids' requests is away or has lost its disk,
 the link [is a draft](limits-without-a-fix.md#only-a-clock-could-order-a-link) until one of those is back. A request that was acknowledged is saved with all of that by the site that took it, and by another if one is connected.
-The simulator's model does not allow for such a draft, so a rare seed fails.
+The simulator's model does not allow for such a draft, so a rare seed fails, as 10054841 did. Writing `Remark::Precedes` for every request, and sending it to the holders, may close that; it was not tried.
 With nothing but crashes, swapped disks, rollbacks and wrong clocks, five runs of 20,000 ended in such a draft, before the first fix and after it; that was not counted again once holders got the remarks. None erased a stranger.

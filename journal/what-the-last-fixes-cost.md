@@ -59,3 +59,11 @@ and [can now be traced](lost_version_cannot_be_traced.md), so at b1553be one suc
 
 At 855788f, 49,998 of the 50,000 new seeds from 9,000,000 kept every promise. The failures were [damage that went unreported](rot_with_a_lost_confirmation.md) and [a wait for a newcomer](unaware_newcomer_is_awaited.md). Both are fixed.
 Of the planted bugs, only the eleven about links were planted again.
+
+These runs came after those fixes and the hubs' witness, with a model that no longer excuses rot. They lack the later changes to large messages, audits and large requests.
+
+| seeds | result |
+|---|---|
+| 50,000 new ones from 10,000,000 | **One failed.** In 10018690 [a held-back request came back without the order of its link](held_back_request_forgets_its_link.md), which became a draft. That is fixed. |
+| the same, after that fix | All passed. |
+| 15,000 new ones from 10,050,000 | **One failed.** In 10054841 the same happened to a request that was not held back. That is [not covered](held_back_request_forgets_its_link.md), and no fix was tried. |
