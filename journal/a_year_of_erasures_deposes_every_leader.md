@@ -47,3 +47,5 @@ The figures are the time until every member had served again for 6 s or more. No
 
 The site that we watched refused no prediction in the first three steps, and all until the recovery had ended. A hub had up to 2.8 GB, and a site's folder had about 1 GB, most of it the sealed copies and their spare.
 At 40 hospitals those two files were one file under two names, so that the run would fit. We still had to stop it about 330 s into the recovery, when it passed the 35 GB of memory that we could give it. Takeovers were not counted for that step.
+
+So we ran the recovery alone at 28 hospitals, with the same files. It took 265 s with no takeover, and a new erasure was then complete in 2 s. The time seems to follow the number of requests rather than that of hospitals.
