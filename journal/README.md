@@ -299,3 +299,7 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [An erasure missed an id with outer spaces after a recovery without its holder](padded_unheard.md)
 - [A run that the ledger had lost was never listed again](lost_ledger_forgets_a_run.md)
 - [A snapshot from the middle of a run hid whom it was sent later](snapshot_understates_a_run.md)
+- [Hubs that were rolled back within four seconds forgot a request](quick_rollback_goes_unnoticed.md)
+- [A rebooted follower made a restart wait for a hospital](rebooted_follower_holds_up_a_restart.md)
+- [Emptied hubs passed for new though one remembered the ledger](emptied_hubs_outvote_a_witness.md)
+- [A third attack on the hubs' witnesses](third-attack-on-witnesses.md)

@@ -20,7 +20,7 @@ without a quorum has two more fields, so upgrade them together.
 An external etcd warns nobody, and of five hubs one can be out of reach for the warning and lead next. A write that the leader had begun before the warning was also tried again until it landed. These were found by reading.
 
 **Fix.** A hub that never saw the lost entries was out of touch from before they were written until etcd was back. So in those two arrangements, a hub that has not been level with etcd for four seconds counts as warned.
-One of five that starts its member unchecked first waits that long. A busy leader is not affected, since its heartbeats go on. A write is given up once there is a warning.
+A hub that starts its member with no quorum [first waits that long](quick_rollback_goes_unnoticed.md). A busy leader is not affected, since its heartbeats go on. A write is given up once there is a warning.
 
 **Tests.** `faults::a_hub_that_was_out_of_touch_*` and `faults::one_of_five_hubs_doubts_*` in `crates/ledger`. They show the warning, and the tests above show what a warned hub does. `ledger_io::tests::a_write_is_given_up_once_there_is_a_warning` in `crates/hub` shows the write.
 

@@ -10,9 +10,10 @@ a version that saw the patient, until one of those was back. They also stored th
 1. Each hub notes the end of its archive in a *witness*, a file in `/dev/shm`, before anybody can learn of an entry (`ledger/src/witness.rs`). It is *intact* if its archive matched that file when it started.
    A file that is missing, torn or ahead of the archive leaves it not intact, and so does a cut. That is noted in the file too, so no restart ends the doubt. Only a ledger whose survey has ended, or that has halted, does.
 2. A survey may end without some member only if the hubs vouch for the ledger. Otherwise it waits like [that of a copy](restored_hub_serves_fenced_patient.md), until all are heard or left out, or the missing word arrives.
-3. To vouch takes the last leader, any that led since the survey began, and a majority. Each must be intact, and have archived the entry that began this survey, which no word from before a rollback can have.
+3. To vouch takes the last leader, any that led in a survey which this cold start cut short, and a majority. Each must be intact, and have archived the entry that began this survey, which no word from before a rollback can have.
    A lost entry that was acted on is either the last leader's, or follows a lost claim to the lead. So a new leader now waits until a majority has archived its claim. On an external etcd one hub can lead alone, so there all must vouch.
 4. One of three hubs can sleep through a rollback of both the others, and would then lead with no survey. So after four seconds out of touch it holds its writes, and starts cold unless all three soon say that they are intact.
+   The others [see to it](quick_rollback_goes_unnoticed.md) that so long passes.
 
 Two earlier rules stay, for a hub that is resumed with its memory. Once a survey has missed a member, new leases cover only later versions. And nothing is served or loaded while at least half the members, and more than one, are unheard.
 
@@ -25,7 +26,7 @@ The same holds at the first start of this release, in a container with a `/dev/s
 A takeover needs a majority of the hubs themselves, caught up, and one more exchange with them. Three hubs that lose their quorum for four seconds resume up to half a second later, or start cold if one is still down.
 Each entry costs two system calls more. The hubs' statuses in etcd and their snapshots have a new field.
 
-**What it assumes.** A hub finds the same `/dev/shm` at every start until a reboot, and nobody restores that. A rollback of two hubs takes four seconds.
+**What it assumes.** A hub finds the same `/dev/shm` at every start until a reboot, and nobody restores that.
 Two losses still cannot be told: [a hub that is resumed with its memory](limits-without-a-fix.md#a-hub-is-resumed-from-a-snapshot-of-its-memory), and [every entry lost together with a reboot](limits-without-a-fix.md#the-hubs-have-lost-every-entry-and-their-memory).
 
 **What failed.** We made `Fence` wait for the signatures of half the members. But then hospitals that hold nothing of a patient can put off a fence for good, which [was a bug of its own](two_sites_put_off_every_fence.md).

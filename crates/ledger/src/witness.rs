@@ -30,7 +30,7 @@ pub struct WitnessFile {
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-enum Standing {
+pub(crate) enum Standing {
     /// Neither the archive nor the witness knows of any entry, as at a first start.
     Blank,
     /// Also that of a ledger which was opened with no witness, and so takes its disk for current.
@@ -96,8 +96,12 @@ impl Witness {
         Ok(witness)
     }
 
+    pub fn standing(&self) -> Standing {
+        locked(&self.note).standing
+    }
+
     pub fn is_intact(&self) -> bool {
-        locked(&self.note).standing == Standing::Intact
+        self.standing() == Standing::Intact
     }
 
     /// The archive has grown to `tip`. Unless this succeeds, nobody may learn of that.
@@ -126,7 +130,7 @@ impl Witness {
     }
 
     fn restore_if(&self, standing: Standing) {
-        if locked(&self.note).standing == standing {
+        if self.standing() == standing {
             // A file that is left as it was only makes the next start wait.
             _ = self.change(|note| note.standing = Standing::Intact);
         }

@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
 
-/// A rollback of etcd takes longer than this, and an ordinary election does not.
+/// A rollback of etcd takes longer than this, since a member that may have gone back waits so long.
+/// An ordinary election does not.
 pub(super) const ABSENCE: Duration = Duration::from_secs(4);
 /// How long the hubs have to say that they are intact.
 const EXPLANATION: Duration = Duration::from_secs(3);

@@ -251,7 +251,7 @@ impl Ledger for Etcd {
     // lead alone, so all must vouch.
     fn is_vouched_for(&self, log_index: u64, leaders: &[u8]) -> bool {
         let (mut intact, hubs) = (self.replica.holders(log_index), self.replica.hubs.into());
-        intact.retain(|_, status| status.is_intact);
+        intact.retain(|_, status| status.is_intact());
         let needed = match self.replica.member {
             Some(_) => majority(hubs),
             None => hubs,

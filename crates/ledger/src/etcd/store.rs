@@ -27,6 +27,7 @@ use serde::{Deserialize, Serialize};
 use super::client::Client;
 use super::wire::{Compact, Compare, KeyValue, Op, Txn};
 use crate::archive::{SegmentCopy, Tip};
+use crate::witness::Standing;
 use crate::{Error, checked};
 
 /// The first byte under the checksum of every value but a part.
@@ -63,8 +64,14 @@ pub(super) struct HubStatus {
     pub sites_linked: u32,
     /// That of its archive. It is looked up only while etcd has no head.
     pub epoch: Option<Epoch>,
-    /// Whether its [witness](crate::witness) shows that the archive has lost nothing.
-    pub is_intact: bool,
+    /// What its [witness](crate::witness) says of the archive.
+    pub standing: Standing,
+}
+
+impl HubStatus {
+    pub fn is_intact(&self) -> bool {
+        self.standing == Standing::Intact
+    }
 }
 
 /// The last epoch in an archive.

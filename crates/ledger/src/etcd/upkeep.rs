@@ -11,6 +11,7 @@ use super::catch_up::CatchUp;
 use super::loss::{archived_epoch, mark_cut};
 use super::store::{Epoch, HubStatus, Survey};
 use crate::archive::{Archive, Tip};
+use crate::witness::Standing;
 use crate::{Error, majority};
 
 /// Each round is also a write that shows the other hubs that this one is up.
@@ -140,7 +141,7 @@ impl Upkeep {
             stranded_below: self.catch_up.stranded_below(),
             sites_linked: report.map_or(0, |(sites, _)| sites),
             epoch: self.epoch,
-            is_intact: replica.archive.witness.is_intact(),
+            standing: replica.archive.witness.standing(),
         })
     }
 
@@ -150,7 +151,7 @@ impl Upkeep {
             let Heard {
                 status, changed_at, ..
             } = self.heard.get(&hub)?;
-            changed_at.filter(|_| status.is_intact && status.tip.length <= head.length)
+            changed_at.filter(|_| status.is_intact() && status.tip.length <= head.length)
         };
         if let Some(since) = (1..=self.replica.hubs).map(said_at).min().flatten() {
             self.replica.view().absence.explain(since);
@@ -194,7 +195,8 @@ impl Upkeep {
         let Some(best) = survey.best_archive() else {
             return Ok(());
         };
-        if best.length == 0 {
+        // One hub that remembers an entry shows them all that this is no first start.
+        if best.length == 0 && statuses.iter().all(|it| it.standing != Standing::Broken) {
             replica.archive.witness.begin();
         }
         self.at_head = self

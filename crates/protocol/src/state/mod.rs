@@ -87,6 +87,8 @@ pub struct State {
     started_at: LogIndex,
     /// The hub that leads. During a survey, also all that led since just before it.
     leaders: Vec<u8>,
+    /// What those were at the last cold start.
+    leaders_before_start: Vec<u8>,
     /// Whether a hospital was removed that had not been heard since a cold start.
     has_removed_unheard: bool,
     /// The links that wait in drafts, by site, position and ends.
@@ -138,6 +140,7 @@ impl State {
             fresh_retractions: OrdMap::new(),
             started_at: 1,
             leaders: Vec::new(),
+            leaders_before_start: Vec::new(),
             has_removed_unheard: false,
             drafts: Map::default(),
             last_position: Position::default(),

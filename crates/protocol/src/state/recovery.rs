@@ -18,6 +18,7 @@ use crate::{ConfigChange, Configuration, Event, LogIndex, SiteId, TrainingPlans}
 impl State {
     pub(super) fn begin_survey(&mut self, log_index: LogIndex, survey: Survey) {
         (self.survey, self.started_at) = (Some(survey), log_index);
+        self.leaders_before_start.clone_from(&self.leaders);
         // What was written before this start may be older than entries that are lost.
         self.fresh_retractions = Default::default();
     }
@@ -37,7 +38,8 @@ impl State {
     /// may have gone on leading in lost entries. A halt assumes a loss, and so needs no such word.
     pub fn to_vouch_for(&self) -> Option<(LogIndex, &[u8])> {
         let has_halted = self.epoch() > self.epoch_at(self.started_at);
-        (self.is_surveying() && !has_halted).then_some((self.started_at, &self.leaders))
+        let wanted = (self.started_at, &self.leaders_before_start[..]);
+        (self.is_surveying() && !has_halted).then_some(wanted)
     }
 
     pub(super) fn end_survey(&mut self, log_index: LogIndex, unheard: &[SiteId]) {

@@ -357,9 +357,10 @@ fn a_survey_goes_on_without_a_member_only_once_the_hubs_vouch_for_that_very_star
     assert!(is_welcomed(&script, HOLDER) && script.hub.trusts_ledger());
 }
 
-/// Any of them may have gone on to end the survey, in entries that are lost.
+/// Any of them may have gone on to end an earlier survey, in entries that are lost. One that leads
+/// only after the last cold start cannot have, and may have been rebooted.
 #[test]
-fn every_hub_that_led_since_just_before_a_survey_must_vouch() {
+fn every_hub_that_led_from_just_before_a_survey_until_the_last_cold_start_must_vouch() {
     let mut state = Script::founded(3).hub.state().clone();
     let mut leaders_after = |events| {
         state.apply(&Entry { time_ms: 0, events });
@@ -367,13 +368,15 @@ fn every_hub_that_led_since_just_before_a_survey_must_vouch() {
     };
     let lead = |hub| Event::Lead { hub, run: 0 };
     assert_eq!(leaders_after(vec![lead(2)]), None);
-    assert_eq!(leaders_after(vec![Event::Survey, lead(3)]).unwrap(), [2, 3]);
-    assert_eq!(leaders_after(vec![lead(4)]).unwrap(), [2, 3, 4]);
+    assert_eq!(leaders_after(vec![Event::Survey, lead(3)]).unwrap(), [2]);
+    assert_eq!(leaders_after(vec![lead(4)]).unwrap(), [2]);
+    let again = leaders_after(vec![Event::Survey, lead(5)]);
+    assert_eq!(again.unwrap(), [2, 3, 4]);
     assert_eq!(
         leaders_after(vec![Event::Surveyed { unheard: vec![] }]),
         None
     );
-    assert_eq!(leaders_after(vec![Event::Survey, lead(1)]).unwrap(), [4, 1]);
+    assert_eq!(leaders_after(vec![Event::Survey, lead(1)]).unwrap(), [5]);
 }
 
 #[test]

@@ -225,6 +225,30 @@ async fn a_hub_that_slept_through_a_rollback_of_both_the_others_doubts_the_ledge
     hubs_wait_for(region.site(1), "site-2").await
 }
 
+/// For all that the survivor knows, they were rolled back, however soon they return.
+#[tokio::test]
+async fn a_hub_doubts_a_quorum_that_returns_at_once_and_cannot_vouch_for_itself() -> Result<()> {
+    let region = Region::launch(Spec {
+        hubs: 3,
+        ..Spec::new(2)
+    })
+    .await?;
+    eventually("three hubs to vote", PATIENCE, || async {
+        ensure!(region.site(1).status().await?.hubs_voting == 3);
+        Ok(())
+    })
+    .await?;
+    for node in ["site-1", "site-2", "hub-2", "hub-3"] {
+        region.kill(node);
+    }
+    for hub in &HUBS[1..] {
+        region.reboot(hub)?;
+        region.start(hub)?;
+    }
+    region.start("site-1")?;
+    hubs_wait_for(region.site(1), "site-2").await
+}
+
 /// The frozen hub's member still votes, but its witness would know nothing of a new leader.
 #[tokio::test]
 async fn a_hub_does_not_lead_until_a_majority_has_its_claim() -> Result<()> {

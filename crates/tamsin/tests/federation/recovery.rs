@@ -245,6 +245,7 @@ enum Setback {
     InPlace,
     InPlaceWithReboot,
     Emptied,
+    EmptiedAndAllButOneRebooted,
 }
 
 /// Only the second site sees a request. It is down when the hubs have lost that, and restart twice.
@@ -263,17 +264,20 @@ async fn check_unseen_loss(hubs: usize, setback: Setback) -> Result<()> {
     fenced(region.site(2), ids[0]).await?;
     region.kill_all();
 
+    let is_emptied = !matches!(setback, Setback::InPlace | Setback::InPlaceWithReboot);
     for (hub, snapshot) in hubs.iter().zip(snapshots) {
-        match setback {
-            Setback::Emptied => region.wipe(hub)?,
-            _ => region.roll_back(hub, &snapshot?)?,
+        match is_emptied {
+            true => region.wipe(hub)?,
+            false => region.roll_back(hub, &snapshot?)?,
         }
-        if setback == Setback::InPlaceWithReboot {
+        if setback == Setback::InPlaceWithReboot
+            || (setback == Setback::EmptiedAndAllButOneRebooted && hub != "hub-3")
+        {
             region.reboot(hub)?;
         }
     }
     // A site that has seen no entry cannot show that an empty ledger is no first start.
-    if setback == Setback::Emptied {
+    if is_emptied {
         region.wipe("site-1")?;
     }
     for _ in 0..2 {
@@ -300,6 +304,11 @@ async fn a_hub_that_was_rolled_back_and_rebooted_waits_for_every_site() -> Resul
 #[tokio::test]
 async fn a_hub_that_was_emptied_does_not_take_that_for_a_first_start() -> Result<()> {
     check_unseen_loss(1, Setback::Emptied).await
+}
+
+#[tokio::test]
+async fn one_emptied_hub_that_remembers_a_ledger_tells_the_others_so() -> Result<()> {
+    check_unseen_loss(3, Setback::EmptiedAndAllButOneRebooted).await
 }
 
 #[tokio::test]

@@ -7,7 +7,8 @@
 //! than its disk has must have forgotten something.
 //!
 //! A hub that is out of reach may be the only one to remember that. So a member that starts without
-//! having heard all of them is *unchecked*, and first warns a majority.
+//! having heard all of them is *unchecked*, and first warns a majority. Nor does a hub always remember enough,
+//! so one that has run on learns of the doubt [from the time](crate::etcd::absence) that passes.
 
 use std::collections::BTreeSet;
 
@@ -26,6 +27,8 @@ pub(super) struct Gossip {
     pub is_warning: bool,
     /// The hubs that said so when the sender last heard them.
     warned_by: BTreeSet<usize>,
+    /// Whether the sender has started a member since its own start.
+    is_warm: bool,
 }
 
 /// What this hub knows of every member's generation.
@@ -40,6 +43,10 @@ pub(super) struct Generations {
     /// While this hub warns the others: those that have taken it in, this one among them.
     warned: Option<BTreeSet<usize>>,
     warned_by: BTreeSet<usize>,
+    /// Whether this hub has started a member since its own start.
+    pub is_warm: bool,
+    /// Whether another had, when it was first heard.
+    has_heard_warm_hub: bool,
 }
 
 impl Generations {
@@ -49,6 +56,8 @@ impl Generations {
             heard: [own].into(),
             warned: None,
             warned_by: BTreeSet::new(),
+            is_warm: false,
+            has_heard_warm_hub: false,
             own,
             latest,
         }
@@ -61,6 +70,11 @@ impl Generations {
     /// How many hubs have said what they remember.
     pub fn heard(&self) -> usize {
         self.heard.len()
+    }
+
+    /// Whether every other hub has just started, and so will make a cold start of its own accord.
+    pub fn are_others_cold(&self) -> bool {
+        self.heard() == self.latest.len() && !self.has_heard_warm_hub
     }
 
     /// Begins or ends the warning that this hub's member will start unchecked.
@@ -80,13 +94,14 @@ impl Generations {
             latest: self.latest(),
             is_warning: self.warned.is_some(),
             warned_by: self.warned_by.clone(),
+            is_warm: self.is_warm,
         }
     }
 
     pub fn hear(&mut self, gossip: Gossip) {
         // A hub whose member has never voted remembers nothing, and cannot help to make a majority.
-        if gossip.stamped {
-            self.heard.insert(gossip.from);
+        if gossip.stamped && self.heard.insert(gossip.from) {
+            self.has_heard_warm_hub |= gossip.is_warm;
         }
         if let Some(warned) = &mut self.warned
             && gossip.warned_by.contains(&self.own)

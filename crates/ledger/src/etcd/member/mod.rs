@@ -153,8 +153,9 @@ impl Supervisor {
         let generations = stamp
             .as_ref()
             .map_or(vec![0; hubs], |stamp| stamp.generations.clone());
-        self.generations
-            .send_replace(Generations::new(self.own, generations));
+        let mut generations = Generations::new(self.own, generations);
+        generations.is_warm = self.generations.borrow().is_warm;
+        self.generations.send_replace(generations);
         let is_new = stamp.is_none();
         let bootstrap = match stamp {
             None => self.start_afresh().await?,
@@ -163,6 +164,7 @@ impl Supervisor {
                 Err(reason) => return self.give_up(reason).await,
             },
         };
+        self.generations.send_modify(|it| it.is_warm = true);
         self.check_ports().await?;
         let mut process =
             Process::spawn(self.program.command(&self.settings, &self.dir, &bootstrap)).await?;

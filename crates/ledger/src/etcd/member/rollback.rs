@@ -62,10 +62,11 @@ impl Supervisor {
         if (timeout(GRACE, until(Generations::heard, hubs)).await).is_err() {
             self.generations.send_modify(|it| it.set_warning(true));
             until(Generations::warned, majority(hubs)).await;
-            if hubs > 3 {
-                // A hub that the warning has missed then knows by the time that has passed.
-                sleep(ABSENCE).await;
-            }
+        }
+        // A hub that has run on, warned or not, then knows by the time that has passed.
+        let may_go_unnoticed = |it: &Generations| it.check().is_ok() && !it.are_others_cold();
+        if may_go_unnoticed(&self.generations.borrow()) {
+            sleep(ABSENCE).await;
         }
     }
 
