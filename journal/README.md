@@ -303,3 +303,4 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [A rebooted follower made a restart wait for a hospital](rebooted_follower_holds_up_a_restart.md)
 - [Emptied hubs passed for new though one remembered the ledger](emptied_hubs_outvote_a_witness.md)
 - [A third attack on the hubs' witnesses](third-attack-on-witnesses.md)
+- [A member from a lost history stopped the cluster](member_from_a_lost_history.md)

@@ -5,6 +5,7 @@
 //! etcd.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use super::store::{HubStatus, Relay, RelayRequest, Survey};
@@ -201,6 +202,10 @@ async fn abandon(replica: &Replica, length: u64) -> Result<(), Error> {
         view.rewound |= view.handed_out > length;
         // The chain has just been shown wrong, and nobody knows yet from where.
         (view.caught_up, view.verified) = (false, 0);
+    }
+    if let Some(member) = &replica.member {
+        member.was_cut.store(true, Ordering::SeqCst);
+        member.is_compared.send_replace(true);
     }
     replica.losses.note_cut().await?;
     replica.on_disk(move |archive| archive.cut(length)).await?;

@@ -99,6 +99,11 @@ impl Upkeep {
         if matches!(served, Ok(true)) {
             self.served_at = Some(Instant::now());
         }
+        if let Some(member) = &replica.member
+            && (self.at_head || survey.head.is_none())
+        {
+            member.is_compared.send_replace(true);
+        }
         match survey.head {
             Some(head) => {
                 self.epoch = None;

@@ -97,7 +97,13 @@ async fn the_sites_expose_a_rollback_that_no_hub_in_reach_can_tell() -> Result<(
             .status
             .success()
     );
-    complete(region.site(1), &ids).await.map(drop)
+    complete(region.site(1), &ids).await?;
+    eventually("hub 1 to give up its old member", PATIENCE, || async {
+        let log = region.log("hub-1");
+        ensure!(log.contains("it has entries that the others have lost"));
+        Ok(())
+    })
+    .await
 }
 
 /// The first hub runs throughout, on a folder that is neither empty nor a copy.

@@ -5,6 +5,7 @@
 //! - have a quorum, or make one with it: it resumes, once those in reach have said what they
 //!   remember of it (`rollback`);
 //! - remember a later state of it: it was rolled back, and counts as a copy;
+//! - have a quorum that lacks entries of this hub's archive: they were, and it joins them anew;
 //! - have a majority waiting in the `lobby`: no quorum can return, so it waits with them.
 //!
 //! If its data is missing, a copy or damaged (`join`), and the other hubs:
@@ -64,6 +65,10 @@ pub(crate) struct Signals {
     pub writing: AtomicBool,
     /// See [`Ledger::take_warning`](crate::Ledger::take_warning).
     pub is_warned: Arc<AtomicBool>,
+    /// The archive has been compared with the ledger, or there is no ledger to compare it with.
+    pub is_compared: watch::Sender<bool>,
+    /// The archive was cut since the member last started.
+    pub was_cut: AtomicBool,
 }
 
 impl Signals {
@@ -165,6 +170,7 @@ impl Supervisor {
             },
         };
         self.generations.send_modify(|it| it.is_warm = true);
+        self.signals.was_cut.store(false, Ordering::SeqCst);
         self.check_ports().await?;
         let mut process =
             Process::spawn(self.program.command(&self.settings, &self.dir, &bootstrap)).await?;

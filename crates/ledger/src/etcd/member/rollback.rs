@@ -2,6 +2,7 @@
 //! tell. [`Generations`] has the rule.
 
 use std::convert::Infallible;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -20,6 +21,8 @@ use crate::{Error, blocking, majority};
 const ADVANCE_EVERY: Duration = Duration::from_secs(1);
 /// How long the rest of the hubs have to answer once a majority has.
 const GRACE: Duration = Duration::from_secs(1);
+/// How long a member waits for an archive that cannot reach the ledger's head yet.
+const COMPARISON: Duration = Duration::from_secs(10);
 
 impl Supervisor {
     /// Holds a member back until the other hubs have said what they remember of it. Fails with a
@@ -43,10 +46,21 @@ impl Supervisor {
             }
             for via in (0..seen.len()).filter(|&hub| seen[hub] == Presence::Serving) {
                 if self.read_generations(via).await.is_ok() {
-                    return Ok(());
+                    return self.check_history().await;
                 }
             }
             sleep(POLL_EVERY).await;
+        }
+    }
+
+    /// A quorum that was rolled back has given the same Raft terms and indexes to other writes, so
+    /// etcd cannot tell that this member has another history. Its vote could stop the cluster.
+    async fn check_history(&self) -> Result<(), &'static str> {
+        let mut is_compared = self.signals.is_compared.subscribe();
+        _ = timeout(COMPARISON, is_compared.wait_for(|&it| it)).await;
+        match self.signals.was_cut.load(Ordering::SeqCst) {
+            true => Err("it has entries that the others have lost"),
+            false => Ok(()),
         }
     }
 
