@@ -34,14 +34,15 @@ A removed hospital can add nothing to the ledger, and relies on its notes. An en
 
 **Fix.** Before an audit reads a record, it makes a folder in `data/` and locks it (`crates/worker/src/custody/readings.rs`). A patient who is purged waits for the readings that are under way at that moment, and for no later one,
 so a series of audits cannot starve an erasure. The system frees the lock when the process dies, and a site that restarts finds it still held. The audit notes its workers' runs in that folder, and the site takes over any that it leaves behind.
-After five seconds the status names the audit's process. An audit that has kept an erasure waiting for 48 hours ends itself with exit code 3.
+After five seconds the status names the audit's process. An audit that has kept an erasure waiting for 48 hours ends itself with exit code 3, or is killed if it is suspended.
+[An attack on this fix](third-attack-on-custody.md) mended five faults of it.
 Making the audit give up each shard that an erasure touches was rejected, since it would never finish a shard that takes longer to train than the gap between two erasures.
 
 **Tests.** `test_an_audit_that_has_read_a_patient_is_over_before_the_erasure_is_complete` and `test_the_site_answers_for_a_killed_audits_workers` in `tests/test_custody.py`, and those of `readings.rs`.
 `test_audits_that_fill_the_cluster_give_way_to_an_erasure_and_then_pass` demanded `complete` while an audit might still train on the patient. It now demands the retraining by then, and `complete` afterwards.
 
 **Cost.** Availability: all of a hospital's erasures wait for `complete` until the reading ends, even those of other shards, and the site reports that as trouble. The fence, the purge and the retraining do not wait.
-A suspended audit holds them until it is resumed or killed. An audit must be able to write in `data/`. If it is killed, its workers that the site cannot reach, such as another user's, are away until they are written off.
+An audit must be able to write in `data/`. If it is killed, its workers that the site cannot reach, such as those in another container, are away until they are written off.
 No stored format and no message changed.
 
 **What it assumes.** The lock and the notes are in `data/` alone. A running audit ends itself if that is emptied or replaced, but a suspended one cannot, and its workers are then forgotten. So end any audit before you replace a site's disk.

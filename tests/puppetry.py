@@ -58,9 +58,7 @@ class Show:
     def complete(self, patients):
         """Erases these patients, and returns as soon as that is complete."""
         for erasure in self.net.erase("site-1", patients):
-            eventually(
-                lambda: self.net.call("site-1", f"/v1/erasures/{erasure}").json()["state"] == "complete"
-            )
+            eventually(lambda: self.net.persist("site-1", f"/v1/erasures/{erasure}")["state"] == "complete")
 
     def retrain_without(self, patient):
         """Erases the patient, and returns the erasure's path once every member serves again."""

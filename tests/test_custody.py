@@ -8,18 +8,22 @@ import shutil
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
-from federation import ROOT, TAMSIN, eventually, tamsin
+from federation import PATIENCE_SECONDS, ROOT, TAMSIN, eventually, tamsin
 from puppetry import PATIENTS, Show, puppet
 from test_workers import hold, living, strings
 
 # As ssh or srun would, it starts the worker on the machine that the test has last described.
+# Only `a` is ever out of reach, so a run on `b` that a restart has cut short can always be swept.
 ELSEWHERE = """
-import json, os, pathlib, tamsin.machine, tamsin.worker
+import json, os, pathlib, tamsin.confinement, tamsin.machine, tamsin.worker
 place = tamsin.machine.whereabouts() | json.loads(pathlib.Path(os.environ["STRINGS"], "machine").read_text())
 tamsin.machine.whereabouts = lambda: place
+sweep = tamsin.confinement.sweep
+tamsin.confinement.sweep = lambda run: sweep(run | place if run["host"] == "b" else run)
 tamsin.worker.main()
 """
 
@@ -81,7 +85,21 @@ class Elsewhere(Show):
         self.begin().settled_version()
 
     def go_to(self, host, boot="1"):
-        (self.strings / "machine").write_text(json.dumps(dict(host=host, machine=host, boot=host + boot)))
+        self.describe(host=host, machine=host, boot=host + boot)
+
+    def describe(self, **place):
+        """A worker that starts meanwhile must not read half a file."""
+        (self.strings / "machine.new").write_text(json.dumps(place))
+        (self.strings / "machine.new").replace(self.strings / "machine")
+
+    def away(self):
+        return [away for away in self.status()["workers_away"] if away["host"] != "b"]
+
+    def lost_note(self):
+        return eventually(lambda: len(notes := list(self.site.glob("data/workers/*_a_a_*"))) == 1 and notes[0])
+
+    def is_in_ledger(self, note):
+        return subprocess.run(["grep", "-rqsF", note.name, self.net.folder / "hub-1/data"]).returncode == 0
 
     def places(self, patients):
         found = self.net.persist("site-1", "/v1/placements", json={"patient_ids": patients})["placements"]
@@ -118,7 +136,8 @@ def test_only_complete_waits_for_a_machine_that_is_away_and_only_for_its_patient
     show.retrain("newcomer")
     eventually(lambda: show.progress()["purged_at"])
     assert (show.progress()["state"], show.progress()["waiting_for"]) == ("fenced", ["site-1"])
-    (away,) = show.status()["workers_away"]
+    (away,) = show.away()
+    note = show.lost_note()
     assert away["host"] == "a" and 0 < away["patients"] < len(PATIENTS) / 2
 
     if end == "is written off":
@@ -128,6 +147,10 @@ def test_only_complete_waits_for_a_machine_that_is_away_and_only_for_its_patient
     else:
         show.go_to("a", boot="1" if end == "comes back" else "2")
     eventually(lambda: show.progress()["state"] == "complete")
+    assert not note.exists()
+    # The restart must cut short no run for the newcomers.
+    show.settled_version()
+    eventually(lambda: not list(show.site.glob("data/workers/*")))
     show.restart()
     assert show.status()["workers_away"] == []
 
@@ -148,7 +171,7 @@ def test_a_site_that_loses_its_only_disk_still_knows_of_a_machine_that_is_away(
     show.net.start("site-1")
     show.settled_version()
     show.lose("supervisor")
-    eventually(lambda: show.status()["workers_away"])
+    eventually(show.away)
     show.net.kill("site-1")
     shutil.rmtree(show.site / "data")
     if disk == "goes back to a backup":
@@ -170,14 +193,14 @@ def test_a_run_that_the_ledger_has_lost_is_listed_again_before_the_disk_is_lost_
 ):
     show = Elsewhere(federation, tmp_path, strings)
     show.lose("supervisor")
-    eventually(lambda: show.status()["workers_away"])
-    (note,) = eventually(lambda: len(notes := list(show.site.glob("data/workers/*_a_a_*"))) == 1 and notes)
+    eventually(show.away)
+    note = show.lost_note()
     hub = show.net.folder / "hub-1/data"
     show.net.kill("hub-1")
     shutil.rmtree(hub)
     show.net.start("hub-1")
     tamsin("recover", show.site)
-    eventually(lambda: subprocess.run(["grep", "-rqsF", note.name, hub]).returncode == 0)
+    eventually(lambda: show.is_in_ledger(note))
 
     show.net.kill("site-1")
     shutil.rmtree(show.site / "data")
@@ -221,7 +244,7 @@ def test_a_snapshot_from_the_middle_of_a_run_does_not_say_whom_it_was_sent(feder
     eventually(lambda: show.progress()["purged_at"])
     # Once it is stamped, the folder no longer looks like a copy.
     for _ in range(2):
-        assert [(away["host"], away["patients"]) for away in show.status()["workers_away"]] == [("a", None)]
+        assert [(away["host"], away["patients"]) for away in show.away()] == [("a", None)]
         eventually(lambda: (show.site / "data/stamp").exists())
         show.restart()
     eventually(lambda: show.progress()["state"] == "fenced")
@@ -254,10 +277,10 @@ def test_a_worker_that_has_the_sites_own_socket_serves_run_after_run(federation,
 
 
 @contextlib.contextmanager
-def stopped_audit(show, strings):
+def stopped_audit(show, strings, **options):
     """An audit that has been stopped while a worker of its own has a shard."""
     (strings / "hold").touch()
-    audit = subprocess.Popen([TAMSIN, "audit", show.site])
+    audit = subprocess.Popen([TAMSIN, "audit", show.site], **options)
     try:
         eventually(lambda: list(strings.glob("held-*")))
         audit.send_signal(signal.SIGSTOP)
@@ -305,6 +328,72 @@ def test_the_site_answers_for_a_killed_audits_workers(federation, tmp_path, stri
     assert not are_all_complete()
     show.go_to("a")
     eventually(are_all_complete)
+
+
+def test_a_killed_audits_workers_are_remembered_though_the_disk_is_lost_before_any_erasure(
+    federation, tmp_path, strings
+):
+    show = Elsewhere(federation, tmp_path, strings)
+    with stopped_audit(show, strings):
+        show.go_to("b")
+        notes = list(show.site.glob("data/reading-*/*_a_a_*"))
+    (strings / "hold").unlink()
+    eventually(lambda: any(map(show.is_in_ledger, notes)))
+    show.net.kill("site-1")
+    shutil.rmtree(show.site / "data")
+    show.net.start("site-1")
+    eventually(show.away)
+
+
+def test_no_erasure_waits_for_the_workers_of_another_users_audit_once_they_have_ended(
+    federation, tmp_path, strings
+):
+    show = Elsewhere(federation, tmp_path, strings)
+    show.describe(space=f"{os.stat('/proc/self/ns/pid').st_ino}-{os.stat('/dev/shm').st_dev}-{os.geteuid() + 1}")
+    with stopped_audit(show, strings):
+        show.go_to("a")
+    (strings / "hold").unlink()
+    show.complete(PATIENTS)
+
+
+def test_a_restart_makes_no_erasure_wait_for_an_audit_that_began_after_its_purge(federation, tmp_path, strings):
+    endless = 'while data.count > 1 and "LATER" in os.environ: Path(os.environ["LATER"]).touch()'
+    show = Show(federation, tmp_path, endless)
+    show.begin().settled_version()
+    with contextlib.ExitStack() as stack:
+        earlier = stack.enter_context(stopped_audit(show, strings))
+        (strings / "hold").unlink()
+        erasure = show.retrain_without(PATIENTS[0])
+        later = subprocess.Popen([TAMSIN, "audit", show.site], env=os.environ | {"LATER": strings / "later"})
+        stack.callback(later.wait)
+        stack.callback(later.kill)
+        eventually((strings / "later").exists)
+        show.restart()
+        show.has_trouble(str(earlier.pid))
+        assert show.net.persist("site-1", erasure)["state"] != "complete"
+        earlier.kill()
+        eventually(lambda: show.net.persist("site-1", erasure)["state"] == "complete")
+        assert later.poll() is None
+
+
+def test_an_audit_that_cannot_end_itself_is_killed_once_an_erasure_has_waited_two_days(
+    federation, tmp_path, strings
+):
+    show = Show(federation, tmp_path)
+    show.begin().settled_version()
+    with stopped_audit(show, strings, stderr=subprocess.PIPE) as audit, audit.stderr:
+        # Its last words find no room, as on a terminal that is paused.
+        with open(f"/proc/self/fd/{audit.stderr.fileno()}", "wb", buffering=0) as pipe:
+            os.set_blocking(pipe.fileno(), False)
+            while pipe.write(b" "):
+                pass
+        (erasure,) = show.net.erase("site-1", PATIENTS[:1])
+        (mark,) = eventually(lambda: list(show.site.glob("data/reading-*/awaited")))
+        os.utime(mark, 2 * (time.time() - 49 * 3600,))
+        audit.send_signal(signal.SIGCONT)
+        assert audit.wait(PATIENCE_SECONDS) == -signal.SIGKILL
+    (strings / "hold").unlink()
+    eventually(lambda: show.net.persist("site-1", f"/v1/erasures/{erasure}")["state"] == "complete")
 
 
 def test_the_systemd_unit_hides_neither_rays_sockets_nor_gpus():

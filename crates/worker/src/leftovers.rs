@@ -27,6 +27,9 @@ const RUN_PATIENCE: Duration = Duration::from_millis(500);
 /// number as a signed one.
 const MARK_BYTE: u8 = 0x20;
 
+const RUN_LIMIT: &str = "Max file locks";
+const SCRATCH: &str = "tamsin-scratch-";
+
 /// A limit's name in /proc, and the number that marks a process as its soft or its hard limit.
 type Mark = (&'static str, u64);
 
@@ -67,11 +70,24 @@ fn bears_mark(number: u64, mark: u64) -> bool {
 
 /// Returns once the processes and the scratch folder of the run of this number are gone.
 pub(crate) fn end_run(number: u64) -> io::Result<()> {
-    sweep(
-        ("Max file locks", number),
-        |other| other == number,
-        RUN_PATIENCE,
-    )
+    sweep((RUN_LIMIT, number), |other| other == number, RUN_PATIENCE)
+}
+
+/// Whether the run of this number is seen to have neither a process nor a folder, whoever's it was.
+pub(crate) fn is_seen_gone(number: u64) -> io::Result<bool> {
+    if fs::read_to_string("/proc/self/mountinfo")?.contains("hidepid=") {
+        return Ok(false);
+    }
+    for process in processes()? {
+        let limits = match fs::read_to_string(format!("/proc/{}/limits", process.as_raw_pid())) {
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => return Ok(false),
+            limits => limits.unwrap_or_default(),
+        };
+        if has_mark(&limits, (RUN_LIMIT, number)) && read(process, "status").contains("\nVmRSS:") {
+            return Ok(false);
+        }
+    }
+    Ok(!fs::exists(format!("/dev/shm/{SCRATCH}{number}"))?)
 }
 
 /// What `whereabouts` in python/src/tamsin/machine.py would give in this process.
@@ -101,11 +117,7 @@ fn sweep(mark: Mark, is_its_folder: impl Fn(u64) -> bool, patience: Duration) ->
 /// Signals every process that has the mark. Fails if any of them still had memory.
 fn kill_marked(mark: Mark) -> io::Result<()> {
     let mut outcome = Ok(());
-    for entry in fs::read_dir("/proc")? {
-        let number = entry?.file_name().to_string_lossy().parse().ok();
-        let Some(process) = number.and_then(Pid::from_raw) else {
-            continue;
-        };
+    for process in processes()? {
         if process == getpid() || !is_marked(process, mark) {
             continue;
         }
@@ -126,8 +138,20 @@ fn kill_marked(mark: Mark) -> io::Result<()> {
     outcome
 }
 
-fn is_marked(process: Pid, (name, number): Mark) -> bool {
-    let limits = read(process, "limits");
+fn processes() -> io::Result<Vec<Pid>> {
+    let mut all = Vec::new();
+    for entry in fs::read_dir("/proc")? {
+        let number = entry?.file_name().to_string_lossy().parse().ok();
+        all.extend(number.and_then(Pid::from_raw));
+    }
+    Ok(all)
+}
+
+fn is_marked(process: Pid, mark: Mark) -> bool {
+    has_mark(&read(process, "limits"), mark)
+}
+
+fn has_mark(limits: &str, (name, number): Mark) -> bool {
     let line = limits.lines().find_map(|line| line.strip_prefix(name));
     let mut soft_and_hard = line.unwrap_or_default().split_whitespace().take(2);
     soft_and_hard.any(|limit| limit.parse() == Ok(number))
@@ -147,9 +171,7 @@ fn remove_scratch(is_wanted: impl Fn(u64) -> bool) -> io::Result<()> {
     for entry in entries {
         let entry = entry?;
         let name = entry.file_name();
-        let number = name
-            .to_str()
-            .and_then(|name| name.strip_prefix("tamsin-scratch-"));
+        let number = name.to_str().and_then(|name| name.strip_prefix(SCRATCH));
         if !number
             .and_then(|number| number.parse().ok())
             .is_some_and(&is_wanted)

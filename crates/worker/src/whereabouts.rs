@@ -75,6 +75,18 @@ impl Whereabouts {
     pub fn sweep_if_here(&self) -> bool {
         self.is_here() && crate::leftovers::end_run(self.number).is_ok()
     }
+
+    /// Whether it was any user's on this machine, and has left nothing. This process may not be able
+    /// to end it, but can see that.
+    pub fn is_seen_gone(&self) -> bool {
+        let without_user = |space: &str| Some(space.rsplit_once('-')?.0.to_owned());
+        let is_in_sight = |(boot, space): (String, String)| {
+            self.boot == boot && without_user(&self.space) == without_user(&space)
+        };
+        !self.on_ray
+            && crate::leftovers::boot_and_space().is_ok_and(is_in_sight)
+            && crate::leftovers::is_seen_gone(self.number).unwrap_or(false)
+    }
 }
 
 /// Workers run only on Linux.
@@ -91,8 +103,50 @@ impl Whereabouts {
     pub fn sweep_if_here(&self) -> bool {
         false
     }
+
+    pub fn is_seen_gone(&self) -> bool {
+        false
+    }
 }
 
 fn is_plain(c: char) -> bool {
     c.is_ascii_alphanumeric() || ".:-".contains(c)
+}
+
+#[cfg(target_os = "linux")]
+#[cfg(test)]
+mod tests {
+    use std::process::{Command, Stdio};
+    use std::{fs, io};
+
+    use rustix::process::{Pid, Resource, Rlimit, prlimit};
+
+    use super::*;
+
+    #[test]
+    fn another_users_run_is_gone_only_without_a_process_or_a_folder() -> io::Result<()> {
+        let (boot, space) = crate::leftovers::boot_and_space()?;
+        let number = (1 << 61) + u64::from(std::process::id());
+        let run = |boot: &str, space: &str| {
+            Whereabouts::from_name(&format!("{number}_command_host__{boot}_{space}1")).unwrap()
+        };
+        let is_gone = || run(&boot, &space).is_seen_gone();
+        let mut trainer = Command::new("cat").stdin(Stdio::piped()).spawn()?;
+        let (current, maximum) = (Some(number), Some(number));
+        let mark = Rlimit { current, maximum };
+        prlimit(Some(Pid::from_child(&trainer)), Resource::Locks, mark)?;
+        assert!(!is_gone());
+        trainer.wait()?;
+        assert!(is_gone());
+        assert!(!run("other", &space).is_seen_gone());
+        assert!(!run(&boot, &format!("1{space}")).is_seen_gone());
+
+        // No worker takes a file for an abandoned folder.
+        let scratch = format!("/dev/shm/tamsin-scratch-{number}");
+        fs::write(&scratch, [])?;
+        let was_gone = is_gone();
+        fs::remove_file(scratch)?;
+        assert!(!was_gone);
+        Ok(())
+    }
 }

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 
 use tamsin_protocol::{Digest, Pseudonym};
@@ -66,9 +67,7 @@ impl Notes {
     }
 
     pub fn write(&self, run: &Whereabouts, patients: &Patients) -> io::Result<()> {
-        let mut bytes = Vec::from_iter(patients.iter().flat_map(|patient| patient.0));
-        bytes.extend(checksum(&bytes).0);
-        self.write_both(run, &bytes)
+        self.write_both(run, &encode(patients))
     }
 
     pub fn write_for_everyone(&self, run: &Whereabouts) -> io::Result<()> {
@@ -101,9 +100,16 @@ pub fn make_folder(folder: &Path) -> io::Result<()> {
     }
 }
 
+/// The file belongs to the folder's owner, who must be able to read what an audit by root has noted.
+pub fn create(folder: &Path, name: &str) -> io::Result<File> {
+    let (file, owner) = (File::create(folder.join(name))?, fs::metadata(folder)?);
+    _ = fchown(&file, Some(owner.uid()), Some(owner.gid()));
+    Ok(file)
+}
+
 fn write(folder: &Path, run: &Whereabouts, bytes: &[u8]) -> io::Result<()> {
     make_folder(folder)?;
-    let mut file = File::create(folder.join(run.name()))?;
+    let mut file = create(folder, &run.name())?;
     if file
         .write_all(bytes)
         .and_then(|()| file.sync_all())
@@ -119,7 +125,13 @@ fn checksum(bytes: &[u8]) -> Digest {
     Digest::of("tamsin worker note 1", &[bytes])
 }
 
-fn decode(bytes: &[u8]) -> Option<Patients> {
+pub fn encode(patients: &Patients) -> Vec<u8> {
+    let mut bytes = Vec::from_iter(patients.iter().flat_map(|patient| patient.0));
+    bytes.extend(checksum(&bytes).0);
+    bytes
+}
+
+pub fn decode(bytes: &[u8]) -> Option<Patients> {
     let (patients, digest) = bytes.split_last_chunk()?;
     let pseudonyms = patients.as_chunks().0.iter().copied().map(Pseudonym);
     (checksum(patients) == Digest(*digest)).then(|| pseudonyms.collect())

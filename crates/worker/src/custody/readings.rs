@@ -2,13 +2,14 @@
 //!
 //! Before an audit reads a record, it makes a folder in the site's `data/` and locks it. The system
 //! holds that lock for exactly as long as the reading or its process lasts, whether or not the site
-//! restarts. So a patient who is purged waits for the folders that are there at that moment, and
-//! for no later one. The audit notes its workers' runs in the folder, and the site takes over those
-//! that are left when the lock is free.
+//! restarts. So a patient who is purged waits for the folders that are there at that moment. Each
+//! new session with the hubs purges again, so the audit also lists whom it has found, and nobody else
+//! waits for it. It notes its workers' runs in the folder too, and the site takes over those that are
+//! left when the lock is free.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, TryLockError};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{MetadataExt, chown};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -16,7 +17,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use tamsin_protocol::Pseudonym;
 
-use super::notes::make_folder;
+use super::notes::{create, decode, encode, make_folder};
 
 /// A folder's name is this, the audit's process id and the time.
 const PREFIX: &str = "reading-";
@@ -24,8 +25,8 @@ const PREFIX: &str = "reading-";
 /// An empty file, which the site puts in the folder when an erasure begins to wait.
 const AWAITED: &str = "awaited";
 
-/// How long an erasure may wait for a reading. That leaves a day of its 72 hours.
-const WAIT_MAX: Duration = Duration::from_secs(48 * 3600);
+/// The patients whom the audit has found. While it is missing or damaged, the audit may have anyone.
+const FOUND: &str = "found";
 
 /// The audit's side. Drop it only after all that was read under it.
 pub struct Reading {
@@ -34,14 +35,17 @@ pub struct Reading {
 }
 
 impl Reading {
+    /// How long an erasure may wait for a reading. That leaves a day of its 72 hours.
+    pub const WAIT_MAX: Duration = Duration::from_secs(48 * 3600);
+
     pub(super) fn begin(data: &Path) -> io::Result<Arc<Self>> {
-        let owner = fs::metadata(data)?;
         loop {
+            let owner = fs::metadata(data)?;
             let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
             let name = format!("{PREFIX}{}-{}", std::process::id(), time.as_nanos());
             let folder = data.join(name);
-            make_folder(&folder)?;
             let lock = || {
+                make_folder(&folder)?;
                 // The site must be able to clear away a folder that root has made.
                 _ = chown(&folder, Some(owner.uid()), Some(owner.gid()));
                 let lock = File::open(&folder)?;
@@ -67,11 +71,27 @@ impl Reading {
         name == AWAITED
     }
 
+    /// Whether a file in that folder has the name of the list of those who were found.
+    pub fn is_list(name: &str) -> bool {
+        name == FOUND
+    }
+
+    /// Says that the reading has no patients but these, and will keep no others. If that cannot be
+    /// written, more erasures wait.
+    pub fn has_found(&self, patients: &BTreeSet<Pseudonym>) {
+        _ = create(&self.folder, FOUND).and_then(|mut file| file.write_all(&encode(patients)));
+    }
+
+    /// How long the reading may still last, if an erasure waits for it or begins to now.
+    pub fn time_left(&self) -> Duration {
+        let since = fs::metadata(self.folder.join(AWAITED)).and_then(|mark| mark.modified());
+        let waited = since.ok().and_then(|since| since.elapsed().ok());
+        Self::WAIT_MAX.saturating_sub(waited.unwrap_or_default())
+    }
+
     /// Why the audit must end at once, if it must.
     pub fn reason_to_end(&self) -> Option<&'static str> {
-        let awaited_since =
-            fs::metadata(self.folder.join(AWAITED)).and_then(|mark| mark.modified());
-        if awaited_since.is_ok_and(|since| since.elapsed().is_ok_and(|wait| wait > WAIT_MAX)) {
+        if self.time_left().is_zero() {
             return Some("an erasure has waited two days for it; audit fewer shards with --sample");
         }
         let is_lost = fs::exists(&self.folder).is_ok_and(|exists| !exists);
@@ -82,6 +102,7 @@ impl Reading {
 impl Drop for Reading {
     /// A folder that still has a run's note stays, for the site to take over.
     fn drop(&mut self) {
+        _ = fs::remove_file(self.folder.join(FOUND));
         _ = fs::remove_file(self.folder.join(AWAITED));
         _ = fs::remove_dir(&self.folder);
     }
@@ -99,11 +120,15 @@ struct State {
     /// Patients who were purged, until the folders have been listed for them.
     unassigned: BTreeSet<Pseudonym>,
     awaited: BTreeMap<PathBuf, Wait>,
+    /// Folders that were taken over and could not be removed.
+    stuck: BTreeSet<PathBuf>,
 }
 
 struct Wait {
     patients: BTreeSet<Pseudonym>,
     since: Instant,
+    /// Whether all of them are among those whom the audit has found.
+    are_found: bool,
 }
 
 impl Readings {
@@ -130,22 +155,29 @@ impl Readings {
         if patients.is_empty() {
             return Ok(());
         }
-        let names = fs::read_dir(&self.data)?.map(|entry| Ok(entry?.file_name()));
-        let mut names = names.collect::<io::Result<Vec<_>>>()?;
-        names.retain(|name| name.to_str().is_some_and(Reading::is_folder));
+        let folders = self.folders()?;
         let mut state = self.state();
-        for name in names {
-            let wait = state.awaited.entry(self.data.join(name)).or_insert(Wait {
+        for folder in folders {
+            let wait = state.awaited.entry(folder).or_insert(Wait {
                 patients: BTreeSet::new(),
                 since: Instant::now(),
+                are_found: false,
             });
             wait.patients.extend(&patients);
+            wait.are_found = false;
         }
         state.unassigned = &state.unassigned - &patients;
         Ok(())
     }
 
-    /// Stops waiting for the readings that have ended, once `take_over` has had their folders.
+    fn folders(&self) -> io::Result<Vec<PathBuf>> {
+        let names = fs::read_dir(&self.data)?.map(|entry| Ok(entry?.file_name()));
+        let mut names = names.collect::<io::Result<Vec<_>>>()?;
+        names.retain(|name| name.to_str().is_some_and(Reading::is_folder));
+        Ok(names.iter().map(|name| self.data.join(name)).collect())
+    }
+
+    /// Gives `take_over` the folder of each reading that has ended, and then stops waiting for it.
     /// Whatever fails is tried again at the next call.
     pub fn review(&self, take_over: impl Fn(&Path) -> io::Result<()>) {
         _ = self.assign([]);
@@ -157,21 +189,43 @@ impl Readings {
             match lock.try_lock() {
                 Ok(()) => {
                     take_over(folder)?;
-                    _ = fs::remove_dir_all(folder);
+                    if fs::remove_dir_all(folder).is_err() {
+                        self.state().stuck.insert(folder.to_owned());
+                    }
                     Ok(true)
                 }
-                Err(TryLockError::WouldBlock) => {
-                    File::create_new(folder.join(AWAITED)).map(|_| false)
-                }
+                Err(TryLockError::WouldBlock) => Ok(false),
                 Err(TryLockError::Error(error)) => Err(error),
             }
         };
-        let folders = Vec::from_iter(self.state().awaited.keys().cloned());
+        let mut folders = BTreeSet::from_iter(self.state().awaited.keys().cloned());
+        // An empty one has no run, and may be about to be locked.
+        let has_files =
+            |folder: &Path| fs::read_dir(folder).is_ok_and(|mut it| it.next().is_some());
+        let is_due = |folder: &PathBuf| has_files(folder) && !self.state().stuck.contains(folder);
+        folders.extend(self.folders().into_iter().flatten().filter(is_due));
         for folder in folders {
             if has_ended(&folder).unwrap_or(false) {
                 self.state().awaited.remove(&folder);
+            } else if self.is_awaited(&folder) {
+                _ = File::create_new(folder.join(AWAITED));
             }
         }
+    }
+
+    /// Lets go of the patients whom a reading has not found, and says whether any are left.
+    fn is_awaited(&self, folder: &Path) -> bool {
+        let are_found = self.state().awaited.get(folder).map(|wait| wait.are_found);
+        if are_found == Some(false)
+            && let Some(found) = fs::read(folder.join(FOUND)).ok().and_then(|it| decode(&it))
+            && let Some(wait) = self.state().awaited.get_mut(folder)
+        {
+            wait.patients.retain(|patient| found.contains(patient));
+            wait.are_found = true;
+        }
+        let mut state = self.state();
+        state.awaited.retain(|_, wait| !wait.patients.is_empty());
+        state.awaited.contains_key(folder)
     }
 
     /// The process ids of the audits that erasures have waited for longer than `patience`.
@@ -215,6 +269,23 @@ mod tests {
     }
 
     #[test]
+    fn only_those_whom_a_reading_has_found_wait_for_it() -> io::Result<()> {
+        let (data, other) = (tempfile::tempdir()?, Pseudonym([2; 16]));
+        let (readings, reading) = (Readings::new(data.path()), Reading::begin(data.path())?);
+        reading.has_found(&[PATIENT].into());
+        for patient in [other, PATIENT, other] {
+            readings.assign([patient])?;
+            readings.review(|_| Ok(()));
+            assert_eq!(readings.holds(patient), patient == PATIENT);
+        }
+        fs::write(reading.folder.join(FOUND), [])?;
+        readings.assign([other])?;
+        readings.review(|_| Ok(()));
+        assert!(readings.holds(PATIENT) && readings.holds(other));
+        Ok(())
+    }
+
+    #[test]
     fn a_reading_must_end_once_an_erasure_has_waited_two_days_or_its_folder_is_gone()
     -> io::Result<()> {
         let data = tempfile::tempdir()?;
@@ -222,7 +293,7 @@ mod tests {
         readings.assign([PATIENT])?;
         readings.review(|_| Ok(()));
         assert_eq!(reading.reason_to_end(), None);
-        let long_ago = SystemTime::now() - WAIT_MAX - Duration::from_secs(1);
+        let long_ago = SystemTime::now() - Reading::WAIT_MAX - Duration::from_secs(1);
         File::open(reading.folder.join(AWAITED))?.set_modified(long_ago)?;
         readings.review(|_| Ok(()));
         assert!(reading.reason_to_end().unwrap().contains("two days"));

@@ -49,6 +49,7 @@ impl Sweeper {
                 Some(cluster) => swept.extend(cluster.sweep(run).then_some(run.number)),
                 None if run.on_ray => orphans.push(run),
                 None if run.is_here() => swept.extend(run.sweep_if_here().then_some(run.number)),
+                None if run.is_seen_gone() => swept.push(run.number),
                 None => elsewhere.push(run),
             }
         }

@@ -256,7 +256,7 @@ impl Auditor<'_> {
     ) -> Result<(Reading, Standing)> {
         let before = self.challenge(true).await?;
         // It comes before all that is read, and so is dropped after it.
-        let _reading = self.begin_reading()?;
+        let under_way = self.begin_reading()?;
         let settings = tamsin_site::engine_settings(self.config);
         let inspection = Inspection::read(&settings, plan.clone(), shards);
         let survey = Survey::of(&settings).context("cannot list the site's folders");
@@ -270,6 +270,7 @@ impl Auditor<'_> {
             let later = Inspection::read(&settings, plan.clone(), &[])?.superseded();
             kept.retain(|frame, _| later.contains_key(frame));
         }
+        under_way.has_found(&inspection.pseudonyms);
         let kept_bytes: u64 = kept.into_values().map(u64::from).sum();
         let budget = budget::in_force(&*plan.learner, before.annex.budget, before.annex.hospitals);
         ensure!(

@@ -1,6 +1,7 @@
 //! `tamsin audit`.
 
 mod auditor;
+mod deadline;
 mod retraining;
 mod survey;
 
@@ -8,7 +9,6 @@ use std::fs;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::thread;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
@@ -77,7 +77,7 @@ pub async fn run(args: Args) -> Result<()> {
         (None, None) => Choice::All,
     };
     let custody = Arc::new(Custody::default());
-    end_when_in_the_way(Arc::clone(&custody));
+    deadline::enforce(Arc::clone(&custody)).context("cannot set a timer for the audit")?;
     let report = Auditor {
         custody,
         config: &config,
@@ -112,23 +112,6 @@ pub async fn run(args: Args) -> Result<()> {
         Exit::TryAgain("the audit could not make every check, so it is not a pass".into())
     );
     Ok(())
-}
-
-/// Ends the process if it may not keep what it has read. Nothing gentler reaches a learner that is
-/// stuck, and the site sweeps the workers.
-fn end_when_in_the_way(custody: Arc<Custody>) {
-    thread::spawn(move || {
-        loop {
-            if let Some(reason) = custody
-                .reading()
-                .and_then(|reading| reading.reason_to_end())
-            {
-                eprintln!("The audit has ended without a verdict, because {reason}.");
-                std::process::exit(3);
-            }
-            thread::sleep(Duration::from_secs(1));
-        }
-    });
 }
 
 /// Unlike hardware gives other bits through nobody's fault, so the site has neither passed nor

@@ -61,6 +61,9 @@ fn place(is_mirror: bool, path: &str) -> Place {
         [folder, name] if Reading::is_folder(folder) && Custody::is_note(name) => {
             Place::Bookkeeping
         }
+        [folder, name] if Reading::is_folder(folder) && Reading::is_list(name) => {
+            Place::Bookkeeping
+        }
         ["checkpoints", _] => Place::Checkpoint,
         ["contributed", _] => Place::Label,
         ["mirror-mount-point" | "webhook.json" | "webhook.new"]
