@@ -158,6 +158,8 @@ pub(crate) struct Links {
     /// The remarks on the order of those words, each with when it was written. They say how the
     /// ledger must read the positions, and what stands by them is still judged by the true order.
     remarks: BTreeMap<Ends, Vec<(u64, Remark)>>,
+    /// The history that first wrote each of those remarks.
+    first_noted: BTreeMap<(Ends, Remark), u32>,
     /// For each retraction, the words on its pair that its own ledger had written.
     opposed: BTreeMap<(Ends, Tag), Vec<Word>>,
     /// The words that were first written since the hubs last started cold.
@@ -255,10 +257,11 @@ impl Links {
     }
 
     /// The ledger writes `remarks`. One that says that a word is later than a retraction must be true.
-    pub fn note(&mut self, remarks: &[PairRemark], since: u64) -> Verdict {
+    /// Only one that returns from lost entries revives a word.
+    pub fn note(&mut self, remarks: &[PairRemark], now: Moment) -> Verdict {
+        let since = now.order;
         for &PairRemark { ends, remark } in remarks {
-            let mut has_returned = false;
-            match remark {
+            let favoured = match remark {
                 Remark::Outlasts {
                     list,
                     position,
@@ -272,25 +275,24 @@ impl Links {
                         named.any(|it| it.is_retraction() && TRUE(it, word))
                     };
                     let mut named = words.iter().filter(|word| word.name() == (list, position));
-                    let Some(word) = named.find(|word| is_older(word)) else {
+                    if !named.any(|word| is_older(word)) {
                         return Err(LinkViolation::Lost(ends.into_iter().collect()));
-                    };
-                    has_returned = !self.is_fresh(ends, word);
+                    }
+                    Some(list)
                 }
-                Remark::Overruled { list, position, .. }
-                | Remark::Precedes { list, position, .. } => {
-                    let mut words = self.all_words(ends).map(|(_, word)| word);
-                    has_returned = words
-                        .any(|word| word.name() == (list, position) && !self.is_fresh(ends, word));
-                }
-                Remark::Unopposed { .. } | Remark::TakenBack { .. } => {}
+                Remark::Overruled { list, .. } | Remark::Precedes { list, .. } => Some(list),
+                Remark::Unopposed { .. } | Remark::TakenBack { .. } => None,
                 _ => continue,
-            }
+            };
+            let first = self.first_noted.entry((ends, remark));
+            let has_returned = *first.or_insert(now.history) < now.history && favoured.is_some();
             self.remarks.entry(ends).or_default().push((since, remark));
             if self.written.contains_key(&ends) {
                 let mut standing = self.standing_after(ends, since, has_returned);
-                for each in standing.iter_mut().filter(|_| has_returned) {
-                    each.revived = since;
+                for each in &mut standing {
+                    if has_returned && Some(each.word.name().0) == favoured {
+                        each.revived = since;
+                    }
                 }
                 self.standing.insert(ends, standing);
             }

@@ -169,8 +169,8 @@ impl Persons {
         match event {
             Event::Link(links) => links.iter().try_for_each(|&link| self.link(link)),
             Event::Remarks(remarks) => {
-                let order = self.now().order;
-                self.links.note(remarks, order)
+                let now = self.now();
+                self.links.note(remarks, now)
             }
             Event::Erase {
                 site,
@@ -205,7 +205,8 @@ impl Persons {
     }
 
     /// The erased persons of whom a link has returned from lost entries since `order`, or the
-    /// restoration that it stands through, if it was made before the request. Only they may stop being fenced.
+    /// restoration that it stands through, or a remark on its order, if it was made before the
+    /// request. Only they may stop being fenced.
     pub fn grown_since(&self, order: u64) -> Patients {
         let is_reached =
             |([from, _], standing @ Standing { word, since, .. }): &(Ends, Standing)| {

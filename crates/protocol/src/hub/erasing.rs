@@ -33,7 +33,7 @@ struct Batch {
     persons: Vec<Vec<Pseudonym>>,
     /// How many identifiers they list.
     listed: usize,
-    /// What to note instead of the requests, if they are held back.
+    /// Which links the requests follow, where the positions alone would not show it.
     remarks: Vec<PairRemark>,
 }
 
@@ -163,6 +163,9 @@ impl EntryBuilder<'_> {
                         batch.requests[index].linked = true;
                         batch.add_person(person);
                     }
+                    // One holder's receipt may be all that returns, and must then lead to the others.
+                    batch.listed += batch.remarks.len();
+                    remarks.append(&mut batch.remarks);
                 }
             }
         }

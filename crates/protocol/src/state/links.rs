@@ -118,6 +118,15 @@ impl Links {
         remarks.map_while(move |((found, remark), at)| (found == ends).then_some((remark, at)))
     }
 
+    /// The remarks on all the pairs whose lesser end this is.
+    pub(super) fn remarks_from(&self, lesser: Pseudonym) -> impl Iterator<Item = PairRemark> {
+        let first = ([lesser, Pseudonym::default()], Remark::LEAST);
+        let remarks = self.remarks.starting_at(first);
+        remarks.map_while(move |((ends, remark), _)| {
+            (ends[0] == lesser).then_some(PairRemark { ends, remark })
+        })
+    }
+
     /// The pairs of the cancelled draft at `position`, each with its list.
     fn cancelled_at(&self, position: Position) -> impl Iterator<Item = ([Pseudonym; 2], [u8; 4])> {
         let all = self.cancelled.starting_at((position, Default::default()));

@@ -68,18 +68,25 @@ impl State {
         earlier.map(|request| self.subject_of(request)).collect()
     }
 
-    /// Which links precede those of these `requests` that are held back. A request that comes back
-    /// without that would leave those links in drafts.
+    /// Which links from a time of doubt precede the requests in the persons of these `requests`. A
+    /// request that comes back without that would leave those links in drafts.
     pub(crate) fn orders_of(&self, requests: &[ErasureRequest]) -> Vec<Subject> {
-        let linked = requests.iter().filter(|request| request.linked);
-        let pseudonyms = linked.map(|request| request.pseudonym);
-        let held_back = pseudonyms.filter(|&it| self.erasures.unresolved(it).is_some());
-        let mut subjects = self.subjects_for(held_back);
-        subjects.retain(|subject| match subject {
-            Subject::Remark(noted) => matches!(noted.remark, Remark::Precedes { .. }),
-            _ => false,
-        });
-        subjects
+        let (graph, mut identifiers) = (self.links.graph(), BTreeSet::new());
+        for &ErasureRequest { pseudonym, .. } in requests.iter().filter(|request| request.linked) {
+            if identifiers.contains(&pseudonym) {
+                continue;
+            } else if self.erasures.unresolved(pseudonym).is_some() {
+                identifiers.extend(graph.person(pseudonym));
+            }
+            let erased = self.erasures.requests_with(pseudonym);
+            identifiers.extend(erased.map(|request| request.pseudonym));
+        }
+        identifiers
+            .into_iter()
+            .flat_map(|lesser| self.links.remarks_from(lesser))
+            .filter(|noted| matches!(noted.remark, Remark::Precedes { .. }))
+            .map(Subject::Remark)
+            .collect()
     }
 
     /// What the receipt for `request` says.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use tamsin_protocol::*;
 
+use crate::doubts::started_without_a_site;
 use crate::links::*;
 use crate::script::*;
 
@@ -327,6 +328,20 @@ fn and_if_only_its_holder_has_saved_it() {
     script.call(2, Call::RestoreCopies(links));
     script.call(1, Call::RestoreRequests(lost.readable(1)));
     assert_eq!(script.status(ALIAS).unwrap().identifiers, 3);
+}
+
+#[test]
+fn so_does_a_request_that_was_not_held_back_if_only_its_holder_has_saved_it() {
+    let mut lost = started_without_a_site(&Script::founded(3).entries, false);
+    lost.enrol(1, PATIENT);
+    lost.call(2, add(&[&PERSON, &[ALIAS, UNHELD]]));
+    let links = lost.copies(2);
+    lost.call(2, Call::erase([PATIENT]));
+    assert_eq!(lost.status(PATIENT).unwrap().identifiers, 3);
+    let mut script = Script::founded(3);
+    script.call(2, Call::RestoreCopies(links));
+    script.call(1, Call::RestoreRequests(lost.readable(1)));
+    assert_eq!(script.status(PATIENT).unwrap().identifiers, 3);
 }
 
 #[test]
