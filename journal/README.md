@@ -156,6 +156,7 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [An attack on six late fixes, and a second reading of the audit tests](attack-on-six-late-fixes.md)
 - [A third attack, on the late fixes](third-attack-on-the-late-fixes.md)
 - [A third attack, on audits that erasures wait for, and on memory](third-attack-on-custody.md)
+- [A third attack on links, and a second reading of the model's new allowances](third-attack-on-links.md)
 
 ### Fixed
 

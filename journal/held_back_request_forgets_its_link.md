@@ -15,7 +15,6 @@ And a remark that returned after its request changed nothing, where it now has t
 **When only a holder has the request.** Seed 10018690 of the simulator lost the ledger and the taker's disk before any page had the request, and the holders had not been sent the remarks.
 A holder of a held-back request now gets them ahead of it: `copies::and_if_only_its_holder_has_saved_it`, which failed before. They name the pseudonyms in its patient's links from a time of doubt, which a preview would show it too.
 
-**What it does not cover.** The holder of a request that was not held back is sent only its own id's request. If that is all that returns, because every site with the remarks or with the other ids' requests is away or has lost its disk,
-the link [is a draft](limits-without-a-fix.md#only-a-clock-could-order-a-link) until one of those is back. A request that was acknowledged is saved with all of that by the site that took it, and by another if one is connected.
-The simulator's model does not allow for such a draft, so a rare seed fails, as 10054841 did. Writing `Remark::Precedes` for every request, and sending it to the holders, may close that; it was not tried.
-With nothing but crashes, swapped disks, rollbacks and wrong clocks, five runs of 20,000 ended in such a draft, before the first fix and after it; that was not counted again once holders got the remarks. None erased a stranger.
+**When the request was not held back.** Its holder was sent only its own id's request, and no remark was written, since the other ids had requests of their own. In seed 10054841 only that receipt returned, and the link became a draft.
+The remarks are now written for every request that follows a link from a time of doubt, and each holder gets them ahead of it: `copies::so_does_a_request_that_was_not_held_back_*`, which failed before.
+That costs one remark for each such link, in the ledger and in every member's copies. Links that were made with every hospital heard need none. The simulator's model was given no allowance for either case.

@@ -18,6 +18,7 @@ The model asks the ledger itself whether it is in doubt. A ledger that stayed in
 **The drafts that remain.** Of [the three cases](second-attack-on-links.md) in which a confirmed link is still a draft, the first two [have no fix](limits-without-a-fix.md#only-a-clock-could-order-a-link).
 The third has none if the hubs restart between the restoration and the withdrawal's return, and was otherwise [a bug](older_withdrawal_undoes_a_restoration.md).
 That fix added an allowance after this reading: a restoration from a time of doubt may be a draft against a later withdrawal that had not seen it, and a row whose link may be a draft may be skipped as withdrawn.
+[Another reader](third-attack-on-links.md) judged those, and narrowed a third.
 
 **The latest fixes.** That for padded ids [erased past a review](padded_spelling_escapes_its_review.md), and beside it [one withdrawn spelling hid the others](withdrawn_spelling_hides_the_others.md). Both are fixed.
 By reading alone, these held: the quota and the shared tries of deposits, the runs that every site reads, also when it is removed, the wrong FHIR links, and the wait for a hospital whose removal returns.

@@ -66,4 +66,4 @@ These runs came after those fixes and the hubs' witness, with a model that no lo
 |---|---|
 | 50,000 new ones from 10,000,000 | **One failed.** In 10018690 [a held-back request came back without the order of its link](held_back_request_forgets_its_link.md), which became a draft. That is fixed. |
 | the same, after that fix | All passed. |
-| 15,000 new ones from 10,050,000 | **One failed.** In 10054841 the same happened to a request that was not held back. That is [not covered](held_back_request_forgets_its_link.md), and no fix was tried. |
+| 15,000 new ones from 10,050,000 | **One failed.** In 10054841 the same happened to a request that was not held back. That is [fixed too](held_back_request_forgets_its_link.md). |

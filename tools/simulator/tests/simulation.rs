@@ -190,10 +190,11 @@ fn records_that_rot_while_their_confirmation_is_lost_are_missed() {
     }
 }
 
-/// They found `journal/unaware_newcomer_is_awaited.md` and `journal/rot_with_a_lost_confirmation.md`.
+/// They found `journal/unaware_newcomer_is_awaited.md`, `journal/rot_with_a_lost_confirmation.md` and
+/// two cases of `journal/held_back_request_forgets_its_link.md`.
 #[test]
 fn seeds_that_once_failed_keep_every_promise() {
-    for seed in [9_027_238, 9_049_263] {
+    for seed in [9_027_238, 9_049_263, 10_018_690, 10_054_841] {
         if let Err(failure) = run(Scenario::of(seed), None) {
             panic!("{failure}");
         }
