@@ -157,6 +157,7 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [A third attack, on the late fixes](third-attack-on-the-late-fixes.md)
 - [A third attack, on audits that erasures wait for, and on memory](third-attack-on-custody.md)
 - [A third attack on links, and a second reading of the model's new allowances](third-attack-on-links.md)
+- [A third attack, on leases that overtake](third-attack-on-leases.md)
 
 ### Fixed
 
@@ -306,3 +307,4 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [Emptied hubs passed for new though one remembered the ledger](emptied_hubs_outvote_a_witness.md)
 - [A third attack on the hubs' witnesses](third-attack-on-witnesses.md)
 - [A member from a lost history stopped the cluster](member_from_a_lost_history.md)
+- [A holder whose offer waits for narrow links stays in service](queued_holder_stays_in_service.md)

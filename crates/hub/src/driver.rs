@@ -268,6 +268,8 @@ impl Driver {
             let (ledger, inputs) = (Arc::clone(&self.ledger), self.inputs.clone());
             self.spawn(ledger_io::write(ledger, write, inputs));
         }
+        let keeps_order = !self.rules.leases_may_overtake(clock::now());
+        (self.exchanges.values()).for_each(|exchange| exchange.set_keeps_order(keeps_order));
         if self.rules.is_following() && !self.reading {
             self.reading = true;
             self.spawn(ledger_io::read(

@@ -1,6 +1,6 @@
 //! Drives a production [`Hub`] as its daemon does.
 
-use tamsin_protocol::hub::{Hub, LinkId, Output, QUOTA_BYTES_DEFAULT, Settings};
+use tamsin_protocol::hub::{Hub, LinkId, Output, QUOTA_BYTES_DEFAULT, Settings, Write};
 use tamsin_protocol::{Answer, Entry, LogIndex, Millis, Query, Reply, State, ToHub, ToSite};
 
 use crate::env::{Env, Event, Node, Process};
@@ -36,6 +36,9 @@ pub(crate) struct HubProcess {
     reading: Option<LogIndex>,
     /// The write in flight, and when it began.
     writing: Option<(u64, Millis)>,
+    /// Whether that write is a slow entry, and the touch in flight beside it.
+    is_slow: bool,
+    touching: Option<u64>,
 }
 
 impl HubProcess {
@@ -60,6 +63,8 @@ impl HubProcess {
             hub: Hub::new(settings, state, env.clock(process.node)),
             reading: None,
             writing: None,
+            is_slow: false,
+            touching: None,
         }
     }
 
@@ -96,6 +101,9 @@ impl HubProcess {
                 }
             }
             Input::Outcome { attempt, written } => {
+                if self.touching.take_if(|ours| *ours == attempt).is_some() && written {
+                    self.hub.touched(now);
+                }
                 match self.writing.take_if(|(ours, _)| *ours == attempt) {
                     Some(_) if written => self.hub.written(now),
                     Some(_) => self.hub.overtaken(now),
@@ -109,11 +117,21 @@ impl HubProcess {
         {
             self.hub.vouch(log_index);
         }
+        if env.scenario.narrow {
+            let is_relaying = env.network.is_relaying(self.process, env.now + latency_ms);
+            self.hub.set_relaying(is_relaying);
+        }
         if let Some(write) = self.hub.next_write(now, env.now + env.wall_offset_ms) {
             let attempt = env.serial();
             self.writing = Some((attempt, now));
-            env.soon(
-                latency_ms,
+            let length_ms = match write {
+                Write::Append(..) => env.length_ms(GIVE_UP_MS),
+                Write::Touch(_) => 0,
+            };
+            (self.is_slow, self.touching) = (length_ms > 0, None);
+            let arrival = env.now + length_ms + env.dice.span(latency_ms);
+            env.at(
+                arrival,
                 Event::Ledger(self.process, Request::Write { attempt, write }),
             );
         }
@@ -133,6 +151,15 @@ impl HubProcess {
             .is_some()
         {
             self.hub.overtaken(now);
+        }
+        if self.is_slow && self.writing.is_some() && self.touching.is_none() {
+            self.hub.touching();
+            let attempt = *self.touching.insert(env.serial());
+            let write = Write::Touch(self.hub.state().last_index());
+            env.soon(
+                env.scenario.latency_ms,
+                Event::Ledger(self.process, Request::Write { attempt, write }),
+            );
         }
         if self.hub.is_following() && self.reading.is_none() {
             let log_index = *self.reading.insert(self.hub.state().last_index());

@@ -44,6 +44,9 @@ pub struct Scenario {
     pub hostile: bool,
     /// A message's time on the network, or to or from the ledger.
     pub latency_ms: Millis,
+    /// Whether some messages and entries are long on their way, so that leases overtake them. No
+    /// seed has this by itself.
+    pub narrow: bool,
     /// A disk write or a prediction.
     pub brief_work_ms: Millis,
     /// A retrain.
@@ -83,6 +86,7 @@ impl Scenario {
             links: seed / 10_000 % 2 == 1,
             hostile: dice.one_in(2),
             latency_ms: dice.pick(&[2, 40, 150]),
+            narrow: false,
             brief_work_ms: dice.pick(&[2, 50, 1_500]),
             training_ms: dice.pick(&[10, 500, 3_000, 14_000]),
             drift_permille: 25,

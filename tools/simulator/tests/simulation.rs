@@ -92,6 +92,20 @@ fn passing_read_errors_hide_no_erased_patient_of_a_backup() {
 }
 
 #[test]
+fn leases_that_overtake_long_messages_and_slow_entries_keep_every_promise() {
+    for seed in 0..300 {
+        let scenario = Scenario {
+            narrow: true,
+            always_serving: false,
+            ..Scenario::of(seed)
+        };
+        if let Err(failure) = run(scenario, None) {
+            panic!("{failure}");
+        }
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let trace = |seed| {
         let mut lines = Vec::new();

@@ -15,6 +15,7 @@ struct Shared {
     /// The parts that the peer has from an earlier link, until the sender has taken note.
     kept_by_peer: Option<Vec<Digest>>,
     sending_parts: Option<bool>,
+    keeps_order: bool,
 }
 
 impl Exchange {
@@ -26,6 +27,15 @@ impl Exchange {
     /// The owner sets this just before it queues such a message. The sender clears it.
     pub fn set_sending_parts(&self, is_sending: bool) {
         self.shared().sending_parts = Some(is_sending);
+    }
+
+    /// While the owner has this set, no message [overtakes](super::Overtaking) another.
+    pub fn set_keeps_order(&self, keeps_order: bool) {
+        self.shared().keeps_order = keeps_order;
+    }
+
+    pub(super) fn keeps_order(&self) -> bool {
+        self.shared().keeps_order
     }
 
     pub(super) fn set_kept_here(&self, digests: Vec<Digest>) {

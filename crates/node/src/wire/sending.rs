@@ -30,6 +30,7 @@ pub async fn send_all_in<M: Message>(
     outbox: mpsc::Receiver<M>,
 ) -> io::Result<()> {
     let mut sender = Sender {
+        exchange: exchange.clone(),
         frames,
         outbox,
         waiting: VecDeque::new(),
@@ -43,11 +44,12 @@ pub async fn send_all_in<M: Message>(
             Ok(Some(message)) => sender.waiting.push_back(message),
             Err(_) => sender.frames.feed(&[]).await?,
         }
-        sender.send_waiting(exchange).await?;
+        sender.send_waiting().await?;
     }
 }
 
 struct Sender<M> {
+    exchange: Exchange,
     frames: FrameWriter,
     outbox: mpsc::Receiver<M>,
     /// What has been taken from the outbox, and has not begun to be sent.
@@ -69,16 +71,16 @@ impl<M: Message> Sender<M> {
         }
     }
 
-    async fn send_waiting(&mut self, exchange: &Exchange) -> io::Result<()> {
+    async fn send_waiting(&mut self) -> io::Result<()> {
         self.turn_bytes = 0;
         self.take_from_outbox();
-        if let Some(digests) = exchange.take_kept_here() {
+        if let Some(digests) = self.exchange.take_kept_here() {
             let digests = digests.iter().flat_map(|digest| digest.0);
             let blob = Vec::from_iter([KEPT].into_iter().chain(digests));
             self.send_blob(&blob).await?;
         }
         while let Some(message) = self.waiting.pop_front() {
-            if let Some(digests) = exchange.take_kept_by_peer() {
+            if let Some(digests) = self.exchange.take_kept_by_peer() {
                 self.peer_has = digests.into_iter().zip(0..).collect();
             }
             let (has_parts, watermark) = (message.parts().is_some(), message.watermark());
@@ -86,13 +88,13 @@ impl<M: Message> Sender<M> {
                 if self.waiting.iter().any(M::supersedes) {
                     continue;
                 }
-                exchange.set_sending_parts(true);
+                self.exchange.set_sending_parts(true);
             }
             self.send(message).await?;
             self.told = self.told.max(watermark);
             if has_parts && self.waiting.iter().all(|later| later.parts().is_none()) {
                 self.frames.flush().await?;
-                exchange.set_sending_parts(false);
+                self.exchange.set_sending_parts(false);
             }
         }
         self.frames.flush().await
@@ -139,6 +141,9 @@ impl<M: Message> Sender<M> {
 
     /// The first waiting message of the kinds that overtake, if it may now.
     fn take_overtaking(&mut self) -> Option<M> {
+        if self.exchange.keeps_order() {
+            return None;
+        }
         let mut waiting = self.waiting.iter().enumerate();
         match waiting.find_map(|(place, message)| Some((place, message.overtaking()?)))? {
             (_, Overtaking::OnceTold(watermark)) if Some(watermark) > self.told => None,

@@ -19,6 +19,13 @@ async fn connect<M>(narrow_for: Duration) -> (mpsc::Sender<M>, FrameReader)
 where
     M: wire::Message + Send + 'static,
 {
+    connect_in(Exchange::default(), narrow_for).await
+}
+
+async fn connect_in<M>(exchange: Exchange, narrow_for: Duration) -> (mpsc::Sender<M>, FrameReader)
+where
+    M: wire::Message + Send + 'static,
+{
     let key = SigningKey::from_bytes(&[1; 32]);
     let mut hub = Listener::bind(([127, 0, 0, 1], 0).into(), &key)
         .await
@@ -41,7 +48,7 @@ where
     let dialling = link::connect(&key, &near, key.verifying_key());
     let (dialled, (_, reader, _)) = tokio::join!(dialling, hub.accept());
     let (outbox, queue) = mpsc::channel(8);
-    tokio::spawn(wire::send_all(dialled.unwrap().1, queue));
+    tokio::spawn(async move { wire::send_all_in(&exchange, dialled.unwrap().1, queue).await });
     (outbox, reader)
 }
 
@@ -134,6 +141,26 @@ async fn a_lease_overtakes_a_version_but_never_the_news_of_its_watermark_or_anot
     let long = ToSite::Attested(vec![Pseudonym::default(); 10_000]);
     let messages = [renewal(1, 5), long, renewal(2, 5), renewal(3, 6)];
     assert_eq!(arrivals(&messages, 4).await, [0, 2, 1, 3]);
+}
+
+#[tokio::test]
+async fn no_lease_overtakes_on_a_link_that_is_told_to_keep_order() {
+    let exchange = Exchange::default();
+    exchange.set_keeps_order(true);
+    let (outbox, reader) = connect_in(exchange, Duration::ZERO).await;
+    let grant = |asked_at| ToSite::Grant {
+        asked_at,
+        watermark: 0,
+        hubs_voting: 1,
+    };
+    let messages = [grant(1), large_version(), grant(2)];
+    for message in &messages {
+        outbox.try_send(message.clone()).unwrap();
+    }
+    let mut inbox = Inbox::new(reader);
+    for message in messages {
+        assert!(inbox.receive::<ToSite>().await.unwrap() == message);
+    }
 }
 
 #[tokio::test]

@@ -32,6 +32,10 @@ impl HeldBack {
         (self.next, self.found_last_round) = (None, std::mem::take(&mut self.found));
     }
 
+    pub(super) fn is_empty(&self) -> bool {
+        self.found.is_empty() && self.found_last_round.is_empty()
+    }
+
     /// Whether `site` holds an identifier that is held back.
     pub(super) fn is_at(&self, site: SiteId) -> bool {
         self.found.contains(&site) || self.found_last_round.contains(&site)

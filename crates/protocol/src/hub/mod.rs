@@ -370,6 +370,12 @@ impl Hub {
         events
     }
 
+    /// Whether leases may go ahead of a long message on a link, or of a slow entry. Not while an
+    /// erasure is overdue, since they would keep its patient in service for as long as that takes.
+    pub fn leases_may_overtake(&self, now: Millis) -> bool {
+        matches!(&self.role, Role::Leading(leader) if now >= leader.leases_in_turn_until)
+    }
+
     /// The entry in flight is slow to arrive, and the driver is about to touch the ledger beside it.
     pub fn touching(&mut self) {
         if let (Role::Leading(leader), Some(Write::Append(_, entry))) =
@@ -381,8 +387,9 @@ impl Hub {
 
     /// That touch has found the ledger as long as it was before the entry.
     pub fn touched(&mut self, now: Millis) {
-        if let Role::Leading(leader) = &mut self.role
+        if self.leases_may_overtake(now)
             && !self.is_doubting
+            && let Role::Leading(leader) = &mut self.role
         {
             let touch = leader::Written {
                 state: &self.state,

@@ -2,7 +2,6 @@
 //! long.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
 use std::sync::Arc;
 
 use super::held_back::HeldBack;
@@ -23,9 +22,9 @@ const REFRESH_MS: Millis = 250;
 pub(super) const PATIENCE_MS: Millis = 10_000;
 /// How long sites have to answer when all of them are asked for a new offer.
 const CALL_MS: Millis = 3 * GRACE_MS;
-/// An erasure waits for a large version's parts to arrive until it is this many leases old. The
-/// older version is then served for one lease more at most.
-const AHEAD_LEASES: Millis = 2;
+/// An erasure that no version is clean of is *overdue* once it is this many leases old. Nothing then
+/// keeps leases alive around a large message any more, so that buys one more lease at most.
+const OVERDUE_LEASES: Millis = 2;
 
 #[derive(Default)]
 struct SiteProgress {
@@ -64,8 +63,8 @@ struct Next {
     relay: Relay,
     /// The manifests that are not in the ledger yet.
     descriptions: Vec<Event>,
-    /// If its parts were sent ahead: when, and until when it may wait for them to arrive.
-    ahead: Option<Range<Millis>>,
+    /// If its parts were sent ahead: whose offer they are, and when.
+    ahead: Option<(SiteId, Millis)>,
 }
 
 /// The leading hub's contributions and version. They live in memory only.
@@ -78,6 +77,8 @@ pub(super) struct Slots {
     next: Option<Next>,
     current: Option<Relay>,
     pub(super) pace: Pace,
+    /// The site whose offer was last taken, if that did not fit even by itself.
+    oversized: Option<SiteId>,
     /// Whose attestation was written last. Sites take turns.
     last_attester: SiteId,
     pub(super) held_back: HeldBack,
@@ -104,6 +105,7 @@ impl Slots {
             next: None,
             current: None,
             pace: Pace::new(now),
+            oversized: None,
             last_attester: SiteId(0),
             held_back: HeldBack::default(),
         }
@@ -209,6 +211,9 @@ impl Slots {
             let taken = progress.queued.take_if(|(offer, _)| {
                 is_needed || {
                     has_room = has_room && self.pace.take(now, offer.bytes_since(before));
+                    if has_room {
+                        self.oversized = self.pace.is_oversized().then_some(site);
+                    }
                     has_room
                 }
             });
@@ -317,18 +322,38 @@ impl Slots {
     /// published. Publishing it would end the renewals of the older version's lease, and the parts
     /// may take longer than that has left.
     pub(super) fn send_ahead(&mut self, state: &State, now: Millis) -> Option<Arc<[Part]>> {
-        let next = self.next.as_mut().filter(|_| self.pace.is_oversized())?;
+        let site = (self.oversized.take())
+            .filter(|&site| self.pace.is_oversized() && self.may_wait_for(site, state, now))?;
+        let next = self.next.as_mut()?;
         let raises_watermark = next.changes.iter().any(|change| {
             let before = state.member(change.site);
             before.is_some_and(|member| member.slot.clean_through < change.slot.clean_through)
         });
-        let pending = self.sites.values().flat_map(|progress| &progress.pending);
-        let oldest = pending.map(|&(_, written_at)| written_at).min()?;
-        let wait = now..oldest + AHEAD_LEASES * state.lease_ms();
-        (raises_watermark && !wait.is_empty()).then(|| {
-            next.ahead = Some(wait);
+        raises_watermark.then(|| {
+            next.ahead = Some((site, now));
             self.pace.sent(now);
             Arc::clone(&next.relay.version.parts)
+        })
+    }
+
+    /// An erasure waits for a site's large offer only if that site is its holder, so no other site
+    /// may have one pending.
+    fn may_wait_for(&self, site: SiteId, state: &State, now: Millis) -> bool {
+        !self.has_overdue(state, now) && self.uncleared(state).all(|(holder, _)| holder == site)
+    }
+
+    /// Whether the version in service has a patient whose erasure is overdue, or may be held back.
+    pub(super) fn has_overdue(&self, state: &State, now: Millis) -> bool {
+        let is_overdue = |(_, written_at)| now >= written_at + OVERDUE_LEASES * state.lease_ms();
+        self.uncleared(state).any(is_overdue) || !self.held_back.is_empty()
+    }
+
+    /// The sites whose slots are not clean of every erasure, and when the oldest of those was written.
+    fn uncleared(&self, state: &State) -> impl Iterator<Item = (SiteId, Millis)> {
+        state.members().filter_map(|(site, member)| {
+            let mut pending = self.sites.get(&site)?.pending.iter();
+            let oldest = pending.find(|&&(log_index, _)| log_index > member.slot.clean_through)?;
+            Some((site, oldest.1))
         })
     }
 
@@ -401,15 +426,16 @@ impl Slots {
 
     /// The next event of the version on its way: its manifests one by one, and then the version
     /// itself.
-    pub(super) fn next_publishing(&mut self, now: Millis) -> Option<Event> {
+    pub(super) fn next_publishing(&mut self, state: &State, now: Millis) -> Option<Event> {
+        // At the moment of sending, the links have yet to say that they are busy.
+        let awaits_parts = self.next.as_ref()?.ahead.is_some_and(|(site, sent_at)| {
+            (now == sent_at || self.pace.is_relaying) && self.may_wait_for(site, state, now)
+        });
         let next = self.next.as_mut().filter(|next| !next.is_being_written)?;
         if let Some(description) = next.descriptions.pop() {
             return Some(description);
         }
-        // At the moment of sending, the links have yet to say that they are busy.
-        if (next.ahead.as_ref())
-            .is_some_and(|wait| wait.contains(&now) && (now == wait.start || self.pace.is_relaying))
-        {
+        if awaits_parts {
             return None;
         }
         next.is_being_written = true;

@@ -57,16 +57,22 @@ fn each_version_crosses_narrow_links_well_within_a_lease_and_every_offer_gets_it
     }
 }
 
-/// The holder has retrained, and its offer is far more than the links are known to carry. They stay
-/// busy from then on. Returns the low watermark from before.
-fn retrain_large_member(script: &mut Script) -> LogIndex {
-    let (before, applied) = (script.hub.state().watermark(), script.erase());
+/// An offer that is far more than the links are known to carry.
+fn offer_large_member(script: &mut Script, site: u16, applied: LogIndex) {
     for mut message in offer(&SITES, applied, "without", 1) {
         if let ToHub::Offer { contribution, .. } = &mut message {
             Arc::make_mut(contribution).members = vec![Part::new(vec![1; 10 * MEMBER_BYTES])];
         }
-        script.say(HOLDER, message);
+        script.hub.receive(script.now, site.into(), message);
     }
+}
+
+/// The holder has retrained a large member, and the links stay busy from then on. Returns the low
+/// watermark from before.
+fn retrain_large_member(script: &mut Script) -> LogIndex {
+    let (before, applied) = (script.hub.state().watermark(), script.erase());
+    offer_large_member(script, HOLDER, applied);
+    script.write_all();
     script.attest(HOLDER);
     script.hub.set_relaying(true);
     before
@@ -130,6 +136,30 @@ fn an_erasure_that_can_wait_no_longer_leaves_a_version_that_the_sites_have() {
         has_clean_version,
         "the only clean version needs parts that have not arrived"
     );
+}
+
+#[test]
+fn a_bystanders_large_offer_delays_a_fence_by_one_lease_at_most() {
+    let mut script = serving();
+    script.erase();
+    // It comes just as the silent holder's slot is emptied.
+    script.pass(950, &SITES[1..]);
+    offer_large_member(&mut script, BYSTANDER, 0);
+    script.pass(50, &SITES[1..]);
+    script.hub.set_relaying(true);
+    script.pass(LEASE_MS + 200, &SITES[1..]);
+    assert_eq!(script.stage(), Stage::Fenced);
+}
+
+#[test]
+fn a_large_offer_does_not_keep_a_silent_holder_of_another_patient_in_service() {
+    let (mut script, other) = (serving(), Pseudonym([8; 16]));
+    script.enrol(8, other);
+    retrain_large_member(&mut script);
+    script.say(BYSTANDER, ToHub::Call(0, Call::erase([other])));
+    script.pass(1_000 + LEASE_MS + 200, &SITES[..7]);
+    let status = script.hub.state().status(other).unwrap();
+    assert_eq!(status.stage, Stage::Fenced);
 }
 
 #[test]
@@ -207,6 +237,50 @@ fn a_touch_grants_nothing_beside_a_lapse_or_once_the_ledger_is_in_doubt() {
 }
 
 #[test]
+fn touches_beside_a_slow_entry_serve_an_erased_patient_for_three_leases_at_most() {
+    let mut script = Script::new();
+    script.erase();
+    let (hub, accepted_at) = (&mut script.hub, script.now);
+    let erase = ToHub::Call(0, Call::erase([Pseudonym([8; 16])]));
+    hub.receive(accepted_at, BYSTANDER.into(), erase);
+    assert!(hub.next_write(accepted_at, accepted_at).is_some());
+    let mut leased_until = 0;
+    for now in (accepted_at..accepted_at + 10 * LEASE_MS).step_by(250) {
+        hub.receive(now, BYSTANDER.into(), ToHub::Ask { asked_at: now });
+        assert!(hub.next_write(now, now).is_none());
+        hub.touching();
+        hub.touched(now);
+        for output in hub.take_outputs() {
+            if let hub::Output::Send(_, ToSite::Grant { asked_at, .. }) = output {
+                leased_until = asked_at + LEASE_MS;
+            }
+        }
+    }
+    let served_ms = leased_until - accepted_at;
+    assert!(
+        (2 * LEASE_MS..=3 * LEASE_MS).contains(&served_ms),
+        "{served_ms}"
+    );
+}
+
+#[test]
+fn leases_overtake_no_version_while_an_erasure_is_overdue_or_for_a_lease_after() {
+    let mut script = serving();
+    script.hub.set_relaying(true);
+    let erased_at = script.erase();
+    offer_member(&mut script, HOLDER, erased_at, "without");
+    let may_overtake_after = |script: &mut Script, duration_ms| {
+        script.pass(duration_ms, &SITES);
+        script.hub.leases_may_overtake(script.now)
+    };
+    assert!(may_overtake_after(&mut script, 2 * LEASE_MS - 50));
+    assert!(!may_overtake_after(&mut script, 50));
+    script.hub.set_relaying(false);
+    assert!(!may_overtake_after(&mut script, LEASE_MS));
+    assert!(may_overtake_after(&mut script, 100));
+}
+
+#[test]
 fn a_holder_whose_offer_waits_for_room_keeps_its_slot_and_its_erasure_waits_too() {
     let mut script = serving();
     offer_member(&mut script, HOLDER, 0, "with the patient");
@@ -223,6 +297,31 @@ fn a_holder_whose_offer_waits_for_room_keeps_its_slot_and_its_erasure_waits_too(
     script.pass(LEASE_MS + 500, &SITES);
     assert!(script.is_included(HOLDER));
     assert_eq!(script.stage(), Stage::Complete);
+}
+
+/// A known issue: see `journal/queued_holder_stays_in_service.md`.
+#[test]
+#[should_panic(expected = "the patient is still in service")]
+fn a_holder_whose_offer_waits_for_room_leaves_service_within_three_leases() {
+    let mut script = serving();
+    offer_member(&mut script, HOLDER, 0, "with the patient");
+    script.pass(500, &SITES);
+    let erased_at = script.erase();
+    script.hub.set_relaying(true);
+    offer_member(&mut script, HOLDER, erased_at, "without");
+    script.pass(3 * LEASE_MS + 3_000, &SITES);
+    let last_grant = script.said.iter().rev().find_map(|said| match said.1 {
+        ToSite::Grant {
+            asked_at,
+            watermark,
+            ..
+        } if watermark < erased_at => Some(asked_at),
+        _ => None,
+    });
+    assert!(
+        last_grant <= Some(script.now - LEASE_MS),
+        "the patient is still in service"
+    );
 }
 
 #[test]

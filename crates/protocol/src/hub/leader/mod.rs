@@ -57,6 +57,8 @@ pub(super) struct LeaderState {
     /// What to grant once the touch beside that write succeeds. Nothing unless the write is one that
     /// grants leases itself.
     meanwhile: Option<Vec<(LinkId, DeferredReply)>>,
+    /// See [`Hub::leases_may_overtake`](super::Hub::leases_may_overtake).
+    pub(super) leases_in_turn_until: Millis,
     /// Confirmations that wait for a second member's disk.
     held: Vec<Held>,
     /// The copies that this halt has taken back. Every member has the same, and is asked only for
@@ -92,6 +94,7 @@ impl LeaderState {
             roster_snapshots: RosterSnapshots::default(),
             deferred: Vec::new(),
             meanwhile: None,
+            leases_in_turn_until: 0,
             held: Vec::new(),
             taken_back: HashSet::new(),
             sealed_pages: BTreeMap::new(),
@@ -173,6 +176,10 @@ impl LeaderState {
             self.heard_at += deaf_ms;
         }
         self.release(state, outputs, now);
+        if self.slots.has_overdue(state, now) {
+            // By then the grants that are waiting on links now have run out.
+            self.leases_in_turn_until = now + state.lease_ms();
+        }
         // When all sites fall silent at once, the fault is more likely here, and withdrawing helps
         // nobody.
         if self.is_trusted(state)

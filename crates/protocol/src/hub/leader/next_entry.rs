@@ -73,7 +73,7 @@ impl LeaderState {
                 entry.events.push(Event::Judge(STEP_ERASURES));
             }
             entry.events.extend(self.leases.fence(state, now));
-            entry.take_share(|| self.slots.next_publishing(now));
+            entry.take_share(|| self.slots.next_publishing(state, now));
             entry.take_share(|| self.slots.next_attestation());
             entry.resolve_persons(&mut self.slots.held_back);
             self.add_applications(&mut entry);
