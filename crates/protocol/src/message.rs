@@ -99,13 +99,15 @@ pub struct Hello {
     /// Whether it has records of patients whom it does not remember enrolling, as when only its
     /// mirror is current. Its head then says nothing of whom it holds.
     pub has_unnoted_records: bool,
+    /// See [`Memory::witnessed`](crate::site::Memory). It can show a rollback, and does nothing else.
+    pub witnessed: Option<SignedHead>,
 }
 
 impl Hello {
     /// Whether hubs signed all that it shows.
     pub fn is_authentic(&self, hubs: &[VerifyingKey], origin: &str) -> bool {
-        self.head
-            .is_none_or(|head| hubs.iter().any(|hub| head.is_by(hub, origin)))
+        (self.head.iter().chain(&self.witnessed))
+            .all(|head| hubs.iter().any(|hub| head.is_by(hub, origin)))
             && (self.configuration.iter())
                 .all(|signed| hubs.iter().any(|hub| signed.is_by(hub, origin)))
     }

@@ -4,7 +4,8 @@
 //! Each patient has one place in the file, which is overwritten, so it does not grow with the loads.
 //! Whatever is damaged or unreadable here comes back from the ledger with the next welcome.
 //!
-//! The first place has the last two marks, by which the [witness](crate::witness) knows this disk.
+//! The first place has the last two marks, by which the [witness](crate::witness) knows this disk,
+//! and the number of patients. A file that has lost one of them is vouched for by nobody.
 
 use std::collections::HashMap;
 use std::fs::{self, File};
@@ -12,7 +13,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use tamsin_protocol::{Holding, Pseudonym};
+use tamsin_protocol::{Holding, Pseudonym, SignedHead};
 
 use crate::log_record::{decode, encode};
 use crate::witness::{Mark, Witness};
@@ -26,11 +27,14 @@ pub(crate) type Confirmation = (Pseudonym, Option<Holding>);
 pub(crate) struct Confirmed {
     file: File,
     witness: Witness,
+    marks: [Mark; 2],
     /// Each patient's offset.
     places: HashMap<Pseudonym, u64>,
     /// The other offsets before `end`.
     free: Vec<u64>,
     end: u64,
+    /// Whether it was opened with fewer patients than it had.
+    has_lost_some: bool,
 }
 
 impl Confirmed {
@@ -49,9 +53,12 @@ impl Confirmed {
             }
         };
         let mut records = bytes.chunks(PLACE_BYTES);
-        let marks: Option<[Mark; 2]> = decode(records.next().unwrap_or_default())?;
+        let first: Option<([Mark; 2], usize)> = decode(records.next().unwrap_or_default())?;
+        let (marks, patients) = first.unwrap_or_default();
         let mut this = Self {
-            witness: Witness::open(witness, marks.as_slice().as_flattened()),
+            witness: Witness::open(witness, &marks),
+            marks,
+            has_lost_some: false,
             file: (File::options().write(true).create(true).truncate(false)).open(path)?,
             places: HashMap::new(),
             free: Vec::new(),
@@ -74,25 +81,36 @@ impl Confirmed {
             }
             this.end += PLACE_BYTES as u64;
         }
+        this.has_lost_some = holdings.len() < patients;
         Ok((this, holdings))
     }
 
     /// Whether the witness shows that this disk has every load that was acknowledged.
     pub(crate) fn is_witnessed(&self) -> bool {
-        self.witness.mark().is_some()
+        self.witness.mark().is_some() && !self.has_lost_some
+    }
+
+    /// The ledger's head at the last load, on whichever disk.
+    pub(crate) fn witnessed_head(&self) -> Option<SignedHead> {
+        self.witness.head()
     }
 
     /// Has the witness vouch for the disk as it is now, if that can be written.
-    pub(crate) fn begin_anew(&mut self) -> io::Result<()> {
-        self.witness.move_to(None)?;
-        if let Err(error) = self.sync_with_new_mark() {
+    pub(crate) fn begin_anew(&mut self, head: Option<SignedHead>) -> io::Result<()> {
+        self.witness.move_to(None, head)?;
+        if let Err(error) = self.sync_with_new_mark(head) {
             tracing::warn!(%error, "cannot mark this site's disk, so the next start will doubt it");
         }
         Ok(())
     }
 
-    /// Writes, and if `durable` also waits for the disk. A failed write holds up no other.
-    pub(crate) fn save(&mut self, news: &[Confirmation], durable: bool) -> io::Result<()> {
+    /// Writes, and for a load, which names its head, also waits for the disk. A failed write holds up
+    /// no other.
+    pub(crate) fn save(
+        &mut self,
+        news: &[Confirmation],
+        loaded_at: Option<SignedHead>,
+    ) -> io::Result<()> {
         let mut outcome = Ok(());
         for &(pseudonym, holding) in news {
             outcome = outcome.and(match holding {
@@ -100,20 +118,26 @@ impl Confirmed {
                 None => self.forget(pseudonym),
             });
         }
-        if durable {
-            outcome = outcome.and(self.sync_with_new_mark());
-        }
-        outcome
+        outcome.and(match loaded_at {
+            Some(_) => self.sync_with_new_mark(loaded_at),
+            None if news.is_empty() => Ok(()),
+            None => self.write_first_place(),
+        })
     }
 
     /// The last mark stays beside the new one, since a kill can come before the witness has that.
-    fn sync_with_new_mark(&mut self) -> io::Result<()> {
+    fn sync_with_new_mark(&mut self, head: Option<SignedHead>) -> io::Result<()> {
         let mut mark = Mark::default();
         getrandom::fill(&mut mark).map_err(|error| io::Error::other(error.to_string()))?;
-        let marks = [mark, self.witness.mark().unwrap_or(mark)];
-        self.file.write_all_at(&encode(&marks, PLACE_BYTES), 0)?;
+        self.marks = [mark, self.witness.mark().unwrap_or(mark)];
+        self.write_first_place()?;
         self.file.sync_data()?;
-        self.witness.move_to(Some(mark))
+        self.witness.move_to(Some(mark), head)
+    }
+
+    fn write_first_place(&self) -> io::Result<()> {
+        let record = encode(&(self.marks, self.places.len()), PLACE_BYTES);
+        self.file.write_all_at(&record, 0)
     }
 
     fn put(&mut self, pseudonym: Pseudonym, holding: Holding) -> io::Result<()> {
@@ -144,6 +168,7 @@ mod tests {
 
     use super::*;
     use crate::paired_file::tests::make_unreadable;
+    use crate::recovery_log::tests::head;
 
     struct Machine {
         disk: TempDir,
@@ -177,7 +202,7 @@ mod tests {
         /// Returns a snapshot of the disk after it.
         fn load(&self) -> Vec<u8> {
             let news = [(patient(1), Some(Holding::default()))];
-            self.start().0.save(&news, true).unwrap();
+            self.start().0.save(&news, Some(head(1))).unwrap();
             fs::read(self.file()).unwrap()
         }
     }
@@ -199,7 +224,7 @@ mod tests {
         let bytes = || fs::read(machine.file()).unwrap();
         let save = |news: &[Confirmation]| {
             let (mut confirmed, _) = machine.start();
-            confirmed.save(news, true).unwrap();
+            confirmed.save(news, Some(head(1))).unwrap();
             machine.start().1
         };
         let (first, last) = (Holding::default(), largest());
@@ -219,7 +244,7 @@ mod tests {
         make_unreadable(&machine.file());
         let (mut confirmed, _) = machine.start();
         let news = [(patient(1), Some(largest()))];
-        confirmed.save(&news, true).unwrap();
+        confirmed.save(&news, Some(head(1))).unwrap();
         assert_eq!(machine.start().1.len(), 1);
     }
 
@@ -232,7 +257,7 @@ mod tests {
         assert!(!machine.is_witnessed());
 
         // The site goes on from the snapshot, and neither earlier disk passes for that one.
-        machine.start().0.begin_anew().unwrap();
+        machine.start().0.begin_anew(None).unwrap();
         assert!(machine.is_witnessed());
         for earlier in [old, new] {
             fs::write(machine.file(), earlier).unwrap();
@@ -241,6 +266,22 @@ mod tests {
         machine.load();
         fs::remove_file(machine.witness()).unwrap();
         assert!(!machine.is_witnessed());
+    }
+
+    #[test]
+    fn a_file_that_has_lost_a_patient_is_not_witnessed_unless_by_an_erasure() {
+        let machine = Machine::new();
+        let sound = machine.load();
+        let (mut flipped, mut zeroed) = (sound.clone(), sound.clone());
+        flipped[PLACE_BYTES + 30] ^= 1;
+        zeroed[PLACE_BYTES..].fill(0);
+        for damaged in [&flipped, &zeroed, &sound[..PLACE_BYTES]] {
+            fs::write(machine.file(), damaged).unwrap();
+            assert!(!machine.is_witnessed() && !machine.is_witnessed());
+        }
+        fs::write(machine.file(), sound).unwrap();
+        machine.start().0.save(&[(patient(1), None)], None).unwrap();
+        assert!(machine.is_witnessed());
     }
 
     #[test]

@@ -120,7 +120,10 @@ impl Site {
             _ = reports.send(Input::Report(report))
         })?;
         let witness = tamsin_node::witness_path(&config.folder);
-        let (recovery_log, memory) = RecoveryLog::open(&config.data_dir, &witness)?;
+        let (recovery_log, mut memory) = RecoveryLog::open(&config.data_dir, &witness)?;
+        // Another federation's site may have run in this folder.
+        let (hubs, origin) = (&config.trust.hubs, &config.trust.origin);
+        (memory.witnessed).take_if(|head| !hubs.iter().any(|hub| head.is_by(hub, origin)));
         let may_be_old = memory.may_be_old;
         let settings = rules_settings(&config, getrandom::u64().map_err(StartError::Random)?);
         let serving = Arc::new(Serving::new());

@@ -62,9 +62,8 @@ fn run(mut recovery_log: RecoveryLog, queue: &Receiver<LogTask>, inputs: &Unboun
         let failure = failure_of(saved);
         answer(waiters, failure.as_ref());
         // Only loads wait for this file, and only they fail with it.
-        let confirmed = recovery_log
-            .confirmed
-            .save(&confirmations, !loads.is_empty());
+        let loaded_at = newest.filter(|_| !loads.is_empty());
+        let confirmed = recovery_log.confirmed.save(&confirmations, loaded_at);
         answer(loads, failure_of(confirmed).as_ref().or(failure.as_ref()));
         if let Some(page) = page {
             let bookmark = page.next;

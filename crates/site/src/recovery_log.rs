@@ -109,10 +109,13 @@ impl RecoveryLog {
         let dir = data_dir.join(FOLDER);
         let open = || {
             let (mut recovery_log, mut memory) = Self::open_in(&dir, witness)?;
+            // An empty folder may be that of a federation which is begun again.
+            let witnessed = recovery_log.confirmed.witnessed_head();
+            memory.witnessed = witnessed.filter(|_| memory.head.is_some());
             if !recovery_log.confirmed.is_witnessed() {
                 // The stamp goes first, so that the doubt outlasts a restart.
                 tamsin_ledger::revoke_stamp(data_dir).map_err(io::Error::other)?;
-                recovery_log.confirmed.begin_anew()?;
+                recovery_log.confirmed.begin_anew(memory.witnessed)?;
             }
             memory.may_be_old = !tamsin_ledger::is_stamped_current(data_dir);
             Ok((recovery_log, memory))
@@ -284,7 +287,7 @@ pub(crate) fn write_whole(data_dir: &Path, name: &str, value: &impl Serialize) -
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use std::os::unix::fs::MetadataExt;
 
     use tamsin_protocol::{ErasureRequest, Holding, Pseudonym, ReceiptKey};
@@ -298,7 +301,7 @@ mod tests {
         RecoveryLog::open(data_dir, &data_dir.join("missing/witness"))
     }
 
-    fn head(size: u64) -> SignedHead {
+    pub(crate) fn head(size: u64) -> SignedHead {
         let signature = ed25519_dalek::Signature::from_bytes(&[7; 64]);
         SignedHead {
             head: Head {
@@ -349,6 +352,27 @@ mod tests {
             assert!(!may_be_old());
             fs::remove_file(&witness).unwrap();
         }
+    }
+
+    #[test]
+    fn the_head_of_the_last_load_outlasts_a_rollback_and_restarts_but_not_an_empty_folder() {
+        let (dir, memory) = (tempfile::tempdir(), tempfile::tempdir_in("/dev/shm"));
+        let (dir, memory) = (dir.unwrap(), memory.unwrap());
+        let (folder, witness) = (dir.path().join(FOLDER), memory.path().join("witness"));
+        let start = || RecoveryLog::open(dir.path(), &witness).unwrap();
+        let (mut recovery_log, _) = start();
+        recovery_log.save(head(1), &[], true).unwrap();
+        let snapshot = fs::read(folder.join("confirmed")).unwrap();
+        let mut last = head(u64::MAX);
+        (last.head.watermark, last.head.epoch) = (u64::MAX, u32::MAX);
+        recovery_log.confirmed.save(&[], Some(last)).unwrap();
+        fs::write(folder.join("confirmed"), snapshot).unwrap();
+        for _ in 0..2 {
+            assert_eq!(start().1.witnessed, Some(last));
+        }
+        fs::remove_dir_all(folder).unwrap();
+        start().0.save(head(1), &[], true).unwrap();
+        assert_eq!(start().1.witnessed, None);
     }
 
     #[test]

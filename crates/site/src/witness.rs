@@ -4,11 +4,20 @@
 //! something off that disk can tell them apart. Before a load is acknowledged, the site saves a new
 //! random *mark*, and then copies it to a file in the machine's memory, the *witness*. A disk that has
 //! the witness's mark has every load. After a reboot nothing vouches for the disk.
+//!
+//! The witness also has the ledger's head at that load, which exposes a ledger that went back too.
 
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+
+use tamsin_protocol::SignedHead;
+
+use crate::log_record::{decode, encode};
+
+/// Room for a mark and the largest head.
+const NOTE_BYTES: usize = 256;
 
 pub(crate) type Mark = [u8; 16];
 
@@ -16,6 +25,7 @@ pub(crate) struct Witness {
     file: Option<File>,
     /// The mark on the disk that it vouches for.
     mark: Option<Mark>,
+    head: Option<SignedHead>,
 }
 
 impl Witness {
@@ -31,21 +41,31 @@ impl Witness {
             _ = fs::remove_file(path);
         });
         let (file, found) = opened.ok().unzip();
-        let mark = found.and_then(|found| marks.iter().copied().find(|mark| *mark == *found));
-        Self { file, mark }
+        let noted = found.and_then(|found| decode(&found).ok()?);
+        let (mark, head): (Option<Mark>, _) = noted.unwrap_or_default();
+        let mark = mark.filter(|mark| marks.contains(mark));
+        Self { file, mark, head }
     }
 
     pub(crate) fn mark(&self) -> Option<Mark> {
         self.mark
     }
 
+    pub(crate) fn head(&self) -> Option<SignedHead> {
+        self.head
+    }
+
     /// Vouches for `mark`, or else for nothing. It fails only if it may still vouch for the last one.
-    pub(crate) fn move_to(&mut self, mark: Option<Mark>) -> io::Result<()> {
+    pub(crate) fn move_to(
+        &mut self,
+        mark: Option<Mark>,
+        head: Option<SignedHead>,
+    ) -> io::Result<()> {
         if let Some(file) = &self.file {
-            let written = mark.filter(|mark| file.write_all_at(mark, 0).is_ok());
-            file.set_len(written.map_or(0, |mark| mark.len() as u64))?;
+            let written = file.write_all_at(&encode(&(mark, head), NOTE_BYTES), 0);
+            file.set_len(written.map_or(0, |()| NOTE_BYTES as u64))?;
         }
-        self.mark = mark;
+        (self.mark, self.head) = (mark, head);
         Ok(())
     }
 }

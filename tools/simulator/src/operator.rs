@@ -138,6 +138,7 @@ impl World<'_> {
             configuration,
             recovering: true,
             has_unnoted_records: false,
+            witnessed: None,
         };
         let pseudonyms: Vec<_> = Patients(dice.bits()).pseudonyms().collect();
         let mut calls = forbidden_calls(site, &pseudonyms, ledger);

@@ -48,8 +48,10 @@ impl RollbackEvidence {
             .head
             .map(|signed| signed.head)
             .filter(|head| !state.contains(head));
+        let witnessed = hello.witnessed.map(|signed| signed.head);
         let lost = head
             .into_iter()
+            .chain(witnessed.filter(|head| !state.contains(head)))
             .chain(configuration.map(|signed| signed.configuration.head));
         let unnoticed = lost
             .map(|head| head.epoch)

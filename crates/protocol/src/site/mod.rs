@@ -120,6 +120,7 @@ impl Site {
             configuration: core.memory.configuration.clone(),
             recovering: core.recovery.is_some(),
             has_unnoted_records: core.has_unnoted_records.unwrap_or(true),
+            witnessed: core.memory.witnessed,
         };
         core.send(ToHub::Hello(hello));
     }

@@ -376,6 +376,7 @@ fn a_new_leader_welcomes_large_rosters_a_write_apart_and_renews_the_leases_of_th
         let hello = Hello {
             recovering: false,
             has_unnoted_records: false,
+            witnessed: None,
             ..before.memory(site)
         };
         script.hub.connect(site.into(), key(site).verifying_key());

@@ -279,6 +279,7 @@ impl Script {
             configuration: None,
             recovering: false,
             has_unnoted_records: false,
+            witnessed: None,
         });
     }
 
@@ -305,6 +306,7 @@ impl Script {
             configuration: Some(configuration.into()),
             recovering: true,
             has_unnoted_records: false,
+            witnessed: None,
         }
     }
 

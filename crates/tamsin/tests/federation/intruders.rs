@@ -54,6 +54,7 @@ impl Rogue {
                 configuration: None,
                 recovering: false,
                 has_unnoted_records: false,
+                witnessed: None,
             }))
             .await?;
         Ok(rogue)

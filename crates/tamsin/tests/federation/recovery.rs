@@ -700,6 +700,30 @@ async fn a_site_that_was_rolled_back_in_place_while_the_ledger_was_lost_says_so(
     );
 }
 
+/// No disk is left with a later head than the ledger's.
+#[tokio::test]
+async fn a_site_that_goes_back_to_the_same_moment_as_the_ledger_says_so() -> Result<()> {
+    let region = Region::launch(Spec::new(2)).await?;
+    is_stamped(&region, "site-1").await?;
+    is_stamped(&region, "site-2").await?;
+    let nodes = ["site-2", "hub-1"];
+    region.kill("site-1");
+    nodes.iter().for_each(|node| region.kill(node));
+    let snapshots = [region.backup(nodes[0])?, region.backup(nodes[1])?];
+    nodes.iter().try_for_each(|node| region.start(node))?;
+    load(region.site(2), &[region.population.arrival(0).1]).await?;
+    for (node, snapshot) in nodes.iter().zip(&snapshots) {
+        region.kill(node);
+        region.roll_back(node, snapshot)?;
+    }
+    region.start_all().await?;
+    for (site, lacks_records) in [(region.site(1), false), (region.site(2), true)] {
+        region.answers(site).await?;
+        assert_eq!(site.status().await?.records_missing, lacks_records);
+    }
+    Ok(())
+}
+
 /// No other node sees the load, and it adds no patient.
 #[tokio::test]
 async fn a_correction_that_a_lone_site_took_is_missed_after_a_rollback_and_a_reboot() -> Result<()>

@@ -174,6 +174,7 @@ impl Hubs {
                     configuration: None,
                     recovering: false,
                     has_unnoted_records: false,
+                    witnessed: None,
                 }),
             ),
             3 => {
