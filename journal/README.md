@@ -155,6 +155,7 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [An attack on the last small fixes](attack-on-the-last-fixes.md)
 - [An attack on six late fixes, and a second reading of the audit tests](attack-on-six-late-fixes.md)
 - [A third attack, on the late fixes](third-attack-on-the-late-fixes.md)
+- [A third attack on a site's disks: its confirmations and its witness](third-attack-on-disks.md)
 - [A third attack, on audits that erasures wait for, and on memory](third-attack-on-custody.md)
 - [A third attack on links, and a second reading of the model's new allowances](third-attack-on-links.md)
 - [A third attack, on leases that overtake](third-attack-on-leases.md)

@@ -37,7 +37,7 @@ It needs no other member, and it covers corrections, concurrent loads and patien
 **Cost.** A site whose machine was rebooted raises the flag though it lacks nothing, if it meets a recovery before it has run with every member heard. [That has no fix](limits-without-a-fix.md#a-sites-disk-was-never-set-against-a-whole-ledger).
 The same goes for every start where `/dev/shm` does not outlive the process, as in a new container. The flag stops nothing, but such a start also [distrusts the notes of runs that are away](snapshot_understates_a_run.md). The mark takes no sync of its own but one at such a start.
 
-**What no fix covers.** A site that is resumed from a snapshot of its memory has the witness of that time, and cannot tell that from a pause. And if the ledger and every member go back together, no recovery begins, since nobody has a later head.
+**What no fix covers.** A site that is resumed from a snapshot of its memory has the witness of that time, and cannot tell that from a pause. And if the ledger goes back together with a site that is also rebooted, and no member has a later head, no recovery begins. Without a reboot, [the witness shows that head](third-attack-on-disks.md).
 
 **What failed.** An earlier attempt had two other members keep a sealed note of each site's last load. It missed a rollback once that load's patient was erased, or if no other member was running.
 It also made every load wait for another hospital's disk, and told that hospital when loads happen.

@@ -15,4 +15,4 @@ A note of damage in the store was the other idea. It would take every write that
 The model now demands the flag for every load that was acknowledged with the present disk, whatever has rotted.
 
 **Cost.** A load waits for one more sync; erasures do not wait for that file. It has 192 bytes for each patient, and a site keeps as much again in memory. Earlier releases ignore it.
-It has no spare, since the ledger is its other copy.
+It has no spare, since the ledger is its other copy. A site whose file has lost a patient [doubts its disk](third-attack-on-disks.md).
