@@ -91,15 +91,43 @@ pub struct Site {
     pub hubs: Vec<String>,
     #[serde(with = "humantime_serde")]
     pub lease: Duration,
+    // Off by default, beyond a floor of 0.05 for the base. At 0.9 a site refuses the predictions
+    // that a storm would make worse: on synthetic records where members matter, AUROC fell from
+    // 93.7 to 82.1 without it. It is off because a slow model has few of its members in service on
+    // an ordinary day, so most predictions would be refused, and on real records a storm costs
+    // under 0.7 points. Turn it on if `tamsin evaluate` shows that the members add more than a
+    // point. See journal/storm_loses_accuracy_silently.md.
     pub min_serving_share: Option<f64>,
     #[serde(default = "default_padded_id_width")]
     pub padded_id_width: u8,
+    // Withholding, with `false`, is off by default. It keeps a small hospital's patients from the
+    // other hospitals, which can otherwise pick out an erased stay 91% of the time at 2,000 stays.
+    // It is off because 40 small hospitals that all withheld would be 8.5 points of AUROC worse.
+    // Withhold if the status says that this hospital is too small to hide its patients, and that is
+    // not acceptable. See journal/members-in-place-of-sums.md.
     pub contribute: Option<bool>,
+    // Off by default. With a mirror, confirmed records outlive the loss or rot of one disk, and the
+    // audit trail stays out of the ledger. Neither that gain nor the time that it adds to a load
+    // was measured. It is off because it needs a second disk, which only the operator can name.
+    // Turn it on wherever there is one, and above all if the records could not be sent again. See
+    // journal/loss-by-content.md and journal/lone_disk_takes_the_trail.md.
     pub mirror: Option<PathBuf>,
     pub training: Training,
     pub https: Https,
+    // Off by default. It tells another system of each erasure that is complete or at risk, so that
+    // nobody has to poll; that gain was not measured. It is off because it needs a receiver and a
+    // secret. Turn it on if the privacy office tracks requests elsewhere. See
+    // journal/console-and-webhooks.md.
     pub webhook: Option<Webhook>,
+    // Off by default. It keeps one slip or one stolen credential from erasing many patients for
+    // good; that gain was not measured. It is off because requests above the limit wait for a
+    // second person, whom a hospital may not have. Turn it on once two people may erase here. See
+    // journal/the-audit-trail.md.
     pub approval: Option<Approval>,
+    // Off by default. People sign in with their hospital accounts, so that access ends with the
+    // account and nobody pastes a token; that gain was not measured. It is off because the site
+    // must first be registered with a provider. Turn it on wherever people use the console. See
+    // journal/signing-in.md.
     pub oidc: Option<Oidc>,
 }
 
@@ -118,6 +146,10 @@ pub struct Https {
     pub host: Host,
     #[serde(default = "default_certificate_lifetime", with = "humantime_serde")]
     pub certificate_lifetime: Duration,
+    // Off by default. Clients that trust the hospital's authority then need no further root; that
+    // gain was not measured. It is off because somebody must renew such a certificate, whereas a
+    // node renews its own. Turn it on if the federation's root cannot be installed in browsers or
+    // in the EHR. See journal/keys-and-tls.md.
     pub own_certificate: Option<OwnCertificate>,
 }
 
@@ -138,6 +170,12 @@ pub struct Hub {
     #[serde(with = "humantime_serde")]
     pub lease: Duration,
     pub site_quota_mib: Option<NonZero<u32>>,
+    // Off by default. After every cold start, hubs then serve nothing until all hospitals are
+    // heard, and do not rely on their witnesses to show that no disk was rolled back. That gain was
+    // not measured: the check of the promises never ran with it. It is off because one dead
+    // hospital would stop all predictions whenever the hubs restart. Turn it on if a hub's /dev/shm
+    // might be restored together with its disk. See
+    // journal/rollback_in_place_serves_fenced_patient.md.
     #[serde(default)]
     pub wait_for_all_sites: bool,
     pub founding: Founding,

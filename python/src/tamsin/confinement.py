@@ -21,6 +21,9 @@ from typing import Any
 from tamsin import machine, seccomp
 
 # Further places where the operator lets a worker write, separated by colons. No erasure reaches them.
+# That is why there are none by default. They let a library run that insists on its own folder, or a worker
+# on a kernel that cannot confine it; that gain was not measured. Name only places in memory, or "/" if you
+# confine the worker yourself. See journal/confining-a-worker.md.
 WRITABLE = "TAMSIN_WRITABLE"
 
 _MEMORY = Path("/dev/shm")

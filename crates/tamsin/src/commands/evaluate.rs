@@ -49,6 +49,9 @@ pub struct Args {
     ///
     /// This reads every site's records, so it is for test federations: SITE must be the folder of
     /// all the nodes.
+    // Off by default. It shows what sharding and erasures cost in accuracy, and gains nothing else
+    // that could be measured. It is off because no real hospital may read the others' records. Turn
+    // it on in a test federation. See journal/evaluation.md.
     #[arg(long)]
     retrain: bool,
     /// Write a report with plots

@@ -23,6 +23,11 @@ pub struct PlanArgs {
     #[arg(long, value_name = "COMMAND", value_parser = learner::launch, conflicts_with_all = ["learner", "settings"])]
     pub worker: Option<Launch>,
     /// Serve the members of --learner or --worker alone, without the base under them
+    // Off by default. The risks are then the learner's own: on synthetic records that the base
+    // cannot fit, `mlp` gained 6.3 points of AUROC at a share of a half, but on real ones it lost
+    // 1.3. It is off because without a base a storm took AUROC from 80 to 71, and can leave nothing
+    // to serve. Turn it on only to study a learner by itself. See
+    // journal/a-base-that-always-serves.md.
     #[arg(long)]
     no_base: bool,
     /// The root of all randomness in training [default: 1]

@@ -22,6 +22,10 @@ pub struct Args {
     /// Also fail if any hospital was silent, so that the hub had to speak for its roster; if the
     /// ledger has lost part of the erasure's history; if a linked identifier is not erased yet; if
     /// the time of completion is only the issuer's word; or if an audit passed only in part
+    // Off by default. It catches a hub that calls a holder unreachable, which looks the same as a
+    // hospital that is down; how often that matters was not measured. It is off because a true
+    // certificate must verify while a bystander is down. Turn it on for an audit or a dispute, with
+    // a certificate fetched while all hospitals run. See journal/certificates-and-the-roll-call.md.
     #[arg(long)]
     strict: bool,
     /// Print the result as JSON, a line for each file

@@ -39,6 +39,10 @@ pub struct Args {
     fhir_id_system: Option<String>,
     /// Vouch that the export is the newest and has the whole of each labelled stay, so that it may
     /// change or remove any stored value of those stays. Never pass this with an increment alone
+    // Off by default. It lets a load correct values whose versions cannot show that they are newer;
+    // that gain was not measured. It is off because an increment, or an older export, would then
+    // remove good values. Turn it on for one load of a full, fresh export. See
+    // journal/whole-stays-from-fhir.md.
     #[arg(long, requires = "fhir_labels")]
     pub fhir_replace: bool,
     /// What to do about the link to an identifier that a Patient has lost, now shares with another,
@@ -47,6 +51,9 @@ pub struct Args {
     fhir_dropped_ids: Option<DroppedIds>,
     /// Load although merges or identifiers are in doubt. They are listed and not linked, so send the
     /// right links with `tamsin link` [default: refuse to load]
+    // Off by default. It lets an export be loaded before it is mended; that gain was not measured.
+    // It is off because an erasure misses the ids that were left unlinked. Turn it on if somebody
+    // will send the listed links by hand. See journal/who-a-fhir-patient-is.md.
     #[arg(long, requires = "fhir_labels")]
     fhir_leave_unlinked: bool,
     #[command(flatten)]
