@@ -12,6 +12,7 @@ const TICK_MS: Millis = 100;
 /// A write with no answer after this long is given up, though it may still land.
 const GIVE_UP_MS: Millis = 3_000;
 
+#[allow(clippy::large_enum_variant, reason = "most inputs are messages")]
 pub(crate) enum Input {
     Tick,
     Connect(LinkId, usize),
