@@ -162,6 +162,11 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 
 ### Fixed
 
+- [The backup of a node's keys held only a link](keys_backup_is_a_link.md)
+- [The backup of a site's keys held its records](keys_backup_has_records.md)
+- [The upgrade's backup started the old release again](upgrade_backup_restarts_old.md)
+- [An audit that ran as root gave its rights to the site's user](root_audit_follows_links.md)
+- [Killing root's audit left an erasure waiting](killed_root_audit_stalls_erasure.md)
 - [A pair from an earlier release survived its lists](old_pair_survives_its_lists.md)
 - [A withdrawal was missed when both its keepers failed with the ledger](withdrawal_lost_with_both_keepers.md)
 - [The clock ordered two histories of one epoch](clock_orders_two_histories.md)

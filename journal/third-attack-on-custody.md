@@ -22,7 +22,7 @@ Tests: `test_a_restart_makes_no_erasure_wait_for_an_audit_that_began_after_its_p
 **A killed audit's workers were forgotten with the disk.** The site took them over only at the next purge, so until then neither the mirror nor the ledger knew of them. It now does so at once.
 Test: `test_a_killed_audits_workers_are_remembered_though_the_disk_is_lost_before_any_erasure`.
 
-**An honest site failed its audit while root ran another,** with a umask of 077, because root's notes could not be read. They now belong to the folder's owner.
+**An honest site failed its audit while root ran another,** with a umask of 077, because root's notes could not be read. They were then given to the folder's owner, which [opened a hole](root_audit_follows_links.md); root is now refused.
 This needs two users, so it was run by hand, before and after, with the site as `nobody`. So were Ctrl-C and Ctrl-Z.
 
 The runbook's backup now leaves an audit's folder out, since `tar` fails on a file that changes while it is read. That was found by reading.

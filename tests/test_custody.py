@@ -356,6 +356,16 @@ def test_no_erasure_waits_for_the_workers_of_another_users_audit_once_they_have_
     show.complete(PATIENTS)
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+@pytest.mark.parametrize("folder", ["site-1", "site-1/data"])
+def test_root_does_not_audit_a_folder_that_another_user_controls(federation, folder):
+    net = federation(1, "--lease", "1s").start()
+    net.load("site-1", ["a", "b"])
+    os.chown(net.folder / folder, 65534, 65534)
+    audit = subprocess.run([TAMSIN, "audit", net.folder / "site-1"], capture_output=True, text=True)
+    assert audit.returncode == 1 and "sudo -u '#65534'" in audit.stderr
+
+
 def test_a_restart_makes_no_erasure_wait_for_an_audit_that_began_after_its_purge(federation, tmp_path, strings):
     endless = 'while data.count > 1 and "LATER" in os.environ: Path(os.environ["LATER"]).touch()'
     show = Show(federation, tmp_path, endless)

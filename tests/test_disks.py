@@ -4,6 +4,7 @@ import os
 import re
 import shutil
 import subprocess
+import tarfile
 from pathlib import Path
 
 import pytest
@@ -53,10 +54,10 @@ class Runbook:
         self.net, self.home = net, home
         home.mkdir()
 
-    def follow(self, block, **variables):
+    def follow(self, block, systemctl="systemctl() { :; }", **variables):
         if "site-1" in self.net.processes:
             self.net.kill("site-1")
-        script = "systemctl() { :; }\n" + block.replace("/var/lib/tamsin", str(self.net.folder))
+        script = systemctl + "\n" + block.replace("/var/lib/tamsin", str(self.net.folder))
         variables |= {"NODE": "site-1", "PATH": os.environ["PATH"]}
         done = subprocess.run(["bash", "-c", script], cwd=self.home, env=variables, umask=0o022)
         self.net.start("site-1")
@@ -125,6 +126,39 @@ def test_a_restore_costs_no_records_that_lie_on_another_disk(federation, tmp_pat
     is_restored = runbook.follow(runbook.restore) == 0
     assert status(net)["records"] == 16
     assert is_restored == (layout == "linked data")
+
+
+@pytest.mark.parametrize("was_running", [True, False])
+def test_a_backup_starts_only_a_node_that_was_running(federation, tmp_path, was_running):
+    runbook = Runbook(federation(1, "--lease", "1s").start(), tmp_path / "backups")
+    systemctl = f"systemctl() {{ echo $1 >> {tmp_path}/calls; [ $1 != is-active ] || {str(was_running).lower()}; }}"
+    assert runbook.follow(runbook.back_up, systemctl) == 0
+    assert ("start" in (tmp_path / "calls").read_text().split()) == was_running
+
+
+def backed_up_keys(net, home):
+    """The files in the runbook's backup of the keys, by name."""
+    runbook = Runbook(net, home)
+    assert runbook.follow(runbook.back_up) == 0
+    with tarfile.open(next(home.glob("*keys.tar"))) as archive:
+        return {entry.name: archive.extractfile(entry).read() for entry in archive if entry.isfile()}
+
+
+@pytest.mark.parametrize("linked", ["site-1", "site-1/identity.key"])
+def test_the_backup_of_the_keys_follows_a_link(federation, tmp_path, linked):
+    net = federation(1, "--lease", "1s")
+    (net.folder / linked).rename(tmp_path / "elsewhere")
+    (net.folder / linked).symlink_to(tmp_path / "elsewhere")
+    files = backed_up_keys(net.start(), tmp_path / "backups")
+    assert files["site-1/identity.key"] == (net.folder / "site-1/identity.key").read_bytes()
+
+
+def test_the_backup_of_the_keys_has_nothing_of_a_mirror_in_the_nodes_folder(federation, tmp_path):
+    net = federation(1, "--lease", "1s")
+    set_mirror(net, "second-disk")
+    net.start().load("site-1", ["a", "b"])
+    folders = {Path(name).parent for name in backed_up_keys(net, tmp_path / "backups")}
+    assert folders == {Path("site-1")}
 
 
 def test_a_site_without_a_mirror_keeps_a_reference_when_it_loses_its_disk(federation):

@@ -6,7 +6,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 
 use tamsin_protocol::{Digest, Pseudonym};
@@ -100,16 +99,9 @@ pub fn make_folder(folder: &Path) -> io::Result<()> {
     }
 }
 
-/// The file belongs to the folder's owner, who must be able to read what an audit by root has noted.
-pub fn create(folder: &Path, name: &str) -> io::Result<File> {
-    let (file, owner) = (File::create(folder.join(name))?, fs::metadata(folder)?);
-    _ = fchown(&file, Some(owner.uid()), Some(owner.gid()));
-    Ok(file)
-}
-
 fn write(folder: &Path, run: &Whereabouts, bytes: &[u8]) -> io::Result<()> {
     make_folder(folder)?;
-    let mut file = create(folder, &run.name())?;
+    let mut file = File::create(folder.join(run.name()))?;
     if file
         .write_all(bytes)
         .and_then(|()| file.sync_all())

@@ -9,15 +9,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, TryLockError};
-use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{MetadataExt, chown};
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant, SystemTime};
 
 use tamsin_protocol::Pseudonym;
 
-use super::notes::{create, decode, encode, make_folder};
+use super::notes::{decode, encode, make_folder};
 
 /// A folder's name is this, the audit's process id and the time.
 const PREFIX: &str = "reading-";
@@ -40,14 +39,13 @@ impl Reading {
 
     pub(super) fn begin(data: &Path) -> io::Result<Arc<Self>> {
         loop {
-            let owner = fs::metadata(data)?;
+            // Without this, a missing `data/` would be tried for ever.
+            fs::metadata(data)?;
             let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
             let name = format!("{PREFIX}{}-{}", std::process::id(), time.as_nanos());
             let folder = data.join(name);
             let lock = || {
                 make_folder(&folder)?;
-                // The site must be able to clear away a folder that root has made.
-                _ = chown(&folder, Some(owner.uid()), Some(owner.gid()));
                 let lock = File::open(&folder)?;
                 lock.lock()?;
                 fs::metadata(&folder).map(|_| lock)
@@ -79,7 +77,7 @@ impl Reading {
     /// Says that the reading has no patients but these, and will keep no others. If that cannot be
     /// written, more erasures wait.
     pub fn has_found(&self, patients: &BTreeSet<Pseudonym>) {
-        _ = create(&self.folder, FOUND).and_then(|mut file| file.write_all(&encode(patients)));
+        _ = fs::write(self.folder.join(FOUND), encode(patients));
     }
 
     /// How long the reading may still last, if an erasure waits for it or begins to now.

@@ -7,6 +7,7 @@ mod survey;
 
 use std::fs;
 use std::num::NonZeroUsize;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -68,6 +69,9 @@ pub struct Args {
 #[tokio::main(worker_threads = 1)]
 pub async fn run(args: Args) -> Result<()> {
     let config = SiteConfig::open(&args.site)?;
+    for folder in [&args.site, &config.data_dir] {
+        refuse_root_in_anothers(folder)?;
+    }
     let token_file = args.token_file.unwrap_or_else(|| config.admin_token_file());
     let site = Client::new(&config.url, &config.ca_file())?.with_token_file(&token_file)?;
     let choice = match (args.certificate, args.sample) {
@@ -110,6 +114,18 @@ pub async fn run(args: Args) -> Result<()> {
     ensure!(
         !explanation.checks_skipped,
         Exit::TryAgain("the audit could not make every check, so it is not a pass".into())
+    );
+    Ok(())
+}
+
+/// An audit writes in the site's folder and runs the worker that is named there. As root, it would
+/// lend its rights to the folder's owner, and leave things that the site cannot clear away.
+fn refuse_root_in_anothers(folder: &Path) -> Result<()> {
+    let owner = fs::metadata(folder).map_or(0, |metadata| metadata.uid());
+    ensure!(
+        owner == 0 || !rustix::process::geteuid().is_root(),
+        "{} is not root's, so audit it as its owner: sudo -u '#{owner}' tamsin audit ...",
+        folder.display()
     );
     Ok(())
 }
