@@ -300,6 +300,10 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [A loss that was written off came back with every recovery](written_off_loss_returns.md)
 - [A lost removal that came back ended the wait for a holder](returned_removal_ends_the_wait.md)
 - [A newcomer that had lost nothing said `records_missing`](first_load_precedes_the_stamp.md)
+- [A disk that was lost in the middle of a recovery was not missed](halt_hides_lost_records.md)
+- [An emptied site that a recovery left out named too few patients](left_out_empty_site_names_too_few.md)
+- [An old mirror passed for current](old_mirror_passes_for_current.md)
+- [A backup from a lost history passed for newer than the ledger](backup_from_lost_history_passes_for_newer.md)
 - [A second attack on links and recoveries](second-attack-on-links.md)
 - [A spelling with spaces held up an erasure](padded_spelling_holds_up_an_erasure.md)
 - [Are the link model's allowances honest?](the-link-models-allowances.md)

@@ -6,6 +6,7 @@
 
 **Fix.** A site with no head and no records notes a loss of unknown extent, if the ledger that it meets is being recovered, or was recovered without it and lists nobody at it.
 `records_missing` is then true, and `tamsin missing` lists everyone whom it is asked about, until an operator writes off all.
+Later fixes dropped the conditions that it [lists nobody](left_out_empty_site_names_too_few.md) and that the site [has no records](old_mirror_passes_for_current.md).
 
 **Test.** `recovery::a_site_that_lost_its_disk_together_with_the_ledger_says_so`. The outcome of its erasures survives too: `recovery::an_outcome_outlives_*`.
 

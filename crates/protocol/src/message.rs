@@ -150,7 +150,7 @@ pub enum Call {
     /// Says that the ledger has all that the site remembers, and lets a halt end without the
     /// `excused` sites.
     Vouch { excused: Vec<SiteId> },
-    /// Has the ledger remember that the site accepted its epoch.
+    /// Has the ledger remember that the site accepted its epoch, and has given back all it had.
     Endorse(Endorsement),
     /// Has the ledger remember whether the site may lack records that nobody can name.
     NoteUnknownLoss(bool),
@@ -297,6 +297,8 @@ pub struct Welcome {
     pub halted: bool,
     /// Whether the ledger has the site's word that it has its whole roster.
     pub vouched: bool,
+    /// Whether it lacks that word only because it has not heard the site since a cold start.
+    pub unheard: bool,
     /// The length of a lease.
     pub lease_ms: Millis,
     /// Who belongs, and what to train.

@@ -137,6 +137,9 @@ pub(crate) struct Oracle {
     pub confirmed: Vec<Patients>,
     /// By site: those of them whose records it must have, or else say that it lacks.
     pub accountable: Vec<Patients>,
+    /// By site: those of them whose records it must have, or name as missing, or else say that it
+    /// may lack anyone. Less excuses these, since it need not know whom it has lost.
+    pub answerable: Vec<Patients>,
     /// By site: everyone on its roster, in any history.
     pub enrolled: Vec<Patients>,
     /// By site: erased patients whom a backup has brought back. The site must purge them before it
@@ -178,6 +181,7 @@ impl Oracle {
             acknowledged: Patients::default(),
             confirmed: vec![Patients::default(); scenario.sites],
             accountable: vec![Patients::default(); scenario.sites],
+            answerable: vec![Patients::default(); scenario.sites],
             enrolled: vec![Patients::default(); scenario.sites],
             restored: vec![Patients::default(); scenario.sites],
             forgotten: vec![Default::default(); scenario.sites],

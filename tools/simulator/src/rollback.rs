@@ -28,6 +28,7 @@ impl World<'_> {
             .get(self.env.dice.index(backups.len() + 1))
             .cloned()
             .unwrap_or_default();
+        self.disks[site].recovery_log.memory.may_be_old = true;
         oracle.restored[site] = self.disks[site].traces() & oracle.promised.accepted;
         self.env.note(format_args!(
             "its disk now holds {:?}",
@@ -101,8 +102,9 @@ impl World<'_> {
         (0..self.sites.len()).for_each(|site| self.release_lost_records(site));
     }
 
-    /// A site need not report records that it lost together with the ledger's note of them, if its
-    /// disk has been swapped for one from before their load. Only a fault calls this, so a site that
+    /// A site need not name records that it lost together with the ledger's note of them, if its
+    /// disk has been swapped for one from before their load. It must still say that it may lack
+    /// anyone, if the ledger has halted or is sure to. Only a fault calls this, so a site that
     /// forgets a loss of its own accord still breaks a promise.
     pub(crate) fn release_lost_records(&mut self, site: usize) {
         let (disk, oracle) = (&self.disks[site], &mut self.env.oracle);
@@ -128,8 +130,12 @@ impl World<'_> {
             disk.acknowledged | disk.held
         };
         let shown = (self.sites[site].as_ref()).map_or(Patients::default(), |it| it.shown_lost);
-        oracle.accountable[site] &=
-            held | shown | confirmed.chain(saved).chain(reported.flatten()).collect();
+        let known = held | shown | confirmed.chain(saved).chain(reported.flatten()).collect();
+        oracle.accountable[site] &= known;
+        let is_exposed = oracle.heard || oracle.witness.is_some();
+        if !is_exposed && !disk.recovery_log.memory.has_unknown_loss {
+            oracle.answerable[site] &= known;
+        }
     }
 
     /// Whether a site is a member in good health that knows of a loss of which the ledger does not.

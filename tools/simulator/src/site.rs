@@ -222,6 +222,7 @@ impl SiteProcess {
             }
         }
         self.site.advance(now, &self.engine);
+        disk.recovery_log.memory.may_be_old = self.site.may_be_old();
         for output in self.site.take_outputs() {
             self.carry_out(env, disk, output);
         }
@@ -362,6 +363,7 @@ impl SiteProcess {
             (Some(Waiting::Load(patients)), Outcome::Reply(Reply::Done)) => {
                 env.oracle.confirmed[self.index] |= patients;
                 env.oracle.accountable[self.index] |= patients;
+                env.oracle.answerable[self.index] |= patients;
                 disk.acknowledged |= patients;
             }
             (Some(Waiting::Erasure(orders, before)), Outcome::Reply(Reply::Accepted(statuses))) => {

@@ -1,6 +1,6 @@
 //! One simulation: clients and faults for a while, then calm until everything has completed.
 
-use tamsin_protocol::site::ClientRequest;
+use tamsin_protocol::site::{ClientRequest, Disk as _};
 use tamsin_protocol::{Millis, Query};
 
 use crate::disk::Disk;
@@ -245,6 +245,23 @@ impl<'t> World<'t> {
             }
             if !lost.is_empty() && !process.as_mut().is_some_and(admits) {
                 return Err(Violation::SilentLoss(site_id(site), lost));
+            }
+            // A removed hospital may confirm nothing, so it cannot give a ledger its notes back.
+            if let Some(SiteProcess {
+                site: rules,
+                engine,
+                ..
+            }) = process
+                && !is_stranger
+                && !oracle.removed[site]
+                && !rules.has_unknown_loss()
+            {
+                let named = rules.missing(|pseudonym| engine.holding(pseudonym));
+                let named: Patients = named.into_iter().flatten().collect();
+                let unnamed = oracle.answerable[site] - disk.held - oracle.ever.accepted - named;
+                if !unnamed.is_empty() {
+                    return Err(Violation::SilentLoss(site_id(site), unnamed));
+                }
             }
         }
         let oracle = &mut self.env.oracle;

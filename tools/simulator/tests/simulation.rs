@@ -204,6 +204,20 @@ fn records_that_rot_while_their_confirmation_is_lost_are_missed() {
     }
 }
 
+#[test]
+fn disks_that_are_lost_around_a_recovery_are_missed() {
+    for seed in 0..300 {
+        let scenario = Scenario {
+            faults: vec![Fault::SwapDisk, Fault::RollBackLedger, Fault::CrashSite],
+            always_serving: false,
+            ..Scenario::of(seed)
+        };
+        if let Err(failure) = run(scenario, None) {
+            panic!("{failure}");
+        }
+    }
+}
+
 /// They found `journal/unaware_newcomer_is_awaited.md`, `journal/rot_with_a_lost_confirmation.md` and
 /// two cases of `journal/held_back_request_forgets_its_link.md`.
 #[test]

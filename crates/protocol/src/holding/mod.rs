@@ -136,6 +136,17 @@ impl Holding {
         self.revision > confirmed.revision && self.follows(confirmed)
     }
 
+    /// The same content, at a revision that `other` cannot seem to be built on. Revisions recur once a
+    /// site and the ledger have both lost them, so those of a lost history prove nothing.
+    pub(crate) fn ahead_of(self, other: &Self) -> Self {
+        let seems_later = other.run != self.run && other.follows(&self);
+        let revision = match seems_later {
+            true => other.revision + 1,
+            false => self.revision,
+        };
+        Self { revision, ..self }
+    }
+
     /// Orders the holdings of two disks by how much of the ledger each has built on, which no
     /// restore of a site's disk sets back. A ledger that has lost loads can make it wrong.
     pub fn recency(&self, other: &Self) -> Ordering {

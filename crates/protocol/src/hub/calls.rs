@@ -180,6 +180,7 @@ impl EntryBuilder<'_> {
             Call::RestoreRequests(_)
                 | Call::RestoreCopies(_)
                 | Call::RestoreRoster { .. }
+                | Call::Confirm(_)
                 | Call::Vouch { .. }
                 | Call::Endorse(_)
                 | Call::NoteUnknownLoss(_)

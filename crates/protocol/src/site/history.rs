@@ -37,27 +37,23 @@ fn is_endorsed(core: &Core, welcome: &Welcome) -> bool {
         && extends(Some(shown.head), welcome.head, proof)
 }
 
-/// Whether the ledger is being recovered, or was recovered without this site and lists nobody at it.
-fn may_have_lost_roster(welcome: &Welcome) -> bool {
-    let was_left_out = welcome.head.head.epoch > 0 && welcome.roster.is_empty();
-    !welcome.vouched && (welcome.halted || was_left_out)
-}
-
-/// Whether the site's disk may have gone back, and the ledger has lost what would show how far.
-fn may_have_lost_records(core: &Core, welcome: &Welcome, has_records: bool) -> bool {
-    let Some(own) = core.memory.head else {
-        // Records without a head are those of a mirror.
-        return !has_records && may_have_lost_roster(welcome);
-    };
+/// Whether the site's disk may have gone back, and the ledger has lost what would show how far. A
+/// ledger that has lost entries can show that again only once the site has given it all back.
+fn may_have_lost_records(core: &Core, welcome: &Welcome) -> bool {
+    let own = core.memory.head.map(|signed| signed.head.epoch);
     let endorsed = welcome.endorsement.as_ref().map(|(it, _)| it.head.epoch);
-    let known_epoch = own.head.epoch.max(endorsed.unwrap_or(0));
-    let was_left_out = !welcome.vouched && known_epoch < welcome.head.head.epoch;
-    core.memory.may_be_old && !core.is_removed() && (welcome.halted || was_left_out)
+    let is_later_epoch = own.max(endorsed).unwrap_or(0) < welcome.head.head.epoch;
+    let is_awaited = !welcome.vouched && !welcome.unheard && is_later_epoch;
+    match own {
+        // Any records are those of a mirror, and nothing shows that it is current.
+        None => is_awaited,
+        Some(_) => core.memory.may_be_old && !core.is_removed() && (welcome.halted || is_awaited),
+    }
 }
 
 impl History {
     /// Checks a welcome, and saves what it tells.
-    pub(super) fn open(core: &mut Core, welcome: &Welcome, has_records: bool) -> Verdict<Self> {
+    pub(super) fn open(core: &mut Core, welcome: &Welcome) -> Verdict<Self> {
         let own = core.memory.head.map(|signed| signed.head);
         let consistent = extends(own, welcome.head, &welcome.proof);
         let endorsed = is_endorsed(core, welcome);
@@ -66,9 +62,7 @@ impl History {
         if !(consistent || endorsed || core.recovery.is_some() || core.is_removed()) {
             return Err(Some(Trouble::Forked));
         }
-        let has_unknown_loss = may_have_lost_records(core, welcome, has_records);
-        // The records of a mirror are current, so there is nothing to check.
-        core.memory.may_be_old &= own.is_some() || !has_records;
+        let has_unknown_loss = may_have_lost_records(core, welcome);
         let mut history = Self {
             head: welcome.head,
             consistent,
@@ -86,6 +80,10 @@ impl History {
 
     pub(super) fn is_consistent(&self) -> bool {
         self.consistent
+    }
+
+    pub(super) fn is_endorsed(&self) -> bool {
+        self.endorsed
     }
 
     pub(super) fn extend(&mut self, core: &mut Core, head: SignedHead, proof: &[Hash]) -> Verdict {

@@ -38,12 +38,14 @@ pub(super) struct CatchUp {
 }
 
 impl Holdings {
+    /// `is_outdated` says that the disk is from a history which the site has since given up.
     pub(super) fn reconcile(
         site: SiteId,
         secret: [u8; 32],
         listings: &[(Pseudonym, RosterStatus)],
         disk: Vec<(Pseudonym, Holding)>,
         memory: &Memory,
+        is_outdated: bool,
     ) -> (Self, CatchUp) {
         let mut disk: BTreeMap<Pseudonym, Holding> = disk.into_iter().collect();
         let mut roster = Roster::new(site.0);
@@ -88,11 +90,34 @@ impl Holdings {
             };
             list.push(pseudonym);
         }
+        // The rest are strays, whom the site is about to put back on its roster.
+        on_disk.extend(disk);
         let losses = (memory.losses.iter()).map(|(it, seal)| (*it, seal.open(&secret)));
         let saved = memory.confirmed.iter().map(|(&it, &holding)| (it, holding));
         let losses = losses.chain(saved);
-        catch_up.unconfirmed = this.confirm(&Vec::from_iter(losses.chain(on_disk)));
+        let own = Vec::from_iter(losses.chain(on_disk));
+        if is_outdated {
+            catch_up.unconfirmed = this.outrank(&own);
+        }
+        catch_up.unconfirmed.extend(this.confirm(&own));
         (this, catch_up)
+    }
+
+    /// Sees to it that none of `outdated` passes for later than what is confirmed, now or in a later
+    /// session. Returns what the ledger must be told for that.
+    fn outrank(&mut self, outdated: &[(Pseudonym, Holding)]) -> Vec<(Pseudonym, Seal)> {
+        let mut seals = Vec::new();
+        for (pseudonym, holding) in outdated {
+            if let Some(confirmed) = self.confirmed.get_mut(pseudonym)
+                && let ahead = confirmed.ahead_of(holding)
+                && ahead != *confirmed
+            {
+                *confirmed = ahead;
+                self.doubted.insert(*pseudonym);
+                seals.push((*pseudonym, ahead.seal(&self.secret)));
+            }
+        }
+        seals
     }
 
     /// Whether the ledger has told this site nothing about `pseudonym`.

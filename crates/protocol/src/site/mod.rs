@@ -68,7 +68,7 @@ impl Site {
             saved.and_then(|it| settings.founding.replay(&it.configuration.records).ok());
         memory.configuration.take_if(|_| replayed.is_none());
         let (site, secret) = (settings.incarnation.site, settings.secret);
-        let (holdings, _) = Holdings::reconcile(site, secret, &[], Vec::new(), &memory);
+        let (holdings, _) = Holdings::reconcile(site, secret, &[], Vec::new(), &memory, false);
         let core = Core {
             governance: replayed.unwrap_or_else(|| settings.founding.clone()),
             accepted: None,
@@ -403,7 +403,7 @@ impl Core {
     /// Begins the kind of session that a welcome calls for.
     fn begin(&mut self, welcome: Welcome, disk: &dyn Disk) -> Verdict<Link> {
         let on_disk = disk.holdings();
-        let history = History::open(self, &welcome, !on_disk.is_empty())?;
+        let history = History::open(self, &welcome)?;
         if !welcome.vouched && (welcome.halted || !history.is_consistent()) {
             // Another history may take them back.
             self.erased_strays.clear();
@@ -422,8 +422,9 @@ impl Core {
         let (erased, strays): (Vec<Pseudonym>, Vec<_>) =
             (known.difference(&listed)).partition(|stray| self.erased_strays.contains(stray));
         let (site, secret) = (self.settings.incarnation.site, self.settings.secret);
+        let (roster, is_outdated) = (&welcome.roster, history.is_endorsed());
         let (holdings, mut catch_up) =
-            Holdings::reconcile(site, secret, &welcome.roster, on_disk, &self.memory);
+            Holdings::reconcile(site, secret, roster, on_disk, &self.memory, is_outdated);
         (self.holdings, self.losses_saved) = (holdings, false);
         self.save_losses(disk);
         let diverged = !history.is_consistent();
@@ -437,7 +438,10 @@ impl Core {
             } else {
                 strays
             };
-            Link::Recovering(Box::new(Recovery::open(self, history, &welcome, strays)))
+            let (mut seals, may_confirm) = (catch_up.unconfirmed, !self.is_removed());
+            seals.retain(|(pseudonym, _)| may_confirm && !self.erased_strays.contains(pseudonym));
+            let recovery = Recovery::open(self, history, &welcome, strays, seals);
+            Link::Recovering(Box::new(recovery))
         } else {
             (self.recovery, self.has_unnoted_records) = (None, Some(false));
             // Only a removed hospital gets here with strays. It can enrol nobody, so it erases them,

@@ -11,7 +11,9 @@ use super::history::History;
 use super::interface::{Recalled, Trouble, Verdict};
 use super::restoring::Restoring;
 use crate::hub::CALL_PATIENTS_MAX;
-use crate::{Call, CallId, Commitment, Endorsement, Pseudonym, Reply, ToHub, ToSite, Welcome};
+use crate::{
+    Call, CallId, Commitment, Endorsement, Pseudonym, Reply, Seal, ToHub, ToSite, Welcome,
+};
 
 enum Step {
     /// Giving back the saved requests and links.
@@ -32,16 +34,19 @@ pub(super) struct Recovery {
     endorsement: Option<Endorsement>,
     has_unknown_loss: bool,
     patients: Vec<Pseudonym>,
+    seals: Vec<(Pseudonym, Seal)>,
     step: Step,
 }
 
 impl Recovery {
-    /// `strays` are the patients whom the site knows of, and the welcome does not list.
+    /// `strays` are the patients whom the site knows of, and the welcome does not list. `seals` are
+    /// what it has confirmed, and the ledger lacks.
     pub(super) fn open(
         core: &mut Core,
         history: History,
         welcome: &Welcome,
         strays: Vec<Pseudonym>,
+        seals: Vec<(Pseudonym, Seal)>,
     ) -> Self {
         core.serving.withdraw(&mut core.outputs);
         core.trouble = welcome.halted.then_some(Trouble::Halted);
@@ -62,6 +67,7 @@ impl Recovery {
             roster,
             has_unknown_loss: core.memory.has_unknown_loss,
             patients: strays,
+            seals,
             step: Step::Requests(restoring),
         }
     }
@@ -126,13 +132,12 @@ impl Recovery {
         Ok(())
     }
 
-    /// One call at a time, so that the vouch follows all else.
+    /// One call at a time, so that the endorsement and the vouch follow all else. A site that has
+    /// lost its disk takes either to mean that the ledger can tell it what it lacks.
     fn call_next(&mut self, core: &mut Core) {
         let (id, settings) = (core.next_call(), &core.settings);
         self.step = Step::Restoring(id);
-        let call = if let Some(endorsement) = self.endorsement.take() {
-            Call::Endorse(endorsement)
-        } else if std::mem::take(&mut self.has_unknown_loss) {
+        let call = if std::mem::take(&mut self.has_unknown_loss) {
             Call::NoteUnknownLoss(true)
         } else if !self.patients.is_empty() {
             let pseudonyms = take_some(&mut self.patients);
@@ -152,6 +157,10 @@ impl Recovery {
                 pseudonyms,
                 commitment,
             }
+        } else if !self.seals.is_empty() {
+            Call::Confirm(take_some(&mut self.seals))
+        } else if let Some(endorsement) = self.endorsement.take() {
+            Call::Endorse(endorsement)
         } else {
             self.step = Step::Vouching(id);
             Call::Vouch {

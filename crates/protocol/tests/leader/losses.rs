@@ -1,7 +1,7 @@
 //! A site saves a loss of records wherever it sees one, since the ledger may forget that it had them.
 
 use tamsin_protocol::holding::{Load, RowHash};
-use tamsin_protocol::site::{Disk, Memory, Output, Settings, Site};
+use tamsin_protocol::site::{Disk, Memory, Output, Recalled, Settings, Site};
 use tamsin_protocol::*;
 
 use crate::script::*;
@@ -38,10 +38,7 @@ fn one_row() -> Holding {
     .0
 }
 
-/// The holder, once it has been welcomed with this disk.
-fn welcomed(script: &mut Script, disk: &dyn Disk, edit: impl Fn(&mut Welcome)) -> Site {
-    script.said.clear();
-    script.hello(HOLDER, 0, None);
+fn holder(script: &Script, memory: Memory) -> Site {
     let settings = Settings {
         incarnation: script.memory(HOLDER).incarnation,
         origin: "test".into(),
@@ -51,7 +48,14 @@ fn welcomed(script: &mut Script, disk: &dyn Disk, edit: impl Fn(&mut Welcome)) -
         secret: SECRET,
         lease_ms: LEASE_MS,
     };
-    let mut site = Site::new(settings, Memory::default());
+    Site::new(settings, memory)
+}
+
+/// The holder, once it has been welcomed with this disk.
+fn welcomed(script: &mut Script, disk: &dyn Disk, edit: impl Fn(&mut Welcome)) -> Site {
+    script.said.clear();
+    script.hello(HOLDER, 0, None);
+    let mut site = holder(script, Memory::default());
     site.greeted();
     for (to, message) in script.said.drain(..) {
         if let (HOLDER, ToSite::Welcome(mut welcome)) = (to, message) {
@@ -120,4 +124,153 @@ fn a_removed_hospital_saves_that_it_lacks_a_stray_before_it_drops_them() {
         [("lost", PATIENT), ("dropped", PATIENT)]
     );
     assert!(site.records_missing());
+}
+
+/// Has the holder start with its operator's consent, and make so many calls at most. Returns whether
+/// it has noted a loss that covers the patient.
+fn recovers(script: &mut Script, memory: Memory, disk: &dyn Disk, mut calls: usize) -> bool {
+    let mut site = holder(script, memory);
+    site.recover(Vec::new());
+    site.advance(0, disk);
+    site.take_outputs();
+    site.greeted();
+    script.said.clear();
+    let mut has_saved_loss = false;
+    while let outputs = site.take_outputs()
+        && !outputs.is_empty()
+    {
+        for output in outputs {
+            match output {
+                Output::Send(ToHub::Hello(hello)) => script.show(hello),
+                Output::Send(call @ ToHub::Call(..)) if calls > 0 => {
+                    calls -= 1;
+                    script.say(HOLDER, call);
+                }
+                Output::Recall => site.recalled(Recalled::Receipts(Vec::new())),
+                Output::RecallCopies(..) => site.recalled(Recalled::Copies(Vec::new(), None)),
+                Output::RememberLosses(losses) => has_saved_loss = !losses.is_empty(),
+                _ => {}
+            }
+        }
+        for (_, message) in script.said.drain(..).filter(|(to, _)| *to == HOLDER) {
+            site.receive(0, message, disk);
+        }
+    }
+    has_saved_loss || site.has_unknown_loss()
+}
+
+#[test]
+fn a_disk_that_is_lost_at_any_step_of_a_recovery_is_missed() {
+    let lost = confirmed();
+    let backup = Memory {
+        head: Some(Script::founded(2).head(99)),
+        may_be_old: true,
+        ..Memory::default()
+    };
+    let whole = Memory {
+        head: Some(lost.head(99)),
+        confirmed: [(PATIENT, one_row())].into(),
+        ..Memory::default()
+    };
+    // An earlier release saved no confirmations.
+    let upgraded = Memory {
+        head: whole.head,
+        ..Memory::default()
+    };
+    for (before, after) in [&whole, &upgraded]
+        .into_iter()
+        .flat_map(|before| [(before, Memory::default()), (before, backup.clone())])
+    {
+        for calls in 0..=5 {
+            let mut script = Script::started(2, &[], true);
+            script.show(lost.memory(BYSTANDER));
+            assert!(!recovers(
+                &mut script,
+                before.clone(),
+                &WithThePatient,
+                calls
+            ));
+            assert!(calls < 5 || script.hub.state().knows_roster(SiteId(HOLDER)));
+            let excused = vec![SiteId(HOLDER)];
+            script.call(BYSTANDER, Call::Vouch { excused });
+            script.pass(LEASE_MS + 500, &[]);
+            assert!(!script.hub.state().is_halted());
+            let is_backup = after.head.is_some();
+            assert!(
+                recovers(&mut script, after.clone(), &Empty, 0),
+                "the loss is silent after {calls} calls; from a backup: {is_backup}"
+            );
+        }
+    }
+}
+
+/// Records without a head are those of a mirror, which may have come from a snapshot.
+#[test]
+fn a_mirror_that_meets_a_recovery_is_not_taken_for_current() {
+    let mut script = Script::started(2, &[], true);
+    script.show(confirmed().memory(BYSTANDER));
+    assert!(recovers(&mut script, Memory::default(), &WithThePatient, 0));
+}
+
+struct Has(Holding);
+
+impl Disk for Has {
+    fn holdings(&self) -> Vec<(Pseudonym, Holding)> {
+        vec![(PATIENT, self.0)]
+    }
+
+    fn holding(&self, pseudonym: Pseudonym) -> Option<Holding> {
+        (pseudonym == PATIENT).then_some(self.0)
+    }
+}
+
+/// The holding after the process `run` has lengthened the stay from `had` hours to `has`.
+fn loaded(run: u32, last: Option<Holding>, had: usize, has: usize) -> Holding {
+    let rows = [1, 2, 3].map(|hour| RowHash {
+        stay: 1,
+        hour,
+        hash: hour as u128,
+    });
+    let load = Load {
+        run,
+        confirmed: last,
+        last: last.map(|last| (last, Default::default())),
+        before: &rows[..had],
+        after: &rows[..has],
+        write_off: false,
+    };
+    load.holding().0
+}
+
+/// The site and the ledger were both lost, so the resend began to count revisions again.
+#[test]
+fn a_backup_from_a_lost_history_does_not_pass_for_newer_than_the_ledger() {
+    let (old, resent) = (
+        loaded(2, Some(loaded(1, None, 0, 1)), 1, 2),
+        loaded(3, None, 0, 3),
+    );
+    let lost = confirmed();
+    let mut script = Script::started(2, &[], true);
+    script.show(lost.memory(BYSTANDER));
+    let memory = Memory {
+        head: Some(lost.head(99)),
+        ..Memory::default()
+    };
+    recovers(&mut script, memory, &Has(resent), usize::MAX);
+    let excused = Vec::new();
+    script.call(BYSTANDER, Call::Vouch { excused });
+    script.pass(LEASE_MS + 500, &[]);
+    let lacks_records = |script: &mut Script, head, holding| {
+        let memory = Memory {
+            head: Some(head),
+            confirmed: [(PATIENT, holding)].into(),
+            ..Memory::default()
+        };
+        recovers(script, memory, &Has(holding), usize::MAX)
+    };
+    assert!(lacks_records(&mut script, lost.head(99), old));
+    // That lasts after the site has taken the ledger's head, and until the rows are back.
+    let head = script.head(99);
+    assert!(lacks_records(&mut script, head, old));
+    assert!(!lacks_records(&mut script, head, resent));
 }

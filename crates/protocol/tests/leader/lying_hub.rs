@@ -73,6 +73,7 @@ fn welcome(script: &Script, shown: Configuration) -> Welcome {
         proof: Vec::new(),
         halted: false,
         vouched: true,
+        unheard: false,
         lease_ms: LEASE_MS,
         configuration: signed(shown),
         last_erasure: 0,

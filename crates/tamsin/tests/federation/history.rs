@@ -148,6 +148,7 @@ impl Liar {
             halted: false,
             lease_ms: 3_000,
             vouched: true,
+            unheard: false,
             configuration,
             last_erasure: 0,
             roster: Vec::new(),

@@ -641,6 +641,46 @@ async fn a_site_that_went_back_to_a_backup_together_with_the_ledger_says_so() {
 }
 
 #[tokio::test]
+async fn an_empty_site_that_was_left_out_does_not_trust_the_roster_in_a_backup() -> Result<()> {
+    let region = Region::launch(Spec::new(2)).await?;
+    region.kill("hub-1");
+    let backup = region.backup("hub-1")?;
+    region.start("hub-1")?;
+    let (site, stay) = (region.site(2), [region.population.arrival(0).1]);
+    load(site, &stay).await?;
+    region.kill("hub-1");
+    region.kill("site-2");
+    region.restore("hub-1", &backup)?;
+    region.wipe("site-2")?;
+    region.start("hub-1")?;
+    tamsin(region.dir(), "recover site-1 --without site-2").succeeds();
+    region.start("site-2")?;
+    let patients = [stay[0].patient.clone()];
+    let asked = retry(PATIENCE, || site.missing(&patients)).await?;
+    assert_eq!((asked.missing, asked.may_lack_anyone), (vec![true], true));
+    Ok(())
+}
+
+/// The ledger has all that it confirmed, though it has not heard the site since its cold start.
+#[tokio::test]
+async fn an_empty_site_that_was_only_unheard_after_a_recovery_knows_whom_it_lacks() -> Result<()> {
+    let region = Region::launch(Spec::new(2)).await?;
+    is_stamped(&region, "site-2").await?;
+    lose_the_ledger(&region)?;
+    tamsin(region.dir(), "recover .").succeeds();
+    region.kill("site-2");
+    region.wipe("site-2")?;
+    region.kill("hub-1");
+    region.start("hub-1")?;
+    retry(PATIENCE, || region.site(1).proposals()).await?;
+    region.start("site-2")?;
+    let (site, patients) = (region.site(2), region.held_by(&[2]));
+    let asked = retry(PATIENCE, || site.missing(&patients[..1])).await?;
+    assert_eq!((asked.missing, asked.may_lack_anyone), (vec![true], false));
+    Ok(())
+}
+
+#[tokio::test]
 async fn records_that_rot_while_the_ledger_loses_their_confirmation_are_missed() -> Result<()> {
     let region = Region::launch(Spec::new(2)).await?;
     is_stamped(&region, "site-2").await?;

@@ -40,6 +40,7 @@ impl LeaderState {
             proof: state.tree().consistency(known, head.head.size),
             halted: state.is_halted(),
             vouched: state.knows_roster(site),
+            unheard: state.erasures().is_unheard(site),
             lease_ms: state.lease_ms(),
             configuration,
             last_erasure: state.erasures().last_erasure(site),
