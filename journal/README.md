@@ -162,6 +162,7 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 
 ### Fixed
 
+- [A request that went back with the ledger was lost in silence](witness_ignores_erasures.md)
 - [The backup of a node's keys held only a link](keys_backup_is_a_link.md)
 - [The backup of a site's keys held its records](keys_backup_has_records.md)
 - [The upgrade's backup started the old release again](upgrade_backup_restarts_old.md)

@@ -5,7 +5,7 @@ In each of these, two different pasts leave the running nodes with the very same
 ## Every copy is lost at once
 
 A request is in the ledger and at every member, and records are at their site and in its mirror. If all of a thing's disks are lost together, what is left is the same as if it had never been sent.
-Nothing can bring it back, or even miss it. More copies make that rarer, but any number can be lost.
+Nothing can bring it back. It is missed only if [the site's machine still remembers](witness_ignores_erasures.md) that it acknowledged something, which a reboot ends. More copies make that rarer, but any number can be lost.
 
 So keep hubs and mirrors apart, and keep the requests and the records at their sources. Sending either again is harmless.
 

@@ -90,9 +90,14 @@ impl Confirmed {
         self.witness.mark().is_some() && !self.has_lost_some
     }
 
-    /// The ledger's head at the last load, on whichever disk.
+    /// The ledger's head at the last acknowledgement, on whichever disk.
     pub(crate) fn witnessed_head(&self) -> Option<SignedHead> {
         self.witness.head()
+    }
+
+    /// Notes the head of an acknowledgement other than a load's. No request is refused for want of that.
+    pub(crate) fn witness_head(&mut self, head: SignedHead) {
+        _ = self.witness.move_to(self.witness.mark(), Some(head));
     }
 
     /// Has the witness vouch for the disk as it is now, if that can be written.

@@ -60,6 +60,9 @@ fn run(mut recovery_log: RecoveryLog, queue: &Receiver<LogTask>, inputs: &Unboun
         let durable = !waiters.is_empty() || !loads.is_empty() || page.is_some();
         let saved = newest.map_or(Ok(()), |head| recovery_log.save(head, &batch, durable));
         let failure = failure_of(saved);
+        if let Some(head) = newest.filter(|_| !waiters.is_empty()) {
+            recovery_log.confirmed.witness_head(head);
+        }
         answer(waiters, failure.as_ref());
         // Only loads wait for this file, and only they fail with it.
         let loaded_at = newest.filter(|_| !loads.is_empty());

@@ -36,8 +36,8 @@ pub struct Memory {
     /// Whether the disk was empty, or may have been a copy or a snapshot, and since then has neither been set against a whole
     /// ledger nor had its loss written off.
     pub may_be_old: bool,
-    /// The head of the last load before this start, as noted off the disk. It shows the ledger's loss
-    /// of that load even if the disk has gone back too.
+    /// The head of the last acknowledgement before this start, as noted off the disk. It shows the
+    /// ledger's loss of that even if the disk has gone back too.
     pub witnessed: Option<SignedHead>,
 }
 

@@ -4,7 +4,7 @@ use std::fs;
 
 use anyhow::{Result, ensure};
 use serde_json::Value;
-use tamsin_client::shapes::{Outcome, State};
+use tamsin_client::shapes::{Action, Outcome, State};
 use tamsin_client::{Client, retry};
 use tamsin_protocol::{Pseudonym, Version};
 use tamsin_records::PatientId;
@@ -762,6 +762,35 @@ async fn a_site_that_goes_back_to_the_same_moment_as_the_ledger_says_so() -> Res
         assert_eq!(site.status().await?.records_missing, lacks_records);
     }
     Ok(())
+}
+
+/// Every copy of the request is gone, so all that can be done is to tell the privacy office.
+#[tokio::test]
+async fn a_request_that_goes_back_with_the_ledger_leaves_a_mark_in_the_trail() -> Result<()> {
+    let region = Region::launch(Spec::new(2)).await?;
+    is_stamped(&region, "site-2").await?;
+    let nodes = ["site-2", "hub-1"];
+    region.kill("site-1");
+    nodes.iter().for_each(|node| region.kill(node));
+    let snapshots = [region.backup(nodes[0])?, region.backup(nodes[1])?];
+    nodes.iter().try_for_each(|node| region.start(node))?;
+    let patient = [PatientId::new("MRN-4711").unwrap()];
+    retry(PATIENCE, || region.site(2).erase(&patient, State::Accepted)).await?;
+    for (node, snapshot) in nodes.iter().zip(&snapshots) {
+        region.kill(node);
+        region.roll_back(node, snapshot)?;
+    }
+    region.start_all().await?;
+    eventually("a mark in the trail", PATIENCE, || async {
+        let events = region.site(2).latest_events(None).await?.events;
+        ensure!(
+            events
+                .iter()
+                .any(|event| event.action == Action::Unwitnessed)
+        );
+        Ok(())
+    })
+    .await
 }
 
 /// No other node sees the load, and it adds no patient.
