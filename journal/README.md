@@ -319,3 +319,5 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [A third attack on the hubs' witnesses](third-attack-on-witnesses.md)
 - [A member from a lost history stopped the cluster](member_from_a_lost_history.md)
 - [A holder whose offer waits for narrow links stays in service](queued_holder_stays_in_service.md)
+- [One person passed their limit just after `data/` was restored](limit_forgotten_after_restore.md)
+- [After a lost disk, notices lacked their reference](webhook_loses_reference.md)

@@ -4,6 +4,7 @@ import hashlib
 import json
 import os
 import random
+import shutil
 import signal
 import socket
 import subprocess
@@ -85,6 +86,16 @@ class Federation:
         process = self.processes.pop(name)
         os.killpg(process.pid, signal.SIGKILL)
         process.wait()
+
+    def lose_disk(self, site):
+        """Kills a site once the ledger has its audit trail, and empties its `data/`.
+
+        The trail is made long first, so that taking it back outlasts the site's first answers.
+        """
+        self.persist(site, "/v1/erasures/find", json={"patient_ids": [f"L-{n}" for n in range(40_000)]})
+        eventually(lambda: self.persist(site, "/v1/audit-trail/latest")["is_witnessed"])
+        self.kill(site)
+        shutil.rmtree(self.folder / site / "data")
 
     def close(self):
         for name in list(self.processes):

@@ -3,10 +3,11 @@
 import os
 import pty
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import tamsin
-from federation import TAMSIN
+from federation import TAMSIN, eventually
 from federation import tamsin as run
 
 
@@ -33,6 +34,35 @@ def test_a_person_sees_the_preview_and_is_asked_first(federation):
 
     code, shown = at_a_terminal("y\n", *command)
     assert code == 0 and "complete  [DSR-42, asked by admin]" in shown and "1 of 2 NOT FOUND" in shown
+
+
+def test_the_first_answers_from_an_emptied_disk_know_the_earlier_requests(federation):
+    net = federation(1)
+    with open(net.folder / "site-1/site.toml", "a") as settings:
+        settings.write("[approval]\nabove = 1\n")
+    [erasure] = tamsin.Client.from_cluster(net.start().folder).erase(["a"], reference="DSR-42")
+    net.lose_disk("site-1")
+    period = "from=2020-01-01T00:00:00Z&to=2200-01-01T00:00:00Z"
+    expected = {
+        "/v1/erasures": ({}, "DSR-42"),
+        f"/v1/erasures/export?format=csv&{period}": ({}, "DSR-42"),
+        f"/v1/erasures/{erasure.id}/certificate.html": ({}, "DSR-42"),
+        "/v1/erasures/find": ({"json": {"patient_ids": ["a"]}}, "DSR-42"),
+        "/v1/erasures/preview": ({"json": {"patient_ids": ["b"]}}, '"needs_approval":true'),
+        "/v1/erasures?wait=accepted": ({"json": {"patient_ids": ["b"]}}, '"draft":'),
+    }
+
+    def first_answer(path):
+        body, _ = expected[path]
+        return eventually(lambda: (reply := net.call("site-1", path, **body)).status_code != 503 and reply.text)
+
+    # The calls are already waiting when the site first reaches a hub.
+    net.kill("hub-1")
+    net.start("site-1")
+    with ThreadPoolExecutor(len(expected)) as pool:
+        answers = pool.map(first_answer, expected)
+        net.start("hub-1")
+    assert [path for path, answer in zip(expected, answers) if expected[path][1] not in answer] == []
 
 
 def test_the_python_client_raises_for_a_draft(federation):

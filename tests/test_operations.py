@@ -91,6 +91,19 @@ def test_webhooks_outlast_a_receiver_that_is_down_and_a_crash(federation, receiv
     assert len(receiver.told("erasure.at_risk")) == 1
 
 
+def test_a_notice_has_its_reference_after_the_disk_was_emptied(federation, receiver):
+    net = federation(1)
+    subscribe(net, receiver)
+    receiver.is_down = True
+    request = {"patient_ids": ["first"], "reference": "DSR-42"}
+    net.start().persist("site-1", "/v1/erasures?wait=complete", json=request)
+    net.lose_disk("site-1")
+    receiver.is_down = False
+    net.start("site-1")
+    (told,) = eventually(lambda: receiver.told("erasure.complete"))
+    assert (told["reference"], told["requested_by"]) == ("DSR-42", "admin")
+
+
 def test_a_draft_that_another_hospital_causes_is_announced(federation, receiver):
     net = federation(2)
     subscribe(net, receiver)

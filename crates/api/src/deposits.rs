@@ -17,10 +17,12 @@ use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::timeout;
 
 use crate::pools;
-use crate::problem::Result;
+use crate::problem::{Refusal, Result};
 
-/// How long a reply waits for the ledger to keep the trail, or to give it back.
+/// How long a reply waits for the ledger to keep the trail.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// How long a reply waits for the ledger to give it back.
+const FETCH_PATIENCE: Duration = Duration::from_secs(10);
 
 /// What the ledger has of the trail, and what it lacks.
 #[derive(Clone)]
@@ -87,10 +89,32 @@ impl Deposits {
         .await
     }
 
-    /// Waits a moment for that, unless it has been done since the site started.
-    pub async fn await_first_fetch(&self) {
-        if !self.has_fetched.load(Ordering::SeqCst) {
-            _ = timeout(PATIENCE, self.fetch()).await;
+    /// Call this before using what the trail says of the past. Until the first fetch since the site
+    /// started, an emptied or restored trail lacks requests. Refuses if that fetch takes too long.
+    pub async fn ensure_fetched(&self) -> Result<()> {
+        if self.has_fetched.load(Ordering::SeqCst) {
+            return Ok(());
+        }
+        let fetch = async {
+            // Taken before the work is spawned, so that a caller who gives up leaves nothing queued.
+            let mut standing = self.standing.clone().lock_owned().await;
+            if self.has_fetched.load(Ordering::SeqCst) {
+                return Ok(());
+            }
+            let work = async move |this: Self| {
+                *standing = Some(this.compare(None).await?);
+                Ok(())
+            };
+            self.to_the_end(work).await
+        };
+        match timeout(FETCH_PATIENCE, fetch).await {
+            // A broken disk must keep no patient in the model, and the site's status names it.
+            Ok(Err(Refusal::Office(tamsin_office::Error::Disk(_)))) => Ok(()),
+            Ok(outcome) => outcome,
+            Err(_) => {
+                let reason = "this site has yet to take its audit trail back from the ledger";
+                Err(Error::unavailable(reason).into())
+            }
         }
     }
 

@@ -88,6 +88,10 @@ impl Notifier {
     /// Delivers for ever, and keeps `failing` true while the receiver does not take what is due.
     pub async fn run(mut self, failing: Arc<AtomicBool>) {
         let at_risk = Feed::OpenFor(self.at_risk_after.as_millis() as u64);
+        // A notice is sent only once, so it must not lack a reference that the ledger still keeps.
+        while self.app.deposits.ensure_fetched().await.is_err() {
+            tokio::time::sleep(PERIOD).await;
+        }
         let mut pause = PERIOD;
         loop {
             let rounds = [

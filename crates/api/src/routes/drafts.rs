@@ -36,7 +36,7 @@ const WITNESS_PATIENCE: Duration = Duration::from_secs(10);
 )]
 pub async fn list(State(app): State<App>) -> Result<Json<Drafts>> {
     let links = refresh(&app).await?;
-    app.deposits.await_first_fetch().await;
+    app.deposits.ensure_fetched().await?;
     let lists = app.office.open_lists();
     let mut drafts = summarise(&app, &links).await?;
     drafts.extend(lists.iter().map(|(id, list)| of_list(id, list)));
@@ -59,7 +59,7 @@ pub async fn draft(
     Who(caller): Who,
     Named(id): Named<String>,
 ) -> Result<Json<Draft>> {
-    app.deposits.await_first_fetch().await;
+    app.deposits.ensure_fetched().await?;
     let names = Names::new(&app);
     let (mut draft, review) = match link_position(&id) {
         Some(position) => {
@@ -312,7 +312,7 @@ pub async fn cancel(
     Named(id): Named<String>,
 ) -> Result<Json<serde_json::Value>> {
     let who = &caller.name;
-    app.deposits.await_first_fetch().await;
+    app.deposits.ensure_fetched().await?;
     match link_position(&id) {
         Some(position) => cancel_links(&app, who, position).await?,
         None => cancel_list(&app, who, &id).await?,

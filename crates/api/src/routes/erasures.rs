@@ -68,7 +68,7 @@ pub fn receipt(status: &ErasureStatus) -> Receipt {
     )
 )]
 pub async fn erasure(State(app): State<App>, Named(id): Named<Pseudonym>) -> Result<Json<Erasure>> {
-    app.deposits.await_first_fetch().await;
+    app.deposits.ensure_fetched().await?;
     let status = app.site.lookup(vec![id]).await?.pop().flatten();
     if status.is_none() {
         require_every_member_heard(&app).await?;
@@ -109,7 +109,7 @@ pub async fn lookup(
     limit_ids(ids.len())?;
     let pseudonyms: Vec<Option<Pseudonym>> = ids.iter().map(|id| id.parse().ok()).collect();
     let named = pseudonyms.iter().flatten().copied().collect();
-    app.deposits.await_first_fetch().await;
+    app.deposits.ensure_fetched().await?;
     let found = app.site.lookup(named).await?;
     if found.contains(&None) {
         require_every_member_heard(&app).await?;
@@ -150,6 +150,7 @@ pub async fn list(
     State(app): State<App>,
     Params(window): Params<Window>,
 ) -> Result<Json<ErasurePage>> {
+    app.deposits.ensure_fetched().await?;
     let limit = window.limit.unwrap_or(100).min(PAGE_MAX.into()) as u32;
     match app
         .site

@@ -63,6 +63,7 @@ pub async fn export(
     let detail = format!("the requests from {from} to {to}");
     let event = Event::new(Action::Exported, &caller.name).detail(&detail);
     app.office.record_if_room(event).await?;
+    app.deposits.ensure_fetched().await?;
     let mut pages = Box::pin(pages(app, from.0..to.0));
     // Once the reply has begun, a failure can only cut it short. One at the start should be a
     // proper refusal.

@@ -34,6 +34,7 @@ pub async fn preview(
     let pseudonyms = app.site.identify_for_lookup(&ids).await?;
     let event = Event::new(Action::Previewed, &caller.name).about(pseudonyms.clone());
     app.office.record(event).await?;
+    app.deposits.ensure_fetched().await?;
     reach_spellings(&app, &caller.name, false, &ids).await?;
     let (persons, unknown_sites) = app.site.preview_within(LINKED_MAX, &pseudonyms).await?;
     let shown_ids: usize = persons.iter().map(|person| 1 + person.linked.len()).sum();
@@ -102,6 +103,7 @@ pub async fn find(
     let pseudonyms = app.site.identify_for_lookup(&ids).await?;
     let event = Event::new(Action::LookedUp, &pass.caller.name).about(pseudonyms.clone());
     app.office.record(event.detail("erasures")).await?;
+    app.deposits.ensure_fetched().await?;
     let statuses = app.site.lookup(pseudonyms).await?;
     pass.make_room_for(&statuses).await?;
     let gather = move || {

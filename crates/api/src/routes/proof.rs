@@ -55,6 +55,7 @@ pub async fn printable(
     Who(caller): Who,
     Named(id): Named<Pseudonym>,
 ) -> Result<Html<String>> {
+    app.deposits.ensure_fetched().await?;
     let mut notes = Vec::new();
     for request in app.office.requests(id) {
         notes.extend(request.reference.map(|text| ("Case reference", text)));

@@ -45,7 +45,7 @@ pub async fn search(
         Err(Error::Identifier { rule, .. }) => not_a_patient_id = Some(rule),
         Err(error) => return Err(error.into()),
     }
-    app.deposits.await_first_fetch().await;
+    app.deposits.ensure_fetched().await?;
     let case = app.office.case(text).into_iter();
     candidates.extend(case.map(|id| (id, MatchedBy::Reference)));
     let mut seen = HashSet::new();
