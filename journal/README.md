@@ -321,3 +321,4 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [A holder whose offer waits for narrow links stays in service](queued_holder_stays_in_service.md)
 - [One person passed their limit just after `data/` was restored](limit_forgotten_after_restore.md)
 - [After a lost disk, notices lacked their reference](webhook_loses_reference.md)
+- [The Python client erased more than it previewed, and misreported a large frame](python_client_gaps.md)

@@ -112,3 +112,15 @@ def test_the_python_client_waits_for_a_linked_identifier_that_is_still_being_era
     assert site.link([["first", "late"]]).erasures
     with pytest.raises(TimeoutError):
         site.wait([erasure.id], timeout=0)
+
+
+def test_the_python_client_erases_nobody_whom_its_preview_did_not_show(federation):
+    net = federation(2).start()
+    net.load("site-1", ["asked", "shown", "stranger"])
+    site = tamsin.Client.from_cluster(net.folder)
+    site.link([["asked", "shown"]])
+    [forecast] = site.preview(["asked"])
+    site.link([["asked", "stranger"]])
+    [erasure] = site.erase(["asked"], reviewed=forecast.linked)
+    assert [place is None for place in site.placements(["asked", "shown", "stranger"])] == [True, True, False]
+    assert erasure.drafts and forecast.unknown_sites == []

@@ -79,3 +79,20 @@ def test_the_client(federation):
         site.erase(["c"], timeout=1)
     with pytest.raises(tamsin.Unavailable):
         tamsin.Client(net.url("site-2"), token="none", patience=0).status()
+
+
+@pytest.mark.parametrize("convert", [pandas.DataFrame, polars.DataFrame])
+def test_a_frame_that_goes_in_pieces_is_judged_as_one(federation, monkeypatch, convert):
+    site = tamsin.Client.from_cluster(federation(1).start().folder)
+    monkeypatch.setattr(tamsin.client, "_LOAD_ROWS", 2)
+    rows = {"patient_id": "a", **STAY, "hour": [1, 2, 1]}
+    with pytest.raises(tamsin.TamsinError, match="row 3, column HR: differs from row 1"):
+        site.load(convert(rows))
+    assert site.status()["records"] == 0
+
+    for same in [[80.1, 90.0, 80.1000000001], [math.nan, 90.0, None]]:
+        assert site.load(convert({**rows, "HR": same, "SepsisLabel": 0})).unchanged >= 1
+
+    with pytest.raises(tamsin.TamsinError, match="row 1") as refusal:
+        site.load(convert({"patient_id": "b", **STAY, "SepsisLabel": [0, 0, 2]}))
+    assert refusal.value.__notes__ == ["Row 1 of that request was row 3. Those before it are loaded."]

@@ -21,6 +21,7 @@ _PARQUET = "application/vnd.apache.parquet"
 _MAX_IDS = 50_000
 # Well within a site's 64 MiB even if nothing compresses.
 _LOAD_ROWS = 100_000
+_KEY = ["patient_id", "encounter_id", "hour"]
 _POLL_SECONDS = 0.2
 _INFINITIES = (float("inf"), float("-inf"))
 
@@ -114,6 +115,10 @@ class Forecast:
     forecast: Literal["found", "not_found", "already_requested"]
     identifiers: int
     hospitals: int
+    linked: list[str] = field(default_factory=list)
+    """The ids of the other identifiers that would be erased. Pass them to `erase` as `reviewed`."""
+    unknown_sites: list[str] = field(default_factory=list)
+    """Hospitals whose patients are not known just now. They may hold one who is not found."""
 
 
 @dataclass(frozen=True)
@@ -160,8 +165,16 @@ class Client:
     def load(self, records: Frame) -> Loaded:
         """Stores labelled records. A large frame goes in pieces; if one is refused, those before it stay."""
         table = _table(records)
-        pieces = (table.slice(start, _LOAD_ROWS) for start in range(0, len(table), _LOAD_ROWS))
-        replies = [self._send_table("/v1/records", piece) for piece in pieces]
+        if len(table) > _LOAD_ROWS:
+            _refuse_conflicts(table)
+        replies = []
+        for start in range(0, len(table), _LOAD_ROWS):
+            try:
+                replies.append(self._send_table("/v1/records", table.slice(start, _LOAD_ROWS)))
+            except (TamsinError, requests.RequestException) as error:
+                if start:
+                    error.add_note(f"Row 1 of that request was row {start + 1}. Those before it are loaded.")
+                raise
         return Loaded(
             *(sum(reply[count] for reply in replies) for count in ("stored", "unchanged", "suppressed"))
         )
@@ -192,17 +205,23 @@ class Client:
         patient_ids: Sequence[str],
         *,
         reference: str | None = None,
+        reviewed: Iterable[str] | None = None,
         wait: State = "complete",
         timeout: float = 600,
     ) -> list[Erasure]:
-        """Asks for patients to be erased, and waits. After a `TimeoutError` the requests still stand."""
+        """Asks for patients to be erased, and waits. After a `TimeoutError` the requests still stand.
+
+        After a `preview`, pass all the `linked` ids that it showed as `reviewed`, even if there were none.
+        An identifier that was linked since then waits in a draft. Without `reviewed`, every link is followed.
+        """
         if isinstance(patient_ids, str):
             raise TypeError("patient_ids must be a list of ids, not one id")
         patients = list(patient_ids)
+        review = {} if reviewed is None else {"reviewed": list(reviewed)}
         ids: list[str] = []
         drafts: list[str] = []
         for start in range(0, len(patients), _MAX_IDS):
-            request = {"patient_ids": patients[start : start + _MAX_IDS], "reference": reference}
+            request = {"patient_ids": patients[start : start + _MAX_IDS], "reference": reference, **review}
             try:
                 reply = self._call("POST", "/v1/erasures", json=request).json()
                 ids += [receipt["id"] for receipt in reply["erasures"]]
@@ -219,8 +238,17 @@ class Client:
 
     def preview(self, patient_ids: Sequence[str]) -> list[Forecast]:
         """What erasing each would find. It requests nothing, and goes in the site's audit trail."""
-        found = self._in_batches("/v1/erasures/preview", "patient_ids", patient_ids, reply="patients")
-        return [Forecast(one["forecast"], one["identifiers"], one["hospitals"]) for one in found]
+        return [
+            Forecast(
+                one["forecast"],
+                one["identifiers"],
+                one["hospitals"],
+                [other["id"] for other in one.get("linked", [])],
+                reply["unknown_sites"],
+            )
+            for reply in self._send_ids("/v1/erasures/preview", "patient_ids", patient_ids)
+            for one in reply["patients"]
+        ]
 
     def drafts(self) -> list[dict[str, Any]]:
         """What waits for approval at this site, oldest first."""
@@ -320,11 +348,13 @@ class Client:
         raise TimeoutError(f"{status['site']} has not settled: {status['trouble'] or 'it is still training'}")
 
     def _in_batches(self, route: str, key: str, ids: Sequence[str], reply: str = "erasures") -> list[Any]:
+        return [item for batch in self._send_ids(route, key, ids) for item in batch[reply]]
+
+    def _send_ids(self, route: str, key: str, ids: Sequence[str]) -> Iterator[Any]:
+        """Each batch's reply."""
         ids = list(ids)
-        batches = (ids[start : start + _MAX_IDS] for start in range(0, len(ids), _MAX_IDS))
-        return [
-            item for batch in batches for item in self._call("POST", route, json={key: batch}).json()[reply]
-        ]
+        for start in range(0, len(ids), _MAX_IDS):
+            yield self._call("POST", route, json={key: ids[start : start + _MAX_IDS]}).json()
 
     def _send_links(self, route: str, persons: Iterable[Sequence[str]]) -> Iterator[tuple[int, Any]]:
         """Each batch's reply, with the index of its first person."""
@@ -403,6 +433,40 @@ def _table(records: Frame) -> Any:
     table = pyarrow.table(records)
     # A filtered pandas frame brings its row numbers along.
     return table.drop_columns([name for name in table.column_names if name.startswith("__index_level_")])
+
+
+def _refuse_conflicts(table: Any) -> None:
+    """Refuses two different rows under one key. Across two pieces, a site would take them for a correction.
+
+    A column that is absent or of a wrong type is left for the site to refuse.
+    """
+    import numpy
+    import pyarrow
+    import pyarrow.compute
+
+    try:
+        keys = {name: table[name].cast(pyarrow.large_string()) for name in _KEY}
+    except (KeyError, pyarrow.ArrowException):
+        return
+    numbered = pyarrow.table({**keys, "row": numpy.arange(len(table))})
+    groups = numbered.group_by(_KEY).aggregate([("row", "min"), ("row", "list")]).combine_chunks()
+    rows = pyarrow.compute.list_flatten(groups["row_list"]).to_numpy()
+    firsts = groups["row_min"].take(pyarrow.compute.list_parent_indices(groups["row_list"])).to_numpy()
+    rows, firsts = rows[rows != firsts], firsts[rows != firsts]
+    for name, column in zip(table.column_names, table.columns):
+        if name in _KEY or not len(rows):
+            continue
+        try:
+            # A site keeps 32 bits of each value.
+            values = column.cast(pyarrow.float32(), safe=False).to_numpy()
+        except pyarrow.ArrowException:
+            continue
+        later, first = values[rows], values[firsts]
+        for at in numpy.flatnonzero((later != first) & ~(numpy.isnan(later) & numpy.isnan(first))):
+            raise TamsinError(
+                f"row {rows[at] + 1}, column {name}: differs from row {firsts[at] + 1}, "
+                "which has the same patient, encounter and hour"
+            )
 
 
 def _polls(seconds: float) -> Iterator[None]:
