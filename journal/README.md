@@ -322,3 +322,4 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [One person passed their limit just after `data/` was restored](limit_forgotten_after_restore.md)
 - [After a lost disk, notices lacked their reference](webhook_loses_reference.md)
 - [The Python client erased more than it previewed, and misreported a large frame](python_client_gaps.md)
+- [An older FHIR export brought back a stay that was entered in error](older_export_revives_retracted_stay.md)

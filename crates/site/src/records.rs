@@ -7,7 +7,7 @@ use std::time::Duration;
 use tamsin_protocol::Pseudonym;
 use tamsin_protocol::hub::CALL_PATIENTS_MAX;
 use tamsin_protocol::site::{ClientRequest, Outcome};
-use tamsin_records::{Batch, PatientId, Stay};
+use tamsin_records::{Batch, PatientId, Row, Stay};
 use tamsin_unlearn::{Engine, LoadMode, Patient, Scrub, StoredLoad};
 use tokio::task::spawn_blocking;
 
@@ -112,8 +112,12 @@ impl Site {
             places.entry(pseudonym).or_default().push((row, records));
             patients.entry(pseudonym).or_default().push(stay);
         }
-        // Enrolling says that the site may hold records, so it takes one, sent or stored.
-        patients.retain(|&patient, _| sent[&patient] > 0 || self.engine.holding(patient).is_some());
+        // Enrolling says that the site may hold something of a patient, so it takes a value, sent or
+        // stored. One that a later version retracts counts too: the site must remember that removal.
+        patients.retain(|&patient, stays| {
+            let mut versions = stays.iter().flat_map(|stay| &stay.rows);
+            versions.any(Row::has_values) || self.engine.holding(patient).is_some()
+        });
 
         let loaded = self.store(patients, mode).await?;
         let mut counts = LoadCounts::of(&loaded, sent);

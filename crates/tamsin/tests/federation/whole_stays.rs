@@ -132,3 +132,40 @@ async fn each_way_to_remove_a_value_is_in_the_trail_of_a_site_that_dies_at_once(
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn an_older_export_does_not_bring_back_a_stay_that_was_retracted_before_its_first_load()
+-> Result<()> {
+    for flags in [&[][..], &[MLP[0]]] {
+        let cluster = hospital(flags).await?;
+        let (twin, site) = (cluster.twin()?, cluster.site(1));
+        twin.start_all().await?;
+        for each in [site, twin.site(1)] {
+            send(each, "p,e1,1,80,0\n").await?;
+        }
+        let without = twin.settle().await?;
+        cluster.settle().await?;
+        send(site, "q,e2,1,120,1\nq,e2,1,,1\nr,e3,1,90,0\nr,e3,1,,0\n").await?;
+        for restarts in [false, true] {
+            if restarts {
+                cluster.kill("site-1");
+                cluster.start_all().await?;
+            }
+            assert_eq!(offer(site, "q,e2,1,120,1\n", false).await?.refused, [1]);
+            assert_eq!(cluster.settle().await?, without);
+            let status = site.status().await?;
+            assert_eq!((status.patients, status.records), (1, 1));
+            assert!(!status.records_missing);
+        }
+
+        // One of them is erased straight away, and a newer export gives the other a value again.
+        send(site, "s,e4,1,70,0\ns,e4,1,,0\n").await?;
+        forget(&cluster, "s").await?;
+        assert_eq!(cluster.settle().await?, without);
+        send(site, "r,e3,1,90,0\nr,e3,1,,0\nr,e3,1,95,0\n").await?;
+        send(twin.site(1), "r,e3,1,95,0\n").await?;
+        assert_eq!(cluster.settle().await?, twin.settle().await?);
+        tamsin(cluster.dir(), "audit site-1").succeeds();
+    }
+    Ok(())
+}
