@@ -249,6 +249,13 @@ impl Client {
             .await
     }
 
+    /// Takes back what the lists that name each row's first id have said of its other ids.
+    pub async fn withdraw_through_first(&self, rows: &[Vec<PatientId>]) -> Result<(), Error> {
+        let path = "/v1/links/withdraw?through_first=true";
+        let _: WithdrawReply = self.post(path, &exposed_links(rows)).await?;
+        Ok(())
+    }
+
     /// One erasure's progress.
     pub async fn erasure(&self, id: Pseudonym) -> Result<Erasure, Error> {
         self.get(&format!("/v1/erasures/{id}")).await

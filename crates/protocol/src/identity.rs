@@ -204,6 +204,10 @@ pub enum LinkAction {
     Cancel(Vec<PatientLink>),
     /// As [`Self::Add`], for links that an erasure needs first. They may use the quota kept for erasures.
     AddForErasure(Vec<Vec<Identifier>>),
+    /// For every two identifiers after the first of a row, cancels the lists that joined them and
+    /// also name that first one. Other lists that name the two still join them. It must come before
+    /// the links to the first one are withdrawn, since those are what shows the lists.
+    CancelThrough(Vec<Vec<Identifier>>),
 }
 
 impl LinkChange {
@@ -226,6 +230,7 @@ impl LinkChange {
         match &self.action {
             LinkAction::Add(lists)
             | LinkAction::AddForErasure(lists)
+            | LinkAction::CancelThrough(lists)
             | LinkAction::Restore(lists)
             | LinkAction::Withdraw(lists) => {
                 lists.iter().map(|list| Self::links_in(list).max(1)).sum()
@@ -239,6 +244,7 @@ impl LinkChange {
         match &self.action {
             LinkAction::Add(lists)
             | LinkAction::AddForErasure(lists)
+            | LinkAction::CancelThrough(lists)
             | LinkAction::Restore(lists)
             | LinkAction::Withdraw(lists) => {
                 lists.iter().flatten().map(|end| end.pseudonym).collect()

@@ -195,6 +195,7 @@ impl Links {
                 let pairs = links.iter().map(|link| link.ends).collect();
                 (LinkState::Cancelled, (list, pairs))
             }
+            LinkAction::CancelThrough(_) => unreachable!("no simulated client loads a FHIR export"),
         };
         let sent = Sent {
             state,

@@ -237,12 +237,22 @@ async fn erase_late_ends(
     }
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct WithdrawOptions {
+    /// Take back only what lists that name a row's first id have said of its other ids. Those stay
+    /// linked to each other if any other list names them. Withdraw their links to the first id
+    /// afterwards, with another call.
+    #[serde(default)]
+    through_first: bool,
+}
+
 /// Withdraw links that were wrong
 ///
 /// A link stays withdrawn if it is sent later, even one that had never been made. If a row is refused
 /// because it names somebody who is erased, earlier rows may have been withdrawn.
 #[utoipa::path(
-    post, path = "/v1/links/withdraw", tag = "links", request_body = Links,
+    post, path = "/v1/links/withdraw", tag = "links", params(WithdrawOptions), request_body = Links,
     responses(
         (status = 200, description = "The withdrawal is durable.", body = WithdrawReply),
         (status = 409, description = "An end of a link is erased, which cannot be undone."),
@@ -251,13 +261,18 @@ async fn erase_late_ends(
 pub async fn withdraw(
     State(app): State<App>,
     Who(caller): Who,
+    Params(options): Params<WithdrawOptions>,
     Object(links, _room): Object<Links>,
 ) -> Result<Json<WithdrawReply>> {
     let (persons, _) = persons(&app, links).await?;
     let who = &caller.name;
     let event = Event::new(Action::Unlinked, who).about(pseudonyms(&persons));
     app.office.record_if_room(event).await?;
-    let withdrawal = app.site.change_links(who, LinkAction::Withdraw, &persons);
+    let action = match options.through_first {
+        true => LinkAction::CancelThrough,
+        false => LinkAction::Withdraw,
+    };
+    let withdrawal = app.site.change_links(who, action, &persons);
     let still_linked = counted_from_one(withdrawal.await?.still_linked);
     Ok(Json(WithdrawReply { still_linked }))
 }

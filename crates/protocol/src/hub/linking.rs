@@ -78,6 +78,7 @@ impl<'a> EntryBuilder<'a> {
         // Whether a list is late, or too late to withdraw, depends on whether its ends are erased.
         if let LinkAction::Add(lists)
         | LinkAction::AddForErasure(lists)
+        | LinkAction::CancelThrough(lists)
         | LinkAction::Restore(lists)
         | LinkAction::Withdraw(lists) = &change.action
         {
@@ -101,6 +102,7 @@ impl<'a> EntryBuilder<'a> {
                 self.withdraw(quotas, author, lists, change.first_sent_at)
             }
             LinkAction::Cancel(links) => self.cancel(quotas, author, links),
+            LinkAction::CancelThrough(rows) => self.cancel_through(quotas, author, rows),
         }
     }
 
@@ -258,6 +260,38 @@ impl<'a> EntryBuilder<'a> {
         }
         let state = LinkState::Cancelled;
         self.retract(quotas, author, shown.to_vec(), state, Priority::Vital)
+    }
+
+    /// See [`LinkAction::CancelThrough`]. A list that is cancelled already is cancelled again, so
+    /// that a repeated call waits for the copies as the first one did.
+    fn cancel_through(
+        &mut self,
+        quotas: &mut Quotas,
+        author: Author,
+        rows: &[Vec<Identifier>],
+    ) -> Result<LinkReply, Reply> {
+        let mut links = Vec::new();
+        for (row, list) in rows.iter().enumerate() {
+            if list.iter().any(|end| self.is_erased(end.pseudonym)) {
+                return refuse(row, LinkRefusal::Erased);
+            }
+            let mut list = list.iter().map(|end| end.pseudonym).unique();
+            let Some(through) = list.next() else {
+                continue;
+            };
+            for (one, other) in list.collect_vec().into_iter().tuple_combinations() {
+                let sides = [one, other].map(|end| self.links.pair(ends(through, end)));
+                let pair = self.links.pair(ends(one, other));
+                let words = pair.words().iter().copied().filter(|word| {
+                    // An earlier release kept one word for a pair, and only marked that there were more.
+                    let stands_for_others = word.holds() && word.seconded;
+                    !stands_for_others && sides.iter().any(|side| side.list_of(word).is_some())
+                });
+                links.extend(words.unique_by(|word| word.list.hash));
+            }
+        }
+        let state = LinkState::Cancelled;
+        self.retract(quotas, author, links, state, Priority::Ordinary)
     }
 
     /// A link that the ledger does not know is withdrawn too, and so is one that was withdrawn before:

@@ -6,7 +6,7 @@ use anyhow::Result;
 use serde_json::{Value, json};
 use tamsin_client::shapes::{Action, Timestamp};
 use tamsin_client::{Client, retry};
-use tamsin_records::Format;
+use tamsin_records::{Format, PatientId};
 use tamsin_testbed::{Cluster, PATIENCE, Spec};
 
 use crate::links::{forget, holds};
@@ -277,6 +277,62 @@ async fn a_number_that_a_second_patient_turns_out_to_carry_is_a_dropped_one() ->
     import(&cluster, &both, "a,e,\n", " --fhir-dropped-ids withdraw").succeeds();
     forget(&cluster, "urn:mrn|M-1001").await?;
     assert_eq!(holds(cluster.site(1), &["a"]).await?, [true]);
+    Ok(())
+}
+
+/// A Patient who resembles no other, with record numbers and the charts that are merged with it.
+fn chart(id: &str, numbers: &[&str], merged: &[&str]) -> Value {
+    let number = |value| json!({"system": "urn:mrn", "value": value});
+    let link = |id| json!({"type": "replaces", "other": {"reference": format!("Patient/{id}")}});
+    json!({
+        "resourceType": "Patient", "id": id,
+        "identifier": Vec::from_iter(numbers.iter().map(number)),
+        "link": Vec::from_iter(merged.iter().map(link)),
+    })
+}
+
+#[tokio::test]
+async fn two_dropped_numbers_stay_linked_if_another_list_has_joined_them() -> Result<()> {
+    let cluster = hospital().await?;
+    let pulse = observation("pulse", "08:10", PULSE, 90.0);
+    let full = [chart("b", &["M-7", "N-7"], &[]), encounter("e", "b"), pulse];
+    import(&cluster, &[&full], "b,e,\n", "").succeeds();
+    let table = "patient_id,encounter_id,hour,HR,SepsisLabel\nurn:mrn|M-7,f,1,80,0\n";
+    retry(PATIENCE, || cluster.site(1).load(Format::Csv, table)).await?;
+    let index = ["urn:mrn|M-7", "urn:mrn|N-7"].map(|id| PatientId::new(id.to_owned()).unwrap());
+    let index = [index.to_vec()];
+    retry(PATIENCE, || cluster.site(1).link(&index)).await?;
+
+    let both = [&full[..], &[chart("b", &["M-2"], &[])]];
+    for _ in ["once", "again"] {
+        import(&cluster, &both, "b,e,\n", " --fhir-dropped-ids withdraw").succeeds();
+    }
+    forget(&cluster, "urn:mrn|N-7").await?;
+    let held = holds(cluster.site(1), &["urn:mrn|M-7", "b"]).await?;
+    assert_eq!(held, [false, true]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn undoing_a_merge_leaves_each_chart_its_own_number() -> Result<()> {
+    let cluster = hospital().await?;
+    let pulse = observation("pulse", "08:10", PULSE, 90.0);
+    let (a, b) = (chart("a", &["M-1"], &[]), chart("b", &["M-2"], &[]));
+    let merged = [
+        chart("a", &["M-1"], &["b"]),
+        chart("b", &["M-2", "M-1"], &["a"]),
+        encounter("e", "a"),
+        pulse,
+    ];
+    import(&cluster, &[&merged], "a,e,\n", "").succeeds();
+    let withdrawing = " --fhir-dropped-ids withdraw";
+    let half = [&merged[..], std::slice::from_ref(&b)];
+    import(&cluster, &half, "a,e,\n", withdrawing).fails(1, "the export still joins");
+    import(&cluster, &[&merged, &[a, b]], "a,e,\n", withdrawing).succeeds();
+    forget(&cluster, "b").await?;
+    assert_eq!(holds(cluster.site(1), &["a"]).await?, [true]);
+    forget(&cluster, "urn:mrn|M-1").await?;
+    assert_eq!(holds(cluster.site(1), &["a"]).await?, [false]);
     Ok(())
 }
 

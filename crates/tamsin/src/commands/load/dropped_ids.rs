@@ -18,6 +18,8 @@ use crate::target::PATIENCE;
 /// So many people, each with 64 identifiers, fit in one preview.
 const PREVIEWED_AT_ONCE: usize = 2_000;
 
+const TRIPLES_AT_ONCE: usize = 1_000;
+
 const PLACES_SHOWN: usize = 20;
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -28,23 +30,70 @@ pub enum DroppedIds {
     Keep,
 }
 
-/// Each link from an id that only `formers` have to another id that the person has had. Each is a
-/// pair, with the dropped id first and the place of the version that had it.
-pub fn dropped_links(person: &Person, formers: &[Person]) -> Vec<Person> {
-    let (mut others, mut links) = (person.ids.clone(), Vec::new());
-    for former in formers {
-        for dropped in &former.ids {
-            if !others.contains(dropped) {
-                links.extend(others.iter().map(|other| Person {
+/// Which ids the newest export makes one person's.
+pub struct Carriers<'a>(BTreeMap<&'a Id, Vec<&'a Person>>);
+
+impl<'a> Carriers<'a> {
+    pub fn of(persons: &'a [Person]) -> Self {
+        let mut carriers: BTreeMap<&Id, Vec<&Person>> = BTreeMap::new();
+        for person in persons {
+            for id in &person.ids {
+                carriers.entry(id).or_default().push(person);
+            }
+        }
+        Self(carriers)
+    }
+
+    /// All the ids of the person who has `id`, also by way of other Patients.
+    pub fn joined_to(&self, id: &Id) -> BTreeSet<&'a Id> {
+        let mut joined = BTreeSet::new();
+        let mut reached = self.0.get(id).cloned().unwrap_or_default();
+        while let Some(person) = reached.pop() {
+            for id in person.ids.iter().filter(|&id| joined.insert(id)) {
+                reached.extend(&self.0[id]);
+            }
+        }
+        joined
+    }
+}
+
+/// What it takes to part Patients from the ids that they have dropped.
+#[derive(Default)]
+pub struct Dropped {
+    /// Each is a dropped id and one that its Patient has now, at the version that had the first.
+    pub links: Vec<Person>,
+    /// Each is a Patient's own id and two that it has dropped. Those two may be two strangers', whom
+    /// only this Patient has joined, or one stranger's, whose link must stay.
+    triples: Vec<[Id; 3]>,
+    /// The places of the dropped ids that another Patient still joins to their person.
+    still_joined: BTreeSet<String>,
+}
+
+impl Dropped {
+    /// Adds the ids that only `formers` have.
+    pub fn add(&mut self, person: &Person, formers: &[Person], carriers: &Carriers) {
+        let (own, mut earlier) = (&person.ids[0], Vec::new());
+        for former in formers {
+            for dropped in &former.ids {
+                if person.ids.contains(dropped) || earlier.contains(&dropped) {
+                    continue;
+                }
+                let joined = carriers.joined_to(dropped);
+                if joined.contains(own) {
+                    self.still_joined.insert(former.place());
+                }
+                self.links.extend(person.ids.iter().map(|present| Person {
                     path: former.path.clone(),
                     line: former.line,
-                    ids: vec![dropped.clone(), other.clone()],
+                    ids: vec![dropped.clone(), present.clone()],
                 }));
-                others.push(dropped.clone());
+                for &other in earlier.iter().filter(|&&other| !joined.contains(other)) {
+                    self.triples.push([own, other, dropped].map(Id::clone));
+                }
+                earlier.push(dropped);
             }
         }
     }
-    links
 }
 
 /// Those of the `misread` ids that the ledger still has as theirs, by the place of each in `persons`.
@@ -81,14 +130,14 @@ pub async fn standing_ids(
     Ok(standing)
 }
 
-pub fn links_to_withdraw(links: Vec<Person>, choice: Option<DroppedIds>) -> Result<Vec<Person>> {
+pub fn links_to_withdraw(dropped: Dropped, choice: Option<DroppedIds>) -> Result<Dropped> {
     let describe = |link: &Person| {
         let system = link.ids[0].system.as_deref().unwrap_or("Patient.link");
         format!("\n  {}: {}", link.place(), system.escape_debug())
     };
-    let places = BTreeSet::from_iter(links.iter().map(describe));
+    let places = BTreeSet::from_iter(dropped.links.iter().map(describe));
     if places.is_empty() {
-        return Ok(links);
+        return Ok(dropped);
     }
     let found = format!(
         "{} identifiers are gone from their Patients, are now shared with other Patients, are \
@@ -98,12 +147,20 @@ pub fn links_to_withdraw(links: Vec<Person>, choice: Option<DroppedIds>) -> Resu
     );
     match choice {
         Some(DroppedIds::Withdraw) => {
+            ensure!(
+                dropped.still_joined.is_empty(),
+                "{found}\nNothing was withdrawn, because the export still joins these Patients to an \
+                 identifier that they have dropped, by way of another Patient: {:?}. Mend the export \
+                 if that is wrong. Otherwise withdraw the mistakes with `tamsin link --withdraw`, and \
+                 pass `--fhir-dropped-ids keep`",
+                Vec::from_iter(dropped.still_joined.iter().take(PLACES_SHOWN))
+            );
             eprintln!("{found}");
-            Ok(links)
+            Ok(dropped)
         }
         Some(DroppedIds::Keep) => {
             eprintln!("{found}\nLeaving those links as they are.");
-            Ok(Vec::new())
+            Ok(Dropped::default())
         }
         None => bail!(
             "{found}\nPass `--fhir-dropped-ids withdraw` if they were mistakes, lest one erasure \
@@ -113,14 +170,21 @@ pub fn links_to_withdraw(links: Vec<Person>, choice: Option<DroppedIds>) -> Resu
     }
 }
 
-pub async fn withdraw(site: &Client, links: Vec<Person>) -> Result<()> {
-    let links = Links::new(links)?;
+pub async fn withdraw(site: &Client, dropped: Dropped) -> Result<()> {
+    const FAILED: &str = "cannot withdraw a dropped identifier's link (if an earlier load withdrew it, \
+                          pass `--fhir-dropped-ids keep`, since a withdrawn link stays withdrawn)";
+    let links = Links::new(dropped.links)?;
+    // These go first, since the site finds a Patient's lists by the links that are withdrawn below.
+    for some in dropped.triples.chunks(TRIPLES_AT_ONCE) {
+        let row = |ids: &[Id; 3]| ids.iter().map(|id| PatientId::new(id.spelt())).collect();
+        let rows: Option<Vec<Vec<_>>> = some.iter().map(row).collect();
+        let rows = rows.context("an id is too long")?;
+        retry(PATIENCE, || site.withdraw_through_first(&rows))
+            .await
+            .context(FAILED)?;
+    }
     if links.len() > 0 {
-        let still_linked = links.withdraw(site).await;
-        let still_linked = still_linked.context(
-            "cannot withdraw a dropped identifier's link (if an earlier load withdrew it, pass \
-             `--fhir-dropped-ids keep`, since a withdrawn link stays withdrawn)",
-        )?;
+        let still_linked = links.withdraw(site).await.context(FAILED)?;
         ensure!(
             still_linked.is_empty(),
             "other links still join the identifiers that the Patients on lines {:?} have dropped; \

@@ -1,7 +1,7 @@
 //! What a FHIR bulk export gives a site: stays, and links between each Patient's identifiers.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -14,7 +14,9 @@ use tamsin_protocol::systems::{NAMES_A_SITE_MAX, SHARED};
 use tamsin_records::{PatientId, Row, Stay};
 use tamsin_site::Checker;
 
-use super::dropped_ids::{DroppedIds, dropped_links, links_to_withdraw, standing_ids, withdraw};
+use super::dropped_ids::{
+    Carriers, Dropped, DroppedIds, links_to_withdraw, standing_ids, withdraw,
+};
 use super::exports::list_exports;
 use crate::linking::{Id, Links, Person, Systems, forms};
 use crate::target::PATIENCE;
@@ -112,9 +114,10 @@ impl Args {
         self.settle(&export.faults)?;
         let person = |identity| person(identity, &naming);
         let persons = Vec::from_iter(export.identities.iter().map(person));
-        let misread = misread(&export, &persons, &known, &naming);
+        let carriers = Carriers::of(&persons);
+        let misread = misread(&export, &persons, &carriers, &known, &naming);
         let mut standing = standing_ids(site, &persons, misread).await?;
-        let mut dropped = Vec::new();
+        let mut dropped = Dropped::default();
         for (place, (identity, present)) in export.identities.iter().zip(&persons).enumerate() {
             let mut formers = Vec::from_iter(identity.dropped.iter().map(person));
             // These go together, since the earlier load linked them to each other too.
@@ -123,13 +126,13 @@ impl Args {
                 line: present.line,
                 ids,
             }));
-            dropped.extend(dropped_links(present, &formers));
+            dropped.add(present, &formers, &carriers);
         }
         let dropped = links_to_withdraw(dropped, self.fhir_dropped_ids)?;
-        check_forms(persons.iter().chain(&dropped), &known, &naming)?;
+        check_forms(persons.iter().chain(&dropped.links), &known, &naming)?;
         let ids = persons
             .iter()
-            .chain(&dropped)
+            .chain(&dropped.links)
             .flat_map(|person| &person.ids);
         systems.extend(ids.filter_map(|id| id.system.clone()));
         systems.retain(|system| !known.knows(system));
@@ -261,6 +264,7 @@ fn spelt(system: &str, value: &str, naming: &Naming) -> Id {
 fn misread(
     export: &Export,
     persons: &[Person],
+    carriers: &Carriers,
     known: &KnownSystems,
     naming: &Naming,
 ) -> Vec<(usize, Id)> {
@@ -272,36 +276,16 @@ fn misread(
             && (1..=PatientId::BYTES_MAX).contains(&id.value.len())
             && Checker::broken_rules(forms, &id.value).is_none()
     };
-    let mut carriers: BTreeMap<&Id, Vec<&Person>> = BTreeMap::new();
-    for person in persons {
-        for id in &person.ids {
-            carriers.entry(id).or_default().push(person);
-        }
-    }
     for (place, (identity, person)) in export.identities.iter().zip(persons).enumerate() {
         let ids = identity.misread.iter().filter(could_be_linked);
         let mut ids = BTreeSet::from_iter(ids.map(|id| spelt(&id.system, &id.value, naming)));
         if !ids.is_empty() {
-            let joined = joined_to(person, &carriers);
+            let joined = carriers.joined_to(&person.ids[0]);
             ids.retain(|id| !joined.contains(id));
         }
         misread.extend(ids.into_iter().map(|id| (place, id)));
     }
     misread
-}
-
-/// All the ids that the export itself makes `person`'s, also by way of other Patients.
-fn joined_to<'a>(
-    person: &'a Person,
-    carriers: &BTreeMap<&Id, Vec<&'a Person>>,
-) -> BTreeSet<&'a Id> {
-    let (mut joined, mut reached) = (BTreeSet::new(), vec![person]);
-    while let Some(person) = reached.pop() {
-        for id in person.ids.iter().filter(|&id| joined.insert(id)) {
-            reached.extend(&carriers[id]);
-        }
-    }
-    joined
 }
 
 fn is_ambiguous(name: &str, known: &KnownSystems) -> bool {
