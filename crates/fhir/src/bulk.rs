@@ -18,6 +18,7 @@ use crate::mapping::Mapping;
 use crate::naming::Naming;
 use crate::resources::{Patient, is_resource_id};
 use crate::server::Server;
+use crate::subject::Judge;
 use crate::version::Version;
 
 /// Records filed under the wrong patient would outlive that patient's erasure.
@@ -83,6 +84,7 @@ pub enum Skip {
     UnlabelledChange,
     RetractionWithoutId,
     DeletedPatient,
+    UncheckedSubject,
 }
 
 impl fmt::Display for Skip {
@@ -98,6 +100,9 @@ impl fmt::Display for Skip {
             }
             Self::RetractionWithoutId => "retractions that have no id, and so take nothing back",
             Self::DeletedPatient => "deletions of Patients; only `tamsin erase` removes a patient",
+            Self::UncheckedSubject => {
+                "checks of the labels against a subject that names no Patient of these exports"
+            }
         })
     }
 }
@@ -167,6 +172,7 @@ pub fn read_export(
         doubts: left_out.doubts,
         faults: left_out.faults.into_iter().collect(),
     };
+    check_subjects(&server, &labels, naming, &mut export)?;
     check_observations(&server, &mut export)?;
     let observations = server
         .observations
@@ -229,6 +235,40 @@ fn add_versions(server: &Server, labels: &Labels, pasts: &mut [Past]) {
     }
 }
 
+/// Refuses a labelled stay if one of its resources is about somebody else.
+fn check_subjects(
+    server: &Server,
+    labels: &Labels,
+    naming: &Naming,
+    export: &mut Export,
+) -> Result<(), ExportError> {
+    const MOVED: &str = "; correct the labels, or, if the Encounter has moved between Patients, take it \
+                         out of them and see \"Later exports\" in the guide to EHR integration";
+    let encounters = server.subjects.iter();
+    let encounters = encounters.map(|(version, stay, subject)| (version, *stay, subject, MOVED));
+    let observations = server.observations.iter().filter_map(|observed| {
+        let stay = observed.stay?;
+        let admission = server.admissions.get(&stay);
+        let is_withdrawn = admission.is_some_and(|admission| admission.version.is_withdrawn);
+        (!is_withdrawn).then_some((&observed.version, stay, &observed.subject, ""))
+    });
+    let all = encounters.chain(observations);
+    let subjects = all.clone().map(|(_, _, subject, _)| subject);
+    let judge = Judge::new(&server.patients, naming, subjects);
+    for (version, stay, subject, advice) in all {
+        match judge.confirms(subject, labels.stays[stay].patient.expose()) {
+            Ok(true) => {}
+            Ok(false) => *export.skipped.entry(Skip::UncheckedSubject).or_default() += 1,
+            Err(reason) => {
+                let advice = if reason == MISFILED { advice } else { "" };
+                let reason = format!("{reason}{advice}");
+                return Err(bad_line(&version.path, version.line, reason));
+            }
+        }
+    }
+    Ok(())
+}
+
 /// Counts what is left out of the Observations' newest versions, and refuses any that cannot be read.
 fn check_observations(server: &Server, export: &mut Export) -> Result<(), ExportError> {
     for observed in &server.observations {
@@ -252,9 +292,6 @@ fn check_observations(server: &Server, export: &mut Export) -> Result<(), Export
         };
         if count > 0 {
             *export.skipped.entry(skip).or_default() += count;
-        }
-        if observed.is_misfiled {
-            return Err(bad_line(&version.path, version.line, MISFILED));
         }
         // A result that is not a quantity is valid FHIR, and is reported among the skipped codes.
         let is_fatal = |error: &&ChartError| !matches!(error, ChartError::NotQuantity(_));

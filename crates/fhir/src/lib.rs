@@ -12,6 +12,7 @@ mod naming;
 mod prefetch;
 mod resources;
 mod server;
+mod subject;
 mod version;
 
 pub use bulk::{Export, ExportError, Skip, Skipped, read_export};

@@ -11,7 +11,11 @@ use tamsin_records::{GAP_HOURS, Row};
 use crate::chart::Chart;
 use crate::error::ChartError;
 use crate::mapping::{Mapping, column_index};
-use crate::resources::{Bundle, Encounter, LOINC, Observation, Patient, Reference, Resource};
+use crate::naming::Naming;
+use crate::resources::{
+    Bundle, Encounter, Identifier, LOINC, Observation, Patient, Reference, Resource, Target,
+};
+use crate::subject::has_number;
 use crate::version::Age;
 
 /// The search finds the patient's earlier stays too. What precedes admission by less than this may
@@ -145,13 +149,14 @@ impl ChartedStay {
             if encounter.is_withdrawn() {
                 return Err(WITHDRAWN_ENCOUNTER.into());
             }
-            stay.attribute(names(&encounter.subject, patient_id).or(is_asked_for))?;
+            stay.attribute(names(&encounter.subject, patient_id, &patient).or(is_asked_for))?;
             if call.encounter_id.is_some() && sent_id.is_none() {
                 stay.caveats.insert(Caveat::Unattributed);
             }
         }
         let bounds = Bounds {
             patient_id,
+            patient: &patient,
             encounter_id: call.encounter_id.or(sent_id),
             start: encounter.as_ref().and_then(Encounter::start),
             end: encounter.as_ref().and_then(Encounter::end),
@@ -238,7 +243,7 @@ impl ChartedStay {
                     self.attribute(included.id.map(|id| id == bounds.patient_id))?;
                 }
                 Ok(Resource::Encounter(included)) => {
-                    self.attribute(names(&included.subject, bounds.patient_id))?;
+                    self.attribute(names(&included.subject, bounds.patient_id, bounds.patient))?;
                     let is_own =
                         included.id.is_some() && included.id.as_deref() == bounds.encounter_id;
                     if is_own && included.is_withdrawn() {
@@ -277,7 +282,7 @@ impl ChartedStay {
     ) -> Result<bool, String> {
         let encounters = observation.encounter().zip(bounds.encounter_id);
         let is_of_encounter = encounters.map(|(id, own)| id == own);
-        let is_of_patient = names(&observation.subject, bounds.patient_id);
+        let is_of_patient = names(&observation.subject, bounds.patient_id, bounds.patient);
         self.attribute(is_of_patient.or(is_of_encounter.filter(|&is_own| is_own)))?;
         if observation.is_withdrawn() {
             return Ok(false);
@@ -343,6 +348,7 @@ fn newest_versions(observations: Vec<Observation>) -> Result<Vec<Observation>, &
 /// What marks an observation as this stay's.
 struct Bounds<'a> {
     patient_id: &'a str,
+    patient: &'a Patient,
     encounter_id: Option<&'a str>,
     start: Option<Timestamp>,
     end: Option<Timestamp>,
@@ -350,13 +356,19 @@ struct Bounds<'a> {
     now: Timestamp,
 }
 
-/// Whether `subject` is the patient. `None` if it names nobody by a resource's id.
-fn names(subject: &Reference, patient_id: &str) -> Option<bool> {
+/// Whether `subject` is the patient. `None` if the call does not show that.
+fn names(subject: &Reference, patient_id: &str, patient: &Patient) -> Option<bool> {
     let is_no_patient = ["Group", "Device", "Location"]
         .iter()
         .any(|kind| subject.id_of(kind).is_some());
     let is_own = subject.id_of("Patient").map(|id| id == patient_id);
-    is_own.or(is_no_patient.then_some(false))
+    let by_number = |given: &Identifier| has_number(patient, given, &Naming::default());
+    let otherwise = match subject.target() {
+        Some(Target::Uuid(id)) if id == patient_id => Some(true),
+        Some(Target::Identified(given)) => by_number(&given),
+        _ => subject.identifier.as_deref().and_then(by_number),
+    };
+    is_own.or(is_no_patient.then_some(false)).or(otherwise)
 }
 
 /// Whether `code` has the form of a LOINC code, which also makes it safe to show in Markdown.

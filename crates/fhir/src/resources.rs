@@ -221,11 +221,6 @@ pub(crate) struct Value<'a> {
 }
 
 impl Observation {
-    /// The id of the patient whom it is about, if it says.
-    pub fn patient(&self) -> Option<&str> {
-        self.subject.id_of("Patient")
-    }
-
     /// The id of the encounter that it belongs to, if it says.
     pub fn encounter(&self) -> Option<&str> {
         self.encounter.id_of("Encounter")

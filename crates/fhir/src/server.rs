@@ -6,11 +6,12 @@ use std::collections::{BTreeMap, HashMap};
 
 use jiff::Timestamp;
 
-use crate::bulk::{Labels, MISFILED, Skip, Skipped};
+use crate::bulk::{Labels, Skip, Skipped};
 use crate::chart::Readings;
 use crate::identity::Located;
 use crate::mapping::Mapping;
-use crate::resources::{Observation, Patient, Resource, is_resource_id, printable};
+use crate::resources::{Observation, Patient, Reference, Resource, is_resource_id, printable};
+use crate::subject::Subject;
 use crate::version::{Deletions, Envelope, Version};
 
 /// The newest version of a labelled Encounter.
@@ -24,8 +25,7 @@ pub(crate) struct Observed {
     pub version: Version,
     /// An index into the labels; `None` if its encounter has no label.
     pub stay: Option<usize>,
-    /// It names another patient than the labels do.
-    pub is_misfiled: bool,
+    pub subject: Subject,
     pub readings: Readings,
 }
 
@@ -35,6 +35,9 @@ pub(crate) struct Server<'a> {
     pub patients: BTreeMap<String, Located>,
     /// By index into the labels.
     pub admissions: HashMap<usize, Admission>,
+    /// The subject of every version of a labelled Encounter, with its index into the labels. An
+    /// earlier load may have stored the stay under any of them.
+    pub subjects: Vec<(Version, usize, Subject)>,
     pub observations: Vec<Observed>,
     /// For each Observation's id, an index into `observations`.
     observation_ids: HashMap<String, usize>,
@@ -48,6 +51,7 @@ impl<'a> Server<'a> {
             labels,
             patients: BTreeMap::new(),
             admissions: HashMap::new(),
+            subjects: Vec::new(),
             observations: Vec::new(),
             observation_ids: HashMap::new(),
             skipped: Skipped::new(),
@@ -73,10 +77,9 @@ impl<'a> Server<'a> {
             }
             Resource::Encounter(encounter) => {
                 let start = encounter.start();
-                let subject = encounter.subject.id_of("Patient");
                 self.admit(
                     encounter.id.as_deref(),
-                    subject,
+                    &encounter.subject,
                     Admission { version, start },
                 )?;
             }
@@ -110,7 +113,7 @@ impl<'a> Server<'a> {
     fn admit(
         &mut self,
         id: Option<&str>,
-        subject: Option<&str>,
+        subject: &Reference,
         admission: Admission,
     ) -> Result<(), String> {
         let Some(stay) = id.and_then(|id| self.labels.index_of(id)) else {
@@ -120,13 +123,9 @@ impl<'a> Server<'a> {
             });
             return Ok(());
         };
-        // Every version is checked, since an earlier load may have stored the stay under its subject.
-        if subject.is_some_and(|subject| subject != self.labels.stays[stay].patient.expose()) {
-            return Err(format!(
-                "{MISFILED}; correct the labels, or, if the Encounter has moved between Patients, \
-                 take it out of them and see \"Later exports\" in the guide to EHR integration"
-            ));
-        }
+        let subject = Subject::of(subject, self.labels.stays[stay].patient.expose());
+        let version = admission.version.clone();
+        self.subjects.push((version, stay, subject));
         match self.admissions.get(&stay) {
             Some(earlier) if !admission.version.supersedes(&earlier.version)? => {}
             _ => drop(self.admissions.insert(stay, admission)),
@@ -141,12 +140,12 @@ impl<'a> Server<'a> {
         let stay = stay.and_then(|id| self.labels.index_of(id));
         let counting = stay.filter(|_| !version.is_withdrawn);
         let labelled = counting.map(|stay| self.labels.stays[stay].patient.expose());
-        let patients = labelled.zip(observation.patient());
+        let subject = labelled.map(|labelled| Subject::of(&observation.subject, labelled));
         let readings = counting.map(|_| Readings::of(self.mapping, &observation));
         let observed = Observed {
             version,
             stay,
-            is_misfiled: patients.is_some_and(|(labelled, named)| labelled != named),
+            subject: subject.unwrap_or(Subject::Unstated),
             readings: readings.unwrap_or_default(),
         };
         self.keep(observation.id, observed)
@@ -194,7 +193,7 @@ impl<'a> Server<'a> {
                     let observed = Observed {
                         version,
                         stay: None,
-                        is_misfiled: false,
+                        subject: Subject::Unstated,
                         readings: Readings::default(),
                     };
                     self.keep(Some(id), observed)?;
@@ -204,7 +203,7 @@ impl<'a> Server<'a> {
                         version,
                         start: None,
                     };
-                    self.admit(Some(&id), None, admission)?;
+                    self.admit(Some(&id), &Reference::default(), admission)?;
                 }
                 "Patient" => {
                     self.skip(Skip::DeletedPatient);

@@ -3,7 +3,7 @@
 use std::fs;
 
 use serde_json::{Value, json};
-use tamsin_fhir::{DEFAULT_MAPPING, Mapping, Naming, read_export};
+use tamsin_fhir::{ChartedStay, DEFAULT_MAPPING, Export, Mapping, Naming, Prefetched, read_export};
 use tamsin_records::{Columns, MEASUREMENTS};
 
 const HEALTHY: &str = "patient_id,encounter_id,sepsis_onset\np1,e1,\n";
@@ -98,6 +98,93 @@ fn an_hour_keeps_its_last_value_in_any_order() {
     check(HEALTHY, &pulses, Ok(&["1: HR=90", "4: HR=75"]));
     pulses.reverse();
     check(HEALTHY, &pulses, Ok(&["1: HR=90", "4: HR=75"]));
+}
+
+/// Reads a stay that the labels give to x, while one of its resources has this `subject`.
+fn read_subject(kind: &str, subject: &Value, id_system: &str) -> Result<Export, String> {
+    let patient = |id: &str| {
+        let number = json!({"system": "urn:mrn", "value": format!("M-{id}")});
+        json!({"resourceType": "Patient", "id": id, "identifier": [number]})
+    };
+    let start = "2026-03-01T07:00:00Z";
+    let mut pulse = observation("08:00", &["8867-4"], 80.0, "/min");
+    pulse["subject"] = json!({});
+    let mut resources = [
+        json!({"resourceType": "Encounter", "id": "e1", "period": {"start": start}}),
+        pulse,
+        patient("x"),
+        patient("y"),
+    ];
+    resources[usize::from(kind == "Observation")]["subject"] = subject.clone();
+    let dir = tempfile::tempdir().expect("a scratch folder");
+    let [export, labels] = ["all.ndjson", "labels.csv"].map(|name| dir.path().join(name));
+    let lines = String::from_iter(resources.iter().map(|resource| format!("{resource}\n")));
+    fs::write(&export, lines)
+        .and_then(|()| fs::write(&labels, HEALTHY.replace("p1", "x")))
+        .expect("the folder is writable");
+    let naming = Naming {
+        given_id_system: Some(id_system.into()),
+        ..Naming::default()
+    };
+    read_export(&[vec![export]], &labels, &Mapping::default(), &naming)
+        .map_err(|error| error.to_string())
+}
+
+#[test]
+fn a_subject_is_compared_with_the_labels_however_it_is_written() {
+    const SERVER: &str = "https://ehr.example/fhir";
+    let url = |url: &str| json!({"reference": url});
+    let spellings = |id: &str| {
+        [
+            url(&format!("Patient/{id}")),
+            url(&format!("{SERVER}/Patient/{id}/_history/2")),
+            url(&format!("urn:uuid:{id}")),
+            url(&format!("Patient?identifier=urn:mrn|M-{id}")),
+            json!({"identifier": {"system": "urn:mrn", "value": format!("M-{id}")}}),
+        ]
+    };
+    for kind in ["Encounter", "Observation"] {
+        let read = |subject: &Value| read_subject(kind, subject, SERVER);
+        for own in spellings("x") {
+            assert!(read(&own).expect("it is x's").skipped.is_empty(), "{own}");
+        }
+        let absent = url("Patient?identifier=urn:mrn|M-z");
+        for other in spellings("y").into_iter().chain([absent]) {
+            let error = read(&other).err().unwrap_or_default();
+            assert!(error.contains("to another patient"), "{kind} {other}");
+        }
+        let elsewhere = url("https://other.example/fhir/Patient/x");
+        let error = read(&elsewhere).err().unwrap_or_default();
+        assert!(error.contains("--system ADDRESS="), "{kind}");
+        // Nothing says that the export's only address is not its own.
+        assert!(read_subject(kind, &elsewhere, "site-1").is_ok());
+        for unknown in ["urn:uuid:z", "Patient?identifier=urn:other|7", "Device/7"] {
+            let export = read(&url(unknown)).expect("nothing contradicts the labels");
+            assert_eq!(export.skipped.len(), 1, "{unknown}");
+        }
+    }
+}
+
+#[test]
+fn a_card_is_refused_for_a_subject_with_another_record_number() {
+    let read = |number: &str| {
+        let mut pulse = observation("08:00", &["8867-4"], 80.0, "/min");
+        pulse["subject"] = json!({"identifier": {"system": "urn:mrn", "value": number}});
+        let own = json!({"system": "urn:mrn", "value": "M-x"});
+        let resource = |value| serde_json::from_value(value).ok();
+        let call = Prefetched {
+            patient_id: "x",
+            encounter_id: Some("e1"),
+            patient: resource(json!({"resourceType": "Patient", "id": "x", "identifier": [own]})),
+            encounter: None,
+            observations: resource(
+                json!({"resourceType": "Bundle", "entry": [{"resource": pulse}]}),
+            ),
+        };
+        ChartedStay::read(&Mapping::default(), call).err()
+    };
+    assert_eq!(read("M-x"), None);
+    assert!(read("M-y").is_some_and(|error| error.contains("another patient")));
 }
 
 #[test]

@@ -1,0 +1,155 @@
+//! Whether an Encounter or an Observation is about the Patient whom the labels name.
+//!
+//! A subject may be written in any of the ways that a merge may. Most of them can be judged only
+//! once every Patient has been read.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+
+use crate::bulk::MISFILED;
+use crate::identity::Located;
+use crate::naming::{Identifier, Naming, is_common_uri};
+use crate::resources::{self, Patient, Reference, Target};
+
+const OTHER_SERVER: &str = "the subject is a Patient at an address that may be another server's, where \
+     the same id is a stranger's; if it is this export's server, pass `--system ADDRESS=SYSTEM` with \
+     the system that Patient.id is in";
+
+/// What a resource says of whose it is.
+pub(crate) enum Subject {
+    Unstated,
+    /// `Patient/ID` with the id in the labels.
+    Labelled,
+    /// Anything else.
+    Other(Box<Reference>),
+}
+
+impl Subject {
+    pub fn of(reference: &Reference, labelled: &str) -> Self {
+        match reference.target() {
+            Some(Target::Resource { server: None, id }) if id == labelled => Self::Labelled,
+            _ if *reference == Reference::default() => Self::Unstated,
+            _ => Self::Other(Box::new(reference.clone())),
+        }
+    }
+}
+
+/// Compares subjects with the Patients of the exports.
+pub(crate) struct Judge<'a> {
+    patients: &'a BTreeMap<String, Located>,
+    naming: &'a Naming,
+    /// Every id and number that the newest version of some Patient has.
+    numbers: HashSet<Identifier>,
+    /// The address under which every subject is written, if there is such a one.
+    only_address: Option<&'a str>,
+}
+
+impl<'a> Judge<'a> {
+    pub fn new(
+        patients: &'a BTreeMap<String, Located>,
+        naming: &'a Naming,
+        subjects: impl Iterator<Item = &'a Subject>,
+    ) -> Self {
+        let (mut addresses, mut has_numbers) = (BTreeSet::new(), false);
+        for subject in subjects {
+            match subject {
+                Subject::Unstated => {}
+                Subject::Labelled => _ = addresses.insert(None),
+                Subject::Other(reference) => match reference.target() {
+                    Some(Target::Resource { server, .. }) => _ = addresses.insert(server),
+                    _ => has_numbers = true,
+                },
+            }
+        }
+        let carriers = patients.values().filter(|_| has_numbers);
+        Self {
+            patients,
+            naming,
+            numbers: carriers
+                .flat_map(|located| numbers(&located.patient, naming))
+                .collect(),
+            only_address: addresses
+                .pop_first()
+                .flatten()
+                .filter(|_| addresses.is_empty()),
+        }
+    }
+
+    /// Refuses a subject that may be somebody else. Returns false if the exports cannot tell.
+    pub fn confirms(&self, subject: &Subject, labelled: &str) -> Result<bool, &'static str> {
+        let Subject::Other(reference) = subject else {
+            return Ok(true);
+        };
+        let is_labelled = match reference.target() {
+            Some(Target::Resource {
+                server: Some(address),
+                id,
+            }) if id == labelled && !self.is_own_server(address) => return Err(OTHER_SERVER),
+            Some(Target::Resource { id, .. }) => Some(id == labelled),
+            Some(Target::Uuid(id)) if self.patients.contains_key(id) => Some(id == labelled),
+            Some(Target::Identified(given)) => self.has_number(labelled, &given),
+            Some(Target::Uuid(_)) | None => {
+                let by_id = reference.id_of("Patient").map(|id| id == labelled);
+                by_id.or_else(|| self.has_number(labelled, reference.identifier.as_deref()?))
+            }
+        };
+        match is_labelled {
+            Some(false) => Err(MISFILED),
+            known => Ok(known.is_some()),
+        }
+    }
+
+    fn is_own_server(&self, address: &str) -> bool {
+        let id_system = self.naming.id_system();
+        match self.naming.server(address) {
+            Some(system) => system == id_system,
+            // The system of `Patient.id` need not be an address, and may not be a common one.
+            None => {
+                let is_contradicted = id_system.contains("://") && !is_common_uri(address);
+                self.only_address == Some(address) && !is_contradicted
+            }
+        }
+    }
+
+    fn has_number(&self, labelled: &str, given: &resources::Identifier) -> Option<bool> {
+        let (located, wanted) = (self.patients.get(labelled)?, number(given, self.naming)?);
+        let has = |version: &Located| has_number(&version.patient, given, self.naming);
+        match has(located) {
+            Some(true) => Some(true),
+            _ if self.numbers.contains(&wanted) => Some(false),
+            _ if located
+                .former
+                .iter()
+                .any(|former| has(former) == Some(true)) =>
+            {
+                Some(true)
+            }
+            newest => newest,
+        }
+    }
+}
+
+/// True if `patient` has the number, and false if it has only others in the same system.
+pub(crate) fn has_number(
+    patient: &Patient,
+    given: &resources::Identifier,
+    naming: &Naming,
+) -> Option<bool> {
+    let wanted = number(given, naming)?;
+    let own = Vec::from_iter(numbers(patient, naming).filter(|own| own.system == wanted.system));
+    (!own.is_empty()).then(|| own.contains(&wanted))
+}
+
+fn numbers(patient: &Patient, naming: &Naming) -> impl Iterator<Item = Identifier> {
+    let given = patient.identifier.iter();
+    let id = patient.id.as_deref().map(|id| naming.resource(id));
+    given.filter_map(|given| number(given, naming)).chain(id)
+}
+
+/// Within one export, even a name such as `MRN` means one system.
+fn number(given: &resources::Identifier, naming: &Naming) -> Option<Identifier> {
+    let name = given.system.as_deref().filter(|name| !name.is_empty())?;
+    Some(Identifier {
+        system: naming.system(name).unwrap_or(name).into(),
+        value: given.value.clone()?,
+    })
+}
