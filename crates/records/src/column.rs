@@ -46,6 +46,8 @@ pub enum Fault {
     TooLong,
     #[error("must not begin or end with a space or an invisible character")]
     Padded,
+    #[error("must be on one line; look for a quotation mark that is left open")]
+    LineEnd,
     #[error("must be a number")]
     NotNumber,
     #[error("must be finite")]
@@ -102,6 +104,7 @@ impl Column {
         let is_patient = self == Self::Patient;
         match str::from_utf8(cell) {
             Ok("") => Err(Fault::Empty),
+            _ if has_line_end(cell) => Err(Fault::LineEnd),
             _ if is_patient && PatientId::is_too_long(cell) => Err(Fault::TooLong),
             Ok(id) if is_patient && labels == Labels::Required && is_padded(id) => {
                 Err(Fault::Padded)
@@ -139,6 +142,11 @@ impl Column {
         }
         Ok(())
     }
+}
+
+/// In CSV, a stray quotation mark makes one cell of all the rows up to the next one.
+pub(crate) fn has_line_end(cell: &[u8]) -> bool {
+    cell.iter().any(|byte| matches!(byte, b'\r' | b'\n'))
 }
 
 impl fmt::Display for Column {

@@ -4,8 +4,9 @@ use std::io::{self, Read, Write};
 
 use csv::{ByteRecord, ReaderBuilder};
 
+use crate::column::has_line_end;
 use crate::header::{KEY, resolve};
-use crate::{Column, Columns, Error, Record, Row, Schema, Stay};
+use crate::{Column, Columns, Error, Fault, Record, Row, Schema, Stay};
 
 /// PhysioNet's files hold one stay each, and do not name it.
 const PSV_ENCOUNTER: &str = "1";
@@ -87,7 +88,10 @@ fn scan<E: From<Error>>(
                     row.values[index] = Row::WITHDRAWN;
                     Ok(())
                 }
-                _ => column.store(parse_number(cell), schema.labels, &mut row),
+                _ => match parse_number(cell) {
+                    None if has_line_end(cell) => Err(Fault::LineEnd),
+                    number => column.store(number, schema.labels, &mut row),
+                },
             }
             .map_err(|fault| fault.at(number, column))?;
         }

@@ -24,6 +24,27 @@ fn to_parquet(stays: &[Stay]) -> Vec<u8> {
 }
 
 #[test]
+fn a_stray_quotation_mark_swallows_no_rows() {
+    let refusal = |table: &str, labels| {
+        let error = parse(Format::Csv, table.to_owned().into(), labels).err();
+        error.map(|error| (error.row(), error.to_string().contains("quotation mark")))
+    };
+    for end in ["\n", "\r\n", "\r"] {
+        for table in [
+            "patient_id,hour,HR,SepsisLabel,encounter_id\np,1,80,0,\"e\nq,1,80,0,f\n",
+            &format!("{HEADER}p,\"e,1,80,0\nq,f,1,80,0\nr,\"g,1,180,1\n"),
+            &format!("{HEADER}\"p,e,1,80,0\nq\",f,1,80,0\n"),
+            "patient_id,encounter_id,hour,SepsisLabel,HR\np,e,1,0,\"80\nq,f,1,0,90\n",
+        ] {
+            for labels in [Labels::Required, Labels::Optional] {
+                let refused = refusal(&table.replace('\n', end), labels);
+                assert_eq!(refused, Some((Some(1), true)), "{table:?}");
+            }
+        }
+    }
+}
+
+#[test]
 fn a_bad_cell_is_named_and_never_quoted() {
     let long = format!("{},e,1,80,0", "x".repeat(129));
     for (line, message) in [
@@ -174,24 +195,20 @@ fn stays() -> impl Strategy<Value = Vec<Stay>> {
         prop::collection::vec(value, MEASUREMENTS.len()),
         any::<bool>(),
     );
-    prop::collection::btree_map(
-        "[a-zé,\" \r\n]{1,9}",
-        prop::collection::vec(hour, 1..5),
-        1..4,
-    )
-    .prop_map(|stays| {
-        let row = |(hour, (values, label)): (u32, (Vec<f32>, bool))| Row {
-            hour,
-            values: std::array::from_fn(|at| values.get(at).copied().unwrap_or(f32::NAN)),
-            label: Some(label),
-        };
-        let stay = |(id, rows): (String, Vec<_>)| Stay {
-            patient: PatientId::new(format!("<{id}>")).unwrap(),
-            encounter: id,
-            rows: (0..).zip(rows).map(row).collect(),
-        };
-        stays.into_iter().map(stay).collect()
-    })
+    prop::collection::btree_map("[a-zé,\" ]{1,9}", prop::collection::vec(hour, 1..5), 1..4)
+        .prop_map(|stays| {
+            let row = |(hour, (values, label)): (u32, (Vec<f32>, bool))| Row {
+                hour,
+                values: std::array::from_fn(|at| values.get(at).copied().unwrap_or(f32::NAN)),
+                label: Some(label),
+            };
+            let stay = |(id, rows): (String, Vec<_>)| Stay {
+                patient: PatientId::new(format!("<{id}>")).unwrap(),
+                encounter: id,
+                rows: (0..).zip(rows).map(row).collect(),
+            };
+            stays.into_iter().map(stay).collect()
+        })
 }
 
 #[test]
