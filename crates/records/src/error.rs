@@ -22,6 +22,8 @@ pub enum Error {
         column: Column,
         earlier: u64,
     },
+    #[error("row {row}, column patient_id: {rule}")]
+    Patient { row: u64, rule: String },
     #[error("row {row}: has {found} cells, but the header names {expected} columns")]
     Ragged {
         row: u64,
@@ -56,7 +58,9 @@ pub enum Error {
     NoHours,
     #[error("expected a file named *.csv, *.parquet or *.psv")]
     UnknownFormat,
-    #[error("{0} is no .csv, .parquet or .psv file; unpack or convert it, or else move it away")]
+    #[error(
+        "{0} is no .csv, .parquet or .psv file; unpack, convert or rename it, or else move it away"
+    )]
     Unread(std::path::PathBuf),
     #[error(transparent)]
     Io(#[from] std::io::Error),
@@ -68,6 +72,7 @@ impl Error {
         match self {
             Self::Cell { row, .. }
             | Self::Conflict { row, .. }
+            | Self::Patient { row, .. }
             | Self::Ragged { row, .. }
             | Self::UnknownColumn { row, .. } => Some(*row),
             _ => None,
@@ -81,6 +86,7 @@ impl Error {
             | Self::Conflict { column, .. }
             | Self::RepeatedColumn(column)
             | Self::MissingColumn(column) => Some(column.name()),
+            Self::Patient { .. } => Some(Column::Patient.name()),
             Self::UnknownColumn { name, .. } => Some(name),
             _ => None,
         }

@@ -24,7 +24,7 @@ pub use self::batch::{Batch, BatchBuilder, Place, ROWS_MAX, STAY_HOURS_MAX};
 pub use self::column::{Column, Fault, Labels};
 pub use self::delimited::{CsvWriter, to_csv};
 pub use self::error::Error;
-pub use self::files::{check_files, list_files, read_file, scan};
+pub use self::files::{Listing, check_files, read_file, scan};
 pub use self::panics::{contain_panic, contain_panics_of_this_thread, panic_is_contained};
 pub use self::parquet::{ParquetWriter, rehearse_parquet};
 pub use self::question::{Question, parse_question, to_question};

@@ -261,8 +261,8 @@ fn files_are_checked_as_if_they_were_one_request() {
         for (name, lines) in [("a.csv", "p,e,1,80,0\np,e,2,81,0\n"), ("b.csv", second)] {
             std::fs::write(folder.path().join(name), format!("{HEADER}{lines}")).unwrap();
         }
-        let files = list_files(folder.path()).unwrap();
-        check_files(&files, &Columns::default(), |_| ())
+        let files = Listing::of(folder.path()).unwrap().files;
+        check_files(&files, &Columns::default(), |id| Ok(id.into()), |_| ())
             .map_err(|(file, error)| (file.ends_with("b.csv"), error.row()))
     };
     assert_eq!(check("q,e,1,70,0\np,e,1,80,0\n"), Ok(4));

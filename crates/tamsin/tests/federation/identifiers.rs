@@ -354,6 +354,60 @@ async fn a_load_passes_over_no_file_of_records_in_silence() -> Result<()> {
     Ok(())
 }
 
+#[tokio::test]
+async fn a_load_refuses_a_table_under_any_name_and_names_every_other_file() -> Result<()> {
+    let cluster = launch(1, "local").await?;
+    let records = cluster.scratch().join("records");
+    std::fs::create_dir(&records)?;
+    std::fs::write(records.join("january.csv"), table(&["a,1,80"]))?;
+    let run = || tamsin(cluster.dir(), "load site-1 ../records");
+    let text = table(&["b,1,80"]);
+    for (name, start) in [
+        ("b.txt", &*text),
+        ("b.csv.1", &text),
+        ("000_0", "PAR1"),
+        ("b.xls", ""),
+    ] {
+        std::fs::write(records.join(name), start)?;
+        run().fails(1, name);
+        std::fs::remove_file(records.join(name))?;
+    }
+    std::fs::write(records.join("README.txt"), "Exported on Monday.")?;
+    run().fails(0, "README.txt");
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_id_that_one_site_would_refuse_keeps_every_site_from_loading() -> Result<()> {
+    let cluster = launch(2, "local").await?;
+    for declaration in ["site-2 --case upper", "urn:two --same-as site-2"] {
+        tamsin(
+            cluster.dir(),
+            &format!("systems declare site-2 {declaration}"),
+        )
+        .succeeds();
+    }
+    let records = cluster.scratch().join("records");
+    std::fs::create_dir(&records)?;
+    std::fs::write(records.join("site-1.csv"), table(&["a,1,80"]))?;
+    let run = |second: &str| {
+        std::fs::write(records.join("site-2.csv"), table(&["B,1,80", second])).unwrap();
+        tamsin(cluster.dir(), "load . ../records --json")
+    };
+    for wrong in [
+        "c,1,80",
+        "urn:two|c,1,80",
+        "nope|C,1,80",
+        "site-2|,1,80",
+        "urn:two|B,1,81",
+    ] {
+        run(wrong).fails(1, "row 2");
+        assert!(!holds(cluster.site(1), "a").await?, "{wrong}");
+    }
+    assert_eq!(run("urn:two|C,1,80").json()["stored"], 3);
+    Ok(())
+}
+
 /// Site 2, in this process, with records under each of `padded`, as earlier releases stored them.
 async fn holding_padded(cluster: &Cluster, padded: &[&str]) -> Result<Site> {
     cluster.kill("site-2");

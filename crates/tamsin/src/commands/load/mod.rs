@@ -3,6 +3,7 @@
 mod dropped_ids;
 mod exports;
 mod fhir;
+mod ids;
 mod stays;
 
 use std::path::PathBuf;
@@ -14,9 +15,11 @@ use rayon::prelude::*;
 use tamsin_client::shapes::{BODY_BYTES_MAX, LoadReply};
 use tamsin_client::{Client, retry};
 use tamsin_protocol::SiteId;
-use tamsin_records::{Columns, CsvWriter, Format, Labels, Record, check_files, list_files, scan};
+use tamsin_protocol::systems::SHARED;
+use tamsin_records::{Columns, CsvWriter, Format, Labels, Listing, Record, check_files, scan};
 use tokio::runtime::Runtime;
 
+use self::ids::IdRules;
 use crate::exit::Exit;
 use crate::linking::require_in_force;
 use crate::progress;
@@ -81,17 +84,29 @@ pub fn run(args: Args) -> Result<()> {
 
     let names = Vec::from_iter(sites.iter().map(Client::name));
     let (shares, unowned) = share_out(&args.paths, &names, args.target.is_federation())?;
-    // Every site has the same columns, and this one has to be up anyway.
+    // Every site has the same columns and systems, and this one has to be up anyway.
     let first = shares.iter().take_while(|files| files.is_empty()).count();
     let site = informed(&sites[first])?;
     let columns = site.columns();
+    let known = runtime.block_on(retry(PATIENCE, || site.systems()));
+    let known = known.context("nothing was loaded")?;
+    let rules = IdRules::new(&known);
 
     let bar = progress::bar("records checked", None);
-    let check = |files: &Vec<PathBuf>| {
-        check_files(files, columns, |rows| bar.inc(rows))
+    let check = |(place, files): (usize, &Vec<PathBuf>)| {
+        let bare = match place == first || known.bare == SHARED {
+            true => &known.bare,
+            false => names[place],
+        };
+        let identify = |id: &str| rules.identify(id, bare);
+        check_files(files, columns, identify, |rows| bar.inc(rows))
             .map_err(|(file, error)| anyhow!("{}: {error}", file.display()))
     };
-    let rows = shares.par_iter().map(check).sum::<Result<u64>>();
+    let rows = shares
+        .par_iter()
+        .enumerate()
+        .map(check)
+        .sum::<Result<u64>>();
     bar.finish_and_clear();
     let bar = progress::bar("records loaded", Some(rows.context("nothing was loaded")?));
     let upload = |(site, files): (&Client, &Vec<PathBuf>)| {
@@ -156,12 +171,16 @@ fn share_out(
 ) -> Result<(Vec<Vec<PathBuf>>, usize)> {
     let (mut shares, mut unowned) = (vec![Vec::new(); sites.len()], 0);
     for path in paths {
-        let files = list_files(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let Listing { files, others } =
+            Listing::of(path).with_context(|| format!("cannot read {}", path.display()))?;
         ensure!(
             !files.is_empty(),
             "{} has no .csv, .parquet or .psv file; FHIR needs --fhir-labels",
             path.display()
         );
+        for other in others {
+            eprintln!("Not reading {}.", other.display());
+        }
         for file in files {
             let within = file.ancestors().take_while(|part| part.starts_with(path));
             let mut stems = within.filter_map(|part| part.file_stem()?.to_str());

@@ -1,0 +1,68 @@
+//! Finds the ids that a site would refuse only after it had taken the records before them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tamsin_client::shapes::Systems as KnownSystems;
+use tamsin_site::Checker;
+
+use crate::linking::forms;
+
+/// The federation's systems and their forms.
+pub struct IdRules<'a> {
+    /// The systems that each name may mean: one, unless two histories disagree.
+    meanings: BTreeMap<&'a str, BTreeSet<&'a str>>,
+    forms: BTreeMap<&'a str, Vec<Checker>>,
+}
+
+impl<'a> IdRules<'a> {
+    pub fn new(known: &'a KnownSystems) -> Self {
+        let mut meanings: BTreeMap<&str, BTreeSet<&str>> = BTreeMap::new();
+        for declared in &known.declared {
+            let system = declared.same_as.as_ref().unwrap_or(&declared.name);
+            meanings.entry(&declared.name).or_default().insert(system);
+        }
+        for name in &known.undeclared {
+            meanings.entry(name).or_default().insert(name);
+        }
+        let forms = forms(known);
+        Self { meanings, forms }
+    }
+
+    /// `id` under its system's own name, or the rule that it breaks. A bare id is in `bare`.
+    pub fn identify(&self, id: &str, bare: &str) -> Result<String, String> {
+        let (name, value) = id.split_once('|').unwrap_or((bare, id));
+        if value.is_empty() {
+            return Err("the id has no value after its `|`".into());
+        }
+        let mut meanings = self.meanings.get(name).into_iter().flatten();
+        let system = match (meanings.next(), meanings.next()) {
+            (Some(system), None) => system,
+            // A site always knows its own system, and the permanent names that the list leaves out.
+            _ if value == id || is_permanent_name(name) => return Ok(id.into()),
+            (None, _) => {
+                return Err(
+                    "the id names an unknown identifier system before its first `|`; \
+                            `tamsin systems list` shows those that are known"
+                        .into(),
+                );
+            }
+            (Some(_), Some(_)) => {
+                return Err(format!(
+                    "the name {name} was given two meanings while the ledger was lost; `tamsin \
+                     systems list` shows the other names of the system that you mean"
+                ));
+            }
+        };
+        let forms = self.forms.get(system).map_or(&[][..], Vec::as_slice);
+        match Checker::broken_rules(forms, value) {
+            Some(rule) => Err(format!("an id of the system {system} must {rule}")),
+            None => Ok(format!("{system}|{value}")),
+        }
+    }
+}
+
+/// Whether `name` is like the one that the ledger has for a newcomer's system.
+fn is_permanent_name(name: &str) -> bool {
+    let is_key = |key: &str| key.len() > 8 && key.bytes().all(|byte| byte.is_ascii_hexdigit());
+    name.strip_prefix("site-").is_some_and(is_key)
+}
