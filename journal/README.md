@@ -284,6 +284,7 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [A quotation mark that was left open swallowed the rows after it](csv_open_quote_drops_rows.md)
 - [A load with a bad id was applied in part, and some tables were passed over](load_applies_part_of_bad_input.md)
 - [An export ignored the offset of its period](export_ignores_utc_offset.md)
+- [Two loads joined two strangers who had had one number](split_export_joins_strangers.md)
 - [A merge by a record number led to a stranger's `Patient.id`](fhir_merge_by_number_reaches_anothers_id.md)
 - [A worker without its site's mark outlived the site's restart](unmarked_worker_outlives_restart.md)
 - [Two sites could put off every fence](two_sites_put_off_every_fence.md): a leader stays long enough to fence.

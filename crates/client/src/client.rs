@@ -243,6 +243,12 @@ impl Client {
             .await
     }
 
+    /// The rows, counted from 1, whose numbers are linked to another id in the system of their first.
+    pub async fn check_links(&self, rows: &[Vec<PatientId>]) -> Result<Vec<u64>, Error> {
+        let check: LinkCheck = self.post("/v1/links/check", &exposed_links(rows)).await?;
+        Ok(check.anothers)
+    }
+
     /// Withdraws such links. The site answers 409 if an end of one is erased.
     pub async fn withdraw_links(&self, persons: &[Vec<PatientId>]) -> Result<WithdrawReply, Error> {
         self.post("/v1/links/withdraw", &exposed_links(persons))

@@ -74,6 +74,7 @@ pub enum Doubt {
     AnothersId,
     UnreadLink,
     AmbiguousLink,
+    LinkedBefore,
 }
 
 impl fmt::Display for Doubt {
@@ -91,6 +92,7 @@ impl fmt::Display for Doubt {
             Self::AnothersId => "this Patient's number is another's Patient.id",
             Self::UnreadLink => "a link that does not say which Patient is the same person",
             Self::AmbiguousLink => "a link by an identifier that may be several people's",
+            Self::LinkedBefore => "a number that is linked to another Patient already",
         })
     }
 }

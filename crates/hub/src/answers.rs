@@ -119,6 +119,12 @@ impl Question {
                 let answers = pairs.iter().map(|&pair| state.is_withdrawn(pair));
                 Ok(Some(Answer::Withdrawn(answers.collect())))
             }
+            Query::Anothers(pairs) => {
+                let answers = pairs
+                    .iter()
+                    .map(|&(chart, number)| state.is_anothers(chart, number));
+                Ok(Some(Answer::Anothers(answers.collect())))
+            }
             Query::Within(range) => Ok(Some(Answer::Within(state.erasures().within(range)))),
             &Query::Trail(after) => Ok(state.trail_page(self.site, after).map(Answer::Trail)),
             Query::Deposited => {

@@ -96,6 +96,8 @@ pub enum Query {
     LostSpellings,
     /// Whether a link between each of these two identifiers would be skipped as withdrawn.
     Withdrawn(Vec<[Pseudonym; 2]>),
+    /// See [`State::is_anothers`](crate::State::is_anothers).
+    Anothers(Vec<(crate::Identifier, Pseudonym)>),
 }
 
 /// The proofs that a hub gives.
@@ -170,4 +172,6 @@ pub enum Answer {
     LostSpellings(Vec<SiteId>),
     /// In the order asked.
     Withdrawn(Vec<bool>),
+    /// In the order asked.
+    Anothers(Vec<bool>),
 }

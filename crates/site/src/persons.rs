@@ -139,6 +139,21 @@ impl Site {
         Ok(all)
     }
 
+    /// For each chart and number, whether the number is linked to another chart of that system.
+    pub async fn are_anothers(
+        &self,
+        pairs: &[(Identifier, Pseudonym)],
+    ) -> Result<Vec<bool>, Error> {
+        let mut all = Vec::new();
+        for some in pairs.chunks(CALL_LINKS.min(CALL_PATIENTS_MAX / 2)) {
+            match self.ask(Query::Anothers(some.to_vec())).await? {
+                Answer::Anothers(answers) if answers.len() == some.len() => all.extend(answers),
+                other => return Err(other.into()),
+            }
+        }
+        Ok(all)
+    }
+
     async fn send_links(&self, who: &str, action: LinkAction) -> Result<Linked, Error> {
         let change = LinkChange::new(self.tag_of(who), action);
         match self.call(ClientRequest::Link(change)).await? {

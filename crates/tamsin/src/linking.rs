@@ -39,6 +39,7 @@ impl Id {
 }
 
 /// One person's ids, and the line where the first of them lies.
+#[derive(Clone)]
 pub struct Person {
     pub path: Arc<Path>,
     pub line: usize,

@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::State;
 use itertools::{Either, Itertools};
 use serde::Deserialize;
-use tamsin_client::shapes::{LinkReply, Links, WithdrawReply};
+use tamsin_client::shapes::{LinkCheck, LinkReply, Links, WithdrawReply};
 use tamsin_node::access::Role;
 use tamsin_office::{Action, Event};
 use tamsin_protocol::{ErasureStatus, Identifier, LinkAction, Pseudonym, WaitingLink};
@@ -235,6 +235,40 @@ async fn erase_late_ends(
         }
         outcome => Ok(outcome?),
     }
+}
+
+/// See whether links would join two charts
+///
+/// Each row is a chart's id and then its numbers. The reply names the rows with a number that is
+/// linked to another id in the chart's system, whose person is not this chart's. It links nothing.
+#[utoipa::path(
+    post, path = "/v1/links/check", tag = "links", request_body = Links,
+    responses((status = 200, description = "The rows that would.", body = LinkCheck))
+)]
+pub async fn check(
+    State(app): State<App>,
+    Who(caller): Who,
+    Object(links, _room): Object<Links>,
+) -> Result<Json<LinkCheck>> {
+    let (persons, _) = persons(&app, links).await?;
+    let (mut rows, mut pairs) = (Vec::new(), Vec::new());
+    for (row, person) in persons.iter().enumerate() {
+        for number in &person[1..] {
+            rows.push(row);
+            pairs.push((person[0], number.pseudonym));
+        }
+    }
+    let answers = std::iter::zip(rows, app.site.are_anothers(&pairs).await?);
+    let found = answers.filter_map(|(row, is_anothers)| is_anothers.then_some(row));
+    let found = found.dedup().collect_vec();
+    if !found.is_empty() {
+        let named = found.iter().flat_map(|&row| &persons[row]);
+        let named = Vec::from_iter(named.map(|end| end.pseudonym));
+        let event = Event::new(Action::LookedUp, &caller.name).about(named);
+        app.office.record_if_room(event.detail("links")).await?;
+    }
+    let anothers = counted_from_one(found);
+    Ok(Json(LinkCheck { anothers }))
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -48,7 +48,7 @@ pub fn lanes() -> Vec<(Lane, OpenApiRouter<App>)> {
         lane!(&[Predict], 2048 => predict::predict, cds::sepsis_risk),
         lane!(&[Predict], 64 => predict::predict_batch),
         lane!(&[Load], 256 => records::load, records::load_stays),
-        lane!(&[Load, Erase], 256 => links::link, links::withdraw),
+        lane!(&[Load, Erase], 256 => links::link, links::check, links::withdraw),
         // A storm may come as thousands of single requests, each waiting to be complete.
         lane!(&[Erase], 8192 => asking::erase),
         lane!(&[Erase], 256 => preview::preview, drafts::approve, drafts::cancel),

@@ -33,3 +33,11 @@ pub struct WithdrawReply {
     /// The rows, counted from 1, whose ids are still one person through other links.
     pub still_linked: Vec<u64>,
 }
+
+/// What some links would do, if they were sent.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LinkCheck {
+    /// The rows, counted from 1, that would join their first id to another one of its system, since
+    /// a later id of the row is linked to that one.
+    pub anothers: Vec<u64>,
+}

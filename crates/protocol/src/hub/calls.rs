@@ -369,6 +369,7 @@ impl Call {
             | Self::CheckLoad(pseudonyms)
             | Self::Query(Query::Holders(pseudonyms)) => pseudonyms.len(),
             Self::Query(Query::Withdrawn(pairs)) => 2 * pairs.len(),
+            Self::Query(Query::Anothers(pairs)) => 2 * pairs.len(),
             Self::Link(change) => change.links(),
             Self::Confirm(seals) => seals.len(),
             Self::RestoreRequests(requests) => requests.len(),

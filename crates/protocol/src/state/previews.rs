@@ -6,7 +6,10 @@ use std::rc::Rc;
 use itertools::Itertools;
 
 use super::{State, ends};
-use crate::{Author, LinkState, ListMark, PatientLink, Preview, Pseudonym, Remainder, SiteId, Tag};
+use crate::{
+    Author, Identifier, LinkState, ListMark, PatientLink, Preview, Pseudonym, Remainder, SiteId,
+    Tag,
+};
 
 /// A [`Remainder`] lists this many drafts, and as many erasures. One reply may have 50,000.
 const LISTED_MAX: usize = 4;
@@ -109,6 +112,20 @@ impl State {
             },
             position: self.last_position.next(self.epoch(), 0),
         })
+    }
+
+    /// Whether a list has given `number` to another identifier in the system of `chart`, so that
+    /// linking these two would make one person of two charts. An erased number is nobody's: a chart
+    /// that has it is taken for the erased person, who has been registered again.
+    pub fn is_anothers(&self, chart: Identifier, number: Pseudonym) -> bool {
+        let is_chart = |other| {
+            let link = self.links.get(ends(number, other));
+            link.is_some_and(|link| link.other_end(number).system == chart.system)
+        };
+        self.erasures.get(number).is_none()
+            && self.links.get(ends(number, chart.pseudonym)).is_none()
+            && self.links.neighbours(number).any(is_chart)
+            && !self.links.graph().person(chart.pseudonym).contains(&number)
     }
 
     fn preview(&self, asked: Pseudonym, remainders: &mut Remainders, work: &mut usize) -> Preview {

@@ -411,6 +411,29 @@ async fn a_uri_that_is_declared_for_a_common_number_links_every_hospitals_patien
     Ok(())
 }
 
+#[tokio::test]
+async fn a_number_that_an_earlier_load_gave_to_another_patient_is_in_doubt() -> Result<()> {
+    let cluster = hospitals("local").await?;
+    let [a, b, c, d] = ["a", "b", "c", "d"].map(|id| [patient(id, &[(MRN, "7")])]);
+    for _ in ["once", "again"] {
+        import(&cluster, "site-1", &a).succeeds();
+    }
+    import(&cluster, "site-1", &b).fails(1, "linked to another Patient");
+    import(&cluster, "site-1 --fhir-leave-unlinked", &b).succeeds();
+    let merged = linking(c[0].clone(), "replaces", json!({"reference": "Patient/a"}));
+    import(&cluster, "site-1", &[merged]).succeeds();
+    import(&cluster, "site-1", &d).fails(1, "linked to another Patient");
+    let same = [["d".into(), format!("{MRN}|7")]
+        .map(|id| PatientId::new(id).unwrap())
+        .to_vec()];
+    retry(PATIENCE, || cluster.site(1).link(&same)).await?;
+    import(&cluster, "site-1", &d).succeeds();
+    forget(&cluster, "a").await?;
+    let held = holds(cluster.site(1), &["a", "b", "c", "d"]).await?;
+    assert_eq!(held, [false, true, false, false]);
+    Ok(())
+}
+
 /// Two hospitals whose strangers `p` were joined through the name `MRN`, as by an earlier release.
 async fn joined_by_an_earlier_release() -> Result<(Cluster, [Value; 1])> {
     let cluster = hospitals("local").await?;

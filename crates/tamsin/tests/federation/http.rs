@@ -135,7 +135,14 @@ async fn each_route_admits_only_its_roles() {
         ],
     );
     check("load", &["POST /v1/records", "POST /v1/stays"]);
-    check("load erase", &["POST /v1/links", "POST /v1/links/withdraw"]);
+    check(
+        "load erase",
+        &[
+            "POST /v1/links",
+            "POST /v1/links/check",
+            "POST /v1/links/withdraw",
+        ],
+    );
     check(
         "erase",
         &[

@@ -18,6 +18,7 @@ use super::dropped_ids::{
     Carriers, Dropped, DroppedIds, links_to_withdraw, standing_ids, withdraw,
 };
 use super::exports::list_exports;
+use super::shared_numbers::given_to_others;
 use crate::linking::{Id, Links, Person, Systems, forms};
 use crate::target::PATIENCE;
 
@@ -113,7 +114,7 @@ impl Args {
         }
         self.settle(&export.faults)?;
         let person = |identity| person(identity, &naming);
-        let persons = Vec::from_iter(export.identities.iter().map(person));
+        let mut persons = Vec::from_iter(export.identities.iter().map(person));
         let carriers = Carriers::of(&persons);
         let misread = misread(&export, &persons, &carriers, &known, &naming);
         let mut standing = standing_ids(site, &persons, misread).await?;
@@ -137,9 +138,37 @@ impl Args {
         systems.extend(ids.filter_map(|id| id.system.clone()));
         systems.retain(|system| !known.knows(system));
 
-        let links = Links::new(persons)?;
+        // This refuses what can be seen from here, before anything is changed.
+        Links::new(persons.clone())?;
         declare(site, &systems).await?;
         withdraw(site, dropped).await?;
+        // Only now, since a withdrawal may have freed a number for its real owner.
+        let numbers = export
+            .identities
+            .iter()
+            .enumerate()
+            .flat_map(|(place, identity)| {
+                let spell = |id: &Identifier| spelt(&id.system, &id.value, &naming);
+                identity
+                    .identifiers
+                    .iter()
+                    .map(spell)
+                    .map(move |id| (place, id))
+            });
+        let given = given_to_others(site, &persons, &carriers, numbers.collect()).await?;
+        let mut faults = Vec::new();
+        for (place, number) in given {
+            let person = &mut persons[place];
+            person.ids.retain(|id| *id != number);
+            faults.push(Fault {
+                path: person.path.clone(),
+                line: person.line,
+                doubt: Doubt::LinkedBefore,
+                system: number.system.unwrap_or_default().escape_debug().collect(),
+            });
+        }
+        self.settle(&faults)?;
+        let links = Links::new(persons)?;
         let reply = links.send(site, false).await?;
         if links.len() > 0 {
             eprintln!("{}", links.account(&reply));
@@ -229,6 +258,11 @@ fn advice(doubt: Doubt) -> Option<&'static str> {
         Doubt::AnothersId => {
             "Unless each Patient.id is that patient's record number, give it a system of its own \
              with `--fhir-id-system URL`.\n"
+        }
+        Doubt::LinkedBefore => {
+            "If this is a part of an export, put all the Patients into each part. If the number was \
+             the other Patient's by mistake, withdraw that link with `tamsin link --withdraw`. If the \
+             two are one person, link this Patient to the number with `tamsin link`.\n"
         }
         _ => return None,
     })

@@ -4,6 +4,7 @@ mod dropped_ids;
 mod exports;
 mod fhir;
 mod ids;
+mod shared_numbers;
 mod stays;
 
 use std::path::PathBuf;
