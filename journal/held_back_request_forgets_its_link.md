@@ -17,4 +17,5 @@ A holder of a held-back request now gets them ahead of it: `copies::and_if_only_
 
 **When the request was not held back.** Its holder was sent only its own id's request, and no remark was written, since the other ids had requests of their own. In seed 10054841 only that receipt returned, and the link became a draft.
 The remarks are now written for every request that follows a link from a time of doubt, and each holder gets them ahead of it: `copies::so_does_a_request_that_was_not_held_back_*`, which failed before.
+Seeds 12,948 and 17,761 [on narrow links](third-attack-on-leases.md#what-held) showed the same bug, and are tests too.
 That costs one remark for each such link, in the ledger and in every member's copies. Links that were made with every hospital heard need none. The simulator's model was given no allowance for either case.

@@ -26,7 +26,11 @@ A version now waits for an offer only while no other hospital has an erasure wai
 Its leases overtake also while an erasure is overdue, which is more than a real hub allows. No fenced patient was served in seeds 0 to 19,999. When a grant was let past the news of its watermark, 25 of the first 300 seeds failed.
 
 Two of those seeds, 12,948 and 17,761, failed otherwise, with `LeftBehind`. In both, the ledger lost a request whose reply was still on a slow link, so it was never acknowledged.
-A holder brought back one identifier that it had taken along. The link had been made while a hospital was unheard, so the ledger left the others in a draft, where the model wants them erased. We did not settle which should give way. The test runs seeds without links.
+A holder brought back one identifier that it had taken along. The link had been made while a hospital was unheard, so the ledger left the others in a draft, where the model wants them erased.
+
+The model was right. That is [the bug that seed 10054841 found](held_back_request_forgets_its_link.md): the holder was sent the request without the order of its links. fde54fc fixed it.
+At c5eeff2 both seeds pass, and with that commit's changes to `crates/protocol` undone, both fail as described. Seeds 10,000 to 19,999 and 40,000 new ones from 14,000,000 also pass there with `Scenario::narrow`.
+The test, `leases_that_overtake_long_messages_and_slow_entries_keep_every_promise`, now runs 300 seeds with links and those two, besides 300 without.
 
 **By reading only.**
 

@@ -67,3 +67,12 @@ These runs came after those fixes and the hubs' witness, with a model that no lo
 | 50,000 new ones from 10,000,000 | **One failed.** In 10018690 [a held-back request came back without the order of its link](held_back_request_forgets_its_link.md), which became a draft. That is fixed. |
 | the same, after that fix | All passed. |
 | 15,000 new ones from 10,050,000 | **One failed.** In 10054841 the same happened to a request that was not held back. That is [fixed too](held_back_request_forgets_its_link.md). |
+
+These ran at c5eeff2, which has those changes. Each ran once.
+
+| seeds | result |
+|---|---|
+| 10054841 | Passed. |
+| 50,000 new ones from 12,000,000 | All passed: 311 simulated hours, 1,356,657 faults, 38,143 recoveries and 710,908 erasures. |
+| 10,000 from 10,000, with `Scenario::narrow` | All passed, also [the two that had failed](third-attack-on-leases.md#what-held). |
+| 40,000 new ones from 14,000,000, with `Scenario::narrow` | All passed. |

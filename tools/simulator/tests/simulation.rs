@@ -91,9 +91,10 @@ fn passing_read_errors_hide_no_erased_patient_of_a_backup() {
     }
 }
 
+/// Seeds from 10,000 have links. The last two found `journal/held_back_request_forgets_its_link.md`.
 #[test]
 fn leases_that_overtake_long_messages_and_slow_entries_keep_every_promise() {
-    for seed in 0..300 {
+    for seed in (0..300).chain(10_000..10_300).chain([12_948, 17_761]) {
         let scenario = Scenario {
             narrow: true,
             always_serving: false,
