@@ -67,6 +67,10 @@ impl Pace {
         is_taken
     }
 
+    pub(super) fn allowance_bytes(&self) -> u64 {
+        self.allowance_bytes
+    }
+
     /// Whether the next version has an offer that does not fit even by itself.
     pub(super) fn is_oversized(&self) -> bool {
         self.taken_bytes > self.allowance_bytes

@@ -47,10 +47,30 @@ struct SiteProgress {
     released: Vec<Attestation>,
 }
 
+impl SiteProgress {
+    /// When the oldest of the site's pending erasures after `clean_through` was written.
+    fn pending_since(&self, clean_through: LogIndex) -> Option<Millis> {
+        let mut pending = self.pending.iter();
+        let oldest = pending.find(|&&(log_index, _)| log_index > clean_through);
+        oldest.map(|&(_, written_at)| written_at)
+    }
+
+    /// Whether an erasure after `clean_through` has been overdue for a whole grace. The next version
+    /// must then be clean of it, whatever the holder or its offer is waiting for.
+    fn is_out_of_time(&self, clean_through: LogIndex, state: &State, now: Millis) -> bool {
+        let limit_ms = OVERDUE_LEASES * state.lease_ms() + GRACE_MS;
+        self.pending_since(clean_through)
+            .is_some_and(|written_at| now >= written_at + limit_ms)
+    }
+}
+
 enum Verdict<'a> {
     Include(&'a Offer),
     /// Empty the slot, and count it clean of every pending erasure so far.
     Withdraw,
+    /// Empty the slot, and count it clean only as far as the queued offer is, so that the offer keeps
+    /// its place in the queue.
+    AwaitTurn(LogIndex),
     StayEmpty,
     /// The ledger names a contribution for this slot that this hub has not been sent yet.
     Wait,
@@ -197,25 +217,35 @@ impl Slots {
     }
 
     /// Takes as many queued offers as the links have room for, the longest waiting first. One that
-    /// no version can be made without is taken regardless.
+    /// no version can be made without is taken regardless, and so are a few small ones that are out of
+    /// time.
     fn take_queued(&mut self, state: &State, now: Millis, is_fit: impl Fn(SiteId, &Offer) -> bool) {
         let mut queue: Vec<_> = (self.sites.iter_mut())
             .filter_map(|(&site, progress)| Some((progress.queued.as_ref()?.1, site, progress)))
             .collect();
         queue.sort_by_key(|&(since, site, _)| (since, site));
-        let mut has_room = true;
+        let (mut has_room, mut spare_bytes) = (true, self.pace.allowance_bytes());
         for (_, site, progress) in queue {
-            let has_slot = (state.member(site)).is_some_and(|it| it.slot.contribution.is_some());
+            let slot = state.member(site).map(|member| member.slot);
+            let slot = slot.filter(|slot| slot.contribution.is_some());
             let before = progress.offer.as_ref();
-            let is_needed = has_slot && before.is_none_or(|before| !is_fit(site, before));
+            let is_needed = slot.is_some() && before.is_none_or(|before| !is_fit(site, before));
+            let is_out_of_time =
+                slot.is_some_and(|slot| progress.is_out_of_time(slot.clean_through, state, now));
             let taken = progress.queued.take_if(|(offer, _)| {
-                is_needed || {
-                    has_room = has_room && self.pace.take(now, offer.bytes_since(before));
-                    if has_room {
-                        self.oversized = self.pace.is_oversized().then_some(site);
-                    }
-                    has_room
+                if is_needed {
+                    return true;
                 }
+                let bytes = offer.bytes_since(before);
+                has_room = has_room && self.pace.take(now, bytes);
+                if has_room {
+                    self.oversized = self.pace.is_oversized().then_some(site);
+                    return true;
+                }
+                // The pace is not told of these bytes, or they would put off the next offer's turn.
+                let goes_anyway = is_out_of_time && bytes <= spare_bytes;
+                spare_bytes -= if goes_anyway { bytes } else { 0 };
+                goes_anyway
             });
             if let Some((offer, _)) = taken {
                 progress.offer = Some(offer);
@@ -266,6 +296,7 @@ impl Slots {
                 }
                 Verdict::Include(offer) => (Some(offer), offer.applied),
                 Verdict::Withdraw => (None, state.erasures().last_erasure(site)),
+                Verdict::AwaitTurn(applied) => (None, applied),
                 Verdict::StayEmpty => (None, member.slot.clean_through),
                 Verdict::Wait => return None,
             };
@@ -351,9 +382,8 @@ impl Slots {
     /// The sites whose slots are not clean of every erasure, and when the oldest of those was written.
     fn uncleared(&self, state: &State) -> impl Iterator<Item = (SiteId, Millis)> {
         state.members().filter_map(|(site, member)| {
-            let mut pending = self.sites.get(&site)?.pending.iter();
-            let oldest = pending.find(|&&(log_index, _)| log_index > member.slot.clean_through)?;
-            Some((site, oldest.1))
+            let progress = self.sites.get(&site)?;
+            Some((site, progress.pending_since(member.slot.clean_through)?))
         })
     }
 
@@ -391,14 +421,11 @@ impl Slots {
             .as_ref()
             .filter(|offer| offer.applied >= slot.clean_through && is_fit(offer));
         let clean_through = offer.map_or(slot.clean_through, |offer| offer.applied);
-        // Time spent in the hub's queue is not held against the site.
+        // Time spent in the hub's queue is not held against the site, until it is out of time.
         let queued = progress.queued.as_ref();
-        let clean_through = clean_through.max(queued.map_or(0, |(offer, _)| offer.applied));
-        let oldest_pending = progress
-            .pending
-            .iter()
-            .find(|&&(log_index, _)| log_index > clean_through);
-        let holds_up_ms = oldest_pending.map(|&(_, written_at)| now.saturating_sub(written_at));
+        let offered_through = clean_through.max(queued.map_or(0, |(offer, _)| offer.applied));
+        let holds_up_ms = (progress.pending_since(offered_through))
+            .map(|written_at| now.saturating_sub(written_at));
         let silence_ms = now.saturating_sub(progress.heard_at);
         let silent = silence_ms >= GRACE_MS;
 
@@ -408,8 +435,14 @@ impl Slots {
         } else {
             GRACE_MS
         };
-        if gone || holds_up_ms.is_some_and(|waited_ms| silent || waited_ms >= patience_ms) {
+        if gone
+            || holds_up_ms.is_some_and(|waited_ms| silent || waited_ms >= patience_ms)
+            || progress.is_out_of_time(offered_through, state, now)
+        {
             return Verdict::Withdraw;
+        }
+        if progress.is_out_of_time(clean_through, state, now) {
+            return Verdict::AwaitTurn(offered_through);
         }
         // A new leader's welcomes, and the answers to them, all cross its links at once.
         let call_ms = match self.current {

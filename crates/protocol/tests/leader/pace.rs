@@ -299,9 +299,7 @@ fn a_holder_whose_offer_waits_for_room_keeps_its_slot_and_its_erasure_waits_too(
     assert_eq!(script.stage(), Stage::Complete);
 }
 
-/// A known issue: see `journal/queued_holder_stays_in_service.md`.
 #[test]
-#[should_panic(expected = "the patient is still in service")]
 fn a_holder_whose_offer_waits_for_room_leaves_service_within_three_leases() {
     let mut script = serving();
     offer_member(&mut script, HOLDER, 0, "with the patient");
@@ -322,6 +320,65 @@ fn a_holder_whose_offer_waits_for_room_leaves_service_within_three_leases() {
         last_grant <= Some(script.now - LEASE_MS),
         "the patient is still in service"
     );
+}
+
+/// Whether a lease that is still running covers a version from before `erased_at`.
+fn is_served(script: &Script, erased_at: LogIndex) -> bool {
+    script.said.iter().any(|said| match said.1 {
+        ToSite::Grant {
+            asked_at,
+            watermark,
+            ..
+        } => watermark < erased_at && script.now < asked_at + LEASE_MS,
+        _ => false,
+    })
+}
+
+#[test]
+fn a_holder_whose_large_offer_waits_too_long_leaves_the_model_and_returns_in_its_turn() {
+    let (mut script, other) = (serving(), Pseudonym([8; 16]));
+    script.enrol(HOLDER, other);
+    offer_member(&mut script, HOLDER, 0, "with the patient");
+    offer_member(&mut script, BYSTANDER, 0, "unchanged");
+    script.pass(500, &SITES);
+    let erased_at = script.erase();
+    script.hub.set_relaying(true);
+    offer_large_member(&mut script, HOLDER, erased_at);
+    script.attest(HOLDER);
+    script.pass(2 * LEASE_MS + 800, &SITES);
+    assert!(script.is_included(HOLDER));
+
+    // A later erasure must not cost the offer its place in the queue.
+    script.say(BYSTANDER, ToHub::Call(0, Call::erase([other])));
+    script.pass(400, &SITES);
+    assert!(!script.is_included(HOLDER) && script.is_included(BYSTANDER));
+    script.hub.set_relaying(false);
+    script.pass(LEASE_MS, &SITES);
+    assert!(!is_served(&script, erased_at));
+    assert!(script.is_included(HOLDER));
+    assert_eq!(script.stage(), Stage::Complete);
+}
+
+#[test]
+fn offers_that_can_wait_no_longer_add_little_to_busy_links_and_the_others_keep_their_turn() {
+    let mut script = serving();
+    let holders = &SITES[..4];
+    for &site in &holders[1..] {
+        script.enrol(site, PATIENT);
+    }
+    (holders.iter()).for_each(|&site| offer_member(&mut script, site, 0, "with the patient"));
+    script.pass(LEASE_MS + 500, &SITES);
+    let erased_at = script.erase();
+    script.hub.set_relaying(true);
+    (holders.iter()).for_each(|&site| offer_member(&mut script, site, erased_at, "without"));
+    let included = |script: &Script| holders.iter().filter(|&&it| script.is_included(it)).count();
+    script.pass(3 * LEASE_MS + 1_200, &SITES);
+    assert!(!is_served(&script, erased_at));
+    assert_eq!(included(&script), 1);
+
+    // The links have now been busy for 30 s, so one more version goes ahead.
+    script.pass(14_000, &SITES);
+    assert_eq!(included(&script), 2);
 }
 
 #[test]
