@@ -130,7 +130,14 @@ impl Session {
 
     pub(super) fn receive(&mut self, core: &mut Core, now: Millis, message: ToSite) -> Verdict {
         match message {
-            ToSite::Head { head, proof } => return self.history.extend(core, head, &proof),
+            ToSite::Head { head, proof } => {
+                // No version is installed below a watermark that the site has heard of. So if the
+                // lease needs the version that has just arrived, this is the last chance.
+                if head.head.watermark > self.head().watermark && core.serving.awaits_version() {
+                    self.open_version(core)?;
+                }
+                return self.history.extend(core, head, &proof);
+            }
             ToSite::Grant { .. } | ToSite::Keys(_) | ToSite::Version { .. } if self.removed => {}
             // Only the site knows whether its disk is fit to serve, and it says so by asking.
             ToSite::Grant { asked_at, .. } if Some(asked_at) > self.asked_at => return Err(None),

@@ -3,6 +3,7 @@
 use tamsin_protocol::site::{Memory, Output, Settings, Site};
 use tamsin_protocol::*;
 
+use crate::real_site::RealSite;
 use crate::script::*;
 
 pub fn welcomed_site() -> Site {
@@ -98,4 +99,48 @@ fn a_cold_hub_renews_leases_while_it_waits_for_a_site_that_is_down() {
     let said = || script.said.iter().map(|(_, message)| message);
     assert!(said().any(|it| matches!(it, ToSite::Renewal { asked_at: 5, .. })));
     assert!(!said().any(|it| matches!(it, ToSite::Welcome(_))));
+}
+
+/// On a link that is a little behind, the news of the next watermark follows a version at once.
+#[test]
+fn a_version_that_the_lease_covers_is_installed_though_the_next_watermark_comes_with_it() {
+    let mut script = Script::founded(2);
+    let patients = [PATIENT, Pseudonym([8; 16])];
+    for patient in patients {
+        script.enrol(BYSTANDER, patient);
+    }
+    let mut site = RealSite::remembering(&script, HOLDER);
+    site.connect(&mut script);
+    while site.step(&mut script) {}
+    site.rules.purged(script.now, Vec::new());
+    site.rules.advance(10 * LEASE_MS, &Empty);
+
+    let watermarks = patients.map(|patient| {
+        script.say(HOLDER, ToHub::Call(0, Call::erase([patient])));
+        script.pass(2_000, &[HOLDER]);
+        script.hub.state().watermark()
+    });
+    assert!(watermarks[0] < watermarks[1]);
+    // The second version is still on its way.
+    let arrived = script.said.into_iter().take_while(|(_, message)| {
+        !matches!(message, ToSite::Version { version, .. } if version.log_index >= watermarks[1])
+    });
+    for (to, message) in arrived {
+        // It is the script that has asked for the pages.
+        if to == HOLDER && !matches!(message, ToSite::Page(_)) {
+            site.rules.receive(script.now, message, &Empty);
+        }
+    }
+    site.rules.advance(10 * LEASE_MS, &Empty);
+
+    let (mut installed, mut leased_from) = (None, 0);
+    for output in site.rules.take_outputs() {
+        match output {
+            Output::Install { version, .. } => installed = Some(version.log_index),
+            Output::Extend { watermark, .. } => leased_from = watermark,
+            _ => {}
+        }
+    }
+    assert!(site.rules.is_connected() && leased_from == watermarks[0]);
+    assert!(installed >= Some(leased_from), "the lease covers nothing");
 }
