@@ -337,9 +337,10 @@ impl Slots {
             let tainted = progress
                 .unpaid
                 .take_if(|offer| offer.applied < clean_through);
-            // A queued offer is as good as an included one, until its slot is cleared past it.
-            let overtaken = (progress.queued).take_if(|(offer, _)| offer.applied < cleared[&site]);
-            let is_dropped = progress.offer.take().or(tainted).is_some() || overtaken.is_some();
+            // A queued offer is as good as an included one, until its slot is cleared past it. The
+            // site then owes an offer for the later erasure, and needs no new session to make it.
+            (progress.queued).take_if(|(offer, _)| offer.applied < cleared[&site]);
+            let is_dropped = progress.offer.take().or(tainted).is_some();
             is_dropped && progress.unpaid.is_none() && progress.queued.is_none()
         });
         self.unqueued()

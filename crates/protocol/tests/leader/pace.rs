@@ -360,6 +360,20 @@ fn a_holder_whose_large_offer_waits_too_long_leaves_the_model_and_returns_in_its
 }
 
 #[test]
+fn a_holder_that_has_left_the_model_keeps_its_session_when_an_erasure_overtakes_its_offer() {
+    let mut script = serving();
+    script.hub.set_relaying(true);
+    offer_large_member(&mut script, HOLDER, 0);
+    let erased_at = script.erase();
+    script.pass(1_200, &SITES);
+    script.said.clear();
+    script.pass(200, &SITES);
+    assert!(script.hub.state().watermark() > erased_at);
+    let is_granted = |said: &(u16, ToSite)| matches!(said, (HOLDER, ToSite::Grant { .. }));
+    assert!(script.said.iter().any(is_granted));
+}
+
+#[test]
 fn offers_that_can_wait_no_longer_add_little_to_busy_links_and_the_others_keep_their_turn() {
     let mut script = serving();
     let holders = &SITES[..4];
