@@ -329,3 +329,5 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [After a lost disk, notices lacked their reference](webhook_loses_reference.md)
 - [The Python client erased more than it previewed, and misreported a large frame](python_client_gaps.md)
 - [An older FHIR export brought back a stay that was entered in error](older_export_revives_retracted_stay.md)
+- [A holder whose offer waited for narrow links stayed in service](queued_holder_stays_in_service.md)
+- [A site whose link was a little behind skipped the version that its lease covered](late_site_skips_its_version.md)

@@ -34,7 +34,7 @@ In the simulator: `leases_that_overtake_long_messages_and_slow_entries_keep_ever
 **Checked from outside.** One run of the check of the promises with this change (seed 7101, `mlp`, 48 faults, 288,521 requests) had 14 violations, of promises 8, 9 and 11.
 All began in `roll-back-past-request`, [which was not yet fixed in that build](rollback_in_place_serves_fenced_patient.md).
 
-**Cost.** The wire's format is 7. On narrow links the older version can serve for up to two leases longer after an erasure is accepted, and other versions wait meanwhile. It is fenced within three, unless [the holder's offer has to queue](queued_holder_stays_in_service.md).
+**Cost.** The wire's format is 7. On narrow links the older version can serve for up to two leases longer after an erasure is accepted, and other versions wait meanwhile. It is fenced within three, or a second more if [the holder's offer has to queue](queued_holder_stays_in_service.md).
 A large entry takes two more round trips. At 5 Mbit/s that load's 3 MB took 23 s, and requests waited behind it.
 
 **What failed.** At first nothing changed for a member of 64 KiB, since nothing can overtake what TLS and the kernel hold. TLS is now flushed at every turn, but a link must still carry some tens of KiB well within a lease.

@@ -1,16 +1,41 @@
-# A holder whose offer waits for narrow links stays in service
+# A holder whose offer waited for narrow links stayed in service
 
-**This is open.**
+**This is fixed, but for the case under "What remains".** [A reader who attacked the leases](third-attack-on-leases.md) found it.
 
 **How it showed.** Five real sites had leases of 3 s, and three of them links of 0.3 Mbit/s. While one hospital's 1.7 MB of new members crossed those, a patient of another was erased.
-The patient's shard still answered 41 s after the 202, where [promise 18](../docs/promises.md) allows 12 s. The status said `accepted`, which was true. The build from before [leases could overtake](large_message_outlasts_a_lease.md) did the same.
+The patient's shard still answered 41 s after the 202, where [promise 18](../docs/promises.md) allows 12 s. The status said `accepted`, which was true.
 
-**Cause.** [Versions are paced to the links](versions_crowd_out_leases.md), and a holder whose clean offer waits for its turn keeps its slot. Until that turn the low watermark stays, and so leases cover the patient.
-A turn can take [30 s](stuck_links_hold_up_every_erasure.md). A holder that is silent, or has nothing clean to offer, is withdrawn in time.
+**Cause.** [Versions are paced to the links](versions_crowd_out_leases.md), and a holder whose clean offer waited for its turn kept its slot. Until that turn the low watermark stayed, and so leases covered the patient.
+A turn can take [30 s](stuck_links_hold_up_every_erasure.md).
 
-**What failed.** We withdrew such a holder after ten seconds, like any other. The patient's shard then stopped within 9.6 s. But a storm of 500 erasures at ten hospitals on a narrow link then had 4 of 1,070 predictions refused with no fault at all, against 0 of 1,004.
-That is the bug that the pace was made to fix, and a longer queue would empty more slots. So we took the change back. Each figure is of one run.
+**Fix.** Once an erasure has waited two leases and a second, the next version must be clean of it, however busy the links are (`SiteProgress::is_out_of_time` in `protocol/src/hub/slots.rs`).
+The last lease that covers the patient therefore ends about three leases and a second after the request.
 
-**Meanwhile.** Bound each hospital's members with `--relay-bytes`. Nothing is wrong with `fenced` or `complete`.
+- Small offers go into that version out of turn, up to one version's allowance in all.
+- Any other holder's slot is emptied, which costs the links nothing. Its offer stays in the queue, and it returns in its turn. The erasure is fenced meanwhile, and complete after that turn.
+- The same limit holds for a live holder that has nothing clean to offer. It used to have ten seconds, which was too long for leases under 3.5 s.
+- A site keeps its session when a later erasure overtakes its queued offer, since it will offer again anyway.
 
-**Test.** `pace::a_holder_whose_offer_waits_for_room_leaves_service_within_three_leases` is expected to fail.
+**Measured** with real processes on a busy machine, once each.
+
+| what | before | after |
+|---|---|---|
+| five sites as above: the last answer from a version with the patient, after the 202 | 26.1 s | 8.3 s |
+| the same with 200 patients, whose holder's offer is too large to go out of turn | not run | 8.5 s |
+| ten sites on a narrow link, 60 erasures a second for 30 s: predictions refused | 83 of 2,291 | 0 of 2,144 |
+| in that run, the fewest shards in service, of 200 | 166 | 56 |
+
+**Tests.** In `crates/protocol/tests/leader/pace.rs`, `a_holder_whose_offer_waits_for_room_leaves_service_within_three_leases`, `a_holder_whose_large_offer_waits_too_long_leaves_the_model_and_returns_in_its_turn` and
+`offers_that_can_wait_no_longer_add_little_to_busy_links_and_the_others_keep_their_turn` failed without the fix. `a_holder_that_has_left_the_model_keeps_its_session_when_an_erasure_overtakes_its_offer` covers the session.
+
+**Cost.** While erasures come faster than the links carry new members, whole hospitals leave the model, base and all, and each must send everything again to return. Risks then have the warning `partial_model`, and are refused below `min_serving_share`.
+With a lease under 4.5 s, a busy holder is withdrawn sooner than before.
+
+**What failed.** A first attempt withdrew such a holder after ten seconds, and was taken back because one storm then had 4 of 1,070 predictions refused. That was probably [another bug](late_site_skips_its_version.md), which struck now and then with or without the change.
+The second attempt closed a site's session whenever its queued offer was overtaken, as the leader always had. In the run with ten sites, the withdrawn ones reconnected again and again, and 551 of 2,339 predictions were refused.
+
+**What remains.** A new leader counts each erasure's wait from when it took office, and it renews leases for up to two leases, or ten seconds, while the sites send it their contributions again.
+So a change of leader on narrow links can still keep an accepted erasure's patient in service for longer than promise 18 allows. This was shown in the rules, and not with real processes. Nothing is wrong with `fenced` or `complete`.
+`pace::a_new_leader_counts_the_time_that_an_erasure_has_already_waited` is expected to fail. A fix would have to end leases while the new leader has no version to give, and we have not tried one.
+
+By reading, a site with an empty slot lets go of an offer as soon as an erasure overtakes it. If that offer gets its turn within the next second, the site cannot open the version, and may refuse predictions until its next offer is published. No run showed this.

@@ -16,9 +16,9 @@ The tests are `pace::touches_beside_a_slow_entry_serve_an_erased_patient_for_thr
 A version now waits for an offer only while no other hospital has an erasure waiting. The cost is that an erasure at several hospitals gets no such help on narrow links.
 `pace::a_bystanders_large_offer_delays_a_fence_by_one_lease_at_most` and `pace::a_large_offer_does_not_keep_a_silent_holder_of_another_patient_in_service` both failed without the fix.
 
-## What is open
+## What was left open
 
-[A holder whose offer waits for narrow links stays in service.](queued_holder_stays_in_service.md) That is older than these fixes.
+[A holder whose offer waited for narrow links stayed in service.](queued_holder_stays_in_service.md) That was older than these fixes, and its page says how it was fixed later.
 
 ## What held
 

@@ -9,13 +9,13 @@ in the kernel.
 **Fix.** The kernel now holds 16 KiB unsent at most. While most links are still sending a version, the leader takes no offer into the next, [for up to 30 s](stuck_links_hold_up_every_erasure.md).
 It then takes the offers that have waited longest, up to what the links can carry in a fifth of a lease (`protocol/src/hub/pace.rs`). That
 allowance starts at 64 KiB, at most doubles with each version, and is forgotten after a lease without use. A holder whose clean offer waits
-in this queue keeps its slot, and its attestation waits with the offer. Leases and fences work as before.
+in this queue keeps its slot [for two leases and a second](queued_holder_stays_in_service.md), and its attestation waits with the offer. Leases and fences work as before.
 
 **Tests.** `pace::each_version_crosses_narrow_links_well_within_a_lease_and_every_offer_gets_its_turn`, and
 `pace::a_holder_whose_offer_waits_for_room_keeps_its_slot_and_its_erasure_waits_too`.
 
 **Cost.** A burst of large offers takes a few more versions, also on a fast network. On narrow links a fence waits for its holder's turn,
-which can be longer than the ten seconds after which a holder used to be withdrawn. A single offer that is too large for the links
+or until the holder loses its slot. A single offer that is too large for the links
 has [a page of its own](large_message_outlasts_a_lease.md).
 
 **What failed.** At first the allowance was remembered for good. What it had learned on a fast link then let one version take four seconds

@@ -1,0 +1,14 @@
+# A site whose link was a little behind skipped the version that its lease covered
+
+**How it showed.** We repeated [the storm on a narrow link](versions_crowd_out_leases.md) while fixing [another bug](queued_holder_stays_in_service.md). In 3 runs of 16, with no fault, one site of ten refused predictions for up to two seconds.
+Each time it had skipped a version that the others served.
+
+**Cause.** The leader publishes the next version once most links have carried the last. On the other links, the head with the next low watermark then follows right behind a version.
+A site opened a version only after a whole batch of messages, and never installs one below a watermark that it has heard of. So it threw away the only version that its newest lease covered, and its older lease ran out before the next one arrived.
+
+**Fix.** If a site's last lease covers nothing that it has installed, it opens the version that has arrived before it takes a head that raises the watermark (`protocol/src/site/session.rs`).
+That is what it always did when the two messages came in different batches, so leases and fences are unchanged. None of 16 runs then refused a prediction.
+
+**Test.** `grants::a_version_that_the_lease_covers_is_installed_though_the_next_watermark_comes_with_it` in `crates/protocol/tests/leader`, which fails without the fix.
+
+**Cost.** A site that is behind may open one more version for each lease that it is granted. We did not measure that.
