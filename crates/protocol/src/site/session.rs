@@ -189,6 +189,9 @@ impl Session {
             }
             ToSite::Keys(copies) => {
                 // They are for the version that follows, and may not open the last.
+                if core.serving.awaits_version() {
+                    self.open_version(core)?;
+                }
                 self.unopened = None;
                 core.exchange.learn(&core.settings, copies);
             }

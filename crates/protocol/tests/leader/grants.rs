@@ -101,9 +101,19 @@ fn a_cold_hub_renews_leases_while_it_waits_for_a_site_that_is_down() {
     assert!(!said().any(|it| matches!(it, ToSite::Welcome(_))));
 }
 
-/// On a link that is a little behind, the news of the next watermark follows a version at once.
 #[test]
 fn a_version_that_the_lease_covers_is_installed_though_the_next_watermark_comes_with_it() {
+    assert_is_installed_before(|head| head);
+}
+
+#[test]
+fn a_version_that_the_lease_covers_is_installed_though_the_next_keys_come_with_it() {
+    assert_is_installed_before(|_| ToSite::Keys(Vec::new()));
+}
+
+/// On a link that is a little behind, the first news of the next version follows the last version at
+/// once. `news` makes that of the head with the next watermark.
+fn assert_is_installed_before(news: impl Fn(ToSite) -> ToSite) {
     let mut script = Script::founded(2);
     let patients = [PATIENT, Pseudonym([8; 16])];
     for patient in patients {
@@ -126,6 +136,10 @@ fn a_version_that_the_lease_covers_is_installed_though_the_next_watermark_comes_
         !matches!(message, ToSite::Version { version, .. } if version.log_index >= watermarks[1])
     });
     for (to, message) in arrived {
+        let message = match &message {
+            ToSite::Head { head, .. } if head.head.watermark == watermarks[1] => news(message),
+            _ => message,
+        };
         // It is the script that has asked for the pages.
         if to == HOLDER && !matches!(message, ToSite::Page(_)) {
             site.rules.receive(script.now, message, &Empty);
