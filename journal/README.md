@@ -331,3 +331,4 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [An older FHIR export brought back a stay that was entered in error](older_export_revives_retracted_stay.md)
 - [A holder whose offer waited for narrow links stayed in service](queued_holder_stays_in_service.md)
 - [A site whose link was a little behind skipped the version that its lease covered](late_site_skips_its_version.md)
+- [Which suspicions about the clients and connectors were right?](suspects-clients.md)

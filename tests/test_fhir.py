@@ -279,6 +279,25 @@ def test_a_saturation_among_the_vital_signs_is_pulse_oximetry(net):
     assert card(["2708-6"], "vital-signs") != card(["2708-6"], "laboratory")
 
 
+def test_a_reading_with_a_focus_or_a_modifier_is_not_taken_for_the_patients_own(net):
+    pulse = measured(["8867-4"], 150, "/min")
+    modifier = {"modifierExtension": [{"url": "https://ehr.example/is-a-target", "valueBoolean": True}]}
+    qualified = [
+        observation("10:45", {**pulse, "focus": [{"reference": "Patient/foetus"}]}),
+        observation("10:45", {**pulse, **modifier}),
+        observation("10:45", {"code": loinc("85353-1"), "component": [{**pulse, **modifier}]}),
+    ]
+    plain = view(net, CHART)["extension"]["tamsin.prediction"]
+    for reading in qualified:
+        prediction = view(net, [*CHART, reading])["extension"]["tamsin.prediction"]
+        assert prediction["risk"] == plain["risk"]
+        assert [(one["code"], one["column"]) for one in prediction["warnings"]] == [("unreadable_value", "HR")]
+
+    done = subprocess.run([TAMSIN, *loading(net, CHART + qualified)], capture_output=True, text=True)
+    assert json.loads(done.stdout)["stored"] == len(SAME_CHART)
+    assert "3  readings with a focus" in done.stderr
+
+
 def test_a_load_reports_the_codes_that_it_skips_and_fails_if_that_leaves_nothing(net):
     local = {"code": {"coding": [{"system": "urn:icu", "code": "220045"}]}, "valueQuantity": {"value": 80}}
     weight = measured(["29463-7"], 70, "kg")

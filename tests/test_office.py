@@ -124,3 +124,11 @@ def test_the_python_client_erases_nobody_whom_its_preview_did_not_show(federatio
     [erasure] = site.erase(["asked"], reviewed=forecast.linked)
     assert [place is None for place in site.placements(["asked", "shown", "stranger"])] == [True, True, False]
     assert erasure.drafts and forecast.unknown_sites == []
+
+
+def test_a_reference_may_not_quote_a_short_id(federation):
+    site = tamsin.Client.from_cluster(federation(1).start().folder)
+    for reference in ["about 48213", "MRN48213, by letter", "42"]:
+        with pytest.raises(tamsin.TamsinError, match="not hold a patient's id"):
+            site.erase(["48213", "42"], reference=reference)
+    site.erase(["48213", "42", "2027"], reference="DSR-2027-42-048213")

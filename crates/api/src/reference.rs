@@ -6,8 +6,11 @@ use tamsin_records::{PatientId, is_invisible};
 
 use crate::problem::{Refusal, Result};
 
-/// A shorter id is part of many an innocent reference, such as 42 of `DSR-42`.
+/// An id of this length is refused wherever it stands in a reference.
 const TELLING_ID_BYTES: usize = 6;
+/// One of this length is refused unless it is only a part of a longer number. A shorter id is in many
+/// an innocent reference, such as 42 or 2027 in `DSR-2027-42`.
+const SHORT_ID_BYTES: usize = 5;
 
 /// The reference without the spaces around it.
 pub fn check(reference: &str, ids: &[PatientId]) -> Result<String> {
@@ -22,8 +25,17 @@ pub fn check(reference: &str, ids: &[PatientId]) -> Result<String> {
     let lowercase = reference.to_ascii_lowercase();
     let is_quoted = |id: &PatientId| {
         let value = id.expose().rsplit('|').next().unwrap_or_default();
-        value.eq_ignore_ascii_case(reference)
-            || value.len() >= TELLING_ID_BYTES && lowercase.contains(&value.to_ascii_lowercase())
+        let value = value.to_ascii_lowercase();
+        let is_digit = |c: char| c.is_ascii_digit();
+        let stands_out = |(start, _)| {
+            let (before, after) = (&lowercase[..start], &lowercase[start + value.len()..]);
+            !before.ends_with(is_digit) && !after.starts_with(is_digit)
+        };
+        match value.len() {
+            TELLING_ID_BYTES.. => lowercase.contains(&value),
+            SHORT_ID_BYTES => lowercase.match_indices(&value).any(stands_out),
+            _ => lowercase == value,
+        }
     };
     if ids.iter().any(is_quoted) {
         return refuse("not hold a patient's id, because it is kept for good");

@@ -81,6 +81,7 @@ pub enum Skip {
     UnlabelledEncounter,
     UnlabelledObservation,
     BeforeAdmission,
+    Qualified,
     UnlabelledChange,
     RetractionWithoutId,
     DeletedPatient,
@@ -94,6 +95,7 @@ impl fmt::Display for Skip {
             Self::UnlabelledEncounter => "Encounters that have no label",
             Self::UnlabelledObservation => "observations of encounters that have no label",
             Self::BeforeAdmission => "readings from before their encounter began",
+            Self::Qualified => "readings with a focus, such as a foetus, or a modifierExtension",
             Self::UnlabelledChange => {
                 "retractions and moves out of encounters that have no label or are not in these \
                  exports; if those were loaded, label them and name their exports too"
@@ -293,10 +295,15 @@ fn check_observations(server: &Server, export: &mut Export) -> Result<(), Export
         if count > 0 {
             *export.skipped.entry(skip).or_default() += count;
         }
-        // A result that is not a quantity is valid FHIR, and is reported among the skipped codes.
-        let is_fatal = |error: &&ChartError| !matches!(error, ChartError::NotQuantity(_));
-        if let Some(error) = readings.errors.iter().find(is_fatal) {
-            return Err(bad_line(&version.path, version.line, error.to_string()));
+        for error in &readings.errors {
+            match error {
+                // This is valid FHIR, and is reported among the skipped codes.
+                ChartError::NotQuantity(_) => {}
+                ChartError::Qualified(_) => {
+                    *export.skipped.entry(Skip::Qualified).or_default() += 1
+                }
+                _ => return Err(bad_line(&version.path, version.line, error.to_string())),
+            }
         }
         for code in &readings.skipped {
             *export.skipped_codes.entry(code.clone()).or_default() += 1;

@@ -36,6 +36,10 @@ impl Readings {
                 readings.skipped.push(given.code.name());
                 continue;
             };
+            if given.is_qualified && !given.is_absent {
+                readings.errors.push(ChartError::Qualified(rule.column));
+                continue;
+            }
             let value = rule.convert(given.quantity);
             match (value, observation.time()) {
                 (Ok(value), Some(time)) => readings.usable.push(Reading {

@@ -25,6 +25,9 @@ pub enum ChartError {
     /// The quantity's value is of another type than FHIR allows.
     #[error("a value of {0} is not a number")]
     NotNumber(Column),
+    /// The value may not be the patient's own, or may not mean what its code says.
+    #[error("a result of {0} has a focus or a modifierExtension")]
+    Qualified(Column),
     /// The resource's fields are not those of FHIR.
     #[error("a resource is not well-formed FHIR")]
     Malformed,
@@ -38,6 +41,7 @@ impl ChartError {
             | Self::TooLarge(column)
             | Self::Untimed(column)
             | Self::NotQuantity(column)
+            | Self::Qualified(column)
             | Self::NotNumber(column) => Some(*column),
             Self::Malformed => None,
         }

@@ -197,6 +197,10 @@ pub struct Observation {
     pub(crate) subject: Reference,
     #[serde(default)]
     pub(crate) encounter: Reference,
+    #[serde(default)]
+    focus: Vec<IgnoredAny>,
+    #[serde(default)]
+    modifier_extension: Vec<IgnoredAny>,
     effective_date_time: Option<String>,
     effective_instant: Option<String>,
     effective_period: Option<Period>,
@@ -218,6 +222,9 @@ pub(crate) struct Value<'a> {
     pub quantity: Option<&'a Quantity>,
     /// The source itself says that there is no result.
     pub is_absent: bool,
+    /// It is of somebody or something other than the subject, such as a foetus, or an extension
+    /// changes its meaning. FHIR forbids reading such a value as the patient's plain measurement.
+    pub is_qualified: bool,
 }
 
 impl Observation {
@@ -262,6 +269,7 @@ impl Observation {
             code: &self.code,
             quantity: self.value_quantity.as_ref().filter(|_| !is_absent),
             is_absent,
+            is_qualified: self.is_qualified(),
         }
     }
 
@@ -274,8 +282,13 @@ impl Observation {
                 code: &component.code,
                 quantity: component.value_quantity.as_ref().filter(|_| !is_absent),
                 is_absent: is_absent || self.data_absent_reason.is_some(),
+                is_qualified: self.is_qualified() || !component.modifier_extension.is_empty(),
             }
         })
+    }
+
+    fn is_qualified(&self) -> bool {
+        !self.focus.is_empty() || !self.modifier_extension.is_empty()
     }
 
     fn is_pending(&self) -> bool {
@@ -287,6 +300,8 @@ impl Observation {
 #[serde(rename_all = "camelCase")]
 struct Component {
     code: Concept,
+    #[serde(default)]
+    modifier_extension: Vec<IgnoredAny>,
     value_quantity: Option<Quantity>,
     data_absent_reason: Option<IgnoredAny>,
 }

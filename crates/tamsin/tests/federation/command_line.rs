@@ -65,6 +65,15 @@ async fn from_synthetic_records_to_a_verified_certificate() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_federation_of_one_site_is_not_loaded_with_the_held_out_patients() -> Result<()> {
+    let cluster = Cluster::launch(TAMSIN, Spec::new(1)).await?;
+    let run = |line: &str| tamsin(cluster.scratch(), line);
+    run("synth records --sites 1 --records 500 --held-out 300").succeeds();
+    assert_eq!(run("load federation records --json").json()["stored"], 500);
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_load_with_one_bad_row_in_its_last_file_changes_nothing() -> Result<()> {
     let cluster = Cluster::launch(TAMSIN, Spec::new(1)).await?;
     let run = |line: &str| tamsin(cluster.scratch(), line);

@@ -185,15 +185,16 @@ fn share_out(
         for file in files {
             let within = file.ancestors().take_while(|part| part.starts_with(path));
             let mut stems = within.filter_map(|part| part.file_stem()?.to_str());
+            let is_nobodys = NOBODYS_RECORDS.iter().any(|name| file.ends_with(name));
             let owner = match stems.find(|stem| is_federation && stem.parse::<SiteId>().is_ok()) {
                 Some(name) => sites.iter().position(|site| *site == name),
+                None if is_federation && is_nobodys => None,
                 None => (sites.len() == 1).then_some(0),
             };
             match owner {
                 Some(site) => shares[site].push(file),
                 None => {
-                    unowned +=
-                        usize::from(!NOBODYS_RECORDS.iter().any(|name| file.ends_with(name)));
+                    unowned += usize::from(!is_nobodys);
                     let file = file.display();
                     eprintln!("Skipping {file}, which is not named after a site in this folder.");
                 }
