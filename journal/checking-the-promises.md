@@ -132,6 +132,38 @@ The nine runs of 855788f are three new seeds for each learner. The only later ch
 Every violation began in `roll-back-past-request`, whose one witness is fewer than half the members, or concerns a patient who was stored again during it, as those of promise 8 do.
 That is [the window that was still open then](rollback_in_place_serves_fenced_patient.md). The check was not run with `wait_for_all_sites`.
 
+## With the witnesses
+
+| commit | seed | learner | hubs | faults | requests | erasures | promises broken, and how often |
+|---|---|---|---|---|---|---|---|
+| 9fb2c36 | 63001 | `ridge` | 3 | 48 | 332,491 | 4,388 | 17 (47), in `roll-back-past-request` |
+| 61309f5, with the hubs' witness | 63001 | `ridge` | 3 | 48 | 341,613 | 3,844 | none |
+| 61309f5 | 63002 | `mlp` | 1 | 37 | 263,100 | 2,873 | none |
+| c5eeff2 | 64001 | `ridge` | 3 | 48 | 324,288 | 4,138 | none |
+| c5eeff2 | 64002 | `mlp` | 1 | 37 | 284,144 | 3,358 | 7 (1), 33 (1,315) |
+
+The violations of promise 33 were [a backup that passed for newer than the ledger](backup_from_lost_history_passes_for_newer.md). In that of promise 7, an old backup opened a complete erasure again.
+
+A tester who had written none of the code then ran c5eeff2 with a wider copy of the check, which is not in this repository. It overlaps faults, strikes during a halt, leaves two sites out, rots files and switches models, and it also judges promises 31, 35 and 50.
+A power loss there is the shutdown of every node's ext4 file system with no flush.
+
+| seed | what was special | faults | requests | erasures | promises broken, and how often |
+|---|---|---|---|---|---|
+| 64003 | 3 hubs | 11 | 131,977 | 1,530 | 49 (4) |
+| 64004 | 5 hubs | 13 | 169,619 | 1,785 | 8 (20), 49 (4) |
+| 64005 | `mlp`, 1 hub | 19 | 187,140 | 2,532 | 8 (10), 49 (5) |
+| 64006 | power losses, 1 hub | 33 | 81,740 | 1,841 | 53 (1) |
+| 64007 | power losses, 3 hubs | 34 | 99,332 | 1,288 | none |
+| 64008 | power losses, 1 hub | 51 | 128,295 | 2,591 | none |
+| 64009 | skewed clocks | 33 | 123,529 | 1,738 | none |
+| 64010 | most hubs rolled back | 7 | 125,290 | 1,663 | none |
+| 64011 | `mlp-alone`, 5 hubs | 61 | 522,509 | 5,326 | 31 (275) |
+| 64012 | an external etcd | 16 | 125,407 | 1,567 | none |
+
+The tester traced those of seeds 64003 to 64005 to a new scene, which did not tell the judge that a site had lost its records together with the ledger. Those of 64011 were all refusals at a removed hospital, which are right.
+In 64006 the hub aborted as its disk was cut, and its log was lost; that did not recur, and is not explained. Nobody else has checked these verdicts.
+Neither check judged promises 12, 13, 22 to 25, 29, 30, 36, 43, 44, 57 or 60.
+
 ## Two mistakes of the check
 
 In the runs of c79a756, every violation but these began in `roll-back-past-request`.
