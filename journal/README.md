@@ -332,3 +332,4 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [A holder whose offer waited for narrow links stayed in service](queued_holder_stays_in_service.md)
 - [A site whose link was a little behind skipped the version that its lease covered](late_site_skips_its_version.md)
 - [Which suspicions about the clients and connectors were right?](suspects-clients.md)
+- [A second federation's hub destroyed the ledger in a shared etcd](second_federation_wipes_etcd.md)

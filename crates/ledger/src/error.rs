@@ -59,6 +59,15 @@ pub enum Error {
         /// The format that it declares.
         found: u32,
     },
+    /// The external etcd holds another federation's ledger.
+    #[error(
+        "this etcd holds the ledger of another federation, {owner}. Name a cluster of its own under \
+         [ledger] in hub.toml; or, if that federation is gone for good, delete the keys under tamsin/"
+    )]
+    Foreign {
+        /// That federation's name.
+        owner: String,
+    },
     /// Another process has the folder open.
     #[error("{} is in use; is this hub already running?", .0.display())]
     Locked(PathBuf),
@@ -88,6 +97,7 @@ impl Error {
             | Self::TooLarge { .. }
             | Self::Lost { .. }
             | Self::UnknownFormat { .. }
+            | Self::Foreign { .. }
             | Self::Locked(_)
             | Self::Settings(_) => false,
         }

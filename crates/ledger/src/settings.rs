@@ -84,6 +84,9 @@ pub struct External {
     pub endpoints: Vec<String>,
     /// Needed if the endpoints are `https`.
     pub tls: Option<Tls>,
+    /// The federation's name, which comes from `trust.json`. An etcd that has another is refused.
+    #[serde(skip)]
+    pub federation: String,
 }
 
 /// PEM files for mutual TLS. Whoever holds a certificate from `ca` can rewrite the ledger, so that

@@ -330,6 +330,7 @@ impl HubConfig {
                 owner: signing_key.verifying_key().to_bytes(),
             },
             signing_key,
+            ledger: ledger(&folder, settings.ledger, &trust.origin),
             trust,
             listen: settings.listen,
             lease: settings.lease,
@@ -340,18 +341,20 @@ impl HubConfig {
                 }),
             waits_for_all_sites: settings.wait_for_all_sites,
             plan,
-            ledger: ledger(&folder, settings.ledger),
             https_listen: settings.https.listen,
             tls: tls::server_config(&folder, &name, &settings.https)?,
         })
     }
 }
 
-fn ledger(folder: &Path, mut backend: Backend) -> tamsin_ledger::Settings {
+fn ledger(folder: &Path, mut backend: Backend, federation: &str) -> tamsin_ledger::Settings {
     let tls = match &mut backend {
         Backend::Embedded => None,
         Backend::Member(member) => Some(&mut member.tls),
-        Backend::External(external) => external.tls.as_mut(),
+        Backend::External(external) => {
+            external.federation = federation.into();
+            external.tls.as_mut()
+        }
     };
     for path in tls
         .into_iter()

@@ -10,6 +10,7 @@ mod client;
 mod loan;
 mod loss;
 mod member;
+mod owner;
 mod store;
 mod upkeep;
 mod wire;
@@ -35,6 +36,7 @@ use absence::Absence;
 use client::Client;
 use loss::Losses;
 use member::{Signals, Supervisor};
+use owner::Guarded;
 use store::{Head, HubStatus, Store, Swap};
 
 /// A pull ends with the first entry that takes it past this many bytes.
@@ -70,6 +72,8 @@ struct View {
     /// The most that `verified` has been since catching up: the caller may have built on these.
     handed_out: u64,
     rewound: bool,
+    /// The other federation that etcd was found to belong to.
+    foreign_owner: Option<String>,
     absence: Absence,
     heartbeat: u64,
     voting: u32,
@@ -105,7 +109,7 @@ impl Etcd {
         let mut ledger = Self::start(
             hub,
             hubs,
-            client,
+            Guarded::new(client, None),
             archive,
             losses,
             Some(supervisor.signals()),
@@ -126,12 +130,13 @@ impl Etcd {
             hubs,
             endpoints,
             tls,
+            federation,
         } = external;
         let client = Client::new(endpoints, tls.as_ref().map(Tls::read).transpose()?.as_ref())?;
         Ok(Self::start(
             hub,
             hubs,
-            client,
+            Guarded::new(client, Some(&federation)),
             open_archive(dir, hub, hubs, witness).await?,
             losses,
             None,
@@ -141,7 +146,7 @@ impl Etcd {
     fn start(
         hub: u8,
         hubs: u8,
-        client: Client,
+        client: Guarded,
         archive: Archive,
         losses: Losses,
         member: Option<Arc<Signals>>,
@@ -413,6 +418,9 @@ impl Replica {
     /// How many entries may be handed out.
     fn verified(&self) -> Result<u64, Error> {
         let mut view = self.view();
+        if let Some(owner) = view.foreign_owner.clone() {
+            return Err(Error::Foreign { owner });
+        }
         match (view.rewound, view.caught_up) {
             (true, _) => Err(Error::Rewound),
             (_, false) => Err(catching_up()),

@@ -2,6 +2,7 @@
 //!
 //! | key under `tamsin/`         | value                                                 |
 //! |-----------------------------|-------------------------------------------------------|
+//! | `owner`                     | in an external etcd, the federation's name            |
 //! | `head`                      | the log's [`Tip`]; every write compares it            |
 //! | `entry/LOG_INDEX`           | the tip after a recent entry, and the entry           |
 //! | `mark/HUB`                  | that hub's [`HubStatus`]                              |
@@ -24,8 +25,8 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::client::Client;
-use super::wire::{Compact, Compare, KeyValue, Op, Txn};
+use super::owner::Guarded;
+use super::wire::{Compare, KeyValue, Op, Txn};
 use crate::archive::{SegmentCopy, Tip};
 use crate::witness::Standing;
 use crate::{Error, checked};
@@ -50,7 +51,8 @@ pub(super) struct Head {
 /// What a hub tells the others about itself, several times a second.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct HubStatus {
-    /// The end of its archive, which may not have been checked against etcd yet.
+    /// The end of its archive, which may not have been checked against etcd yet. It must stay the
+    /// first field, because [a claim](super::owner::claim) reads it alone.
     pub tip: Tip,
     /// How many of those entries are both checked and synced to disk.
     pub safe: u64,
@@ -148,7 +150,7 @@ pub(super) enum Swap {
 }
 
 #[derive(Clone)]
-pub(super) struct Store(pub Client);
+pub(super) struct Store(pub Guarded);
 
 impl Store {
     /// Moves the head from `from` to `to`, adding the entry between them if there is one.
@@ -226,14 +228,17 @@ impl Store {
 
     /// Publishes this hub's status and reads the rest. One transaction does both, because etcd 3.4
     /// can answer even a linearizable read from the past after a pause, but never a write.
-    pub async fn survey(&self, hub: u8, status: HubStatus) -> Result<Survey, Error> {
+    /// It does neither if etcd does not name this federation.
+    pub async fn survey(&self, hub: u8, status: HubStatus) -> Result<Option<Survey>, Error> {
         let ops = [
             Op::put(format!("tamsin/mark/{hub}"), encode(&status)),
             Op::get(head_key()),
             Op::range(under("tamsin/mark/")),
             Op::get(relay_key(hub)),
         ];
-        let reply = self.0.call(Txn::of(ops)).await?;
+        let Some(reply) = self.0.call_if_owner(Txn::of(ops)).await? else {
+            return Ok(None);
+        };
         let mut statuses = BTreeMap::new();
         for found in reply.found(2) {
             if let Some(hub) = found
@@ -247,12 +252,12 @@ impl Store {
             }
         }
         let relay = sound(reply.found(3)).pop();
-        Ok(Survey {
+        Ok(Some(Survey {
             head: head(reply.found(1))?,
             statuses,
             relay,
             revision: reply.header.revision,
-        })
+        }))
     }
 
     pub async fn send_relay(
@@ -345,7 +350,7 @@ impl Store {
 
     /// Frees the space of everything deleted or overwritten before `revision`.
     pub async fn compact(&self, revision: i64) -> Result<(), Error> {
-        self.0.ask_preferred(Compact { revision }).await
+        self.0.compact(revision).await
     }
 
     /// Parts are named by the whole's digest, so two hubs racing for a log index cannot mix theirs.

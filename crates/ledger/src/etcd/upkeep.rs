@@ -92,7 +92,10 @@ impl Upkeep {
         let replica = &*self.replica.clone();
         let status = self.status().await?;
         let began_at = absence::now();
-        let mut survey = replica.store.survey(replica.hub, status).await?;
+        let Some(mut survey) = replica.store.survey(replica.hub, status).await? else {
+            self.at_head = false;
+            return super::owner::claim(replica).await;
+        };
         self.listen(&survey);
         // Trouble with a peer's request must not hold up this hub's own repair.
         let served = self.catch_up.serve(replica, &survey).await;

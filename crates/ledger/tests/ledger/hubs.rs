@@ -65,6 +65,7 @@ impl Hubs {
                 hubs,
                 endpoints,
                 tls: None,
+                federation: "test".into(),
             })
         });
         set.start_external();
@@ -211,6 +212,12 @@ impl Hubs {
 
     /// How many entries the first hub's member holds, according to etcd's own client.
     pub fn entries_in_etcd(&self) -> usize {
+        let keys = self.etcdctl(&["get", "--prefix", "--keys-only", "tamsin/entry/"]);
+        keys.split_whitespace().count()
+    }
+
+    /// What etcd's own client prints for these arguments.
+    pub fn etcdctl(&self, arguments: &[&str]) -> String {
         let Tls {
             ca,
             certificate,
@@ -226,18 +233,13 @@ impl Hubs {
                 .arg("--key")
                 .arg(key);
         }
-        let listed = get
-            .args(["get", "--prefix", "--keys-only", "tamsin/entry/"])
-            .output()
-            .unwrap();
+        let listed = get.args(arguments).output().unwrap();
         assert!(
             listed.status.success(),
             "{}",
             String::from_utf8_lossy(&listed.stderr)
         );
-        String::from_utf8_lossy(&listed.stdout)
-            .split_whitespace()
-            .count()
+        String::from_utf8_lossy(&listed.stdout).into()
     }
 
     pub fn start_external(&mut self) {

@@ -5,6 +5,7 @@
 mod contract;
 mod faults;
 mod hubs;
+mod owner;
 mod progress;
 mod rollback;
 mod rot;
