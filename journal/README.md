@@ -333,3 +333,4 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [A site whose link was a little behind skipped the version that its lease covered](late_site_skips_its_version.md)
 - [Which suspicions about the clients and connectors were right?](suspects-clients.md)
 - [A second federation's hub destroyed the ledger in a shared etcd](second_federation_wipes_etcd.md)
+- [The upgrade from 9c4fe45 stopped every Python learner](upgrade_strands_python_learner.md)

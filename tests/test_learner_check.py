@@ -91,6 +91,13 @@ def test_the_fingerprint_covers_modules_beside_the_learner_and_their_libraries(t
     assert {item for item, _ in before.items() ^ fingerprint(tmp_path / "net.py").items()} == {"layers.py"}
 
 
+def test_the_package_has_the_fingerprint_that_the_model_specs_of_9c4fe45_pin(tmp_path):
+    """If this fails, see `_TRAINS_ALIKE` in fingerprint.py."""
+    (tmp_path / "net.py").write_text("")
+    pinned = "8dcde9350d21798cccaca50cd8f7cf781914fbdb63a04fd3e0e8f13d6595a11a"
+    assert fingerprint(tmp_path / "net.py")["tamsin"] == pinned
+
+
 def test_the_fingerprint_covers_your_modules_elsewhere_on_the_path(tmp_path, monkeypatch):
     (tmp_path / "net.py").write_text("import shared_layers")
     (tmp_path / "lib").mkdir()

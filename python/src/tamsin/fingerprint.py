@@ -22,6 +22,13 @@ _OWN_FILES = [
     "wire.py",
     "worker.py",
 ]
+# Model specs pin the hash of those files, so a new one stops the training of every federation that upgrades.
+# After a change that cannot alter a checkpoint, the new hash goes here, and stands for that of 9c4fe45.
+_TRAINS_ALIKE = {
+    "5edfd48e72d3afd884cfb8cde95c53537f8f69badfeabe3de8a6c0f663017b03": (
+        "8dcde9350d21798cccaca50cd8f7cf781914fbdb63a04fd3e0e8f13d6595a11a"
+    ),
+}
 # What its modules import on a learner's behalf.
 _OWN_IMPORTS = {"tamsin.pytorch": {"torch", "onnx"}, "tamsin.trees": {"onnx"}}
 
@@ -34,7 +41,8 @@ def fingerprint(file: Path) -> dict[str, str]:
     for module in libraries - sys.stdlib_module_names:
         # What follows a plus, as in 2.11.0+cu130, names a build for some hardware. Each site pins its own.
         found |= {name: version.partition("+")[0] for name, version in versions(module).items()}
-    found["tamsin"] = _hash(b"".join(Path(__file__).with_name(name).read_bytes() for name in _OWN_FILES))
+    own = _hash(b"".join(Path(__file__).with_name(name).read_bytes() for name in _OWN_FILES))
+    found["tamsin"] = _TRAINS_ALIKE.get(own, own)
     return found
 
 
