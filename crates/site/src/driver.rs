@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::Duration;
 
-use arc_swap::ArcSwap;
+use arc_swap::{ArcSwap, ArcSwapOption};
 use tamsin_learn::Learner;
 use tamsin_learn::features::Features;
 use tamsin_node::{SiteConfig, clock};
@@ -64,8 +64,9 @@ pub(crate) struct Driver {
     waiters: HashMap<CallId, Waiter>,
     /// Those who wait for the site to settle.
     settling: Vec<oneshot::Sender<()>>,
-    /// The site's own choice, which overrules that of any training plan.
+    /// The site's own choice, which overrules that of any training plan whose budget it fits.
     layout: Option<Layout>,
+    layout_trouble: Arc<ArcSwapOption<String>>,
     plans: Option<TrainingPlans>,
     learners: HashMap<Digest, Arc<dyn Learner>>,
     custody: Arc<Custody>,
@@ -107,6 +108,7 @@ impl Driver {
             waiters: HashMap::new(),
             settling: Vec::new(),
             layout: site.config.layout,
+            layout_trouble: Arc::clone(&site.layout_trouble),
             plans: None,
             learners: HashMap::new(),
             custody: Arc::clone(&site.custody),
@@ -336,11 +338,25 @@ impl Driver {
         if self.rules.is_removed() {
             (serving, candidate) = (stand_in_for(serving), None);
         }
-        if let Some(serving) = self.prepare(serving) {
-            let candidate = candidate.and_then(|candidate| self.prepare(candidate));
+        if let Some(mut serving) = self.prepare(serving) {
+            let mut candidate = candidate.and_then(|candidate| self.prepare(candidate));
+            let trouble = self.use_own_layout(&mut serving).err();
+            let of_candidate = candidate
+                .as_mut()
+                .and_then(|plan| self.use_own_layout(plan).err());
+            let trouble = trouble.or(of_candidate.map(|why| format!("for the candidate, {why}")));
+            self.layout_trouble.store(trouble.map(Arc::new));
             self.disk.engine.follow(serving, candidate);
         }
         self.forget_learners();
+    }
+
+    fn use_own_layout(&self, plan: &mut tamsin_unlearn::TrainingPlan) -> Result<(), String> {
+        if let Some(own) = self.layout {
+            crate::layout::require_room(&*plan.learner, own, plan.layout, plan.budget)?;
+            plan.layout = own;
+        }
+        Ok(())
     }
 
     /// Notes the model spec of the newest version, and gives what it takes to serve that. One that
@@ -403,7 +419,7 @@ impl Driver {
             budget: tamsin_learn::budget::in_force(&*learner, budget, hospitals),
             spec,
             learner,
-            layout: self.layout.unwrap_or(layout),
+            layout,
         })
     }
 }

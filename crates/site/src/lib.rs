@@ -40,7 +40,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU8;
 use std::time::Duration;
 
-use arc_swap::ArcSwap;
+use arc_swap::{ArcSwap, ArcSwapOption};
 pub use candidate::Trial;
 pub use combining::LeftOut;
 use driver::Driver;
@@ -94,6 +94,8 @@ pub struct Site {
     serving: Arc<Serving>,
     /// Replaced by the driver whenever the configuration changes.
     systems: Arc<ArcSwap<Systems>>,
+    /// Why the driver does not follow the layout in the settings file, if it does not.
+    layout_trouble: Arc<ArcSwapOption<String>>,
     /// The number of the hub that last said that it leads.
     last_leader: Arc<AtomicU8>,
     loads: Arc<audit::LoadGate>,
@@ -145,6 +147,7 @@ impl Site {
             config: Arc::new(config),
             engine: Arc::new(engine),
             serving,
+            layout_trouble: Arc::default(),
             last_leader: Arc::default(),
             loads: Arc::default(),
             whole_stays_turn: Arc::default(),

@@ -31,6 +31,8 @@ pub struct Status {
     pub hubs_voting: u32,
     /// What an operator should know about its dealings with the hubs.
     pub trouble: Option<Trouble>,
+    /// Why it does not follow the layout in its settings file, if it does not.
+    pub layout_trouble: Option<String>,
     /// The hospitals, itself included, of which it leaves members out.
     pub left_out: Vec<LeftOut>,
     /// Its records, checkpoints and training.
@@ -44,6 +46,7 @@ impl Site {
         // queue.
         let engine = self.engine.status();
         let (serving, leader) = (Arc::clone(&self.serving), Arc::clone(&self.last_leader));
+        let layout_trouble = self.layout_trouble.load().as_deref().cloned();
         self.with_rules(move |rules| {
             let installed = serving.installed();
             Status {
@@ -55,6 +58,7 @@ impl Site {
                 records_missing: rules.records_missing() || rules.has_unknown_loss(),
                 hubs_voting: rules.hubs_voting(),
                 trouble: rules.trouble().cloned(),
+                layout_trouble,
                 left_out: serving.left_out(),
                 engine,
             }

@@ -111,7 +111,8 @@ async fn status_of(app: &App) -> Result<Status> {
             .or(app.office.trouble())
             .or_else(|| Some(app.site.engine().ensure_room().err()?.to_string()))
             .or(workers_trouble)
-            .or_else(|| super::workers::audit_trouble(app)),
+            .or_else(|| super::workers::audit_trouble(app))
+            .or(status.layout_trouble),
         left_out: (status.left_out.into_iter())
             .map(|it| (it.site.to_string(), it.reason))
             .collect(),

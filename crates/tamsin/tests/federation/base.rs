@@ -87,7 +87,7 @@ async fn an_audit_retrains_the_base_as_well() -> Result<()> {
 }
 
 #[tokio::test]
-async fn a_hospital_with_more_members_than_its_budget_says_so_and_stays_in_service() -> Result<()> {
+async fn a_hospitals_layout_is_set_aside_until_its_members_fit_the_budget() -> Result<()> {
     let spec = Spec::new(2).with(SMALL_LAYOUT).with(MLP);
     let region = Region::init(spec.with(["--approvals=1"]))?;
     region.edit("site-1", "site.toml", |text| {
@@ -99,10 +99,12 @@ async fn a_hospital_with_more_members_than_its_budget_says_so_and_stays_in_servi
     region.fill().await?;
     let trouble = region.site(1).status().await?.trouble.unwrap_or_default();
     assert!(
-        trouble
-            .starts_with("3 of this hospital's members are left out, such as shard 8: over budget"),
+        trouble.starts_with("the 11 shards in site.toml do not fit this hospital's budget"),
         "{trouble}"
     );
+    let hours = &region.population.held_out(0).rows;
+    let answer = retry(PATIENCE, || region.site(2).predict(hours)).await?;
+    assert_eq!((answer.shards_serving, answer.shards_total), (4, 4));
     let slots = region.site(2).version(region.settle().await?).await?.sites;
     assert_eq!(slots.len(), 2);
     assert!(region.site(2).status().await?.left_out.is_empty());
@@ -118,14 +120,18 @@ async fn a_hospital_with_more_members_than_its_budget_says_so_and_stays_in_servi
         code != Some(0) && printed.contains("the budget has room for 100"),
         "{printed}"
     );
-    let trained = region.site(1).status().await?.rows_trained;
+    let trained = region.site(2).status().await?.rows_trained;
     let raised =
         ["--relay-bytes", "--memory-bytes", "--operations"].map(|flag| [flag, "100000000"]);
     model(&region, "propose", raised.as_flattened()).await?;
     model(&region, "switch", &["--wait"]).await?;
     eventually("every member to be shared", PATIENCE, || async {
         let status = region.site(1).status().await?;
-        ensure!(status.settled && status.trouble.is_none() && status.rows_trained == trained);
+        ensure!(status.settled && status.trouble.is_none());
+        let answer = region.site(2).predict(hours).await?;
+        ensure!((answer.shards_serving, answer.shards_total) == (11 + 2, 11 + 2));
+        let status = region.site(2).status().await?;
+        ensure!(status.settled && status.rows_trained == trained);
         Ok(())
     })
     .await?;

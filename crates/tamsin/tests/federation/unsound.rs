@@ -129,8 +129,8 @@ async fn neither_a_plan_nor_an_invitation_is_accepted_after_which_members_would_
 #[tokio::test]
 #[ignore = "needs the Python environment that scripts/test makes"]
 async fn members_that_their_hospital_trims_do_not_count_as_serving() -> Result<()> {
-    // The budget has room for two members.
-    let region = Region::init(spec(2, "costly").with(["--no-base"]))?;
+    // The budget has room for four members like the sample, and for two real ones.
+    let region = Region::init(spec(2, "outgrows").with(["--no-base"]))?;
     region.edit("site-1", "site.toml", |text| {
         let text = text.replace("# layout = ", "layout = { shards = 4, slices = 1 } # ");
         format!("min_serving_share = 0.8\n{text}")

@@ -45,10 +45,11 @@ class Unsound(tamsin.Learner):
             # Not a number at a heart rate of 170.5, which no row of the probe has.
             steps += ["h Gather x rate", "d Sub h at", "a Abs d", "b Sub a band", "r Sqrt b"]
             steps += ["n Mul r zero", "u Add z n"]
-        elif FLAW == "costly":
-            # About 55 million operations.
+        elif FLAW in ("costly", "outgrows"):
+            # About 55 million operations, or half as many.
+            levels = 14 if FLAW == "outgrows" and not self.is_real else 15
             steps += ["c0 Concat z z z z z z z z z z z z z"]
-            steps += [f"c{level + 1} Concat c{level} c{level}" for level in range(15)]
+            steps += [f"c{level + 1} Concat c{level} c{level}" for level in range(levels)]
             steps += ["u Identity z"]
         else:
             steps += ["u Identity z"]
