@@ -335,3 +335,4 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [A second federation's hub destroyed the ledger in a shared etcd](second_federation_wipes_etcd.md)
 - [The upgrade from 9c4fe45 stopped every Python learner](upgrade_strands_python_learner.md)
 - [One hospital's layout stopped predictions everywhere](layout_stops_everyone.md)
+- [Nothing told a removed hospital to recover](removed_audit_after_recovery.md)

@@ -217,10 +217,12 @@ impl Core {
     }
 
     pub(super) fn expire_requests(&mut self, now: Millis) {
-        let blocker = self
-            .trouble
-            .clone()
-            .filter(|trouble| !matches!(trouble, Trouble::Removed | Trouble::TooFewHeard(_)));
+        let blocker = self.trouble.clone().filter(|trouble| {
+            !matches!(
+                trouble,
+                Trouble::Removed | Trouble::RemovedAndDiverged | Trouble::TooFewHeard(_)
+            )
+        });
         let expired = self
             .requests
             .iter()

@@ -214,6 +214,14 @@ pub enum Trouble {
          that it attests erasures"
     )]
     Removed,
+    /// The same, and the ledger lacks a head that the site has seen. It signs no roster and no head
+    /// in this history until its operator consents.
+    #[error(
+        "this hospital was removed from the federation, and the ledger has lost entries that it \
+         saw. It attests erasures, but cannot be audited, and certificates call it silent; find out \
+         why, then run `tamsin recover` here"
+    )]
+    RemovedAndDiverged,
 }
 
 /// An error ends the session; with trouble, it also ends the lease.

@@ -347,7 +347,11 @@ impl Session {
 
     fn leave(&mut self, core: &mut Core) {
         core.withdraw();
-        (self.removed, core.trouble) = (true, Some(Trouble::Removed));
+        self.removed = true;
+        core.trouble = Some(match self.history.is_consistent() {
+            true => Trouble::Removed,
+            false => Trouble::RemovedAndDiverged,
+        });
     }
 
     fn answer_roster_snapshot(&mut self, core: &mut Core) {

@@ -490,6 +490,38 @@ async fn a_removed_hospital_halts_nobody_and_attests_without_its_operator() -> R
 }
 
 #[tokio::test]
+async fn a_removed_hospital_asks_for_the_consent_that_its_audit_needs() -> Result<()> {
+    let region = Region::launch(Spec::new(3)).await?;
+    let patients = &region.held_by(&[3])[..2];
+    region.decide("remove site-1 site-3 --yes").await?;
+    region.forget(&patients[..1]).await?;
+    let asks = async |expected: bool| {
+        eventually("its status", PATIENCE, || async {
+            let trouble = region.site(3).status().await?.trouble.unwrap_or_default();
+            ensure!(trouble.contains("was removed"), "{trouble}");
+            ensure!(
+                trouble.contains("`tamsin recover`") == expected,
+                "{trouble}"
+            );
+            Ok(())
+        })
+        .await
+    };
+    asks(false).await?;
+
+    lose_the_ledger(&region)?;
+    tamsin(region.dir(), "recover . --without site-3").succeeds();
+    asks(true).await?;
+    tamsin(region.dir(), "recover site-3").succeeds();
+    asks(false).await?;
+    let ids = erase(region.site(1), &patients[1..]).await?;
+    complete(region.site(1), &ids).await?;
+    tamsin(region.dir(), "audit site-3").succeeds();
+    assert!(certified(&region, ids[0]).await?.1, "strictly valid");
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_recovery_need_not_be_told_of_a_removed_hospital_that_is_down() -> Result<()> {
     let region = Region::launch(Spec::new(3)).await?;
     region.decide("remove site-1 site-2 --yes").await?;
