@@ -336,3 +336,5 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [The upgrade from 9c4fe45 stopped every Python learner](upgrade_strands_python_learner.md)
 - [One hospital's layout stopped predictions everywhere](layout_stops_everyone.md)
 - [Nothing told a removed hospital to recover](removed_audit_after_recovery.md)
+- [The restore filled the disk with copies of the trail](restore_unpacks_every_trail.md)
+- [The restore took a trail's backup for one of the records](restore_named_trail.md)

@@ -110,6 +110,68 @@ def test_a_restore_fills_a_mount_point_and_a_bad_backup_deletes_nothing(federati
     assert status(net)["records"] == 16
 
 
+def test_a_restore_takes_no_backup_of_a_trail_for_one_of_the_records(federation, tmp_path):
+    net = federation(1, "--lease", "1s")
+    net.start().load("site-1", ["a", "b"])
+    runbook = Runbook(net, tmp_path / "backups")
+    assert runbook.follow(runbook.back_up) == 0
+    net.load("site-1", ["c"])
+    assert runbook.follow(runbook.restore, BACKUP=next(runbook.home.glob("*trail.tar")).name) != 0
+    assert status(net)["records"] == 24
+    assert runbook.follow(runbook.restore, BACKUP="") == 0
+    assert status(net)["records"] == 24
+
+
+def copy_backup(backup, day, size):
+    """A copy as if from that day of the year 2000, padded to `size` by a file that the site ignores."""
+    copy = backup.with_name(f"site-1-2000{day:04}-trail.tar")
+    shutil.copy(backup, copy)
+    with tarfile.open(copy, "a") as archive, open("/dev/zero", "rb") as zeros:
+        padding = tarfile.TarInfo("data/office/padding")
+        padding.size = size
+        archive.addfile(padding, zeros)
+    checksum = subprocess.check_output(["sha256sum", copy.name], cwd=copy.parent)
+    copy.with_suffix(".tar.sha256").write_bytes(checksum)
+
+
+def test_a_restore_needs_no_room_for_every_daily_trail_and_checks_the_room_first(federation, tmp_path, mount):
+    net = federation(1, "--lease", "1s")
+    set_mirror(net, tmp_path / "mirror")  # or else the ledger would give the trail back
+    data = mount(net.folder / "site-1/data")
+    net.start().load("site-1", ["a", "b"])
+    runbook = Runbook(net, tmp_path / "backups")
+
+    def back_up_days(days, size):
+        assert runbook.follow(runbook.back_up) == 0
+        backup = max(runbook.home.glob("*trail.tar"))
+        for day in days:
+            copy_backup(backup, day, size)
+        backup.unlink()
+        for whole in runbook.home.glob("*data.tar"):
+            whole.unlink()
+
+    def lose_the_trail():
+        net.kill("site-1")
+        for disk in (data, tmp_path / "mirror"):
+            shutil.rmtree(disk / "office")
+        net.start("site-1")
+
+    ask(net, "DSR-1")
+    back_up_days(range(40), 2 << 20)
+    lose_the_trail()
+    ask(net, "DSR-2")
+    back_up_days(range(40, 50), 0)
+    lose_the_trail()
+    assert runbook.follow(runbook.restore) == 0
+    assert references(net) == {"DSR-1", "DSR-2"}
+
+    assert runbook.follow(runbook.back_up) == 0
+    net.load("site-1", ["c"])
+    copy_backup(max(runbook.home.glob("*trail.tar")), 50, 64 << 20)
+    assert runbook.follow(runbook.restore) != 0
+    assert status(net)["records"] == 24
+
+
 @pytest.mark.parametrize("layout", ["linked data", "linked records", "mounted records"])
 def test_a_restore_costs_no_records_that_lie_on_another_disk(federation, tmp_path, mount, layout):
     net = federation(1, "--lease", "1s")
