@@ -10,7 +10,7 @@ A site opened a version only after a whole batch of messages, and never installs
 That is what it always did when the two messages came in different batches, so leases and fences are unchanged.
 
 **What failed.** At first only the head was covered. Then 3 runs of 34 still refused 1, 3 and 20 predictions, on a machine with far more work than cores.
-The keys of a hospital that returns to the model also made a site throw away an unopened version. That is a likely cause, which we found by reading.
+The keys of a hospital that returns to the model also made a site throw away an unopened version. That is a likely cause, which we found by reading. With both covered, none of 12 runs refused a prediction.
 
 **Test.** `grants::a_version_that_the_lease_covers_is_installed_though_the_next_watermark_comes_with_it` and its twin for keys, in `crates/protocol/tests/leader`, fail without the fix.
 

@@ -16,19 +16,20 @@ The last lease that covers the patient therefore ends about three leases and a s
 - The same limit holds for a live holder that has nothing clean to offer. It used to have ten seconds, which was too long for leases under 3.5 s.
 - A site keeps its session when a later erasure overtakes its queued offer, since it will offer again anyway.
 
-**Measured** with real processes on a busy machine, once each.
+**Measured** with real processes on a busy machine, once each unless several figures are given.
 
 | what | before | after |
 |---|---|---|
 | five sites as above: the last answer from a version with the patient, after the 202 | 26.1 s | 8.3 s |
 | the same with 200 patients, whose holder's offer is too large to go out of turn | not run | 8.5 s |
-| ten sites on a narrow link, 60 erasures a second for 30 s: predictions refused | 83 of 2,291 | 0 of 2,144 |
-| in that run, the fewest shards in service, of 200 | 166 | 56 |
+| ten sites on a narrow link, 60 erasures a second for 30 s: predictions refused | 83 of 2,291 | 0, 0, 69 and 407 of about 2,200 |
+| in those runs, the fewest shards in service, of 200 | 166 | 40 to 60, where recorded |
 
 **Tests.** In `crates/protocol/tests/leader/pace.rs`, `a_holder_whose_offer_waits_for_room_leaves_service_within_three_leases`, `a_holder_whose_large_offer_waits_too_long_leaves_the_model_and_returns_in_its_turn` and
 `offers_that_can_wait_no_longer_add_little_to_busy_links_and_the_others_keep_their_turn` failed without the fix. `a_holder_that_has_left_the_model_keeps_its_session_when_an_erasure_overtakes_its_offer` covers the session.
 
 **Cost.** While erasures come faster than the links carry new members, whole hospitals leave the model, base and all, and each must send everything again to return. Risks then have the warning `partial_model`, and are refused below `min_serving_share`.
+Such an overload can also still cost predictions for want of a lease, and in one run of four it cost far more than before. We did not find out why.
 With a lease under 4.5 s, a busy holder is withdrawn sooner than before.
 
 **What failed.** A first attempt withdrew such a holder after ten seconds, and was taken back because one storm then had 4 of 1,070 predictions refused. That was probably [another bug](late_site_skips_its_version.md), which struck now and then with or without the change.
@@ -38,4 +39,4 @@ The second attempt closed a site's session whenever its queued offer was overtak
 So a change of leader on narrow links can still keep an accepted erasure's patient in service for longer than promise 18 allows. This was shown in the rules, and not with real processes. Nothing is wrong with `fenced` or `complete`.
 `pace::a_new_leader_counts_the_time_that_an_erasure_has_already_waited` is expected to fail. A fix would have to end leases while the new leader has no version to give, and we have not tried one.
 
-By reading, a site with an empty slot lets go of an offer as soon as an erasure overtakes it. If that offer gets its turn within the next second, the site cannot open the version, and may refuse predictions until its next offer is published. No run showed this.
+By reading, a site with an empty slot lets go of an offer as soon as an erasure overtakes it. If that offer gets its turn within the next second, the site cannot open the version, and may refuse predictions until its next offer is published. We do not know whether that happened in any run.
