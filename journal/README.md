@@ -221,6 +221,7 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [Strangers' messages filled a hub's memory](stranger_fills_a_hubs_memory.md): a message is bounded while it is parsed.
 - [A leader that no site could reach kept office](unreachable_leader_keeps_office.md): hubs tell each other how many sites reach them.
 - [One site kept a cut-off leader in office](one_site_keeps_cut_off_leader.md): a leader gives way to a hub that two more sites reach.
+- [One restart while the hubs founded their cluster stopped them for good](learner_deadlocks_founding.md): a learner that is not promoted is given up.
 - [A slow etcd could never found a cluster](slow_etcd_start_never_founds.md): a new member is not judged by the hubs that wait for it.
 - [Hubs that were emptied in turn waited for ever](hubs_emptied_in_turn_never_recover.md): a head that no hub can reach is given up.
 - [An operator's etcd outlived the hub's archive](own_etcd_outlives_no_hub.md): the same rule, with one hub or a backup.

@@ -20,6 +20,57 @@ async fn the_first_start_waits_for_every_hub() {
     grow(&hubs, 0, &mut Vec::new(), "first", 1).await;
 }
 
+/// Starts the hubs that are down, and stops hub 0 while another's member has caught up as a learner
+/// but has not been promoted.
+async fn stop_the_first_hub_beside_a_learner(hubs: &mut Hubs, down: &[usize]) {
+    let [program, hold] = ["held-etcd", "hold"].map(|name| hubs.folder(0).with_file_name(name));
+    let script = format!(
+        "#!/bin/sh\ncase \"$*\" in *state=existing*)\n\
+         while [ -e {} ]; do sleep 0.05; done;;\nesac\nexec etcd \"$@\"\n",
+        hold.display()
+    );
+    fs::write(&program, script).unwrap();
+    fs::set_permissions(&program, fs::Permissions::from_mode(0o755)).unwrap();
+    fs::write(&hold, "").unwrap();
+    hubs.use_program(&program);
+    for &hub in down {
+        hubs.start(hub).await;
+    }
+    let learner = until("a hub joins", async || {
+        (down.iter().copied()).find(|&hub| hub != 0 && hubs.member(hub).is_some())
+    })
+    .await;
+    // The hubs run on this thread. While it does not yield, none asks for the promotion.
+    fs::remove_file(&hold).unwrap();
+    let mut status = hubs.etcdctl_at(learner);
+    status.args(["endpoint", "status"]);
+    let answers = (0..20).any(|_| status.output().unwrap().status.success());
+    assert!(answers, "the learner never caught up");
+    hubs.signal_member(0, Signal::KILL);
+    hubs.stop(0).await;
+}
+
+#[tokio::test]
+async fn the_founding_outlasts_a_restart_of_the_first_hub_beside_a_learner() {
+    let mut hubs = Hubs::unstarted_members(3);
+    stop_the_first_hub_beside_a_learner(&mut hubs, &[0, 1, 2]).await;
+    hubs.start_all().await;
+    grow(&hubs, 0, &mut Vec::new(), "first", 1).await;
+}
+
+#[tokio::test]
+async fn a_second_disk_can_be_lost_beside_a_learner() {
+    let (mut hubs, mut log) = (Hubs::with_members(3).await, Vec::new());
+    grow(&hubs, 1, &mut log, "before", 5).await;
+    hubs.stop(2).await;
+    fs::remove_dir_all(hubs.folder(2)).unwrap();
+    stop_the_first_hub_beside_a_learner(&mut hubs, &[2]).await;
+    fs::remove_dir_all(hubs.folder(0)).unwrap();
+    hubs.start_all().await;
+    grow(&hubs, 1, &mut log, "after", 1).await;
+    hubs.expect_everywhere(&log).await;
+}
+
 #[tokio::test]
 async fn any_one_hub_can_be_lost() {
     let (mut hubs, mut log) = (Hubs::with_members(3).await, Vec::new());

@@ -216,15 +216,16 @@ impl Hubs {
         keys.split_whitespace().count()
     }
 
-    /// What etcd's own client prints for these arguments.
-    pub fn etcdctl(&self, arguments: &[&str]) -> String {
+    /// etcd's own client, aimed at a hub's member.
+    pub fn etcdctl_at(&self, hub: usize) -> Command {
         let Tls {
             ca,
             certificate,
             key,
         } = tls(self.dir.path());
         let mut get = Command::new("etcdctl");
-        get.arg(format!("--endpoints=127.0.0.1:{}", self.ports.numbers[0]));
+        let port = self.ports.numbers[2 * hub];
+        get.arg(format!("--endpoints=127.0.0.1:{port}"));
         if self.external.is_none() {
             get.arg("--cacert")
                 .arg(ca)
@@ -233,7 +234,12 @@ impl Hubs {
                 .arg("--key")
                 .arg(key);
         }
-        let listed = get.args(arguments).output().unwrap();
+        get
+    }
+
+    /// What etcd's own client prints for these arguments.
+    pub fn etcdctl(&self, arguments: &[&str]) -> String {
+        let listed = self.etcdctl_at(0).args(arguments).output().unwrap();
         assert!(
             listed.status.success(),
             "{}",

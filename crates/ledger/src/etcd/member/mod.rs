@@ -224,8 +224,8 @@ impl Supervisor {
 
     /// Looks after the running member. Returns only with a reason to give it up.
     ///
-    /// Hubs enter a cluster one at a time. So until a new member has first answered, a majority in
-    /// the lobby may only be waiting for it.
+    /// Hubs enter a cluster one at a time. So until a new member has first answered as a voter, a
+    /// majority in the lobby may only be waiting for it.
     async fn watch(&self, mut is_new: bool) -> &'static str {
         let mut claimed_at = Instant::now();
         let mut stuck = Duration::ZERO;
@@ -233,12 +233,14 @@ impl Supervisor {
             let start = Instant::now();
             sleep(POLL_EVERY).await;
             let status = self.client.ask(self.own, Status {}, ASK_LIMIT).await;
-            let status = status.ok().filter(|status| status.leader != 0);
-            let voting = status.as_ref().is_some_and(|status| !status.is_learner);
+            // A learner never stands for election, so it goes on naming a leader that is long gone.
+            let status = (status.ok()).filter(|status| status.leader != 0 && !status.is_learner);
             // The stamp comes before the signal: a member that the ledger counts on must be able to
             // resume.
             let can_resume = self.generations.borrow().is_stamped();
-            self.signals.voting.send_replace(voting && can_resume);
+            self.signals
+                .voting
+                .send_replace(status.is_some() && can_resume);
             let Some(status) = status else {
                 let seen = self.lobby.look(&self.settings.members).await;
                 if !is_new && self.is_majority(&seen, Presence::Waiting) {
@@ -254,7 +256,7 @@ impl Supervisor {
                     stuck + start.elapsed().min(ASK_LIMIT)
                 };
                 if stuck > STUCK_AFTER {
-                    return "it does not find the cluster's leader";
+                    return "it is not a voter that has a leader";
                 }
                 continue;
             };
@@ -263,7 +265,7 @@ impl Supervisor {
             // With etcd's leader on the hub that writes, an append crosses the network once, not
             // twice.
             let writing = self.signals.writing.swap(false, Ordering::Relaxed);
-            if writing && voting && status.leader != id && claimed_at.elapsed() > CLAIM_LEAD_EVERY {
+            if writing && status.leader != id && claimed_at.elapsed() > CLAIM_LEAD_EVERY {
                 self.ask_any_peer(MoveLeader { target_id: id }).await;
                 claimed_at = Instant::now();
             }
