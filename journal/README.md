@@ -124,6 +124,7 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [A storm cost eleven points, in silence](storm_loses_accuracy_silently.md)
 - [One large message on a narrow link outlasted a lease](large_message_outlasts_a_lease.md)
 - [A member that is slow to load let the lease run out](slow_member_lets_the_lease_run_out.md)
+- [A backup that turned up gave a complete erasure new times](found_backup_moves_erasure_times.md)
 - [A member that kept a lost head can open erasures again](lost_head_reopens_erasures.md)
 - [`records_missing` stayed true after a full resend](records_missing_never_clears.md)
 - [An older withdrawal undid a restoration](older_withdrawal_undoes_a_restoration.md)

@@ -101,6 +101,38 @@ fn a_complete_erasure_opens_again_when_a_holder_turns_up() {
     );
 }
 
+/// A known issue: see `journal/found_backup_moves_erasure_times.md`.
+#[test]
+#[should_panic(expected = "the erasure has other times than it was first complete with")]
+fn an_erasure_keeps_its_times_when_a_holder_turns_up() {
+    let (mut script, memory) = recovered_without_the_holder();
+    script.hello(HOLDER, 0, None);
+    vouch(&mut script, HOLDER, &[]);
+    script.erase();
+    let first = script.hub.state().status(PATIENT).unwrap();
+    assert_eq!(first.outcome, Some(Finding::NotFound));
+
+    script.pass(LEASE_MS, &[HOLDER, BYSTANDER]);
+    script.show(memory);
+    if script.restore(HOLDER, PATIENT) == Some(Reply::Done) {
+        vouch(&mut script, HOLDER, &[]);
+        script.attest(HOLDER);
+    }
+    script.pass(2 * LEASE_MS, &[HOLDER, BYSTANDER]);
+    let last = script.hub.state().status(PATIENT).unwrap();
+    assert_eq!(
+        last.outcome,
+        Some(Finding::Erased),
+        "a patient who was held is said not to have been found"
+    );
+    assert_eq!(last.fenced_ms, first.fenced_ms);
+    assert_eq!(
+        (last.purged_ms, last.completed_ms),
+        (first.purged_ms, first.completed_ms),
+        "the erasure has other times than it was first complete with"
+    );
+}
+
 #[test]
 fn a_member_whose_roster_is_known_cannot_open_an_erasure_again() {
     let (mut recovered, memory) = recovered_without_the_holder();
