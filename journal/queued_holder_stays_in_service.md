@@ -1,6 +1,6 @@
 # A holder whose offer waited for narrow links stayed in service
 
-**This is fixed, but for the case under "What remains".** [A reader who attacked the leases](third-attack-on-leases.md) found it.
+[A reader who attacked the leases](third-attack-on-leases.md) found it.
 
 **How it showed.** Five real sites had leases of 3 s, and three of them links of 0.3 Mbit/s. While one hospital's 1.7 MB of new members crossed those, a patient of another was erased.
 The patient's shard still answered 41 s after the 202, where [promise 18](../docs/promises.md) allows 12 s. The status said `accepted`, which was true.
@@ -35,8 +35,9 @@ With a lease under 4.5 s, a busy holder is withdrawn sooner than before.
 **What failed.** A first attempt withdrew such a holder after ten seconds, and was taken back because one storm then had 4 of 1,070 predictions refused. That was probably [another bug](late_site_skips_its_version.md), which struck now and then with or without the change.
 The second attempt closed a site's session whenever its queued offer was overtaken, as the leader always had. In the run with ten sites, the withdrawn ones reconnected again and again, and 551 of 2,339 predictions were refused.
 
-**What remains.** A new leader counts each erasure's wait from when it took office, and it renews leases for up to two leases, or ten seconds, while the sites send it their contributions again.
-So a change of leader on narrow links can still keep an accepted erasure's patient in service for longer than promise 18 allows. This was shown in the rules, and not with real processes. Nothing is wrong with `fenced` or `complete`.
-`pace::a_new_leader_counts_the_time_that_an_erasure_has_already_waited` is expected to fail. A fix would have to end leases while the new leader has no version to give, and we have not tried one.
+**Across a change of leader.** A new leader counted each erasure's wait from when it took office, and renewed leases for up to ten seconds while the sites sent it their contributions again.
+Until it has made its first version, it now grants no lease once the ledger has an uncleared erasure that is two leases and a second old by the wall clock (`Slots::is_late_with_first_version`).
+That costs the predictions of those seconds. A hub whose clock is behind ends the leases later by as much, but no later than before; no fence depends on that clock.
+`pace::a_new_leader_counts_the_time_that_an_erasure_has_already_waited` fails without the rule. As an expected failure it began the new leader's wall clock at zero again, so its clock now runs on.
 
-By reading, a site with an empty slot lets go of an offer as soon as an erasure overtakes it. If that offer gets its turn within the next second, the site cannot open the version, and may refuse predictions until its next offer is published. We do not know whether that happened in any run.
+**What remains.** By reading, a site with an empty slot lets go of an offer as soon as an erasure overtakes it. If that offer gets its turn within the next second, the site cannot open the version, and may refuse predictions until its next offer is published. We do not know whether that happened in any run.

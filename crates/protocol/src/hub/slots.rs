@@ -26,6 +26,11 @@ const CALL_MS: Millis = 3 * GRACE_MS;
 /// keeps leases alive around a large message any more, so that buys one more lease at most.
 const OVERDUE_LEASES: Millis = 2;
 
+/// How long leases may go on covering a patient whose erasure has been accepted.
+fn time_limit_ms(state: &State) -> Millis {
+    OVERDUE_LEASES * state.lease_ms() + GRACE_MS
+}
+
 #[derive(Default)]
 struct SiteProgress {
     heard_at: Millis,
@@ -58,9 +63,8 @@ impl SiteProgress {
     /// Whether an erasure after `clean_through` has been overdue for a whole grace. The next version
     /// must then be clean of it, whatever the holder or its offer is waiting for.
     fn is_out_of_time(&self, clean_through: LogIndex, state: &State, now: Millis) -> bool {
-        let limit_ms = OVERDUE_LEASES * state.lease_ms() + GRACE_MS;
         self.pending_since(clean_through)
-            .is_some_and(|written_at| now >= written_at + limit_ms)
+            .is_some_and(|written_at| now >= written_at + time_limit_ms(state))
     }
 }
 
@@ -378,6 +382,18 @@ impl Slots {
     pub(super) fn has_overdue(&self, state: &State, now: Millis) -> bool {
         let is_overdue = |(_, written_at)| now >= written_at + OVERDUE_LEASES * state.lease_ms();
         self.uncleared(state).any(is_overdue) || !self.held_back.is_empty()
+    }
+
+    /// Whether an erasure has run out of time while this leader has yet to make its first version.
+    /// Only the wall clock spans a change of leader. If that is wrong, leases end sooner or later than
+    /// they should, and no fence depends on it.
+    pub(super) fn is_late_with_first_version(&self, state: &State, wall_ms: u64) -> bool {
+        self.current.is_none()
+            && (state.erasures().oldest_uncleared())
+                .and_then(|log_index| state.time_ms(log_index))
+                .is_some_and(|written_ms| {
+                    wall_ms >= written_ms.saturating_add(time_limit_ms(state))
+                })
     }
 
     /// The sites whose slots are not clean of every erasure, and when the oldest of those was written.

@@ -780,6 +780,12 @@ impl Erasures {
         self.pending.get(&site).map_or(0, |pending| pending.last)
     }
 
+    /// The log index of the oldest erasure that some slot may still owe something to.
+    pub(crate) fn oldest_uncleared(&self) -> Option<LogIndex> {
+        let oldest = self.pending.values().flat_map(|it| it.uncleared.front());
+        oldest.map(|&(erased_at, _)| erased_at).min()
+    }
+
     /// For each site that the entry just applied at `log_index` named, the patients that it must
     /// erase.
     pub(crate) fn pending_at(

@@ -395,9 +395,7 @@ fn offers_that_can_wait_no_longer_add_little_to_busy_links_and_the_others_keep_t
     assert_eq!(included(&script), 2);
 }
 
-/// A known issue: see `journal/queued_holder_stays_in_service.md`.
 #[test]
-#[should_panic(expected = "the patient is still in service")]
 fn a_new_leader_counts_the_time_that_an_erasure_has_already_waited() {
     let mut before = Script::new();
     let erased_at = before.erase();
@@ -407,13 +405,20 @@ fn a_new_leader_counts_the_time_that_an_erasure_has_already_waited() {
 
     // The sites' offers are slow to reach the new leader.
     let mut script = Script::started(2, &before.entries, false);
+    script.wall_ahead_ms = before.now;
     script.show(before.memory(HOLDER));
     script.show(before.memory(BYSTANDER));
-    script.pass(LEASE_MS + 3_000, &[HOLDER, BYSTANDER]);
+    script.pass(500, &[HOLDER, BYSTANDER]);
+    assert!(is_served(&script, erased_at), "leases ended too early");
+    script.pass(LEASE_MS + 2_500, &[HOLDER, BYSTANDER]);
     assert!(
         !is_served(&script, erased_at),
         "the patient is still in service"
     );
+
+    // Leases return with the first version.
+    script.pass(3_000, &[HOLDER, BYSTANDER]);
+    assert!(is_served(&script, LogIndex::MAX) && !is_served(&script, erased_at));
 }
 
 #[test]

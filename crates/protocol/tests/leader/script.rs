@@ -133,6 +133,8 @@ impl site::Disk for Empty {
 pub struct Script {
     pub hub: Hub,
     pub now: Millis,
+    /// What the wall clock showed when `now` was zero.
+    pub wall_ahead_ms: u64,
     pub said: Vec<(u16, ToSite)>,
     pub entries: Vec<Entry>,
     /// Sites save each page of copies as it comes, unless they are among the `stalled`.
@@ -159,6 +161,7 @@ impl Script {
         let mut script = Self {
             hub,
             now: 0,
+            wall_ahead_ms: 0,
             said: Vec::new(),
             entries: entries.to_vec(),
             bookmarks: BTreeMap::new(),
@@ -190,7 +193,7 @@ impl Script {
 
     /// One turn of the leader. Returns whether it did anything.
     pub fn write_once(&mut self) -> bool {
-        let write = self.hub.next_write(self.now, self.now);
+        let write = self.hub.next_write(self.now, self.now + self.wall_ahead_ms);
         if let Some(Write::Append(_, entry)) = &write {
             self.entries.push(entry.clone());
         }

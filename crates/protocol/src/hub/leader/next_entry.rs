@@ -55,6 +55,13 @@ impl LeaderState {
         if let Some(conclusion) = self.survey.as_ref().and_then(|it| it.conclusion(state)) {
             return Some(vec![conclusion]);
         }
+        if self.slots.is_late_with_first_version(state, wall_ms) {
+            // Any lease would be for a version that has the patient. Sites ask again by themselves.
+            for session in self.sessions.values_mut() {
+                (session.asked_at, session.renewing_at) = (None, None);
+            }
+            self.leases_in_turn_until = now + state.lease_ms();
+        }
         let mut entry = EntryBuilder::new(state, self.receipt_key, now, wall_ms);
         let trusted = self.is_trusted(state);
         let mut has_queue = false;
