@@ -9,4 +9,7 @@ Once that disk was lost, the hospital could never attest its erasures.
 
 **Test.** `test_the_backup_of_the_keys_follows_a_link` in `tests/test_disks.py` runs the runbook's own commands, with the folder as a link and with a key as one. Both failed before.
 
+**What a second tester found.** A link that led nowhere stopped the backups of the trail and the data too, so the keys are now packed last (`test_a_link_that_leads_nowhere_fails_only_the_backup_of_the_keys`).
+And a linked folder on a new disk stayed root's, so the runbook now gives it back with `chown`. That sentence has no test.
+
 **Cost.** A key that was a link comes back as a file. Earlier backups of such nodes must be made again.

@@ -215,6 +215,14 @@ def test_the_backup_of_the_keys_follows_a_link(federation, tmp_path, linked):
     assert files["site-1/identity.key"] == (net.folder / "site-1/identity.key").read_bytes()
 
 
+def test_a_link_that_leads_nowhere_fails_only_the_backup_of_the_keys(federation, tmp_path):
+    net = federation(1, "--lease", "1s").start()
+    (net.folder / "site-1/dead-disk").symlink_to(tmp_path / "nowhere")
+    runbook = Runbook(net, tmp_path / "backups")
+    assert runbook.follow(runbook.back_up) != 0
+    assert [path.name.rpartition("-")[2] for path in sorted(runbook.home.glob("*.tar"))] == ["data.tar", "trail.tar"]
+
+
 def test_the_backup_of_the_keys_has_nothing_of_a_mirror_in_the_nodes_folder(federation, tmp_path):
     net = federation(1, "--lease", "1s")
     set_mirror(net, "second-disk")
