@@ -131,6 +131,7 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [A held-back request forgot that it saw a link](held_back_request_forgets_its_link.md)
 - [Records that rotted while their confirmation was lost were not missed](rot_with_a_lost_confirmation.md)
 - [The hubs waited for a newcomer that never heard of its admission](unaware_newcomer_is_awaited.md)
+- [One damaged deposit keeps an emptied site from taking requests](rotten_deposit_refuses_erasures.md)
 - [Which limits have no fix, and why?](limits-without-a-fix.md)
 
 ### Suspects, and attacks on the fixes
@@ -329,6 +330,9 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [A holder whose offer waits for narrow links stays in service](queued_holder_stays_in_service.md)
 - [One person passed their limit just after `data/` was restored](limit_forgotten_after_restore.md)
 - [After a lost disk, notices lacked their reference](webhook_loses_reference.md)
+- [A restore onto a nearly full disk revived a cancelled list](nearly_full_restore_revives_cancelled_list.md)
+- [Over a narrow link an emptied site never got its trail back](narrow_link_never_returns_trail.md)
+- [The restore took another hospital's trail](restore_takes_anothers_trail.md)
 - [The Python client erased more than it previewed, and misreported a large frame](python_client_gaps.md)
 - [An older FHIR export brought back a stay that was entered in error](older_export_revives_retracted_stay.md)
 - [A holder whose offer waited for narrow links stayed in service](queued_holder_stays_in_service.md)

@@ -16,5 +16,6 @@ Only the hubs are asked, so no other member needs to be connected. A request to 
 
 **Cost.** Just after a start, these routes wait for one more question to the hubs. After the loss of a very long trail they answer 503 until it is back.
 
-**What it does not cover.** If the trail's own disk cannot be written, the site goes on with what it has, because a broken disk must keep no patient in the model. It acknowledges no request meanwhile.
+**What it does not cover.** If the trail's own disk cannot be written, a request to erase is judged by what the site has, because a broken disk must keep no patient in the model. It is not acknowledged.
+At first every route went on like that, [which was a bug](nearly_full_restore_revives_cancelled_list.md).
 Requests that neither a mirror nor the ledger has kept cannot be counted, and the trail marks a gap for them.

@@ -122,6 +122,16 @@ def test_a_restore_takes_no_backup_of_a_trail_for_one_of_the_records(federation,
     assert status(net)["records"] == 24
 
 
+def test_a_restore_takes_no_trail_of_another_hospital(federation, tmp_path):
+    net = federation(2, "--lease", "1s").start()
+    net.persist("site-2", "/v1/erasures", json={"patient_ids": ["a"], "reference": "DSR-2"})
+    net.kill("site-2")
+    runbook = Runbook(net, tmp_path / "backups")
+    assert runbook.follow(runbook.back_up.replace("$NODE", "site-2")) == 0
+    assert runbook.follow(runbook.restore, BACKUP="", TRAILS=next(runbook.home.glob("*trail.tar")).name) != 0
+    assert references(net) == set()
+
+
 def copy_backup(backup, day, size):
     """A copy as if from that day of the year 2000, padded to `size` by a file that the site ignores."""
     copy = backup.with_name(f"site-1-2000{day:04}-trail.tar")
@@ -239,6 +249,71 @@ def test_a_site_without_a_mirror_keeps_a_reference_when_it_loses_its_disk(federa
     net.start("site-1")
     ask(net, "DSR-2")
     assert references(net) == {"DSR-1", "DSR-2"}
+
+
+def set_limit(net, above):
+    with open(net.folder / "site-1/site.toml", "a") as settings:
+        settings.write(f"[approval]\nabove = {above}\n")
+
+
+def test_a_site_goes_by_the_trail_that_it_took_back_onto_a_nearly_full_disk(federation, tmp_path, mount):
+    net = federation(1, "--lease", "1s")
+    set_limit(net, 1)
+    data = mount(net.folder / "site-1/data")
+    net.start().persist("site-1", "/v1/drafts")
+    draft = eventually(lambda: net.call("site-1", "/v1/erasures", json={"patient_ids": ["a", "b"]}).json().get("draft"))
+    net.kill("site-1")
+    backup = shutil.copytree(data / "office", tmp_path / "backup")
+    net.start("site-1")
+    ask(net, "DSR-1")
+    net.persist("site-1", f"/v1/drafts/{draft}/cancel", json={})
+    net.kill("site-1")
+    shutil.rmtree(data / "office")
+    shutil.copytree(backup, data / "office")
+    # The trail sets 12 MiB aside, and with less than 8 MiB left its routine events wait in memory.
+    filler = fill(data)
+    os.truncate(filler, filler.stat().st_size - (16 << 20))
+
+    net.start("site-1")
+    assert net.persist("site-1", "/v1/drafts")["drafts"] == []
+    assert [each.get("reference") for each in net.persist("site-1", "/v1/erasures")["erasures"]] == ["DSR-1"]
+    assert net.persist("site-1", "/v1/erasures/preview", json={"patient_ids": ["c"]})["needs_approval"]
+
+
+def test_a_site_that_cannot_open_its_trail_erases_but_tells_nothing_from_it(federation):
+    net = federation(1, "--lease", "1s")
+    set_limit(net, 5)
+    net.start().load("site-1", ["a", "b"])
+    ask(net, "DSR-1")
+    net.kill("site-1")
+    office = net.folder / "site-1/data/office"
+    shutil.rmtree(office)
+    office.write_text("not a folder")
+    net.start("site-1")
+
+    def is_erased():
+        assert net.call("site-1", "/v1/erasures", json={"patient_ids": ["a"]}).status_code == 503
+        return status(net)["records"] == 8
+
+    eventually(is_erased)
+    assert net.call("site-1", "/v1/erasures").status_code == 503
+    office.unlink()
+    assert "DSR-1" in [each.get("reference") for each in net.persist("site-1", "/v1/erasures")["erasures"]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/rotten_deposit_refuses_erasures.md")
+def test_a_damaged_deposit_keeps_no_emptied_site_from_taking_requests(federation):
+    net = federation(1, "--lease", "1s")
+    set_limit(net, 5)
+    net.start().lose_disk("site-1")
+    # Nearly all of the ledger is now the deposits of that site.
+    segment = max((net.folder / "hub-1/data/ledger/archive").glob("*.log"), key=lambda path: path.stat().st_size)
+    with open(segment, "r+b") as file:
+        file.seek(segment.stat().st_size // 2)
+        file.write(b"rotten")
+    net.start("site-1")
+    request = lambda: net.call("site-1", "/v1/erasures", json={"patient_ids": ["a"]})
+    assert eventually(lambda: ((reply := request()).ok or "damaged" in reply.text) and [reply])[0].ok
 
 
 @pytest.mark.parametrize("missing", ["data", "mirror", "bound data"])

@@ -2,8 +2,13 @@
 
 import os
 import pty
+import re
+import socket
 import subprocess
+import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import pytest
 import tamsin
@@ -63,6 +68,37 @@ def test_the_first_answers_from_an_emptied_disk_know_the_earlier_requests(federa
         answers = pool.map(first_answer, expected)
         net.start("hub-1")
     assert [path for path, answer in zip(expected, answers) if expected[path][1] not in answer] == []
+
+
+def narrow_link(listener, port, bits_per_second):
+    """Passes the connections of `listener` on to `port`, and slows what comes back."""
+
+    def pump(source, sink, seconds_per_byte):
+        with suppress(OSError):
+            while data := source.recv(16384):
+                time.sleep(len(data) * seconds_per_byte)
+                sink.sendall(data)
+        with suppress(OSError):
+            sink.shutdown(socket.SHUT_RDWR)
+
+    with suppress(OSError):
+        while True:
+            near, far = listener.accept()[0], socket.create_connection(("127.0.0.1", port))
+            for ends in (near, far, 0), (far, near, 8 / bits_per_second):
+                threading.Thread(target=pump, args=ends, daemon=True).start()
+
+
+def test_an_emptied_site_takes_its_trail_back_over_a_narrow_link(federation):
+    net = federation(1, "--lease", "5s").start()
+    net.persist("site-1", "/v1/erasures", json={"patient_ids": ["a"], "reference": "DSR-42"})
+    net.lose_disk("site-1")
+    settings = net.folder / "site-1/site.toml"
+    hub = re.search(r'(?m)^hubs = .*:(\d+)".*', settings.read_text())
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        threading.Thread(target=narrow_link, args=(listener, int(hub[1]), 500_000), daemon=True).start()
+        settings.write_text(hub.string.replace(hub[0], f'hubs = ["127.0.0.1:{listener.getsockname()[1]}"]'))
+        net.start("site-1")
+        assert net.persist("site-1", "/v1/erasures")["erasures"][0]["reference"] == "DSR-42"
 
 
 def test_the_python_client_raises_for_a_draft(federation):

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
+use axum::body::Bytes;
 use tamsin_office::{Office, Undeposited};
 use tamsin_protocol::sealing::{open_batches, seal_batch};
 use tamsin_protocol::trail::{Deposit, Deposited};
@@ -17,7 +18,7 @@ use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::timeout;
 
 use crate::pools;
-use crate::problem::{Refusal, Result};
+use crate::problem::Result;
 
 /// How long a reply waits for the ledger to keep the trail.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -32,6 +33,15 @@ struct Standing {
     unsent: VecDeque<Deposit>,
     /// What the ledger lacks besides.
     undeposited: Undeposited,
+}
+
+/// How far a fetch has come. Over a narrow link, one that began again after each failure might never end.
+struct Progress {
+    /// Where the deposits stood when it began.
+    deposited: Deposited,
+    /// The latest deposit that it lacks, or 0.
+    next: LogIndex,
+    pieces: Vec<Bytes>,
 }
 
 /// Counts the tries at depositing, so that all who wait at one moment can share one.
@@ -61,6 +71,7 @@ pub struct Deposits {
     office: Office,
     /// As last known. It is held throughout each exchange with the ledger.
     standing: Arc<Mutex<Option<Standing>>>,
+    progress: Arc<Mutex<Option<Progress>>>,
     has_fetched: Arc<AtomicBool>,
     tries: Arc<Tries>,
     /// Whether the ledger answered at the last try and yet took nothing more, as for want of quota.
@@ -73,6 +84,7 @@ impl Deposits {
             site,
             office,
             standing: Arc::default(),
+            progress: Arc::default(),
             has_fetched: Arc::default(),
             tries: Arc::default(),
             is_refused: Arc::default(),
@@ -90,7 +102,7 @@ impl Deposits {
     }
 
     /// Call this before using what the trail says of the past. Until the first fetch since the site
-    /// started, an emptied or restored trail lacks requests. Refuses if that fetch takes too long.
+    /// started, an emptied or restored trail lacks requests. Refuses if that fetch fails or is slow.
     pub async fn ensure_fetched(&self) -> Result<()> {
         if self.has_fetched.load(Ordering::SeqCst) {
             return Ok(());
@@ -108,13 +120,20 @@ impl Deposits {
             self.to_the_end(work).await
         };
         match timeout(FETCH_PATIENCE, fetch).await {
-            // A broken disk must keep no patient in the model, and the site's status names it.
-            Ok(Err(Refusal::Office(tamsin_office::Error::Disk(_)))) => Ok(()),
             Ok(outcome) => outcome,
             Err(_) => {
                 let reason = "this site has yet to take its audit trail back from the ledger";
                 Err(Error::unavailable(reason).into())
             }
+        }
+    }
+
+    /// Call this before judging a request. A limit counts the sender's earlier requests, which only
+    /// the trail has.
+    pub async fn ensure_limits_are_known(&self) -> Result<()> {
+        match self.office.demands_approval() {
+            true => self.ensure_fetched().await,
+            false => Ok(()),
         }
     }
 
@@ -167,7 +186,7 @@ impl Deposits {
         let undeposited = match self.office.undeposited(deposited.prefix).await? {
             Some(undeposited) => undeposited,
             None => {
-                let batches = self.batches(deposited.log_index).await?;
+                let batches = self.batches(deposited).await?;
                 self.office.take_back(batches).await?
             }
         };
@@ -218,20 +237,30 @@ impl Deposits {
         }
     }
 
-    /// Those of the deposit at `log_index`, and of all before it.
-    async fn batches(&self, mut log_index: LogIndex) -> Result<Vec<Vec<u8>>> {
-        let mut pieces = Vec::new();
-        while log_index > 0 {
-            let deposits = match self.site.ask(Query::Deposits(log_index)).await? {
+    /// Those of all the deposits up to `deposited`.
+    async fn batches(&self, deposited: Deposited) -> Result<Vec<Vec<u8>>> {
+        let mut kept = self.progress.lock().await;
+        kept.take_if(|progress| progress.deposited != deposited);
+        let progress = kept.get_or_insert_with(|| Progress {
+            deposited,
+            next: deposited.log_index,
+            pieces: Vec::new(),
+        });
+        while progress.next > 0 {
+            let deposits = match self.site.ask(Query::Deposits(progress.next)).await? {
                 Answer::Deposits(deposits) => deposits,
                 other => return Err(other.into()),
             };
             let earlier = deposits.last().map(|oldest| oldest.after.log_index);
-            log_index = (earlier.filter(|&earlier| earlier < log_index)).ok_or_else(|| {
+            let earlier = earlier.filter(|&earlier| earlier < progress.next);
+            progress.next = earlier.ok_or_else(|| {
                 Error::unavailable("the ledger lacks a deposit that it has named")
             })?;
-            pieces.extend(deposits.into_iter().map(|deposit| deposit.piece));
+            let pieces = deposits.into_iter().map(|deposit| deposit.piece);
+            progress.pieces.extend(pieces);
         }
+        let pieces = std::mem::take(&mut progress.pieces);
+        *kept = None;
         let secret = self.site.config().secret;
         Ok(pools::bulk(move || open_batches(&secret, pieces)).await)
     }

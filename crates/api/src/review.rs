@@ -54,10 +54,7 @@ impl Review {
         asked: Vec<Pseudonym>,
         shown: Option<&[Pseudonym]>,
     ) -> Result<Self> {
-        if app.office.demands_approval() {
-            // The limit counts the sender's earlier requests, which only the trail has.
-            app.deposits.ensure_fetched().await?;
-        } else if shown.is_none() {
+        if shown.is_none() && !app.office.demands_approval() {
             let linked = None;
             return Ok(Self { asked, linked });
         }

@@ -14,9 +14,10 @@ use crate::tally::Tally;
 
 /// No query is held longer than this.
 const WAIT_MAX_MS: Millis = 30_000;
-/// One answer reads this many entries for their deposits, or fewer once it has read this much.
+/// One answer reads this many entries for their deposits, or fewer once it has read this much. It
+/// must cross a narrow link before the site's request expires.
 const DEPOSITS_MAX: usize = 64;
-const DEPOSITS_READ_BYTES: usize = 1 << 20;
+const DEPOSITS_READ_BYTES: usize = 64 << 10;
 
 /// A query that has not been answered yet.
 pub(crate) struct Question {

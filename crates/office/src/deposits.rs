@@ -10,7 +10,6 @@ use tokio::sync::oneshot;
 
 use crate::chronicle::Chronicle;
 use crate::database::{Database, Fault, Row, Span};
-use crate::register::Register;
 use crate::replicas::Replicas;
 use crate::writer::Task;
 use crate::{Error, Office, lock};
@@ -40,8 +39,14 @@ pub struct Batch {
 /// The trail's copy in the ledger.
 impl Office {
     /// What a ledger with this `prefix` lacks. Nothing if the trail has other events up to there,
-    /// and so must [take back](Self::take_back) the ledger's before it can tell.
+    /// and so must [take back](Self::take_back) the ledger's before it can tell. Calls must not
+    /// overlap with those.
     pub async fn undeposited(&self, prefix: TrailPrefix) -> Result<Option<Undeposited>, Error> {
+        // An earlier call may have taken events back, and then failed to rebuild the register.
+        let is_replay_due = self.with_replicas(|replicas| Ok(replicas.is_replay_due));
+        if is_replay_due.await? {
+            self.take_back(Vec::new()).await?;
+        }
         self.with_replicas(move |replicas| {
             // A trail that could not be opened yet would seem to lack everything.
             replicas.write()?;
@@ -101,16 +106,14 @@ impl Office {
             let except = merge(replicas, &chronicle, batches);
             // Who asked first, and how far a list has come, depend on the order of all the events.
             let approval = lock(&register).approval;
-            let rebuilt = replicas
-                .write()
-                .and_then(|()| replicas.read(|database| replay(database, Register::new(approval))));
+            let (written, rebuilt) = (replicas.write(), replicas.replay(approval));
             let mut register = lock(&register);
             let meanwhile = register.meanwhile.take().unwrap_or_default();
-            _ = reply.send(rebuilt.map(|mut rebuilt| {
+            _ = reply.send(rebuilt.and_then(|mut rebuilt| {
                 meanwhile.iter().for_each(|event| rebuilt.apply(event));
                 *register = rebuilt;
                 let except = Arc::new(except);
-                Undeposited { after: 0, except }
+                written.map(|()| Undeposited { after: 0, except })
             }));
         };
         {
@@ -172,12 +175,4 @@ fn merge(
         }
     }
     ids
-}
-
-fn replay(database: &Database, mut register: Register) -> Result<Register, Fault> {
-    database.scan(|rows| {
-        let mut events = rows.iter().map(Row::event);
-        events.try_for_each(|event| event.map(|event| register.apply(&event)))
-    })?;
-    Ok(register)
 }

@@ -1,18 +1,20 @@
 //! The audit trail's copies, one under `data/` and one in the mirror, and what each has yet to be
 //! given. Events never change, so copies are mended by giving each what the other has.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
 
 use tamsin_client::shapes::{Action, Event, Timestamp};
+use tamsin_node::Approval;
 use tamsin_protocol::trail::TrailMark;
 use tokio::sync::watch;
 
 use crate::database::{Database, Fault, Row, Span};
 use crate::error::Error;
+use crate::register::Register;
 
 /// Under the data folder, and under the mirror.
 const FOLDER: &str = "office";
@@ -58,6 +60,24 @@ impl Replica {
         self.database.as_ref().filter(|_| self.backlog.is_empty())
     }
 
+    /// Shows `visit` every row in order, whether it is on the disk or in the backlog.
+    fn scan(&self, mut visit: impl FnMut(&Row) -> Result<(), Fault>) -> Result<(), Fault> {
+        let database = self.database.as_ref().ok_or(Fault::Closed)?;
+        let waiting = self.backlog.iter().map(|(row, _)| (row.id, &**row));
+        let mut waiting = BTreeMap::from_iter(waiting).into_values().peekable();
+        database.scan(|rows| {
+            for row in rows {
+                while let Some(earlier) = waiting.next_if(|next| next.id < row.id) {
+                    visit(earlier)?;
+                }
+                waiting.next_if(|next| next.id == row.id);
+                visit(row)?;
+            }
+            Ok(())
+        })?;
+        waiting.try_for_each(visit)
+    }
+
     fn write(&mut self) -> Result<(), Fault> {
         let database = self.database.as_ref().ok_or(Fault::Closed)?;
         if self.backlog.is_empty() {
@@ -82,6 +102,8 @@ pub(crate) struct Replicas {
     pub(crate) originals: BTreeSet<i64>,
     /// Those that are durable in one copy.
     pub(crate) mark: watch::Sender<TrailMark>,
+    /// Whether events were queued again since the last [`replay`](Self::replay) that succeeded.
+    pub(crate) is_replay_due: bool,
     /// Events that no copy had room for, and that the trail has yet to own up to.
     dropped: u64,
     /// Whether an awaited event was among them since the last write.
@@ -109,6 +131,7 @@ impl Replicas {
             queued: TrailMark::default(),
             originals: BTreeSet::new(),
             mark: watch::Sender::default(),
+            is_replay_due: false,
             dropped: 0,
             dropped_awaited: false,
             known: Some(HashSet::new()),
@@ -199,6 +222,7 @@ impl Replicas {
 
     /// Queues an original event that the trail once had, under its old id.
     pub(crate) fn push_again(&mut self, row: Row) {
+        self.is_replay_due = true;
         self.last_id = self.last_id.max(row.id);
         self.queued.add(self.queued.last_id.max(row.id));
         self.originals.insert(row.id);
@@ -262,6 +286,25 @@ impl Replicas {
         for database in whole {
             match read(database) {
                 Ok(found) => return Ok(found),
+                Err(fault) => failure = Error::Disk(format!("{fault}; a restart mends it")),
+            }
+        }
+        Err(failure)
+    }
+
+    /// Builds a register from every event, including those that wait in memory for a full disk.
+    pub(crate) fn replay(&mut self, approval: Option<Approval>) -> Result<Register, Error> {
+        let mut open = Vec::from_iter(self.replicas.iter().filter(|it| it.database.is_some()));
+        // A long backlog may have dropped events that the other copy has.
+        open.sort_by_key(|replica| replica.backlog_bytes);
+        let mut failure = self.failure();
+        for replica in open {
+            let mut register = Register::new(approval);
+            match replica.scan(|row| row.event().map(|event| register.apply(&event))) {
+                Ok(()) => {
+                    self.is_replay_due = false;
+                    return Ok(register);
+                }
                 Err(fault) => failure = Error::Disk(format!("{fault}; a restart mends it")),
             }
         }

@@ -48,13 +48,17 @@ pub async fn erase(
         return Err(tamsin_site::Error::Invalid(reason.into()).into());
     }
     pseudonyms.extend(unlinked);
+    let counted = match app.deposits.ensure_limits_are_known().await {
+        Err(Refusal::Office(broken @ tamsin_office::Error::Disk(_))) => Err(broken),
+        other => Ok(other?),
+    };
     let review = Review::of_request(&app, pseudonyms, request.reviewed.as_deref()).await?;
     let patients = review.patients();
     // Kept before the outcome is known: a request whose sender hangs up may still take effect.
     let ruling = app
         .office
         .request(&caller.name, reference, patients.clone())?;
-    let kept = app.office.sync().await;
+    let kept = app.office.sync().await.and(counted);
     if let Ruling::Draft(id) = ruling {
         kept?;
         app.deposits.deposit_briefly().await;

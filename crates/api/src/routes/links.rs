@@ -212,6 +212,7 @@ async fn erase_late_ends(
     if late.is_empty() {
         return Ok(Vec::new());
     }
+    app.deposits.ensure_limits_are_known().await?;
     let review = Review::of_request(app, drafts::waiting_ends(&late), None).await?;
     if !app
         .office

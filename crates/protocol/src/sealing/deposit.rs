@@ -11,8 +11,8 @@ use crate::trail::Deposit;
 
 /// A piece is padded to a multiple of this, so that its size does not give away a name's length.
 const PADDING_BYTES: usize = 1_024;
-/// Leaves room for a piece's header and padding.
-const CONTENT_BYTES_MAX: usize = Deposit::BYTES_MAX - 2 * PADDING_BYTES;
+/// Well below the most that a hub takes, since a piece must cross a narrow link within one request.
+const CONTENT_BYTES_MAX: usize = Deposit::BYTES_MAX / 4;
 
 /// The batch's name, the piece's number in it, and its content.
 type Piece = (Digest, u32, Vec<u8>);
