@@ -288,6 +288,12 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [A load with a bad id was applied in part, and some tables were passed over](load_applies_part_of_bad_input.md)
 - [An export ignored the offset of its period](export_ignores_utc_offset.md)
 - [Two loads joined two strangers who had had one number](split_export_joins_strangers.md)
+- [A check of links told which other hospital had a patient](check_tells_who_is_where.md)
+- [A check of links settled a system's form](check_declares_system.md)
+- [Two loads joined strangers by a number in the system of `Patient.id`](split_export_in_own_system.md)
+- [Correcting a chart in two steps withdrew a stranger's right link](two_corrections_withdraw_right_link.md)
+- [Withdrawing dropped identifiers left two strangers joined](withdraw_leaves_strangers_joined.md)
+- [An encoded subject was not compared, and an honest merge was refused](subject_encoded_or_merged.md)
 - [A merge by a record number led to a stranger's `Patient.id`](fhir_merge_by_number_reaches_anothers_id.md)
 - [A worker without its site's mark outlived the site's restart](unmarked_worker_outlives_restart.md)
 - [Two sites could put off every fence](two_sites_put_off_every_fence.md): a leader stays long enough to fence.

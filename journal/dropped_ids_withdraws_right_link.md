@@ -15,6 +15,8 @@ every list has said of a pair, and so it also took back the link that the patien
 
 If the export still joins a Patient to what it has dropped, by way of another Patient, `withdraw` is refused before it changes anything. It used to withdraw that other Patient's links, and then fail.
 
+Later fixes treat [a dropped and a present identifier](two_corrections_withdraw_right_link.md) in the same way, and [find more of the lists](withdraw_leaves_strangers_joined.md).
+
 **What would not do.** Leaving all such pairs alone would keep two strangers joined, and one's erasure would take the other. The command cannot decide by itself, since only the ledger knows the other lists.
 
 **Tests.** `two_dropped_numbers_stay_linked_if_another_list_has_joined_them` and `undoing_a_merge_leaves_each_chart_its_own_number` in `fhir_increments`, among the federation tests.

@@ -8,7 +8,9 @@ it exited with 0. Erasing y was complete, and the stay remained under x. Another
 **Fix.** Subjects are read as merges are, and judged once every Patient has been read (`crates/fhir/src/subject.rs`). A CDS Hooks card compares an identifier with those of the Patient that was sent.
 
 A subject that the exports cannot place, such as a number in a system that no Patient of theirs uses, contradicts nothing. The command counts it and believes the labels, as it does when there is no subject.
-Refusing would leave an honest export with no way in. A card still ignores a subject's address, and a `urn:uuid:` other than the patient's, since a call has neither the server's names nor other Patients.
+Refusing would leave an honest export with no way in. A call has no other Patients, so a card warns of `unattributed_data` for a `urn:uuid:` other than the patient's (`a_card_warns_of_a_uuid_that_is_not_the_patients`).
+
+**What remains.** A card ignores a subject's address. A fix must compare it with the call's `fhirServer`, which is optional and is not read. `a_card_doubts_a_subject_at_another_server` is expected to fail.
 
 **Tests.** `a_subject_is_compared_with_the_labels_however_it_is_written` and `a_card_is_refused_for_a_subject_with_another_record_number` in `crates/fhir`.
 

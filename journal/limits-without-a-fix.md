@@ -89,3 +89,32 @@ The site cannot tell this from not having been paused, unless it asks a hub for 
 unless a fence waits for every hospital, and then one that is down keeps every erased patient in service. Leases exist to avoid both.
 
 So have the hypervisor keep a guest's clock running, or stop the site before its machine is paused.
+
+## A stranger carries an erased number
+
+A new Patient has a number that is erased. In one past, the erased person has been registered again, and must be suppressed. In the other, the number was mistyped or given out again, and its carrier is a stranger.
+An erasure leaves only keyed hashes of ids, so no date of birth is left to compare. [Doubting every such number](split_export_joins_strangers.md) refused the export whenever an erased person came back.
+
+So load with a token that may not erase. The link is then a draft, which a person decides.
+
+## An earlier release kept one list for each pair
+
+`--fhir-dropped-ids withdraw` parts two dropped identifiers unless a list that does not name their Patient has joined them. An earlier release kept only the first list of each pair, and a mark if there had been more.
+A second list may have been the same wrong chart with one more number, or a patient index that rightly joins the two. Both leave the same bytes. Nor can a list be [put together again](withdraw_leaves_strangers_joined.md) if other lists came first on its other pairs.
+The command then leaves the link.
+
+So if a Patient that an earlier release loaded drops two identifiers, preview one of them, and withdraw their link yourself if they are two people's.
+
+## The labels are all that says whose a stay is, and how it ended
+
+A file of labels has no versions, so [an older one](suspects-clients.md#an-older-file-of-labels) and a corrected one are the same request. To refuse every changed label would refuse the daily case, in which a patient has become septic.
+Likewise, if a stay has no subject, or [one that names no Patient of the exports](fhir_stay_filed_under_stranger.md), right labels and wrong ones look alike.
+
+So make the labels anew for each load, and read the command's count of subjects that it could not check.
+
+## A case reference quotes a very short id
+
+`DSR-2027-42` may quote the patient `42`, or be the year's forty-second case. The text is the same, and [a list of many such ids](suspects-clients.md#a-case-reference-with-a-five-digit-id) would be refused under almost any reference.
+An id of up to four characters is therefore refused only as the whole reference.
+
+So put only a case's own number into a reference, since it is kept for good.

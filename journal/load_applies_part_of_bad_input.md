@@ -11,3 +11,4 @@ of one system. A folder is refused for more endings, and for a file that begins 
 **Tests.** `an_id_that_one_site_would_refuse_keeps_every_site_from_loading` and `a_load_refuses_a_table_under_any_name_and_names_every_other_file` in `identifiers`, among the federation tests.
 
 **Cost.** One more request for each load. A folder with a copy such as `icu.csv.bak` is now refused until that is moved. A form that is declared while the command runs can still refuse a later part of it.
+That is a known issue. It has no test, since the declaration must fall between two requests of one command.

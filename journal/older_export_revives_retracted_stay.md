@@ -14,3 +14,4 @@ It also compares the model with that of a twin which never heard of the patient,
 
 **Cost.** Such a patient is on the roster, their erasure waits for this site, and its outcome is `erased`. No format changes.
 A stay that has no value in any version still enrols nobody, even if it says `withdrawn`, so an increment that is loaded without its full export leaves no history of a new patient.
+That is a known issue, and `fhir_increments::a_retraction_that_is_loaded_without_its_full_export_is_remembered` is expected to fail.

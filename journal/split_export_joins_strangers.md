@@ -5,7 +5,7 @@ and erasing one erased both. So it went when a number had been typed on the wron
 
 **Cause.** Sharing was judged only among the Patients of one command.
 
-**Fix.** Before it links, the command asks whether any number is linked to another id in the system of `Patient.id` (`POST /v1/links/check`, `State::is_anothers`). Unless the export or the ledger already makes the two one person,
+**Fix.** Before it links, the command asks whether any number is linked to another id in the system of `Patient.id` (`POST /v1/links/check`, `State::are_anothers`). Unless the export or the ledger already makes the two one person,
 the export is in doubt, and is refused or loaded with `--fhir-leave-unlinked`.
 
 A preview would not do. It needs a token that may erase, and cannot tell a number that two charts carry from two numbers that a patient index has joined.
@@ -15,5 +15,10 @@ A preview would not do. It needs a token that may erase, and cannot tell a numbe
 **Cost.** One more route, one more question in wire format 7, and one more pass over the numbers of each export. The ledger has no dates of birth, so a duplicate chart whose twin is not in the export
 must be linked by hand, once.
 
-**What remains.** Two loads that run at the same moment can both pass the check. And a number that is erased is not doubted. We tried that, and it refused the export whenever an erased person had been registered again,
-whom the guide promises to suppress. Nothing is kept of an erased person by which a stranger with their number could be told from them. With a token that may only load, such a link is a draft for a person to decide.
+**What remains.** The check had three faults of its own, which are fixed: [it told of other hospitals' patients](check_tells_who_is_where.md), [declared systems](check_declares_system.md), and [left out some numbers](split_export_in_own_system.md). These are open:
+
+- Two loads that run at the same moment can both pass the check. A fix must make the check and the link one call. `fhir::two_loads_at_once_do_not_join_two_strangers` is expected to fail.
+- Without `--fhir-id-system`, `Patient.id` is in the system of the hospital's record numbers, and the ledger does not say which of the two an id is. So an honest Patient is doubted if the hospital's index has linked one of its numbers to a record number
+  that the Patient does not carry. The other way round, a record number that two strangers share vouches for any second number that they share. A fix must mark charts in the ledger.
+  We kept the check, since a refusal can be mended with `tamsin link`, and a stranger's erasure cannot. `fhir::a_number_that_the_index_has_linked_to_the_patients_record_number_is_not_doubted` is expected to fail.
+- A number that is erased is not doubted. We tried that, and it refused the export whenever an erased person had been registered again, whom the guide promises to suppress. This [has no fix](limits-without-a-fix.md#a-stranger-carries-an-erased-number).

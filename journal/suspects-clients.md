@@ -10,7 +10,9 @@ A tester of the clients and connectors left these leads. All were right. Each te
 The test is `test_a_reading_with_a_focus_or_a_modifier_is_not_taken_for_the_patients_own` in `tests/test_fhir.py`.
 
 **Cost.** A hospital that puts a harmless `modifierExtension` on its Observations must take it off. If an earlier release stored such a value, the next load of that stay is refused until it is run once with `--fhir-replace`, which removes the value.
-A `modifierExtension` on a Patient or an Encounter is still not read.
+
+A `modifierExtension` on a Patient or a labelled Encounter refuses the export, and a card then gives no risk. It may say that the whole chart is a test, so no part can be kept. A harmless one must be taken off there too.
+The test is `a_patient_or_an_encounter_with_a_modifier_is_refused` in `crates/fhir`.
 
 ## A subject that is another patient's identifier
 

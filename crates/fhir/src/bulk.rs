@@ -256,7 +256,7 @@ fn check_subjects(
     });
     let all = encounters.chain(observations);
     let subjects = all.clone().map(|(_, _, subject, _)| subject);
-    let judge = Judge::new(&server.patients, naming, subjects);
+    let judge = Judge::new(&server.patients, &export.identities, naming, subjects);
     for (version, stay, subject, advice) in all {
         match judge.confirms(subject, labels.stays[stay].patient.expose()) {
             Ok(true) => {}

@@ -14,6 +14,7 @@ use crate::mapping::{Mapping, column_index};
 use crate::naming::Naming;
 use crate::resources::{
     Bundle, Encounter, Identifier, LOINC, Observation, Patient, Reference, Resource, Target,
+    refuse_modifiers,
 };
 use crate::subject::has_number;
 use crate::version::Age;
@@ -132,6 +133,7 @@ impl ChartedStay {
         let patient = match call.patient {
             Some(Resource::Patient(patient)) => {
                 stay.attribute(patient.id.as_deref().map(|id| id == patient_id))?;
+                refuse_modifiers(&patient.modifier_extension)?;
                 patient
             }
             _ => Patient::default(),
@@ -149,7 +151,9 @@ impl ChartedStay {
             if encounter.is_withdrawn() {
                 return Err(WITHDRAWN_ENCOUNTER.into());
             }
-            stay.attribute(names(&encounter.subject, patient_id, &patient).or(is_asked_for))?;
+            refuse_modifiers(&encounter.modifier_extension)?;
+            let by_context = is_asked_for.filter(|_| !encounter.subject.is_uuid());
+            stay.attribute(names(&encounter.subject, patient_id, &patient).or(by_context))?;
             if call.encounter_id.is_some() && sent_id.is_none() {
                 stay.caveats.insert(Caveat::Unattributed);
             }
@@ -283,7 +287,10 @@ impl ChartedStay {
         let encounters = observation.encounter().zip(bounds.encounter_id);
         let is_of_encounter = encounters.map(|(id, own)| id == own);
         let is_of_patient = names(&observation.subject, bounds.patient_id, bounds.patient);
-        self.attribute(is_of_patient.or(is_of_encounter.filter(|&is_own| is_own)))?;
+        // A uuid that is not the patient's id may be a stranger's, whatever the encounter.
+        let by_encounter =
+            is_of_encounter.filter(|&is_own| is_own && !observation.subject.is_uuid());
+        self.attribute(is_of_patient.or(by_encounter))?;
         if observation.is_withdrawn() {
             return Ok(false);
         }
@@ -366,7 +373,7 @@ fn names(subject: &Reference, patient_id: &str, patient: &Patient) -> Option<boo
     let otherwise = match subject.target() {
         Some(Target::Uuid(id)) if id == patient_id => Some(true),
         Some(Target::Identified(given)) => by_number(&given),
-        _ => subject.identifier.as_deref().and_then(by_number),
+        _ => subject.number().as_ref().and_then(by_number),
     };
     is_own.or(is_no_patient.then_some(false)).or(otherwise)
 }

@@ -99,6 +99,8 @@ pub struct Patient {
     pub(crate) identifier: Vec<Identifier>,
     #[serde(default)]
     pub(crate) link: Vec<PatientLink>,
+    #[serde(default)]
+    pub(crate) modifier_extension: Vec<IgnoredAny>,
 }
 
 impl Patient {
@@ -153,6 +155,7 @@ pub(crate) struct PatientLink {
 
 /// A FHIR Encounter.
 #[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
 pub struct Encounter {
     /// The server's id for the encounter.
     pub id: Option<String>,
@@ -160,6 +163,15 @@ pub struct Encounter {
     #[serde(default)]
     pub(crate) subject: Reference,
     period: Option<Period>,
+    #[serde(default)]
+    pub(crate) modifier_extension: Vec<IgnoredAny>,
+}
+
+/// FHIR forbids the use of a resource by a reader that does not know one of its modifiers.
+pub(crate) fn refuse_modifiers(modifiers: &[IgnoredAny]) -> Result<(), &'static str> {
+    let reason =
+        "a Patient or an Encounter has a modifierExtension, which may change all that it says";
+    modifiers.is_empty().then_some(()).ok_or(reason)
 }
 
 /// Whether a resource's `status` takes it back.
@@ -338,6 +350,25 @@ pub(crate) fn is_resource_id(id: &str) -> bool {
     !id.is_empty() && !id.contains('|') && !is_padded(id)
 }
 
+/// The identifier in the value of a search, unless that asks for more than one thing.
+fn searched(search: &str) -> Option<Identifier> {
+    let mut parts = search.split('%');
+    let mut bytes = parts.next()?.as_bytes().to_vec();
+    for part in parts {
+        let (code, rest) = part.split_at_checked(2)?;
+        bytes.push(u8::from_str_radix(code, 16).ok()?);
+        bytes.extend(rest.bytes());
+    }
+    let decoded = String::from_utf8(bytes).ok()?;
+    let (system, value) = decoded.split_once('|')?;
+    let is_plain = !search.contains(['&', '+']) && !decoded.contains([',', '\\']);
+    is_plain.then(|| Identifier {
+        system: Some(system.into()),
+        value: Some(value.into()),
+        ..Identifier::default()
+    })
+}
+
 impl Reference {
     /// The Patient that it names, unless it names something else or is of a form that is not read.
     pub(crate) fn target(&self) -> Option<Target<'_>> {
@@ -352,15 +383,7 @@ impl Reference {
             return Some(Target::Uuid(id));
         }
         if let Some(search) = url.strip_prefix("Patient?identifier=") {
-            let search = search.replace("%7C", "|").replace("%7c", "|");
-            let (system, value) = search.split_once('|')?;
-            let identifier = Identifier {
-                system: Some(system.into()),
-                value: Some(value.into()),
-                ..Identifier::default()
-            };
-            let is_plain = !search.contains(['&', ',', '%', '+', '\\']);
-            return is_plain.then_some(Target::Identified(identifier));
+            return searched(search).map(Target::Identified);
         }
         let (before, id) = url.split("/_history/").next()?.rsplit_once('/')?;
         let server = match before {
@@ -369,6 +392,18 @@ impl Reference {
         };
         let is_plain = is_resource_id(id) && !url.contains(['?', '#']);
         is_plain.then_some(Target::Resource { server, id })
+    }
+
+    /// The number that it searches for at any address, or else the one that it carries.
+    pub(crate) fn number(&self) -> Option<Identifier> {
+        let url = self.reference.as_deref().unwrap_or_default();
+        let search = url.split_once("/Patient?identifier=");
+        let number = search.and_then(|(_, search)| searched(search));
+        number.or_else(|| self.identifier.as_deref().cloned())
+    }
+
+    pub(crate) fn is_uuid(&self) -> bool {
+        matches!(self.target(), Some(Target::Uuid(_)))
     }
 
     /// The id in `Patient/7`, `https://ehr.example/Patient/7` or `Patient/7/_history/2`.

@@ -10,7 +10,9 @@ use crate::bulk::{Labels, Skip, Skipped};
 use crate::chart::Readings;
 use crate::identity::Located;
 use crate::mapping::Mapping;
-use crate::resources::{Observation, Patient, Reference, Resource, is_resource_id, printable};
+use crate::resources::{
+    Observation, Patient, Reference, Resource, is_resource_id, printable, refuse_modifiers,
+};
 use crate::subject::Subject;
 use crate::version::{Deletions, Envelope, Version};
 
@@ -73,15 +75,16 @@ impl<'a> Server<'a> {
                 if !is_resource_id(&id) {
                     return Err("a Patient's id may have no `|` and no outer spaces".into());
                 }
+                refuse_modifiers(&patient.modifier_extension)?;
                 self.register(id, patient, version)?;
             }
             Resource::Encounter(encounter) => {
+                let id = encounter.id.as_deref();
+                if id.and_then(|id| self.labels.index_of(id)).is_some() {
+                    refuse_modifiers(&encounter.modifier_extension)?;
+                }
                 let start = encounter.start();
-                self.admit(
-                    encounter.id.as_deref(),
-                    &encounter.subject,
-                    Admission { version, start },
-                )?;
+                self.admit(id, &encounter.subject, Admission { version, start })?;
             }
             Resource::Bundle(_) => self.delete(text, &version)?,
             _ => self.skip(Skip::Unused(printable(&envelope.resource_type))),

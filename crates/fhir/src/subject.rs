@@ -3,10 +3,10 @@
 //! A subject may be written in any of the ways that a merge may. Most of them can be judged only
 //! once every Patient has been read.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use crate::bulk::MISFILED;
-use crate::identity::Located;
+use crate::identity::{Identity, Located};
 use crate::naming::{Identifier, Naming, is_common_uri};
 use crate::resources::{self, Patient, Reference, Target};
 
@@ -37,8 +37,10 @@ impl Subject {
 pub(crate) struct Judge<'a> {
     patients: &'a BTreeMap<String, Located>,
     naming: &'a Naming,
-    /// Every id and number that the newest version of some Patient has.
-    numbers: HashSet<Identifier>,
+    /// Every id and number that the newest version of some Patient has, with those Patients.
+    numbers: HashMap<Identifier, Vec<&'a str>>,
+    /// The charts that each chart is merged with, in either direction.
+    merges: HashMap<&'a str, Vec<&'a str>>,
     /// The address under which every subject is written, if there is such a one.
     only_address: Option<&'a str>,
 }
@@ -46,6 +48,7 @@ pub(crate) struct Judge<'a> {
 impl<'a> Judge<'a> {
     pub fn new(
         patients: &'a BTreeMap<String, Located>,
+        identities: &'a [Identity],
         naming: &'a Naming,
         subjects: impl Iterator<Item = &'a Subject>,
     ) -> Self {
@@ -60,13 +63,32 @@ impl<'a> Judge<'a> {
                 },
             }
         }
-        let carriers = patients.values().filter(|_| has_numbers);
+        let (mut carriers, mut merges) = (HashMap::<_, Vec<_>>::new(), HashMap::<_, Vec<_>>::new());
+        for (id, located) in patients.iter().filter(|_| has_numbers) {
+            for number in numbers(&located.patient, naming) {
+                carriers.entry(number).or_default().push(id.as_str());
+            }
+        }
+        for Identity { id, same_as, .. } in identities {
+            for other in same_as
+                .iter()
+                .filter(|other| other.system == naming.id_system())
+            {
+                merges
+                    .entry(id.as_str())
+                    .or_default()
+                    .push(other.value.as_str());
+                merges
+                    .entry(other.value.as_str())
+                    .or_default()
+                    .push(id.as_str());
+            }
+        }
         Self {
             patients,
             naming,
-            numbers: carriers
-                .flat_map(|located| numbers(&located.patient, naming))
-                .collect(),
+            numbers: carriers,
+            merges,
             only_address: addresses
                 .pop_first()
                 .flatten()
@@ -89,7 +111,7 @@ impl<'a> Judge<'a> {
             Some(Target::Identified(given)) => self.has_number(labelled, &given),
             Some(Target::Uuid(_)) | None => {
                 let by_id = reference.id_of("Patient").map(|id| id == labelled);
-                by_id.or_else(|| self.has_number(labelled, reference.identifier.as_deref()?))
+                by_id.or_else(|| self.has_number(labelled, &reference.number()?))
             }
         };
         match is_labelled {
@@ -113,18 +135,33 @@ impl<'a> Judge<'a> {
     fn has_number(&self, labelled: &str, given: &resources::Identifier) -> Option<bool> {
         let (located, wanted) = (self.patients.get(labelled)?, number(given, self.naming)?);
         let has = |version: &Located| has_number(&version.patient, given, self.naming);
+        let carriers = self.numbers.get(&wanted).map_or(&[][..], Vec::as_slice);
         match has(located) {
             Some(true) => Some(true),
-            _ if self.numbers.contains(&wanted) => Some(false),
             _ if located
                 .former
                 .iter()
                 .any(|former| has(former) == Some(true)) =>
             {
-                Some(true)
+                Some(
+                    carriers
+                        .iter()
+                        .all(|other| self.are_merged(labelled, other)),
+                )
             }
+            _ if !carriers.is_empty() => Some(false),
             newest => newest,
         }
+    }
+
+    fn are_merged(&self, one: &str, other: &str) -> bool {
+        let (mut reached, mut next) = (BTreeSet::new(), vec![one]);
+        while let Some(chart) = next.pop() {
+            if reached.insert(chart) {
+                next.extend(self.merges.get(chart).into_iter().flatten());
+            }
+        }
+        reached.contains(other)
     }
 }
 

@@ -140,6 +140,8 @@ fn a_subject_is_compared_with_the_labels_however_it_is_written() {
             url(&format!("{SERVER}/Patient/{id}/_history/2")),
             url(&format!("urn:uuid:{id}")),
             url(&format!("Patient?identifier=urn:mrn|M-{id}")),
+            url(&format!("Patient?identifier=urn%3Amrn%7CM-{id}")),
+            url(&format!("{SERVER}/Patient?identifier=urn:mrn|M-{id}")),
             json!({"identifier": {"system": "urn:mrn", "value": format!("M-{id}")}}),
         ]
     };
@@ -185,6 +187,97 @@ fn a_card_is_refused_for_a_subject_with_another_record_number() {
     };
     assert_eq!(read("M-x"), None);
     assert!(read("M-y").is_some_and(|error| error.contains("another patient")));
+}
+
+/// Reads a series of exports, whose labels give the encounter e1 to p1.
+fn read_series(series: &[&[Value]]) -> Result<Export, String> {
+    let dir = tempfile::tempdir().expect("a scratch folder");
+    let write = |name: String, text: String| {
+        let path = dir.path().join(name);
+        fs::write(&path, text).expect("the folder is writable");
+        path
+    };
+    let files = Vec::from_iter(series.iter().enumerate().map(|(index, resources)| {
+        let lines = resources.iter().map(|resource| format!("{resource}\n"));
+        vec![write(format!("{index}.ndjson"), lines.collect())]
+    }));
+    let labels = write("labels.csv".into(), HEALTHY.into());
+    read_export(&files, &labels, &Mapping::default(), &Naming::default())
+        .map_err(|error| error.to_string())
+}
+
+/// The Patient p1, its Encounter e1, and an Observation of that.
+fn plain_stay() -> [Value; 3] {
+    let (subject, start) = (json!({"reference": "Patient/p1"}), "2026-03-01T07:00:00Z");
+    [
+        json!({"resourceType": "Patient", "id": "p1"}),
+        json!({"resourceType": "Encounter", "id": "e1", "subject": subject, "period": {"start": start}}),
+        observation("08:00", &["8867-4"], 80.0, "/min"),
+    ]
+}
+
+fn read_card([patient, encounter, pulse]: [Value; 3]) -> Result<ChartedStay, String> {
+    let resource = |value| serde_json::from_value(value).ok();
+    let call = Prefetched {
+        patient_id: "p1",
+        encounter_id: Some("e1"),
+        patient: resource(patient),
+        encounter: resource(encounter),
+        observations: resource(json!({"resourceType": "Bundle", "entry": [{"resource": pulse}]})),
+    };
+    ChartedStay::read(&Mapping::default(), call)
+}
+
+#[test]
+fn a_subjects_number_may_move_to_the_chart_that_its_own_is_merged_into() {
+    let number = json!({"system": "urn:mrn", "value": "M-1"});
+    let mut full = plain_stay();
+    full[0]["identifier"] = json!([number]);
+    full[1]["subject"] = json!({"identifier": number});
+    let mut later = [
+        json!({"resourceType": "Patient", "id": "p1"}),
+        json!({"resourceType": "Patient", "id": "p2", "identifier": [number]}),
+    ];
+    let error = read_series(&[&full, &later]).err().unwrap_or_default();
+    assert!(error.contains("to another patient"));
+    later[1]["link"] = json!([{"type": "replaces", "other": {"reference": "Patient/p1"}}]);
+    assert_eq!(read_series(&[&full, &later]).err(), None);
+}
+
+#[test]
+fn a_patient_or_an_encounter_with_a_modifier_is_refused() {
+    assert!(read_series(&[&plain_stay()]).is_ok() && read_card(plain_stay()).is_ok());
+    for modified in [0, 1] {
+        let mut stay = plain_stay();
+        stay[modified]["modifierExtension"] = json!([{"url": "urn:test-patient"}]);
+        for error in [read_series(&[&stay]).err(), read_card(stay).err()] {
+            assert!(error.unwrap_or_default().contains("modifierExtension"));
+        }
+    }
+}
+
+/// Whether a card refuses or warns, if the Encounter or the Observation has this subject.
+fn is_doubted(resource: usize, subject: &str) -> bool {
+    let mut stay = plain_stay();
+    stay[resource]["subject"] = json!({"reference": subject});
+    let card = read_card(stay).ok();
+    card.is_none_or(|card| card.caveats.contains(&tamsin_fhir::Caveat::Unattributed))
+}
+
+#[test]
+fn a_card_warns_of_a_uuid_that_is_not_the_patients() {
+    for resource in [1, 2] {
+        assert!(!is_doubted(resource, "urn:uuid:p1"));
+        assert!(is_doubted(resource, "urn:uuid:p2"));
+    }
+}
+
+/// A known issue: see `journal/fhir_stay_filed_under_stranger.md`.
+#[test]
+#[should_panic(expected = "another server's Patient passed")]
+fn a_card_doubts_a_subject_at_another_server() {
+    let subject = "https://other.example/fhir/Patient/p1";
+    assert!(is_doubted(2, subject), "another server's Patient passed");
 }
 
 #[test]

@@ -121,10 +121,7 @@ impl Question {
                 Ok(Some(Answer::Withdrawn(answers.collect())))
             }
             Query::Anothers(pairs) => {
-                let answers = pairs
-                    .iter()
-                    .map(|&(chart, number)| state.is_anothers(chart, number));
-                Ok(Some(Answer::Anothers(answers.collect())))
+                Ok(Some(Answer::Anothers(state.are_anothers(self.site, pairs))))
             }
             Query::Within(range) => Ok(Some(Answer::Within(state.erasures().within(range)))),
             &Query::Trail(after) => Ok(state.trail_page(self.site, after).map(Answer::Trail)),

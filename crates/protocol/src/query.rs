@@ -96,7 +96,7 @@ pub enum Query {
     LostSpellings,
     /// Whether a link between each of these two identifiers would be skipped as withdrawn.
     Withdrawn(Vec<[Pseudonym; 2]>),
-    /// See [`State::is_anothers`](crate::State::is_anothers).
+    /// See [`State::are_anothers`](crate::State::are_anothers).
     Anothers(Vec<(crate::Identifier, Pseudonym)>),
 }
 

@@ -84,15 +84,15 @@ impl Site {
         Ok(self.check_or_catch_up(ids).await?.pseudonyms)
     }
 
-    /// Like [`Self::identify`], with the system of each id, which a link keeps.
-    pub async fn identify_with_systems(&self, ids: &[PatientId]) -> Result<Vec<Identifier>, Error> {
-        let (pseudonyms, systems) = (self.identify(ids).await?, self.known_systems());
+    /// The `pseudonyms` of `ids`, each with its system, which a link keeps.
+    pub fn with_systems(&self, ids: &[PatientId], pseudonyms: Vec<Pseudonym>) -> Vec<Identifier> {
+        let systems = self.known_systems();
         let identifier = |(pseudonym, id)| {
             let (system, _) = systems.key(id);
             let system = self.config.pseudonym_key.tag(system.unwrap_or_default());
             Identifier { pseudonym, system }
         };
-        Ok(pseudonyms.into_iter().zip(ids).map(identifier).collect())
+        pseudonyms.into_iter().zip(ids).map(identifier).collect()
     }
 
     /// Finds the tag of each of `names`.

@@ -242,6 +242,8 @@ async fn erase_late_ends(
 ///
 /// Each row is a chart's id and then its numbers. The reply names the rows with a number that is
 /// linked to another id in the chart's system, whose person is not this chart's. It links nothing.
+/// It counts only the links that this hospital has sent, and never names a row whose chart is in
+/// another hospital's system.
 #[utoipa::path(
     post, path = "/v1/links/check", tag = "links", request_body = Links,
     responses((status = 200, description = "The rows that would.", body = LinkCheck))
@@ -251,9 +253,15 @@ pub async fn check(
     Who(caller): Who,
     Object(links, _room): Object<Links>,
 ) -> Result<Json<LinkCheck>> {
-    let (persons, _) = persons(&app, links).await?;
+    let systems = app.site.systems().await?;
+    let is_own = |person: &Vec<String>| {
+        let chart = person.first().cloned().and_then(PatientId::new);
+        chart.is_some_and(|chart| !systems.is_foreign(&chart))
+    };
+    let are_own = links.links.iter().map(is_own).collect_vec();
+    let (persons, _) = identify_rows(&app, links, Purpose::LookUp).await?;
     let (mut rows, mut pairs) = (Vec::new(), Vec::new());
-    for (row, person) in persons.iter().enumerate() {
+    for (row, person) in persons.iter().enumerate().filter(|&(row, _)| are_own[row]) {
         for number in &person[1..] {
             rows.push(row);
             pairs.push((person[0], number.pseudonym));
@@ -322,9 +330,25 @@ fn counted_from_one(rows: Vec<usize>) -> Vec<u64> {
 
 /// The identifiers in each row, without repeats. Two spellings of one id are a repeat. With them
 /// come the ids of all rows, as they were sent.
-async fn persons(
+async fn persons(app: &App, links: Links) -> Result<(Vec<Vec<Identifier>>, Vec<PatientId>)> {
+    let (persons, ids) = identify_rows(app, links, Purpose::Change).await?;
+    if let Some(row) = persons.iter().position(|person| person.len() < 2) {
+        let rule = "a link needs two different identifiers".into();
+        return Err(Error::Identifier { row, rule }.into());
+    }
+    Ok((persons, ids))
+}
+
+/// A change declares each system that it is the first to use, and a look-up must not.
+enum Purpose {
+    Change,
+    LookUp,
+}
+
+async fn identify_rows(
     app: &App,
     Links { links }: Links,
+    purpose: Purpose,
 ) -> Result<(Vec<Vec<Identifier>>, Vec<PatientId>)> {
     limit_ids(links.iter().map(Vec::len).sum::<usize>().max(links.len()))?;
     let refuse = |row, rule: &str| Error::Identifier {
@@ -340,19 +364,22 @@ async fn persons(
             rows.push(row);
         }
     }
-    let identifiers = app.site.identify_with_systems(&ids).await;
-    let identifiers = identifiers.map_err(|error| match error {
+    let pseudonyms = match purpose {
+        Purpose::Change => app.site.identify(&ids).await,
+        Purpose::LookUp => app.site.identify_for_lookup(&ids).await,
+    };
+    let pseudonyms = pseudonyms.map_err(|error| match error {
         Error::Identifier { row: index, rule } => refuse(rows[index], &rule),
         other => other,
     })?;
     let mut seen = BTreeSet::new();
-    for (row, identifier) in rows.into_iter().zip(identifiers) {
+    for (row, identifier) in rows
+        .into_iter()
+        .zip(app.site.with_systems(&ids, pseudonyms))
+    {
         if seen.insert((row, identifier)) {
             persons[row].push(identifier);
         }
     }
-    match persons.iter().position(|person| person.len() < 2) {
-        Some(row) => Err(refuse(row, "a link needs two different identifiers").into()),
-        None => Ok((persons, ids)),
-    }
+    Ok((persons, ids))
 }

@@ -1,5 +1,6 @@
 //! Making, withdrawing and restoring links. None of this erases anybody.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
@@ -271,6 +272,11 @@ impl<'a> EntryBuilder<'a> {
         rows: &[Vec<Identifier>],
     ) -> Result<LinkReply, Reply> {
         let mut links = Vec::new();
+        let mut named: BTreeMap<Pseudonym, BTreeSet<Pseudonym>> = BTreeMap::new();
+        for (first, rest) in rows.iter().filter_map(|list| list.split_first()) {
+            let others = named.entry(first.pseudonym).or_default();
+            others.extend(rest.iter().map(|end| end.pseudonym));
+        }
         for (row, list) in rows.iter().enumerate() {
             if list.iter().any(|end| self.is_erased(end.pseudonym)) {
                 return refuse(row, LinkRefusal::Erased);
@@ -282,10 +288,26 @@ impl<'a> EntryBuilder<'a> {
             for (one, other) in list.collect_vec().into_iter().tuple_combinations() {
                 let sides = [one, other].map(|end| self.links.pair(ends(through, end)));
                 let pair = self.links.pair(ends(one, other));
+                // The links to `through` may be withdrawn already. A list's hash still shows whether
+                // it was made of `through` and of those that it has joined to `one`.
+                let around = LazyCell::new(|| {
+                    let others = named[&through].iter().take(PERSON_IDENTIFIERS_MAX);
+                    Vec::from_iter(others.map(|&end| (end, self.links.pair(ends(one, end)))))
+                });
+                let hash_shows_it = |word: &PatientLink| {
+                    let is_of_list = |said: &PatientLink| said.list.hash == word.list.hash;
+                    let joined = around
+                        .iter()
+                        .filter(|(_, pair)| pair.words().iter().any(is_of_list));
+                    let list = joined.map(|&(end, _)| end).chain([through, one]);
+                    ListMark::hash_of(list) == word.list.hash
+                };
                 let words = pair.words().iter().copied().filter(|word| {
                     // An earlier release kept one word for a pair, and only marked that there were more.
                     let stands_for_others = word.holds() && word.seconded;
-                    !stands_for_others && sides.iter().any(|side| side.list_of(word).is_some())
+                    !stands_for_others
+                        && (sides.iter().any(|side| side.list_of(word).is_some())
+                            || (word.holds() && hash_shows_it(word)))
                 });
                 links.extend(words.unique_by(|word| word.list.hash));
             }

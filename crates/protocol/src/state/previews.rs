@@ -114,18 +114,45 @@ impl State {
         })
     }
 
-    /// Whether a list has given `number` to another identifier in the system of `chart`, so that
-    /// linking these two would make one person of two charts. An erased number is nobody's: a chart
-    /// that has it is taken for the erased person, who has been registered again.
-    pub fn is_anothers(&self, chart: Identifier, number: Pseudonym) -> bool {
-        let is_chart = |other| {
-            let link = self.links.get(ends(number, other));
-            link.is_some_and(|link| link.other_end(number).system == chart.system)
+    /// For each chart and number, whether a list has given the number to another identifier in the
+    /// chart's system, so that linking these two would make one person of two charts. An erased number
+    /// is nobody's: a chart that has it is taken for the erased person, who has been registered again.
+    ///
+    /// Only the lists that `site`'s hospital has sent count, or the answer would tell it who is a
+    /// patient elsewhere.
+    pub fn are_anothers(&self, site: SiteId, pairs: &[(Identifier, Pseudonym)]) -> Vec<bool> {
+        let hospital = |site| self.governance().own_system(site);
+        // Each number's links are read once, and each person is walked once, however often named.
+        let mut systems: BTreeMap<Pseudonym, Vec<Tag>> = BTreeMap::new();
+        let mut persons: BTreeMap<Pseudonym, Pseudonym> = BTreeMap::new();
+        let systems_linked_to = |number| {
+            let pairs = self.links.pairs_of(number);
+            let own = pairs.filter_map(|pair| {
+                pair.lists()
+                    .find(|link| hospital(link.author.site) == hospital(site))
+            });
+            Vec::from_iter(own.map(|link| link.other_end(number).system))
         };
-        self.erasures.get(number).is_none()
-            && self.links.get(ends(number, chart.pseudonym)).is_none()
-            && self.links.neighbours(number).any(is_chart)
-            && !self.links.graph().person(chart.pseudonym).contains(&number)
+        let is_anothers = |&(chart, number): &(Identifier, Pseudonym)| {
+            if self.erasures.get(number).is_some()
+                || self.links.get(ends(number, chart.pseudonym)).is_some()
+            {
+                return false;
+            }
+            let linked = systems.entry(number);
+            if !linked
+                .or_insert_with(|| systems_linked_to(number))
+                .contains(&chart.system)
+            {
+                return false;
+            }
+            if !persons.contains_key(&number) {
+                let person = self.links.graph().person(number);
+                persons.extend(person.into_iter().map(|id| (id, number)));
+            }
+            persons.get(&chart.pseudonym) != persons.get(&number)
+        };
+        pairs.iter().map(is_anothers).collect()
     }
 
     fn preview(&self, asked: Pseudonym, remainders: &mut Remainders, work: &mut usize) -> Preview {

@@ -198,6 +198,24 @@ impl Systems {
         Some((self.label(system), hospital))
     }
 
+    /// Whether `id` is in another hospital's own system, or in one that such a hospital has declared.
+    pub fn is_foreign(&self, id: &PatientId) -> bool {
+        let is_ours = |site| {
+            self.site
+                .is_some_and(|own| self.is_same_hospital(own, site))
+        };
+        self.owner(id)
+            .is_none_or(|(system, hospital)| match hospital {
+                Some(hospital) => !is_ours(hospital),
+                None => {
+                    let mut declarations = self.declarations.iter();
+                    system != SHARED
+                        && !declarations
+                            .any(|(declared, by)| declared.name == system && is_ours(by))
+                }
+            })
+    }
+
     /// Whether two sites are one hospital, of which one has succeeded the other.
     pub(crate) fn is_same_hospital(&self, one: SiteId, other: SiteId) -> bool {
         let system_of = |site: SiteId| {

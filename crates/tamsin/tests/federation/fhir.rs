@@ -434,6 +434,90 @@ async fn a_number_that_an_earlier_load_gave_to_another_patient_is_in_doubt() -> 
     Ok(())
 }
 
+fn row(ids: &[&str]) -> Vec<PatientId> {
+    Vec::from_iter(ids.iter().map(|&id| PatientId::new(id.to_owned()).unwrap()))
+}
+
+#[tokio::test]
+async fn a_number_in_the_system_of_patient_id_is_doubted_across_loads_too() -> Result<()> {
+    let cluster = hospitals("local").await?;
+    let flags = format!("site-1 --system {MRN}=site-1");
+    let [a, b] = ["a", "b"].map(|id| [patient(id, &[(MRN, "M-7")])]);
+    for _ in ["once", "again"] {
+        import(&cluster, &flags, &a).succeeds();
+    }
+    import(&cluster, &flags, &b).fails(1, "linked to another Patient");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_check_of_links_tells_nothing_of_another_hospitals_patients() -> Result<()> {
+    let cluster = hospitals("local").await?;
+    import(&cluster, "site-2", &[patient("b", &[(NATIONAL, "943")])]).succeeds();
+    let number = format!("{NATIONAL}|943");
+    let rows = [
+        row(&["site-2|nobody", &number]),
+        row(&[&format!("{NATIONAL}|1"), "site-2|b"]),
+    ];
+    let named = async |site| retry(PATIENCE, || cluster.site(site).check_links(&rows)).await;
+    assert_eq!(named(2).await?, [1, 2]);
+    assert!(named(1).await?.is_empty());
+    // Nor does a link of the caller's own open the way.
+    let own = [row(&["site-2|made-up", &number])];
+    retry(PATIENCE, || cluster.site(1).link(&own)).await?;
+    assert!(named(1).await?.is_empty());
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_check_of_links_declares_no_system() -> Result<()> {
+    let cluster = hospitals("local").await?;
+    let rows = [row(&["x", "site-2|y"])];
+    retry(PATIENCE, || cluster.site(1).check_links(&rows)).await?;
+    let systems = retry(PATIENCE, || cluster.site(1).systems()).await?;
+    assert_eq!(systems.undeclared, ["site-1", "site-2"]);
+    Ok(())
+}
+
+/// A known issue: see `journal/split_export_joins_strangers.md`. These are the requests of two
+/// loads, in the order that they have if both run at once.
+#[tokio::test]
+#[should_panic(expected = "two loads at once joined strangers")]
+async fn two_loads_at_once_do_not_join_two_strangers() {
+    let is_held = async || -> Result<bool> {
+        let cluster = hospitals("local").await?;
+        import(&cluster, "site-1", &[patient("a", &[]), patient("b", &[])]).succeeds();
+        let loads = ["a", "b"].map(|chart| [row(&[chart, "M-7"])]);
+        let mut passed = Vec::new();
+        for rows in &loads {
+            let named = retry(PATIENCE, || cluster.site(1).check_links(rows)).await?;
+            passed.extend(named.is_empty().then_some(rows));
+        }
+        for rows in passed {
+            retry(PATIENCE, || cluster.site(1).link(rows)).await?;
+        }
+        forget(&cluster, "a").await?;
+        Ok(holds(cluster.site(1), &["b"]).await?[0])
+    };
+    assert!(
+        is_held().await.unwrap(),
+        "two loads at once joined strangers"
+    );
+}
+
+/// A known issue: see `journal/split_export_joins_strangers.md`.
+#[tokio::test]
+#[should_panic(expected = "linked to another Patient")]
+async fn a_number_that_the_index_has_linked_to_the_patients_record_number_is_not_doubted() {
+    let cluster = hospitals("local").await.unwrap();
+    let index = [row(&["M-7", "N-7"])];
+    retry(PATIENCE, || cluster.site(1).link(&index))
+        .await
+        .unwrap();
+    let flags = format!("site-1 --system {MRN}=site-1");
+    import(&cluster, &flags, &[patient("p", &[(MRN, "N-7")])]).succeeds();
+}
+
 /// Two hospitals whose strangers `p` were joined through the name `MRN`, as by an earlier release.
 async fn joined_by_an_earlier_release() -> Result<(Cluster, [Value; 1])> {
     let cluster = hospitals("local").await?;

@@ -314,6 +314,83 @@ async fn two_dropped_numbers_stay_linked_if_another_list_has_joined_them() -> Re
 }
 
 #[tokio::test]
+async fn a_chart_that_is_corrected_in_two_steps_leaves_the_strangers_link() -> Result<()> {
+    let cluster = hospital().await?;
+    let pulse = observation("pulse", "08:10", PULSE, 90.0);
+    let full = [chart("b", &["M-7", "N-7"], &[]), encounter("e", "b"), pulse];
+    import(&cluster, &[&full], "b,e,\n", "").succeeds();
+    let table = "patient_id,encounter_id,hour,HR,SepsisLabel\nurn:mrn|M-7,f,1,80,0\n";
+    retry(PATIENCE, || cluster.site(1).load(Format::Csv, table)).await?;
+    let index = ["urn:mrn|M-7", "urn:mrn|N-7"].map(|id| PatientId::new(id.to_owned()).unwrap());
+    let index = [index.to_vec()];
+    retry(PATIENCE, || cluster.site(1).link(&index)).await?;
+
+    let [half, whole] = ["N-7", "N-2"].map(|number| [chart("b", &["M-2", number], &[])]);
+    let withdrawing = " --fhir-dropped-ids withdraw";
+    import(&cluster, &[&full, &half], "b,e,\n", withdrawing).fails(1, "other links still join");
+    import(&cluster, &[&full, &half, &whole], "b,e,\n", withdrawing).succeeds();
+    forget(&cluster, "urn:mrn|N-7").await?;
+    let held = holds(cluster.site(1), &["urn:mrn|M-7", "b"]).await?;
+    assert_eq!(held, [false, true]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn two_numbers_that_moved_to_another_chart_are_parted_when_it_drops_them() -> Result<()> {
+    let cluster = hospital().await?;
+    for (c, kept) in [("bare", &[][..]), ("numbered", &["K-1"])] {
+        let [d, x, y] = ["d", "X", "Y"].map(|name| format!("{name}-{c}"));
+        let mut pulse = observation("pulse", "08:10", PULSE, 90.0);
+        pulse["encounter"]["reference"] = json!(format!("Encounter/{c}"));
+        let numbers = [kept, &[&x, &y]].concat();
+        let full = [chart(c, &numbers, &[]), encounter(c, c), pulse];
+        let moved = [chart(c, kept, &[]), chart(&d, &[&x, &y], &[])];
+        let series = [&full[..], &moved, &[chart(&d, &[], &[])]];
+        for length in 1..=3 {
+            let (labels, flags) = (format!("{c},{c},\n"), " --fhir-dropped-ids withdraw");
+            import(&cluster, &series[..length], &labels, flags).succeeds();
+        }
+        let table = format!("patient_id,encounter_id,hour,HR,SepsisLabel\nurn:mrn|{x},f,1,80,0\n");
+        retry(PATIENCE, || {
+            cluster.site(1).load(Format::Csv, table.clone())
+        })
+        .await?;
+        forget(&cluster, &format!("urn:mrn|{y}")).await?;
+        let held = holds(cluster.site(1), &[&format!("urn:mrn|{x}"), c]).await?;
+        assert_eq!(held, [true, true], "{c}");
+    }
+    Ok(())
+}
+
+/// A known issue: see `journal/older_export_revives_retracted_stay.md`.
+#[tokio::test]
+#[should_panic(expected = "an older export stored a retracted value")]
+async fn a_retraction_that_is_loaded_without_its_full_export_is_remembered() {
+    let is_held = async || -> Result<bool> {
+        let cluster = hospital().await?;
+        let pulse = observation("pulse", "08:10", PULSE, 90.0);
+        let mut other = observation("other", "08:10", PULSE, 70.0);
+        other["encounter"]["reference"] = json!("Encounter/f");
+        let context = [
+            patient("p", None),
+            encounter("e", "p"),
+            patient("q", None),
+            encounter("f", "q"),
+            other,
+        ];
+        let labels = "p,e,\nq,f,\n";
+        let increment = [&context[..], &[in_error(pulse.clone())]].concat();
+        import(&cluster, &[&increment], labels, "").succeeds();
+        import(&cluster, &[&[&context[..], &[pulse]].concat()], labels, "");
+        Ok(holds(cluster.site(1), &["p"]).await?[0])
+    };
+    assert!(
+        !is_held().await.unwrap(),
+        "an older export stored a retracted value"
+    );
+}
+
+#[tokio::test]
 async fn undoing_a_merge_leaves_each_chart_its_own_number() -> Result<()> {
     let cluster = hospital().await?;
     let pulse = observation("pulse", "08:10", PULSE, 90.0);

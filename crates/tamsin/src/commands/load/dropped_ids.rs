@@ -60,10 +60,10 @@ impl<'a> Carriers<'a> {
 /// What it takes to part Patients from the ids that they have dropped.
 #[derive(Default)]
 pub struct Dropped {
-    /// Each is a dropped id and one that its Patient has now, at the version that had the first.
+    /// Each is a dropped id and its Patient's own, at the version that had the first.
     pub links: Vec<Person>,
-    /// Each is a Patient's own id and two that it has dropped. Those two may be two strangers', whom
-    /// only this Patient has joined, or one stranger's, whose link must stay.
+    /// Each is a Patient's own id, another that it has or had, and one that it has dropped. Those two
+    /// may be two people's, whom only this Patient has joined, or one stranger's, whose link must stay.
     triples: Vec<[Id; 3]>,
     /// The places of the dropped ids that another Patient still joins to their person.
     still_joined: BTreeSet<String>,
@@ -82,12 +82,13 @@ impl Dropped {
                 if joined.contains(own) {
                     self.still_joined.insert(former.place());
                 }
-                self.links.extend(person.ids.iter().map(|present| Person {
+                self.links.push(Person {
                     path: former.path.clone(),
                     line: former.line,
-                    ids: vec![dropped.clone(), present.clone()],
-                }));
-                for &other in earlier.iter().filter(|&&other| !joined.contains(other)) {
+                    ids: vec![dropped.clone(), own.clone()],
+                });
+                let others = person.ids[1..].iter().chain(earlier.iter().copied());
+                for other in others.filter(|&other| !joined.contains(other)) {
                     self.triples.push([own, other, dropped].map(Id::clone));
                 }
                 earlier.push(dropped);
@@ -175,7 +176,18 @@ pub async fn withdraw(site: &Client, dropped: Dropped) -> Result<()> {
                           pass `--fhir-dropped-ids keep`, since a withdrawn link stays withdrawn)";
     let links = Links::new(dropped.links)?;
     // These go first, since the site finds a Patient's lists by the links that are withdrawn below.
-    for some in dropped.triples.chunks(TRIPLES_AT_ONCE) {
+    let mut patients = dropped.triples.chunk_by(|one, next| one[0] == next[0]);
+    loop {
+        // One Patient's rows go in one call, since the hub puts its lists together from them.
+        let mut some = Vec::new();
+        while some.len() < TRIPLES_AT_ONCE
+            && let Some(triples) = patients.next()
+        {
+            some.extend_from_slice(triples);
+        }
+        if some.is_empty() {
+            break;
+        }
         let row = |ids: &[Id; 3]| ids.iter().map(|id| PatientId::new(id.spelt())).collect();
         let rows: Option<Vec<Vec<_>>> = some.iter().map(row).collect();
         let rows = rows.context("an id is too long")?;
@@ -188,7 +200,8 @@ pub async fn withdraw(site: &Client, dropped: Dropped) -> Result<()> {
         ensure!(
             still_linked.is_empty(),
             "other links still join the identifiers that the Patients on lines {:?} have dropped; \
-             withdraw those with `tamsin link --withdraw`",
+             see whether a number that they still have is a stranger's too, and otherwise withdraw \
+             those links with `tamsin link --withdraw`",
             BTreeSet::from_iter(still_linked)
         );
         eprintln!("Withdrew {} links of dropped identifiers.", links.len());

@@ -262,7 +262,8 @@ fn advice(doubt: Doubt) -> Option<&'static str> {
         Doubt::LinkedBefore => {
             "If this is a part of an export, put all the Patients into each part. If the number was \
              the other Patient's by mistake, withdraw that link with `tamsin link --withdraw`. If the \
-             two are one person, link this Patient to the number with `tamsin link`.\n"
+             two are one person, or a patient index has linked the number to this Patient's record \
+             number, link this Patient to the number with `tamsin link`.\n"
         }
         _ => return None,
     })

@@ -21,14 +21,13 @@ pub async fn given_to_others(
     site: &Client,
     persons: &[Person],
     carriers: &Carriers<'_>,
-    mut numbers: Vec<(usize, Id)>,
+    numbers: Vec<(usize, Id)>,
 ) -> Result<Vec<(usize, Id)>> {
-    numbers.retain(|(place, number)| number.system != persons[*place].ids[0].system);
     let mut pairs = Vec::new();
     for (index, (place, number)) in numbers.iter().enumerate() {
         let own = &persons[*place].ids[0];
         let charts = carriers.joined_to(own).into_iter();
-        let charts = charts.filter(|chart| chart.system == own.system);
+        let charts = charts.filter(|chart| chart.system == own.system && *chart != number);
         pairs.extend(charts.map(|chart| (index, [chart, number])));
     }
     // A number is rightly this person's if that holds for any one of their charts.
