@@ -13,4 +13,5 @@ The same tester saw eight large checks of one person with 64 identifiers hold up
 **Test.** `fhir::a_check_of_links_tells_nothing_of_another_hospitals_patients` in the federation tests.
 
 **Cost.** Where two hospitals load the Patients of one server under one `--fhir-id-system`, only the one that declared it is checked, and only against its own loads.
+That is a known issue, and `fhir::a_number_is_doubted_across_two_hospitals_loads_of_one_server` is expected to fail.
 A token that may load can still learn which of its own hospital's charts a number is linked to.

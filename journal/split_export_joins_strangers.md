@@ -19,6 +19,7 @@ must be linked by hand, once.
 
 - Two loads that run at the same moment can both pass the check. A fix must make the check and the link one call. `fhir::two_loads_at_once_do_not_join_two_strangers` is expected to fail.
 - Without `--fhir-id-system`, `Patient.id` is in the system of the hospital's record numbers, and the ledger does not say which of the two an id is. So an honest Patient is doubted if the hospital's index has linked one of its numbers to a record number
-  that the Patient does not carry. The other way round, a record number that two strangers share vouches for any second number that they share. A fix must mark charts in the ledger.
-  We kept the check, since a refusal can be mended with `tamsin link`, and a stranger's erasure cannot. `fhir::a_number_that_the_index_has_linked_to_the_patients_record_number_is_not_doubted` is expected to fail.
+  that the Patient does not carry. The other way round, two record numbers that two strangers both carry vouch for each other. A fix must mark charts in the ledger.
+  We kept the check, since a refusal can be mended with `tamsin link`, and a stranger's erasure cannot. `fhir::a_number_that_the_index_has_linked_to_the_patients_record_number_is_not_doubted` and
+  `fhir::two_record_numbers_that_two_loads_share_are_doubted` are expected to fail.
 - A number that is erased is not doubted. We tried that, and it refused the export whenever an erased person had been registered again, whom the guide promises to suppress. This [has no fix](limits-without-a-fix.md#a-stranger-carries-an-erased-number).

@@ -518,6 +518,31 @@ async fn a_number_that_the_index_has_linked_to_the_patients_record_number_is_not
     import(&cluster, &flags, &[patient("p", &[(MRN, "N-7")])]).succeeds();
 }
 
+/// A known issue: see `journal/split_export_joins_strangers.md`.
+#[tokio::test]
+#[should_panic(expected = "one shared number vouched for the other")]
+async fn two_record_numbers_that_two_loads_share_are_doubted() {
+    let cluster = hospitals("local").await.unwrap();
+    let flags = format!("site-1 --system {MRN}=site-1");
+    let [a, b] = ["a", "b"].map(|id| [patient(id, &[(MRN, "M-7"), (MRN, "M-8")])]);
+    import(&cluster, &flags, &a).succeeds();
+    let code = import(&cluster, &flags, &b).code;
+    assert_eq!(code, 1, "one shared number vouched for the other");
+}
+
+/// A known issue: see `journal/check_tells_who_is_where.md`.
+#[tokio::test]
+#[should_panic(expected = "the other hospital's load was not seen")]
+async fn a_number_is_doubted_across_two_hospitals_loads_of_one_server() {
+    let cluster = hospitals("local").await.unwrap();
+    let [a, b] = ["a", "b"].map(|id| [patient(id, &[(MRN, "7")])]);
+    let flags =
+        format!("--fhir-id-system {SERVER} --system {SERVER}={SERVER} --system {MRN}={MRN}");
+    import(&cluster, &format!("site-1 {flags}"), &a).succeeds();
+    let code = import(&cluster, &format!("site-2 {flags}"), &b).code;
+    assert_eq!(code, 1, "the other hospital's load was not seen");
+}
+
 /// Two hospitals whose strangers `p` were joined through the name `MRN`, as by an earlier release.
 async fn joined_by_an_earlier_release() -> Result<(Cluster, [Value; 1])> {
     let cluster = hospitals("local").await?;
