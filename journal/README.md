@@ -131,6 +131,7 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [A held-back request forgot that it saw a link](held_back_request_forgets_its_link.md)
 - [Records that rotted while their confirmation was lost were not missed](rot_with_a_lost_confirmation.md)
 - [The hubs waited for a newcomer that never heard of its admission](unaware_newcomer_is_awaited.md)
+- [A site whose disk is nearly full deposits nothing](full_disk_deposits_nothing.md)
 - [One damaged deposit keeps an emptied site from taking requests](rotten_deposit_refuses_erasures.md)
 - [Which limits have no fix, and why?](limits-without-a-fix.md)
 

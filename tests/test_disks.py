@@ -280,6 +280,45 @@ def test_a_site_goes_by_the_trail_that_it_took_back_onto_a_nearly_full_disk(fede
     assert net.persist("site-1", "/v1/erasures/preview", json={"patient_ids": ["c"]})["needs_approval"]
 
 
+def restart_on_a_full_disk(net, data):
+    """The event of the start then waits in memory. Returns the file that fills the disk."""
+    net.kill("site-1")
+    filler = fill(data)
+    os.truncate(filler, filler.stat().st_size - (4 << 20))
+    net.start("site-1").persist("site-1", "/v1/drafts")
+    return filler
+
+
+def test_a_cancellation_is_not_confirmed_while_a_full_disk_keeps_it_from_the_ledger(federation, mount):
+    net = federation(1, "--lease", "1s")
+    set_limit(net, 1)
+    data = mount(net.folder / "site-1/data")
+    net.start()
+    draft = eventually(lambda: net.call("site-1", "/v1/erasures", json={"patient_ids": ["a", "b"]}).json().get("draft"))
+    filler = restart_on_a_full_disk(net, data)
+
+    def is_cancelled_here():
+        assert net.call("site-1", f"/v1/drafts/{draft}/cancel", json={}).status_code == 503
+        return net.persist("site-1", "/v1/drafts")["drafts"] == []
+
+    eventually(is_cancelled_here)
+    filler.unlink()
+    net.persist("site-1", f"/v1/drafts/{draft}/cancel", json={})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/full_disk_deposits_nothing.md")
+def test_a_reference_that_a_full_disk_took_outlasts_that_disk(federation, mount):
+    net = federation(1, "--lease", "1s")
+    data = mount(net.folder / "site-1/data")
+    filler = restart_on_a_full_disk(net.start(), data)
+    ask(net, "DSR-1")
+    net.kill("site-1")
+    filler.unlink()
+    shutil.rmtree(data / "office")
+    net.start("site-1")
+    assert net.persist("site-1", "/v1/erasures")["erasures"][0].get("reference") == "DSR-1"
+
+
 def test_a_site_that_cannot_open_its_trail_erases_but_tells_nothing_from_it(federation):
     net = federation(1, "--lease", "1s")
     set_limit(net, 5)

@@ -38,6 +38,16 @@ pub struct Batch {
 
 /// The trail's copy in the ledger.
 impl Office {
+    /// Refuses while events wait in memory for a full disk. Until they are written, the ledger is
+    /// told of no later event, however durable.
+    pub async fn ensure_whole(&self) -> Result<(), Error> {
+        self.with_replicas(|replicas| {
+            replicas.write()?;
+            replicas.read(|_| Ok(()))
+        })
+        .await
+    }
+
     /// What a ledger with this `prefix` lacks. Nothing if the trail has other events up to there,
     /// and so must [take back](Self::take_back) the ledger's before it can tell. Calls must not
     /// overlap with those.

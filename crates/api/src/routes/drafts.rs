@@ -332,6 +332,7 @@ async fn cancel_list(app: &App, who: &str, id: &str) -> Result<()> {
     let outcome = app.office.cancel(id, who, is_spent);
     app.office.sync().await?;
     outcome?;
+    app.office.ensure_whole().await?;
     let witnessed = tokio::time::timeout(WITNESS_PATIENCE, follower::witness(app)).await;
     witnessed.map_err(|_| uncompared())?
 }
