@@ -24,7 +24,8 @@ const FORMAT: u32 = 16;
 const REPLAY_MAX: Duration = Duration::from_secs(1);
 /// After a snapshot, the next waits this many times as long as that one took.
 const REST_FACTOR: u32 = 10;
-const BUFFER_BYTES: usize = 1 << 20;
+/// Small, since the allocator keeps one for each of its arenas in which a snapshot was ever saved.
+const BUFFER_BYTES: usize = 32 << 10;
 /// The file is synced as it grows, so that the ledger's own syncs never queue behind all of it.
 const SYNC_EVERY_BYTES: u64 = 8 << 20;
 /// Room for the texts and keys of a state, which are read through a buffer.
