@@ -119,11 +119,8 @@ One page for each: how it showed, its cause, the fix and its test, and what the 
 
 The README's [known issues](../README.md#known-issues) also have what remains of some that are fixed.
 
-- [Hubs that were rolled back in place served a fenced patient](rollback_in_place_serves_fenced_patient.md)
-- [Records that are lost together with the ledger were not missed](records_lost_with_the_ledger_are_not_missed.md)
 - [A storm cost eleven points, in silence](storm_loses_accuracy_silently.md)
 - [One large message on a narrow link outlasted a lease](large_message_outlasts_a_lease.md)
-- [A member that is slow to load let the lease run out](slow_member_lets_the_lease_run_out.md)
 - [A backup that turned up gave a complete erasure new times](found_backup_moves_erasure_times.md)
 - [A member that kept a lost head can open erasures again](lost_head_reopens_erasures.md)
 - [`records_missing` stayed true after a full resend](records_missing_never_clears.md)
@@ -165,6 +162,13 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 
 ### Fixed
 
+- [Hubs that were rolled back in place served a fenced patient](rollback_in_place_serves_fenced_patient.md)
+- [Records that are lost together with the ledger were not missed](records_lost_with_the_ledger_are_not_missed.md)
+- [A member that is slow to load let the lease run out](slow_member_lets_the_lease_run_out.md)
+- [An older withdrawal undid a restoration](older_withdrawal_undoes_a_restoration.md)
+- [A held-back request forgot that it saw a link](held_back_request_forgets_its_link.md)
+- [Records that rotted while their confirmation was lost were not missed](rot_with_a_lost_confirmation.md)
+- [The hubs waited for a newcomer that never heard of its admission](unaware_newcomer_is_awaited.md)
 - [A request that went back with the ledger was lost in silence](witness_ignores_erasures.md)
 - [The backup of a node's keys held only a link](keys_backup_is_a_link.md)
 - [The backup of a site's keys held its records](keys_backup_has_records.md)

@@ -115,9 +115,9 @@ class Forecast:
     forecast: Literal["found", "not_found", "already_requested"]
     identifiers: int
     hospitals: int
-    linked: list[str] = field(default_factory=list)
+    linked: list[str] = field(default_factory=list, hash=False)
     """The ids of the other identifiers that would be erased. Pass them to `erase` as `reviewed`."""
-    unknown_sites: list[str] = field(default_factory=list)
+    unknown_sites: list[str] = field(default_factory=list, hash=False)
     """Hospitals whose patients are not known just now. They may hold one who is not found."""
 
 
