@@ -15,7 +15,7 @@ The simulator had excused any records that a disk lost while the ledger had no n
 Once the ledger has halted, or is sure to, a member must name each patient that it lacks or say that it may lack anyone. The earlier check stands beside that one.
 `disks_that_are_lost_around_a_recovery_are_missed` failed at seed 95 before this fix and [the next](left_out_empty_site_names_too_few.md).
 
-**Cost.** A halt now also waits for the checksums: one call for each 50,000 patients, which used to follow it. They count against the site's quota as before, so a site that has used that up now holds up the halt until it has earned enough back.
+**Cost.** A halt now also waits for the checksums: one call for each 50,000 patients, which used to follow it. They counted against the site's daily quota, which [held up the halt](quota_holds_halt.md) until a later fix.
 A site that is restarted before its endorsement needs `tamsin recover` again.
 
 **What is left.** A removed hospital may confirm nothing, so it gives no checksums back.

@@ -145,8 +145,19 @@ impl<'a> EntryBuilder<'a> {
         event: Event,
         priority: Priority,
     ) -> Outcome {
-        self.add(quotas, site, event, priority)
-            .then_some(())
-            .ok_or_else(over_quota)
+        let is_awaited = self.state.awaited().any(|awaited| awaited == site);
+        let priority = match is_awaited {
+            true => Priority::Recovery,
+            false => priority,
+        };
+        if self.add(quotas, site, event, priority) {
+            return Ok(());
+        } else if is_awaited {
+            // No quota may hold a halt. The site has given back its requests and links, which come
+            // first and cost nothing, and it counts as holding everyone until it has vouched.
+            self.events.push(Event::Excuse { site });
+            self.sealed = true;
+        }
+        Err(over_quota())
     }
 }

@@ -20,6 +20,9 @@ pub(super) enum Priority {
     Vital,
     /// The audit trail. It has a quota of its own, or mere previews could hold up the site's loads.
     Deposit,
+    /// What a halt waits for. A roster has grown over many days and comes back at once, so this has
+    /// two days' quota of its own.
+    Recovery,
     /// All else. It leaves a quarter, so that a site's loads cannot starve its own erasures.
     Ordinary,
 }
@@ -30,6 +33,8 @@ pub(super) struct Quotas {
     repaid_at: BTreeMap<SiteId, Millis>,
     /// The same for its deposits.
     deposits_repaid_at: BTreeMap<SiteId, Millis>,
+    /// The same for what it gives back in a halt.
+    recovery_repaid_at: BTreeMap<SiteId, Millis>,
 }
 
 impl Quotas {
@@ -38,6 +43,7 @@ impl Quotas {
             daily_bytes: daily_bytes.max(1),
             repaid_at: BTreeMap::new(),
             deposits_repaid_at: BTreeMap::new(),
+            recovery_repaid_at: BTreeMap::new(),
         }
     }
 
@@ -57,6 +63,7 @@ impl Quotas {
         let (account, credit_ms) = match priority {
             Priority::Vital => (&mut self.repaid_at, DAY_MS),
             Priority::Deposit => (&mut self.deposits_repaid_at, DAY_MS),
+            Priority::Recovery => (&mut self.recovery_repaid_at, 2 * DAY_MS),
             Priority::Ordinary => (&mut self.repaid_at, DAY_MS / 4 * 3),
         };
         let repaid_at = account.entry(site).or_default();

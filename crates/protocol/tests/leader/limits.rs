@@ -403,3 +403,46 @@ fn a_new_leader_welcomes_large_rosters_a_write_apart_and_renews_the_leases_of_th
         script.now += 400;
     }
 }
+
+/// A ledger that was lost whole, and waits only for the holder.
+fn awaiting_the_holder() -> Script {
+    let mut script = Script::started(2, &[], true);
+    script.show(Script::new().memory(BYSTANDER));
+    script.hello(HOLDER, 0, None);
+    let excused = Vec::new();
+    script.call(BYSTANDER, Call::Vouch { excused });
+    script.pass(LEASE_MS + 500, &[]);
+    assert!(script.hub.state().awaited().eq([SiteId(HOLDER)]));
+    script
+}
+
+fn checksums() -> Call {
+    let seal = Holding::default().seal(&[0; 32]);
+    Call::Confirm(vec![(PATIENT, seal); CALL_PATIENTS_MAX])
+}
+
+#[test]
+fn a_site_gives_back_more_than_its_quota_in_a_halt_and_has_all_of_it_afterwards() {
+    let mut script = awaiting_the_holder();
+    for _ in 0..=QUOTA_BYTES as usize / encoded_bytes(&checksums()) {
+        assert_eq!(script.call(HOLDER, checksums()), Some(Reply::Done));
+    }
+    let excused = Vec::new();
+    script.call(HOLDER, Call::Vouch { excused });
+    script.pass(500, &[]);
+    assert!(!script.hub.state().is_halted());
+    script.hello(HOLDER, 0, None);
+    assert_eq!(script.enrol(HOLDER, PATIENT), Some(Reply::Done));
+}
+
+#[test]
+fn a_site_that_gives_back_too_much_can_neither_fill_the_ledger_nor_hold_the_halt() {
+    let mut script = awaiting_the_holder();
+    let calls = 3 * QUOTA_BYTES as usize / encoded_bytes(&checksums());
+    assert!(!(0..calls).all(|_| script.call(HOLDER, checksums()) == Some(Reply::Done)));
+    // It tries again, with its head from the lost history.
+    script.show(Script::new().memory(HOLDER));
+    script.pass(500, &[]);
+    let state = script.hub.state();
+    assert!(!state.is_halted() && !state.knows_roster(SiteId(HOLDER)));
+}
