@@ -14,3 +14,4 @@ The two are then compared by content. The ledger has the raised revisions [befor
 **Cost.** No format changes. If such a backup truly has more of a patient than the ledger knows, the site may name that patient though it lacks nothing. Sending the patient again ends that.
 
 **What we decided against.** Comparing by content in that one session would have been forgotten at the next, when the site has the ledger's head. Putting the epoch in each checksum would have changed every record's frame.
+[A later fix](old_mirror_from_lost_history.md) puts it in the revision instead, so this one is needed only for checksums that an earlier release made.

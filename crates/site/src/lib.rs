@@ -330,7 +330,7 @@ impl Site {
     async fn call(&self, request: ClientRequest) -> Result<Reply, Error> {
         match self.run(request).await? {
             Outcome::Reply(reply) => Ok(reply),
-            Outcome::Enrolled(_) => unreachable!("only `store` enrols patients"),
+            Outcome::Enrolled(..) => unreachable!("only `store` enrols patients"),
         }
     }
 

@@ -224,8 +224,9 @@ impl Site {
             {
                 self.engine.ensure_room()?;
             }
-            let enrolled = match self.run(ClientRequest::Enrol(pseudonyms.clone())).await? {
-                Outcome::Enrolled(enrolled) => enrolled,
+            let (enrolled, epoch) = match self.run(ClientRequest::Enrol(pseudonyms.clone())).await?
+            {
+                Outcome::Enrolled(enrolled, epoch) => (enrolled, epoch),
                 Outcome::Reply(reply) => return Err(reply.into()),
             };
             let enrolled: Vec<Patient> = (enrolled.into_iter())
@@ -234,6 +235,7 @@ impl Site {
                         pseudonym,
                         stays: patients.remove(&pseudonym)?,
                         confirmed,
+                        epoch,
                     })
                 })
                 .collect();

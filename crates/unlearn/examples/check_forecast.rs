@@ -150,6 +150,7 @@ fn load(engine: &Engine, scenario: Scenario) -> Result<Vec<(f64, Pseudonym)>> {
         pseudonym,
         stays: vec![population.held_out(number)],
         confirmed: None,
+        epoch: 0,
     });
     engine.load(patients.collect())?;
     Ok(requests)

@@ -117,6 +117,7 @@ fn patients() -> Vec<Patient> {
             pseudonym,
             stays: Vec::new(),
             confirmed: None,
+            epoch: 0,
         };
         patients
             .entry(stay.patient.clone())

@@ -38,6 +38,8 @@ pub struct Patient {
     pub stays: Vec<Stay>,
     /// What the ledger says that the site holds of them.
     pub confirmed: Option<Holding>,
+    /// The ledger's epoch when it said so.
+    pub epoch: u32,
 }
 
 impl Patient {
@@ -201,6 +203,7 @@ impl Loader {
         let (after, write_off) = (chart.hashes(secret), mode == LoadMode::WriteOff);
         let notes = Load {
             run: self.run,
+            epoch: patient.epoch,
             confirmed,
             last,
             before: &before,

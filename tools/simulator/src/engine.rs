@@ -123,11 +123,13 @@ impl Engine {
         &mut self,
         env: &mut Env,
         enrolled: Vec<(Pseudonym, Option<Holding>)>,
+        epoch: u32,
     ) -> Option<Vec<(Pseudonym, Holding)>> {
         let patient = |(pseudonym, confirmed)| Patient {
             pseudonym,
             stays: vec![stay(pseudonym, env.dice.pick(&[0, 0, 0, 0, 1, 2]))],
             confirmed,
+            epoch,
         };
         let loaded = self
             .wake()

@@ -40,7 +40,7 @@ pub(crate) enum Input {
     RecalledCopies(LinkId, Turn, u64),
     /// The oldest save is durable.
     Saved,
-    Load(Vec<(Pseudonym, Option<Holding>)>),
+    Load(Vec<(Pseudonym, Option<Holding>)>, u32),
     /// The next stage of one of the engine's jobs happens.
     Work(u64),
     Scrub,
@@ -202,7 +202,7 @@ impl SiteProcess {
             }
             Input::Recalled(_) | Input::RecalledCopies(..) => {}
             Input::Saved => self.save(env, disk, 1),
-            Input::Load(enrolled) => self.load(env, disk, enrolled),
+            Input::Load(enrolled, epoch) => self.load(env, disk, enrolled, epoch),
             Input::Work(job) => self.engine.work(env, disk, job),
             Input::Scrub => self.engine.scrub(),
             Input::Heal => {
@@ -337,9 +337,11 @@ impl SiteProcess {
     fn finish(&mut self, env: &mut Env, disk: &mut Disk, id: CallId, outcome: Outcome) {
         env.note(format_args!("{:?} answers: {outcome:?}", self.process.node));
         match (self.waiting.remove(&id), outcome) {
-            (_, Outcome::Enrolled(enrolled)) => {
-                self.soon(env, env.scenario.brief_work_ms, Input::Load(enrolled))
-            }
+            (_, Outcome::Enrolled(enrolled, epoch)) => self.soon(
+                env,
+                env.scenario.brief_work_ms,
+                Input::Load(enrolled, epoch),
+            ),
             (_, Outcome::Reply(Reply::Answer(Answer::LinksOfDraft(links)))) => {
                 officers::cancel(env, links)
             }
@@ -501,9 +503,10 @@ impl SiteProcess {
         env: &mut Env,
         disk: &mut Disk,
         enrolled: Vec<(Pseudonym, Option<Holding>)>,
+        epoch: u32,
     ) {
         self.shown_lost -= enrolled.iter().map(|&(pseudonym, _)| pseudonym).collect();
-        let holdings = self.engine.load(env, enrolled);
+        let holdings = self.engine.load(env, enrolled, epoch);
         self.step_engine(env, disk);
         env.note(format_args!(
             "{:?} now holds {:?}",

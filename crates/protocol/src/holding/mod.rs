@@ -24,17 +24,23 @@ use serde::{Deserialize, Serialize};
 const LOSSES_MAX: usize = 3;
 /// How many corrections are remembered while records are missing.
 const CORRECTIONS_MAX: usize = 32;
+/// Each epoch of the ledger has this many revisions to itself. A site and the ledger may both lose
+/// count, and no holding from the lost history may then pass for later than a new one.
+const REVISIONS_PER_EPOCH: u32 = 1 << 20;
+/// Later epochs share the revisions of this one, which leaves room to count on.
+const EPOCH_MAX: u32 = 4_000;
 
 /// All that a site has acknowledged of one patient, in a fixed size. It lies beside the records,
 /// and in the ledger.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Holding {
-    /// One more than that of the holding that it was built on.
+    /// One more than that of the holding that it was built on, or than the start of its epoch.
     revision: u32,
     /// Names the process that made it. A restored disk can count to the same revision by another
     /// way.
     run: u32,
-    /// The revision that the ledger had when that process first loaded the patient.
+    /// The revision that the ledger had when that process first loaded the patient, or the start of
+    /// its epoch if that is more.
     since: u32,
     held: Checksum,
     /// Records that were acknowledged, and are not known to be among those held. Unused places are
@@ -51,6 +57,8 @@ pub struct Corrections(Vec<u128>);
 pub struct Load<'a> {
     /// Names this process, at random.
     pub run: u32,
+    /// The ledger's epoch, at the same moment as `confirmed`.
+    pub epoch: u32,
     /// What the ledger had at some moment since this process began.
     pub confirmed: Option<Holding>,
     /// What the disk has. If that is nothing, the last holding that this process read or made, if
@@ -73,6 +81,7 @@ impl<'a> Load<'a> {
     ) -> Self {
         Self {
             run: last.0.run,
+            epoch: 0,
             confirmed: None,
             last: Some(last),
             before,
@@ -104,10 +113,12 @@ impl<'a> Load<'a> {
             .filter(|sum| !self.write_off && !is_back(sum))
             .for_each(|sum| next.lose(sum));
         if next != base {
-            next.revision += 1;
+            let epoch_start = self.epoch.min(EPOCH_MAX) * REVISIONS_PER_EPOCH;
+            next.revision = base.revision.max(epoch_start) + 1;
             if base.run != self.run {
                 (next.run, next.since) = (self.run, confirmed.revision);
             }
+            next.since = next.since.max(epoch_start);
         }
         (
             next,
@@ -136,8 +147,8 @@ impl Holding {
         self.revision > confirmed.revision && self.follows(confirmed)
     }
 
-    /// The same content, at a revision that `other` cannot seem to be built on. Revisions recur once a
-    /// site and the ledger have both lost them, so those of a lost history prove nothing.
+    /// The same content, at a revision that `other` cannot seem to be built on. An earlier release
+    /// counted from one again once a site and the ledger had both lost their revisions.
     pub(crate) fn ahead_of(self, other: &Self) -> Self {
         let seems_later = other.run != self.run && other.follows(&self);
         let revision = match seems_later {

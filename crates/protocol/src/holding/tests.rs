@@ -161,6 +161,7 @@ impl World {
             .insert(
                 Load {
                     run,
+                    epoch: 0,
                     confirmed,
                     last,
                     before: &before,

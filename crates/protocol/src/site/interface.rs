@@ -87,8 +87,8 @@ pub enum ClientRequest {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Outcome {
     /// The patients whose records may be written, each with what was last confirmed. The rest are
-    /// erased.
-    Enrolled(Vec<(Pseudonym, Option<Holding>)>),
+    /// erased. The number is the ledger's epoch.
+    Enrolled(Vec<(Pseudonym, Option<Holding>)>, u32),
     /// What the hub replied, or why it did not.
     Reply(Reply),
 }

@@ -28,6 +28,7 @@ fn one_row() -> Holding {
     }];
     Load {
         run: 1,
+        epoch: 0,
         confirmed: None,
         last: None,
         before: &[],
@@ -226,6 +227,10 @@ impl Disk for Has {
 
 /// The holding after the process `run` has lengthened the stay from `had` hours to `has`.
 fn loaded(run: u32, last: Option<Holding>, had: usize, has: usize) -> Holding {
+    loaded_in(0, run, last, had, has)
+}
+
+fn loaded_in(epoch: u32, run: u32, last: Option<Holding>, had: usize, has: usize) -> Holding {
     let rows = [1, 2, 3].map(|hour| RowHash {
         stay: 1,
         hour,
@@ -233,6 +238,7 @@ fn loaded(run: u32, last: Option<Holding>, had: usize, has: usize) -> Holding {
     });
     let load = Load {
         run,
+        epoch,
         confirmed: last,
         last: last.map(|last| (last, Default::default())),
         before: &rows[..had],
@@ -242,7 +248,41 @@ fn loaded(run: u32, last: Option<Holding>, had: usize, has: usize) -> Holding {
     load.holding().0
 }
 
-/// The site and the ledger were both lost, so the resend began to count revisions again.
+/// The old holding may come back on a mirror, or in a backup of the hub.
+#[test]
+fn a_resend_after_a_joint_loss_is_later_than_all_of_the_lost_history() {
+    for epoch in [0, 1, 7] {
+        let old = loaded_in(epoch, 2, Some(loaded_in(epoch, 1, None, 0, 1)), 1, 2);
+        let resent = loaded_in(epoch + 1, 3, None, 0, 3);
+        assert!(old.lacks(&resent) && !old.supersedes(&resent));
+        assert!(!resent.lacks(&old) && resent.supersedes(&old));
+        assert!(resent.recency(&old).is_gt());
+    }
+}
+
+#[test]
+fn a_later_epoch_does_not_make_up_for_rows_that_the_ledger_knows_of() {
+    let (had, row) = (
+        loaded(1, None, 0, 2),
+        [RowHash {
+            stay: 1,
+            hour: 9,
+            hash: 9,
+        }],
+    );
+    let load = Load {
+        run: 2,
+        epoch: 1,
+        confirmed: Some(had),
+        last: None,
+        before: &[],
+        after: &row,
+        write_off: false,
+    };
+    assert!(load.holding().0.lacks(&had));
+}
+
+/// The site and the ledger were both lost, and an earlier release began to count revisions again.
 #[test]
 fn a_backup_from_a_lost_history_does_not_pass_for_newer_than_the_ledger() {
     let (old, resent) = (

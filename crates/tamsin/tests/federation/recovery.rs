@@ -672,6 +672,37 @@ async fn a_site_that_went_back_to_a_backup_together_with_the_ledger_says_so() {
     );
 }
 
+/// The rest of `data/` is current, so nothing but their revisions shows that the records are old.
+#[tokio::test]
+async fn records_from_before_a_joint_loss_do_not_pass_for_current() -> Result<()> {
+    let region = Region::launch(Spec::new(2)).await?;
+    let (site, stay) = (region.site(2), region.population.arrival(0).1);
+    let first_hours = |hours| {
+        let mut stay = stay.clone();
+        stay.rows.truncate(hours);
+        [stay]
+    };
+    load(site, &first_hours(1)).await?;
+    region.kill("site-2");
+    region.start("site-2")?;
+    load(site, &first_hours(2)).await?;
+    region.kill("site-2");
+    let backup = region.backup("site-2")?;
+    lose_the_ledger_and_the_second_site(&region).await?;
+    load(site, &first_hours(3)).await?;
+    tamsin(region.dir(), "missing site-2 --write-off-all").succeeds();
+
+    region.kill("site-2");
+    let records = region.data("site-2").join("records");
+    fs::remove_dir_all(&records)?;
+    fs::rename(backup.join("records"), records)?;
+    region.start("site-2")?;
+    let patients = [stay.patient.clone()];
+    let asked = retry(PATIENCE, || site.missing(&patients)).await?;
+    assert_eq!((asked.missing, asked.may_lack_anyone), (vec![true], false));
+    Ok(())
+}
+
 #[tokio::test]
 async fn an_empty_site_that_was_left_out_does_not_trust_the_roster_in_a_backup() -> Result<()> {
     let region = Region::launch(Spec::new(2)).await?;

@@ -55,6 +55,7 @@ fn first_holding() -> Holding {
     }];
     Load {
         run: 1,
+        epoch: 0,
         confirmed: None,
         last: None,
         before: &[],
