@@ -325,6 +325,7 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [An emptied site that a recovery left out named too few patients](left_out_empty_site_names_too_few.md)
 - [An old mirror passed for current](old_mirror_passes_for_current.md)
 - [A backup from a lost history passed for newer than the ledger](backup_from_lost_history_passes_for_newer.md)
+- [A site that started empty threw away its witness of the ledger's loss](witness_wiped_by_empty_disk.md)
 - [A mirror from a lost history passed for newer than the ledger](old_mirror_from_lost_history.md)
 - [A hub's backup from a lost history outranked a whole site](hub_backup_from_lost_history.md)
 - [One large hospital's quota kept every hospital halted](quota_holds_halt.md)

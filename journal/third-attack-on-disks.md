@@ -16,7 +16,7 @@ No site's own head has diverged, so that recovery needs no operator if every mem
 
 **Cost.** A hello has one more field. The witness has 256 bytes.
 
-**What is left.** After a reboot of that site, [every copy is lost](limits-without-a-fix.md#every-copy-is-lost-at-once). A site whose `data/` is empty drops the head, since it cannot tell that from a federation that is begun again in the same folders.
+**What is left.** After a reboot of that site, [every copy is lost](limits-without-a-fix.md#every-copy-is-lost-at-once). A site whose `data/` was empty dropped the head, until [a later fix](witness_wiped_by_empty_disk.md).
 
 ## The confirmations were damaged together with the records
 

@@ -109,9 +109,7 @@ impl RecoveryLog {
         let dir = data_dir.join(FOLDER);
         let open = || {
             let (mut recovery_log, mut memory) = Self::open_in(&dir, witness)?;
-            // An empty folder may be that of a federation which is begun again.
-            let witnessed = recovery_log.confirmed.witnessed_head();
-            memory.witnessed = witnessed.filter(|_| memory.head.is_some());
+            memory.witnessed = recovery_log.confirmed.witnessed_head();
             if !recovery_log.confirmed.is_witnessed() {
                 // The stamp goes first, so that the doubt outlasts a restart.
                 tamsin_ledger::revoke_stamp(data_dir).map_err(io::Error::other)?;
@@ -355,7 +353,7 @@ pub(crate) mod tests {
     }
 
     #[test]
-    fn the_head_of_the_last_load_outlasts_a_rollback_and_restarts_but_not_an_empty_folder() {
+    fn the_head_of_the_last_load_outlasts_a_rollback_restarts_and_an_empty_folder() {
         let (dir, memory) = (tempfile::tempdir(), tempfile::tempdir_in("/dev/shm"));
         let (dir, memory) = (dir.unwrap(), memory.unwrap());
         let (folder, witness) = (dir.path().join(FOLDER), memory.path().join("witness"));
@@ -372,7 +370,7 @@ pub(crate) mod tests {
         }
         fs::remove_dir_all(folder).unwrap();
         start().0.save(head(1), &[], true).unwrap();
-        assert_eq!(start().1.witnessed, None);
+        assert_eq!(start().1.witnessed, Some(last));
     }
 
     #[test]

@@ -279,6 +279,7 @@ async fn check_unseen_loss(hubs: usize, setback: Setback) -> Result<()> {
     // A site that has seen no entry cannot show that an empty ledger is no first start.
     if is_emptied {
         region.wipe("site-1")?;
+        region.reboot("site-1")?;
     }
     for _ in 0..2 {
         region.kill_all();
@@ -827,6 +828,26 @@ async fn a_site_that_goes_back_to_the_same_moment_as_the_ledger_says_so() -> Res
     Ok(())
 }
 
+/// Only the memory of the site's machine is left to show that the ledger has lost a load.
+#[tokio::test]
+async fn a_site_that_is_emptied_while_the_ledger_goes_back_says_so() -> Result<()> {
+    let region = Region::launch(Spec::new(2)).await?;
+    let (site, stay) = (region.site(2), [region.population.arrival(0).1]);
+    let nodes = ["site-2", "hub-1"];
+    region.kill_all();
+    let backup = region.backup("hub-1")?;
+    nodes.iter().try_for_each(|node| region.start(node))?;
+    load(site, &stay).await?;
+    nodes.iter().for_each(|node| region.kill(node));
+    region.restore("hub-1", &backup)?;
+    region.wipe("site-2")?;
+    region.start_all().await?;
+    let patients = [stay[0].patient.clone()];
+    let asked = retry(PATIENCE, || site.missing(&patients)).await?;
+    assert_eq!((asked.missing, asked.may_lack_anyone), (vec![true], true));
+    Ok(())
+}
+
 /// Every copy of the request is gone, so all that can be done is to tell the privacy office.
 #[tokio::test]
 async fn a_request_that_goes_back_with_the_ledger_leaves_a_mark_in_the_trail() -> Result<()> {
@@ -898,8 +919,8 @@ async fn an_empty_site_that_was_welcomed_before_the_loss_was_shown_says_so() -> 
     let region = Region::launch(Spec::new(2)).await?;
     is_stamped(&region, "site-1").await?;
     region.kill_all();
-    region.reboot("hub-1")?;
     for node in ["hub-1", "site-2"] {
+        region.reboot(node)?;
         region.wipe(node)?;
         region.start(node)?;
     }
