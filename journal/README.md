@@ -119,6 +119,9 @@ One page for each: how it showed, its cause, the fix and its test, and what the 
 
 The README's [known issues](../README.md#known-issues) also have what remains of some that are fixed.
 
+- [Hubs that were rolled back in place served a fenced patient](rollback_in_place_serves_fenced_patient.md)
+- [Records that are lost together with the ledger were not missed](records_lost_with_the_ledger_are_not_missed.md)
+- [A mirror from a lost history passed for newer than the ledger](old_mirror_from_lost_history.md)
 - [A storm cost eleven points, in silence](storm_loses_accuracy_silently.md)
 - [One large message on a narrow link outlasted a lease](large_message_outlasts_a_lease.md)
 - [A backup that turned up gave a complete erasure new times](found_backup_moves_erasure_times.md)
@@ -326,7 +329,6 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [An old mirror passed for current](old_mirror_passes_for_current.md)
 - [A backup from a lost history passed for newer than the ledger](backup_from_lost_history_passes_for_newer.md)
 - [A site that started empty threw away its witness of the ledger's loss](witness_wiped_by_empty_disk.md)
-- [A mirror from a lost history passed for newer than the ledger](old_mirror_from_lost_history.md)
 - [A hub's backup from a lost history outranked a whole site](hub_backup_from_lost_history.md)
 - [One large hospital's quota kept every hospital halted](quota_holds_halt.md)
 - [A second attack on links and recoveries](second-attack-on-links.md)

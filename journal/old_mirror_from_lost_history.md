@@ -13,4 +13,5 @@ With an empty `data/` the site served with 100 of its 180 records. With a whole 
 **Cost.** No format changes, and older frames and seals mean what they did. After a recovery, a checksum takes a few bytes more where its numbers are stored with variable length.
 
 **What is left.** Patients who were sent again under an earlier release keep their low revisions until a load changes them. The earlier fix stays for their sake, and covers backups of the whole of `data/` only.
+Nothing in such a checksum says in which epoch it was made. `losses::a_resend_under_an_earlier_release_*` shows that, and is expected to fail.
 Revisions can also still recur after 4,000 recoveries, or a million loads of one patient in one epoch.

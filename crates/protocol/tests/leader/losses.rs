@@ -260,6 +260,15 @@ fn a_resend_after_a_joint_loss_is_later_than_all_of_the_lost_history() {
     }
 }
 
+/// A known issue: that release counted in every epoch as this one does in the first.
+#[test]
+#[should_panic(expected = "the old mirror passes for current")]
+fn a_resend_under_an_earlier_release_is_later_than_the_lost_history() {
+    let old = loaded(2, Some(loaded(1, None, 0, 1)), 1, 2);
+    let resent = loaded(3, None, 0, 3);
+    assert!(old.lacks(&resent), "the old mirror passes for current");
+}
+
 #[test]
 fn a_later_epoch_does_not_make_up_for_rows_that_the_ledger_knows_of() {
     let (had, row) = (
