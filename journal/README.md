@@ -131,7 +131,6 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [A held-back request forgot that it saw a link](held_back_request_forgets_its_link.md)
 - [Records that rotted while their confirmation was lost were not missed](rot_with_a_lost_confirmation.md)
 - [The hubs waited for a newcomer that never heard of its admission](unaware_newcomer_is_awaited.md)
-- [A site whose disk is nearly full deposits nothing](full_disk_deposits_nothing.md)
 - [One damaged deposit keeps an emptied site from taking requests](rotten_deposit_refuses_erasures.md)
 - [Which limits have no fix, and why?](limits-without-a-fix.md)
 
@@ -348,6 +347,7 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [One person passed their limit just after `data/` was restored](limit_forgotten_after_restore.md)
 - [After a lost disk, notices lacked their reference](webhook_loses_reference.md)
 - [A restore onto a nearly full disk revived a cancelled list](nearly_full_restore_revives_cancelled_list.md)
+- [A site whose disk was nearly full deposited nothing](full_disk_deposits_nothing.md)
 - [Over a narrow link an emptied site never got its trail back](narrow_link_never_returns_trail.md)
 - [The restore took another hospital's trail](restore_takes_anothers_trail.md)
 - [The Python client erased more than it previewed, and misreported a large frame](python_client_gaps.md)

@@ -7,8 +7,18 @@ and sends no webhook. The 503 names the damage. Predictions go on, and other hos
 
 **Cause.** The site uses its trail only once it has taken it back, and each deposit names the one before it, so it cannot get past the damaged one.
 
-**Why it is not fixed.** The site could go on with what it has read, and mark a gap. But it cannot tell lasting damage from a hub that is about to be repaired, and would then forget for good the limits and references
-that the ledger still has. Refusing loses nothing, so we kept the earlier fix. No other fix has been tried.
+**What we tried.** We let the site stop at the damaged deposit, go on with what it had read, and mark a gap. The test below then passed, and the gap was marked. But a second trial showed two worse faults.
+In it a person used up a limit of one patient under a reference, the site was emptied, and the hub's file was damaged and later put back.
+
+| | As it is | With the attempt |
+|---|---|---|
+| That person asks for one more patient during the damage | 503 | 202, and the patient is erased with no second person |
+| The reference, after the repair and a restart of the site | It is back | It is still missing |
+
+The site's next deposit tells the ledger that the two agree, so the site never again reads the earlier ones. It cannot tell lasting damage from a hub that is about to be repaired, and one damaged deposit hides all before it.
+
+**Why it is not fixed.** Refusing loses nothing and erases nobody without approval, so we dropped the attempt. A safe fix must record that the trail is partial, send every request to a second person meanwhile,
+and keep trying the rest. It also needs the hub to tell damage from other failures in a form that a site can act on. We have not tried that.
 
 **What to do.** [Mend or recover the ledger](../docs/guides/runbooks.md#a-hubs-ledger-is-damaged).
 

@@ -3,8 +3,10 @@
 import os
 import re
 import shutil
+import sqlite3
 import subprocess
 import tarfile
+from contextlib import closing
 from pathlib import Path
 
 import pytest
@@ -306,7 +308,6 @@ def test_a_cancellation_is_not_confirmed_while_a_full_disk_keeps_it_from_the_led
     net.persist("site-1", f"/v1/drafts/{draft}/cancel", json={})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/full_disk_deposits_nothing.md")
 def test_a_reference_that_a_full_disk_took_outlasts_that_disk(federation, mount):
     net = federation(1, "--lease", "1s")
     data = mount(net.folder / "site-1/data")
@@ -317,6 +318,25 @@ def test_a_reference_that_a_full_disk_took_outlasts_that_disk(federation, mount)
     shutil.rmtree(data / "office")
     net.start("site-1")
     assert net.persist("site-1", "/v1/erasures")["erasures"][0].get("reference") == "DSR-1"
+
+
+def test_events_that_waited_for_a_full_disk_come_back_without_taking_its_reserve(federation, tmp_path, mount):
+    net = federation(1, "--lease", "1s")
+    data = mount(net.folder / "site-1/data")
+    ask(net.start(), "DSR-1")
+    filler = restart_on_a_full_disk(net, data)
+    ask(net, "DSR-2")
+    net.kill("site-1")
+    net.start("site-1").persist("site-1", "/v1/drafts")
+    ask(net, "DSR-3")
+    net.kill("site-1")
+    with closing(sqlite3.connect(shutil.copytree(data / "office", tmp_path / "copy") / "audit-trail.sqlite")) as copy:
+        assert copy.execute("SELECT count(*) FROM events WHERE json_extract(json, '$.action') = 'started'").fetchone() == (1,)
+
+    filler.unlink()
+    net.start("site-1").persist("site-1", "/v1/drafts")
+    actions = [event["action"] for event in net.persist("site-1", "/v1/audit-trail/latest")["events"]]
+    assert actions.count("started") == 4 and "gap" not in actions
 
 
 def test_a_site_that_cannot_open_its_trail_erases_but_tells_nothing_from_it(federation):

@@ -132,7 +132,7 @@ enum Line {
 
 /// The trail beside the ledger.
 impl Office {
-    /// How far the trail has durably come, whenever that changes.
+    /// How far the trail had come at its last write, whenever that changes.
     pub fn marks(&self) -> watch::Receiver<TrailMark> {
         self.mark.clone()
     }

@@ -25,7 +25,7 @@ const RESERVE_BYTES: u64 = 12 << 20;
 const FREE_BYTES_MIN: u64 = 8 << 20;
 
 /// A page of rows ends once it has this many bytes.
-const PAGE_BYTES: usize = 1 << 20;
+pub(crate) const PAGE_BYTES: usize = 1 << 20;
 
 /// Small pages make a commit small, so the reserve holds more of them. With an exclusive lock,
 /// SQLite needs no shared memory file, which it could not make on a full disk.
@@ -83,7 +83,7 @@ pub(crate) enum Span {
 }
 
 /// An event as it is stored, and as it is deposited.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Row {
     /// Grows with each event, and is the same in every copy.
     pub id: i64,

@@ -9,7 +9,7 @@ use tamsin_protocol::trail::TrailPrefix;
 use tokio::sync::oneshot;
 
 use crate::chronicle::Chronicle;
-use crate::database::{Database, Fault, Row, Span};
+use crate::database::Row;
 use crate::replicas::Replicas;
 use crate::writer::Task;
 use crate::{Error, Office, lock};
@@ -38,8 +38,7 @@ pub struct Batch {
 
 /// The trail's copy in the ledger.
 impl Office {
-    /// Refuses while events wait in memory for a full disk. Until they are written, the ledger is
-    /// told of no later event, however durable.
+    /// Refuses while events wait in memory for a full disk.
     pub async fn ensure_whole(&self) -> Result<(), Error> {
         self.with_replicas(|replicas| {
             replicas.write()?;
@@ -69,7 +68,7 @@ impl Office {
         .await
     }
 
-    /// The first of those events, once they are durable here. A ledger that has them all, but
+    /// The first of those events, once the awaited ones are durable here. A ledger that has them all, but
     /// another `prefix` than they make, is given an empty batch.
     pub async fn next_batch(
         &self,
@@ -82,7 +81,7 @@ impl Office {
             let later = || replicas.originals.range(after + 1..).copied();
             let (mut rows, mut last_id) = (Vec::new(), later().next_back().unwrap_or(after));
             if let Some(first) = later().find(|id| !except.contains(id)) {
-                rows = replicas.read(|database| sound_rows_from(database, first))?;
+                rows = replicas.sound_rows_from(first)?;
                 last_id = rows.last().map_or(first, |row| row.id);
                 rows.retain(|row| {
                     replicas.originals.contains(&row.id) && !except.contains(&row.id)
@@ -151,16 +150,6 @@ fn prefix_through(replicas: &Replicas, last_id: i64) -> TrailPrefix {
     };
     let ids = replicas.originals.range(..=last_id);
     ids.fold(TrailPrefix::default(), add)
-}
-
-/// A page of rows that begins with `first`.
-fn sound_rows_from(database: &Database, first: i64) -> Result<Vec<Row>, Fault> {
-    let rows = database.page(&Span::After {
-        id: first - 1,
-        period_ms: 0..u64::MAX,
-    })?;
-    let is_sound = rows.first().map(|row| row.id) == Some(first) && rows.iter().all(Row::is_sound);
-    is_sound.then_some(rows).ok_or(Fault::Checksum)
 }
 
 /// Queues the rows of `batches` that the trail lacks, and returns the ids of them all.

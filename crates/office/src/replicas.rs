@@ -12,7 +12,7 @@ use tamsin_node::Approval;
 use tamsin_protocol::trail::TrailMark;
 use tokio::sync::watch;
 
-use crate::database::{Database, Fault, Row, Span};
+use crate::database::{Database, Fault, PAGE_BYTES, Row, Span};
 use crate::error::Error;
 use crate::register::Register;
 
@@ -78,6 +78,29 @@ impl Replica {
         waiting.try_for_each(visit)
     }
 
+    /// A page of rows that begins with `first`, whether they are on the disk or in the backlog.
+    fn sound_rows_from(&self, first: i64) -> Result<Vec<Row>, Fault> {
+        let database = self.database.as_ref().ok_or(Fault::Closed)?;
+        let written = database.page(&Span::After {
+            id: first - 1,
+            period_ms: 0..u64::MAX,
+        })?;
+        let waiting = self.backlog.iter().map(|(row, _)| &**row);
+        let both = written.iter().chain(waiting.filter(|row| row.id >= first));
+        let (mut rows, mut bytes) = (Vec::new(), 0);
+        for row in BTreeMap::from_iter(both.map(|row| (row.id, row))).into_values() {
+            // The disk's page ends by the same rule, so this one never passes a row that was not read.
+            if bytes >= PAGE_BYTES {
+                break;
+            }
+            bytes += row.bytes();
+            rows.push(row.clone());
+        }
+        let is_sound =
+            rows.first().map(|row| row.id) == Some(first) && rows.iter().all(Row::is_sound);
+        is_sound.then_some(rows).ok_or(Fault::Checksum)
+    }
+
     fn write(&mut self) -> Result<(), Fault> {
         let database = self.database.as_ref().ok_or(Fault::Closed)?;
         if self.backlog.is_empty() {
@@ -100,7 +123,8 @@ pub(crate) struct Replicas {
     queued: TrailMark,
     /// Their ids.
     pub(crate) originals: BTreeSet<i64>,
-    /// Those that are durable in one copy.
+    /// Those that there were at the last write that succeeded. It counts those that wait for a full
+    /// disk too, or else the loss of any later event would not show.
     pub(crate) mark: watch::Sender<TrailMark>,
     /// Whether events were queued again since the last [`replay`](Self::replay) that succeeded.
     pub(crate) is_replay_due: bool,
@@ -220,7 +244,8 @@ impl Replicas {
         self.dropped_awaited |= !is_queued && urgency == Urgency::Awaited;
     }
 
-    /// Queues an original event that the trail once had, under its old id.
+    /// Queues an original event that the trail once had, under its old id. The ledger still has it,
+    /// so it takes none of the room that is set aside.
     pub(crate) fn push_again(&mut self, row: Row) {
         self.is_replay_due = true;
         self.last_id = self.last_id.max(row.id);
@@ -232,7 +257,7 @@ impl Replicas {
         let row = Arc::new(row);
         for replica in &mut self.replicas {
             replica.backlog_bytes += row.bytes();
-            replica.backlog.push((row.clone(), Urgency::Awaited));
+            replica.backlog.push((row.clone(), Urgency::Routine));
         }
     }
 
@@ -243,7 +268,8 @@ impl Replicas {
         let fault = outcomes.iter().find_map(|outcome| outcome.as_ref().err());
         self.fault_in_writing = fault.map(Fault::to_string);
         let is_written = self.replicas.iter().any(|it| it.whole().is_some());
-        if is_written && *self.mark.borrow() != self.queued {
+        let has_succeeded = outcomes.iter().any(Result::is_ok);
+        if has_succeeded && *self.mark.borrow() != self.queued {
             self.mark.send_replace(self.queued);
         }
         if self.dropped > 0 && is_written {
@@ -253,7 +279,7 @@ impl Replicas {
             };
             self.push(event, Urgency::Routine);
         }
-        if std::mem::take(&mut self.dropped_awaited) || !outcomes.iter().any(Result::is_ok) {
+        if std::mem::take(&mut self.dropped_awaited) || !has_succeeded {
             return Err(self.failure());
         }
         Ok(())
@@ -276,6 +302,13 @@ impl Replicas {
                 events: rows.iter().map(Row::event).collect::<Result<_, _>>()?,
             })
         })
+    }
+
+    /// A page of rows to deposit. Only a site without a mirror does so, and it has one copy.
+    pub(crate) fn sound_rows_from(&self, first: i64) -> Result<Vec<Row>, Error> {
+        let only = self.replicas.first().ok_or_else(|| self.failure())?;
+        only.sound_rows_from(first)
+            .map_err(|fault| Error::Disk(format!("{fault}; a restart mends it")))
     }
 
     /// Tries `read` on each copy that has every event.
