@@ -37,7 +37,10 @@ The second attempt closed a site's session whenever its queued offer was overtak
 
 **Across a change of leader.** A new leader counted each erasure's wait from when it took office, and renewed leases for up to ten seconds while the sites sent it their contributions again.
 Until it has made its first version, it now grants no lease once the ledger has an uncleared erasure that is two leases and a second old by the wall clock (`Slots::is_late_with_first_version`).
-That costs the predictions of those seconds. A hub whose clock is behind ends the leases later by as much, but no later than before; no fence depends on that clock.
+That costs the predictions of those seconds at every hospital: with one slow holder and a killed leader, 62 and 65 of about 260 were refused, against 3 of 306 before. The patient last served at 9.7 s, against 12.8 s.
 `pace::a_new_leader_counts_the_time_that_an_erasure_has_already_waited` fails without the rule. As an expected failure it began the new leader's wall clock at zero again, so its clock now runs on.
 
-**What remains.** By reading, a site with an empty slot lets go of an offer as soon as an erasure overtakes it. If that offer gets its turn within the next second, the site cannot open the version, and may refuse predictions until its next offer is published. We do not know whether that happened in any run.
+**What remains.** A new leader whose clock is behind ends the leases later by as much, though no later than before, and no fence depends on that clock. Nothing but the clocks can tell it how long the ledger's last entry has waited.
+To take every open erasure for overdue instead would refuse predictions at each takeover in a storm. `pace::a_new_leader_whose_clock_is_behind_counts_that_time_too` is expected to fail.
+
+By reading, a site with an empty slot lets go of an offer as soon as an erasure overtakes it. If that offer gets its turn within the next second, the site cannot open the version, and may refuse predictions until its next offer is published. We do not know whether that happened in any run.

@@ -31,6 +31,25 @@ fn time_limit_ms(state: &State) -> Millis {
     OVERDUE_LEASES * state.lease_ms() + GRACE_MS
 }
 
+#[derive(Clone, Copy)]
+struct Pending {
+    log_index: LogIndex,
+    written_at: Millis,
+    /// For how much of the time since then the hub was not listening. That is not held against the
+    /// site, but it does not lengthen the patient's wait either.
+    excused_ms: Millis,
+}
+
+impl Pending {
+    fn new(log_index: LogIndex, written_at: Millis) -> Self {
+        Self {
+            log_index,
+            written_at,
+            excused_ms: 0,
+        }
+    }
+}
+
 #[derive(Default)]
 struct SiteProgress {
     heard_at: Millis,
@@ -41,8 +60,8 @@ struct SiteProgress {
     unpaid: Option<Offer>,
     /// When it joined, if that was under this leader.
     admitted_at: Option<Millis>,
-    /// The site's pending erasures that its slot is not yet clean of, with when each was written.
-    pending: VecDeque<(LogIndex, Millis)>,
+    /// The site's pending erasures that its slot is not yet clean of.
+    pending: VecDeque<Pending>,
     /// Held back until the offers that came before them are published, so that by the time an
     /// erasure is complete, its retrained shard is in a version.
     attestations: Vec<Attestation>,
@@ -53,18 +72,17 @@ struct SiteProgress {
 }
 
 impl SiteProgress {
-    /// When the oldest of the site's pending erasures after `clean_through` was written.
-    fn pending_since(&self, clean_through: LogIndex) -> Option<Millis> {
+    /// The oldest of the site's pending erasures after `clean_through`.
+    fn oldest_pending(&self, clean_through: LogIndex) -> Option<&Pending> {
         let mut pending = self.pending.iter();
-        let oldest = pending.find(|&&(log_index, _)| log_index > clean_through);
-        oldest.map(|&(_, written_at)| written_at)
+        pending.find(|erasure| erasure.log_index > clean_through)
     }
 
     /// Whether an erasure after `clean_through` has been overdue for a whole grace. The next version
     /// must then be clean of it, whatever the holder or its offer is waiting for.
     fn is_out_of_time(&self, clean_through: LogIndex, state: &State, now: Millis) -> bool {
-        self.pending_since(clean_through)
-            .is_some_and(|written_at| now >= written_at + time_limit_ms(state))
+        self.oldest_pending(clean_through)
+            .is_some_and(|oldest| now >= oldest.written_at + time_limit_ms(state))
     }
 }
 
@@ -111,7 +129,7 @@ pub(super) struct Slots {
 impl Slots {
     pub(super) fn new(state: &State, now: Millis) -> Self {
         let sites = state.members().map(|(site, _)| {
-            let pending = [(state.erasures().last_erasure(site), now)].into();
+            let pending = [Pending::new(state.erasures().last_erasure(site), now)].into();
             (
                 site,
                 SiteProgress {
@@ -164,7 +182,7 @@ impl Slots {
             progress
                 .pending
                 .iter_mut()
-                .for_each(|(_, written_at)| *written_at += deaf_ms);
+                .for_each(|erasure| erasure.excused_ms += deaf_ms);
         }
     }
 
@@ -173,7 +191,9 @@ impl Slots {
     }
 
     pub(super) fn assign(&mut self, now: Millis, site: SiteId, log_index: LogIndex) {
-        self.progress(site).pending.push_back((log_index, now));
+        self.progress(site)
+            .pending
+            .push_back(Pending::new(log_index, now));
     }
 
     pub(super) fn admit(&mut self, now: Millis, site: SiteId) {
@@ -400,7 +420,8 @@ impl Slots {
     fn uncleared(&self, state: &State) -> impl Iterator<Item = (SiteId, Millis)> {
         state.members().filter_map(|(site, member)| {
             let progress = self.sites.get(&site)?;
-            Some((site, progress.pending_since(member.slot.clean_through)?))
+            let oldest = progress.oldest_pending(member.slot.clean_through)?;
+            Some((site, oldest.written_at))
         })
     }
 
@@ -441,8 +462,8 @@ impl Slots {
         // Time spent in the hub's queue is not held against the site, until it is out of time.
         let queued = progress.queued.as_ref();
         let offered_through = clean_through.max(queued.map_or(0, |(offer, _)| offer.applied));
-        let holds_up_ms = (progress.pending_since(offered_through))
-            .map(|written_at| now.saturating_sub(written_at));
+        let holds_up_ms = (progress.oldest_pending(offered_through))
+            .map(|oldest| now.saturating_sub(oldest.written_at + oldest.excused_ms));
         let silence_ms = now.saturating_sub(progress.heard_at);
         let silent = silence_ms >= GRACE_MS;
 
@@ -519,7 +540,7 @@ impl Slots {
         for (site, member) in state.members() {
             self.progress(site)
                 .pending
-                .retain(|&(log_index, _)| log_index > member.slot.clean_through);
+                .retain(|erasure| erasure.log_index > member.slot.clean_through);
         }
         let before = self.current.take();
         let Some(Next { mut relay, .. }) = self.next.take() else {

@@ -396,7 +396,37 @@ fn offers_that_can_wait_no_longer_add_little_to_busy_links_and_the_others_keep_t
 }
 
 #[test]
+fn the_leaders_own_pauses_do_not_keep_an_erased_patient_in_service() {
+    let mut script = serving();
+    offer_member(&mut script, HOLDER, 0, "with the patient");
+    script.pass(500, &SITES);
+    let erased_at = script.erase();
+    // The holder is alive, and its clean offer is slow to come.
+    let until = script.now + 3 * LEASE_MS + 3_000;
+    while script.now < until {
+        script.now += 600;
+        script.pass(200, &SITES);
+    }
+    assert!(
+        !is_served(&script, erased_at),
+        "the patient is still in service"
+    );
+    assert!(is_served(&script, LogIndex::MAX));
+}
+
+#[test]
 fn a_new_leader_counts_the_time_that_an_erasure_has_already_waited() {
+    check_new_leader(0);
+}
+
+/// A known issue: see `journal/queued_holder_stays_in_service.md`.
+#[test]
+#[should_panic(expected = "the patient is still in service")]
+fn a_new_leader_whose_clock_is_behind_counts_that_time_too() {
+    check_new_leader(2 * LEASE_MS);
+}
+
+fn check_new_leader(clock_behind_ms: u64) {
     let mut before = Script::new();
     let erased_at = before.erase();
     before.hub.set_relaying(true);
@@ -405,7 +435,7 @@ fn a_new_leader_counts_the_time_that_an_erasure_has_already_waited() {
 
     // The sites' offers are slow to reach the new leader.
     let mut script = Script::started(2, &before.entries, false);
-    script.wall_ahead_ms = before.now;
+    script.wall_ahead_ms = before.now - clock_behind_ms;
     script.show(before.memory(HOLDER));
     script.show(before.memory(BYSTANDER));
     script.pass(500, &[HOLDER, BYSTANDER]);
