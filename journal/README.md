@@ -301,6 +301,10 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [Two loads joined strangers by a number in the system of `Patient.id`](split_export_in_own_system.md)
 - [Correcting a chart in two steps withdrew a stranger's right link](two_corrections_withdraw_right_link.md)
 - [Withdrawing dropped identifiers left two strangers joined](withdraw_leaves_strangers_joined.md)
+- [Two moved numbers stayed joined without a word once the series had started afresh](moved_numbers_stay_joined_after_fresh_export.md)
+- [A modifier on a superseded version refused the whole series](superseded_modifier_refuses_series.md)
+- [A check of links forgot a list that another hospital had sent first](check_forgets_own_repeated_list.md)
+- [A load token can still learn which other hospital has a patient](load_token_still_learns_who_is_where.md): open.
 - [An encoded subject was not compared, and an honest merge was refused](subject_encoded_or_merged.md)
 - [A merge by a record number led to a stranger's `Patient.id`](fhir_merge_by_number_reaches_anothers_id.md)
 - [A worker without its site's mark outlived the site's restart](unmarked_worker_outlives_restart.md)

@@ -10,6 +10,8 @@ since a caller could otherwise send a made-up link first.
 
 The same tester saw eight large checks of one person with 64 identifiers hold up the leader for 25 seconds. The hub now reads each number's links once and walks each person once for each call. No test shows that.
 
+That [did not close every way](load_token_still_learns_who_is_where.md).
+
 **Test.** `fhir::a_check_of_links_tells_nothing_of_another_hospitals_patients` in the federation tests.
 
 **Cost.** Where two hospitals load the Patients of one server under one `--fhir-id-system`, only the one that declared it is checked, and only against its own loads.

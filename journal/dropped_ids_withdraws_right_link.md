@@ -15,7 +15,7 @@ every list has said of a pair, and so it also took back the link that the patien
 
 If the export still joins a Patient to what it has dropped, by way of another Patient, `withdraw` is refused before it changes anything. It used to withdraw that other Patient's links, and then fail.
 
-Later fixes treat [a dropped and a present identifier](two_corrections_withdraw_right_link.md) in the same way, and [find more of the lists](withdraw_leaves_strangers_joined.md).
+Later fixes treat [a dropped and a present identifier](two_corrections_withdraw_right_link.md) in the same way, and [find more of the lists](withdraw_leaves_strangers_joined.md). If two dropped identifiers stay one person, the command now [exits with 4](moved_numbers_stay_joined_after_fresh_export.md).
 
 **What would not do.** Leaving all such pairs alone would keep two strangers joined, and one's erasure would take the other. The command cannot decide by itself, since only the ledger knows the other lists.
 

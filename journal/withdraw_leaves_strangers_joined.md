@@ -11,4 +11,6 @@ but erasing one stranger erased the other. So it went in an earlier release's le
 
 **Cost.** The hub reads up to 64 more pairs for a row that another list has joined.
 
+This needs the first chart's old version among the exports. [Without it](moved_numbers_stay_joined_after_fresh_export.md), the command exits with 4.
+
 **What cannot be fixed.** An earlier release [did not keep enough](limits-without-a-fix.md#an-earlier-release-kept-one-list-for-each-pair) to tell every such list from an index's.

@@ -255,11 +255,14 @@ impl Client {
             .await
     }
 
-    /// Takes back what the lists that name each row's first id have said of its other ids.
-    pub async fn withdraw_through_first(&self, rows: &[Vec<PatientId>]) -> Result<(), Error> {
+    /// Takes back what the lists that name each row's first id have said of its other ids. The reply
+    /// has the rows in which two of those others are still one person.
+    pub async fn withdraw_through_first(
+        &self,
+        rows: &[Vec<PatientId>],
+    ) -> Result<WithdrawReply, Error> {
         let path = "/v1/links/withdraw?through_first=true";
-        let _: WithdrawReply = self.post(path, &exposed_links(rows)).await?;
-        Ok(())
+        self.post(path, &exposed_links(rows)).await
     }
 
     /// One erasure's progress.

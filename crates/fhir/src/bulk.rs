@@ -163,6 +163,9 @@ pub fn read_export(
         newest = identities(&server.patients, naming, &mut linked);
     }
 
+    if let Some((version, reason)) = server.first_modified() {
+        return Err(bad_line(&version.path, version.line, reason));
+    }
     let (identities, left_out) = newest;
     let mut export = Export {
         stays: Vec::new(),

@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use jiff::Timestamp;
+use serde::de::IgnoredAny;
 
 use crate::bulk::{Labels, Skip, Skipped};
 use crate::chart::Readings;
@@ -20,6 +21,7 @@ use crate::version::{Deletions, Envelope, Version};
 pub(crate) struct Admission {
     pub version: Version,
     pub start: Option<Timestamp>,
+    modifiers: Vec<IgnoredAny>,
 }
 
 /// The newest version of an Observation.
@@ -75,21 +77,34 @@ impl<'a> Server<'a> {
                 if !is_resource_id(&id) {
                     return Err("a Patient's id may have no `|` and no outer spaces".into());
                 }
-                refuse_modifiers(&patient.modifier_extension)?;
                 self.register(id, patient, version)?;
             }
             Resource::Encounter(encounter) => {
                 let id = encounter.id.as_deref();
-                if id.and_then(|id| self.labels.index_of(id)).is_some() {
-                    refuse_modifiers(&encounter.modifier_extension)?;
-                }
-                let start = encounter.start();
-                self.admit(id, &encounter.subject, Admission { version, start })?;
+                let admission = Admission {
+                    version,
+                    start: encounter.start(),
+                    modifiers: encounter.modifier_extension,
+                };
+                self.admit(id, &encounter.subject, admission)?;
             }
             Resource::Bundle(_) => self.delete(text, &version)?,
             _ => self.skip(Skip::Unused(printable(&envelope.resource_type))),
         }
         Ok(())
+    }
+
+    /// The first Patient or labelled Encounter whose newest version has a modifier and is no
+    /// retraction, and why that refuses the export.
+    pub fn first_modified(&self) -> Option<(&Version, &'static str)> {
+        let patients = self.patients.values();
+        let patients = patients.map(|each| (&each.version, &each.patient.modifier_extension));
+        let admissions = self.admissions.values();
+        let admissions = admissions.filter(|each| !each.version.is_withdrawn);
+        patients
+            .chain(admissions.map(|each| (&each.version, &each.modifiers)))
+            .filter_map(|(version, modifiers)| Some((version, refuse_modifiers(modifiers).err()?)))
+            .min_by_key(|&(version, _)| (version.export, &version.path, version.line))
     }
 
     pub fn skip(&mut self, reason: Skip) {
@@ -205,6 +220,7 @@ impl<'a> Server<'a> {
                     let admission = Admission {
                         version,
                         start: None,
+                        modifiers: Vec::new(),
                     };
                     self.admit(Some(&id), &Reference::default(), admission)?;
                 }

@@ -256,6 +256,21 @@ fn a_patient_or_an_encounter_with_a_modifier_is_refused() {
     }
 }
 
+#[test]
+fn a_modifier_on_a_superseded_version_or_a_retraction_refuses_nothing() {
+    let (plain, modifiers) = (plain_stay(), json!([{"url": "urn:unverified"}]));
+    for modified in [0, 1] {
+        let mut stay = plain_stay();
+        stay[modified]["modifierExtension"] = modifiers.clone();
+        assert_eq!(read_series(&[&stay, &plain[..2]]).err(), None);
+        let error = read_series(&[&plain, &stay[..2]]).err();
+        assert!(error.unwrap_or_default().contains("modifierExtension"));
+    }
+    let retracted = with(plain[1].clone(), "status", json!("entered-in-error"));
+    let retracted = with(retracted, "modifierExtension", modifiers);
+    assert_eq!(read_series(&[&plain, &[retracted]]).err(), None);
+}
+
 /// Whether a card refuses or warns, if the Encounter or the Observation has this subject.
 fn is_doubted(resource: usize, subject: &str) -> bool {
     let mut stay = plain_stay();

@@ -208,9 +208,15 @@ impl<'a> EntryBuilder<'a> {
         }
         let state = LinkState::Withdrawn;
         let mut reply = self.retract(quotas, author, links, state, Priority::Ordinary)?;
+        reply.still_linked = self.still_linked(lists.iter().map(Vec::as_slice));
+        Ok(reply)
+    }
+
+    /// The rows of which two identifiers are one person.
+    fn still_linked<'l>(&self, lists: impl Iterator<Item = &'l [Identifier]>) -> Vec<usize> {
         // Each identifier's person is named by its least identifier, and found only once.
-        let mut names = BTreeMap::new();
-        for (row, list) in lists.iter().enumerate() {
+        let (mut names, mut rows) = (BTreeMap::new(), Vec::new());
+        for (row, list) in lists.enumerate() {
             let members = list.iter().map(|end| end.pseudonym).unique();
             for member in members.clone() {
                 if !names.contains_key(&member) {
@@ -219,10 +225,10 @@ impl<'a> EntryBuilder<'a> {
                 }
             }
             if !members.map(|member| names[&member]).all_unique() {
-                reply.still_linked.push(row);
+                rows.push(row);
             }
         }
-        Ok(reply)
+        rows
     }
 
     /// Whether `author` has withdrawn all of `links` after the entry at `since`. An erasure may come
@@ -313,7 +319,10 @@ impl<'a> EntryBuilder<'a> {
             }
         }
         let state = LinkState::Cancelled;
-        self.retract(quotas, author, links, state, Priority::Ordinary)
+        let mut reply = self.retract(quotas, author, links, state, Priority::Ordinary)?;
+        let others = rows.iter().map(|list| list.get(1..).unwrap_or_default());
+        reply.still_linked = self.still_linked(others);
+        Ok(reply)
     }
 
     /// A link that the ledger does not know is withdrawn too, and so is one that was withdrawn before:

@@ -128,8 +128,8 @@ impl State {
         let systems_linked_to = |number| {
             let pairs = self.links.pairs_of(number);
             let own = pairs.filter_map(|pair| {
-                pair.lists()
-                    .find(|link| hospital(link.author.site) == hospital(site))
+                let is_own = |sender| hospital(sender) == hospital(site);
+                pair.lists().find(|&link| pair.senders(link).any(is_own))
             });
             Vec::from_iter(own.map(|link| link.other_end(number).system))
         };

@@ -305,7 +305,8 @@ async fn two_dropped_numbers_stay_linked_if_another_list_has_joined_them() -> Re
 
     let both = [&full[..], &[chart("b", &["M-2"], &[])]];
     for _ in ["once", "again"] {
-        import(&cluster, &both, "b,e,\n", " --fhir-dropped-ids withdraw").succeeds();
+        import(&cluster, &both, "b,e,\n", " --fhir-dropped-ids withdraw")
+            .fails(4, "still one person");
     }
     forget(&cluster, "urn:mrn|N-7").await?;
     let held = holds(cluster.site(1), &["urn:mrn|M-7", "b"]).await?;
@@ -328,7 +329,7 @@ async fn a_chart_that_is_corrected_in_two_steps_leaves_the_strangers_link() -> R
     let [half, whole] = ["N-7", "N-2"].map(|number| [chart("b", &["M-2", number], &[])]);
     let withdrawing = " --fhir-dropped-ids withdraw";
     import(&cluster, &[&full, &half], "b,e,\n", withdrawing).fails(1, "other links still join");
-    import(&cluster, &[&full, &half, &whole], "b,e,\n", withdrawing).succeeds();
+    import(&cluster, &[&full, &half, &whole], "b,e,\n", withdrawing).fails(4, "still one person");
     forget(&cluster, "urn:mrn|N-7").await?;
     let held = holds(cluster.site(1), &["urn:mrn|M-7", "b"]).await?;
     assert_eq!(held, [false, true]);
@@ -360,6 +361,50 @@ async fn two_numbers_that_moved_to_another_chart_are_parted_when_it_drops_them()
         assert_eq!(held, [true, true], "{c}");
     }
     Ok(())
+}
+
+/// Moves X and Y from one chart to another, starts the series afresh, and drops both there too.
+fn drop_moved_numbers(cluster: &Cluster) -> Ran {
+    let stay = [
+        encounter("e", "c"),
+        observation("pulse", "08:10", PULSE, 90.0),
+    ];
+    let first = [&stay[..], &[chart("c", &["X", "Y"], &[])]].concat();
+    let moved = [
+        &stay[..],
+        &[chart("c", &[], &[]), chart("d", &["X", "Y"], &[])],
+    ]
+    .concat();
+    let withdrawing = " --fhir-dropped-ids withdraw";
+    import(cluster, &[&first], "c,e,\n", "").succeeds();
+    import(cluster, &[&first, &moved], "c,e,\n", withdrawing).succeeds();
+    import(
+        cluster,
+        &[&moved, &[chart("d", &[], &[])]],
+        "c,e,\n",
+        withdrawing,
+    )
+}
+
+#[tokio::test]
+async fn two_dropped_numbers_that_are_still_one_person_need_attention() -> Result<()> {
+    let cluster = hospital().await?;
+    drop_moved_numbers(&cluster).fails(4, "still one person");
+    let table = "patient_id,encounter_id,hour,HR,SepsisLabel\nurn:mrn|X,f,1,80,0\n";
+    retry(PATIENCE, || cluster.site(1).load(Format::Csv, table)).await?;
+    let pair = ["urn:mrn|X", "urn:mrn|Y"].map(|id| PatientId::new(id.to_owned()).unwrap());
+    let pair = [pair.to_vec()];
+    retry(PATIENCE, || cluster.site(1).withdraw_links(&pair)).await?;
+    forget(&cluster, "urn:mrn|Y").await?;
+    assert_eq!(holds(cluster.site(1), &["urn:mrn|X"]).await?, [true]);
+    Ok(())
+}
+
+/// A known issue: see `journal/moved_numbers_stay_joined_after_fresh_export.md`.
+#[tokio::test]
+#[should_panic(expected = "still one person")]
+async fn two_moved_numbers_are_parted_after_the_series_starts_afresh() {
+    drop_moved_numbers(&hospital().await.unwrap()).succeeds();
 }
 
 /// A known issue: see `journal/older_export_revives_retracted_stay.md`.

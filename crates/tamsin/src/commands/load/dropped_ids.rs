@@ -12,6 +12,7 @@ use tamsin_client::shapes::Forecast;
 use tamsin_client::{Client, retry};
 use tamsin_records::PatientId;
 
+use crate::exit::Exit;
 use crate::linking::{Id, Links, Person};
 use crate::target::PATIENCE;
 
@@ -65,6 +66,8 @@ pub struct Dropped {
     /// Each is a Patient's own id, another that it has or had, and one that it has dropped. Those two
     /// may be two people's, whom only this Patient has joined, or one stranger's, whose link must stay.
     triples: Vec<[Id; 3]>,
+    /// The triples of two dropped ids that the export does not join, each with its place.
+    to_part: Vec<([Id; 3], String)>,
     /// The places of the dropped ids that another Patient still joins to their person.
     still_joined: BTreeSet<String>,
 }
@@ -87,9 +90,12 @@ impl Dropped {
                     line: former.line,
                     ids: vec![dropped.clone(), own.clone()],
                 });
+                let triple = |other| [own, other, dropped].map(Id::clone);
                 let others = person.ids[1..].iter().chain(earlier.iter().copied());
-                for other in others.filter(|&other| !joined.contains(other)) {
-                    self.triples.push([own, other, dropped].map(Id::clone));
+                let others = others.filter(|&other| !joined.contains(other));
+                self.triples.extend(others.map(triple));
+                for &other in earlier.iter().filter(|&&other| !joined.contains(other)) {
+                    self.to_part.push((triple(other), former.place()));
                 }
                 earlier.push(dropped);
             }
@@ -171,7 +177,15 @@ pub fn links_to_withdraw(dropped: Dropped, choice: Option<DroppedIds>) -> Result
     }
 }
 
-pub async fn withdraw(site: &Client, dropped: Dropped) -> Result<()> {
+fn rows<'a>(triples: impl Iterator<Item = &'a [Id; 3]>) -> Result<Vec<Vec<PatientId>>> {
+    let row = |ids: &[Id; 3]| ids.iter().map(|id| PatientId::new(id.spelt())).collect();
+    let rows: Option<_> = triples.map(row).collect();
+    rows.context("an id is too long")
+}
+
+/// Returns the places of the Patients of whom two dropped ids are still one person, though the
+/// export does not join them.
+pub async fn withdraw(site: &Client, dropped: Dropped) -> Result<BTreeSet<String>> {
     const FAILED: &str = "cannot withdraw a dropped identifier's link (if an earlier load withdrew it, \
                           pass `--fhir-dropped-ids keep`, since a withdrawn link stays withdrawn)";
     let links = Links::new(dropped.links)?;
@@ -188,9 +202,7 @@ pub async fn withdraw(site: &Client, dropped: Dropped) -> Result<()> {
         if some.is_empty() {
             break;
         }
-        let row = |ids: &[Id; 3]| ids.iter().map(|id| PatientId::new(id.spelt())).collect();
-        let rows: Option<Vec<Vec<_>>> = some.iter().map(row).collect();
-        let rows = rows.context("an id is too long")?;
+        let rows = rows(some.iter())?;
         retry(PATIENCE, || site.withdraw_through_first(&rows))
             .await
             .context(FAILED)?;
@@ -206,5 +218,30 @@ pub async fn withdraw(site: &Client, dropped: Dropped) -> Result<()> {
         );
         eprintln!("Withdrew {} links of dropped identifiers.", links.len());
     }
+    // These rows were sent above, but only now can the reply leave their Patients out of account.
+    let mut unparted = BTreeSet::new();
+    for some in dropped.to_part.chunks(TRIPLES_AT_ONCE) {
+        let rows = rows(some.iter().map(|(triple, _)| triple))?;
+        let reply = retry(PATIENCE, || site.withdraw_through_first(&rows)).await;
+        for row in reply.context(FAILED)?.still_linked {
+            unparted.insert(some[row as usize - 1].1.clone());
+        }
+    }
+    Ok(unparted)
+}
+
+/// Only a person can tell whether the list that still joins two dropped ids is right.
+pub fn require_parted(unparted: &BTreeSet<String>) -> Result<()> {
+    ensure!(
+        unparted.is_empty(),
+        Exit::NeedsAttention(format!(
+            "{} Patients have dropped two identifiers that are still one person, since other links \
+             join them, and erasing one would erase the other: {:?}. If they are two people's, \
+             withdraw those links with `tamsin link --withdraw`. If they are one person's, pass \
+             `--fhir-dropped-ids keep` from now on",
+            unparted.len(),
+            Vec::from_iter(unparted.iter().take(PLACES_SHOWN))
+        ))
+    );
     Ok(())
 }

@@ -75,14 +75,15 @@ impl Args {
 
     /// Reads the export, and sends its links.
     ///
-    /// The links go first, so that a person who was erased under any identifier is not stored.
+    /// The links go first, so that a person who was erased under any identifier is not stored. The
+    /// last result is what [`withdraw`] could not part.
     pub async fn import(
         &self,
         site: &Client,
         folder: &Path,
         paths: &[PathBuf],
         labels: &Path,
-    ) -> Result<(Export, LinkReply)> {
+    ) -> Result<(Export, LinkReply, BTreeSet<String>)> {
         let mapping = match &self.fhir_mapping {
             Some(file) => Mapping::read(file, site.columns())?,
             None => Mapping::of_site(folder, site.columns())?,
@@ -141,7 +142,7 @@ impl Args {
         // This refuses what can be seen from here, before anything is changed.
         Links::new(persons.clone())?;
         declare(site, &systems).await?;
-        withdraw(site, dropped).await?;
+        let unparted = withdraw(site, dropped).await?;
         // Only now, since a withdrawal may have freed a number for its real owner.
         let numbers = export
             .identities
@@ -173,7 +174,7 @@ impl Args {
         if links.len() > 0 {
             eprintln!("{}", links.account(&reply));
         }
-        Ok((export, reply))
+        Ok((export, reply, unparted))
     }
 
     fn naming(&self, known: &KnownSystems) -> Result<Naming> {

@@ -75,12 +75,14 @@ pub fn run(args: Args) -> Result<()> {
         let import = args
             .fhir
             .import(&site, args.target.folder(), &args.paths, labels);
-        let (export, linked) = runtime.block_on(import).context("no record was loaded")?;
+        let (export, linked, unparted) =
+            runtime.block_on(import).context("no record was loaded")?;
         let upload = stays::upload(&site, export, args.fhir.fhir_replace);
         let (total, refused) = runtime.block_on(upload).context(UNFINISHED)?;
         report(total, args.json)?;
         refused.ensure_none(labels)?;
-        return require_in_force(&linked).context("the records were loaded");
+        let settled = dropped_ids::require_parted(&unparted).and(require_in_force(&linked));
+        return settled.context("the records were loaded");
     }
 
     let names = Vec::from_iter(sites.iter().map(Client::name));
