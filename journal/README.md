@@ -124,6 +124,7 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [A mirror from a lost history passed for newer than the ledger](old_mirror_from_lost_history.md)
 - [A storm cost eleven points, in silence](storm_loses_accuracy_silently.md)
 - [One large message on a narrow link outlasted a lease](large_message_outlasts_a_lease.md)
+- [A hub never caught up over a narrow link](hub_never_catches_up_on_slow_link.md)
 - [A backup that turned up gave a complete erasure new times](found_backup_moves_erasure_times.md)
 - [A member that kept a lost head can open erasures again](lost_head_reopens_erasures.md)
 - [`records_missing` stayed true after a full resend](records_missing_never_clears.md)

@@ -38,6 +38,9 @@ const FORMAT: u8 = 2;
 const PART_BYTES: usize = 64 << 10;
 const PARTS_IN_FLIGHT_MAX: usize = 4;
 const PART_QUICK: Duration = Duration::from_millis(250);
+/// A slow read is repeated at the other members, and then given up with all that it had received.
+/// So each is kept short enough for a narrow link.
+const PARTS_PER_READ: usize = 4;
 const ENTRIES_PER_READ: u64 = 64;
 
 /// The log's end, as one member had it.
@@ -378,7 +381,7 @@ impl Store {
                     false => 1,
                 };
             }
-            let put = || Op::put(format!("{prefix}{number:04}"), bytes.slice_ref(part));
+            let put = || Op::put(part_name(&prefix, number), bytes.slice_ref(part));
             let request = match touching {
                 Some(tip) => Txn {
                     compare: vec![Compare::equal(head_key(), encode(&tip))],
@@ -406,16 +409,18 @@ impl Store {
             Payload::Inline(bytes) => return Ok(bytes),
             Payload::Parts(prefix) => prefix,
         };
-        let reply = self
-            .0
-            .call_patiently(Txn::of([Op::range(under(&prefix))]))
-            .await?;
-        let bytes = reply
-            .found(0)
-            .iter()
-            .map(|part| &part.value[..])
-            .collect::<Vec<_>>()
-            .concat();
+        let mut bytes = Vec::new();
+        for first in (0..).step_by(PARTS_PER_READ) {
+            let keys = part_name(&prefix, first)..part_name(&prefix, first + PARTS_PER_READ);
+            let reply = self.0.call_patiently(Txn::of([Op::range(keys)])).await?;
+            let parts = reply.found(0);
+            for part in parts {
+                bytes.extend_from_slice(&part.value);
+            }
+            if parts.len() < PARTS_PER_READ {
+                break;
+            }
+        }
         if !prefix.ends_with(&format!("{}/", blake3::hash(&bytes))) {
             return Err(Error::Unavailable(format!("{prefix} is not whole in etcd")));
         }
@@ -433,6 +438,10 @@ fn entry_key(log_index: u64) -> String {
 
 fn part_key(log_index: u64) -> String {
     format!("tamsin/part/{log_index:020}/")
+}
+
+fn part_name(prefix: &str, number: usize) -> String {
+    format!("{prefix}{number:04}")
 }
 
 fn relay_key(hub: u8) -> String {

@@ -156,6 +156,30 @@ impl Hubs {
         });
     }
 
+    /// Has a hub reach the external etcd through a relay, from its next start. The relay breaks
+    /// each connection once it has passed on this many of etcd's bytes.
+    pub async fn break_links_after(&mut self, hub: usize, bytes: u64) {
+        let relay = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let Backend::External(external) = &mut self.backends[hub] else {
+            panic!("these hubs run their own members")
+        };
+        external.endpoints = vec![format!("http://{}", relay.local_addr().unwrap())];
+        let etcd = ("127.0.0.1", self.ports.numbers[0]);
+        tokio::spawn(async move {
+            while let Ok((near, _)) = relay.accept().await {
+                tokio::spawn(async move {
+                    let (mut from_hub, mut to_hub) = near.into_split();
+                    let (from_etcd, mut to_etcd) = TcpStream::connect(etcd).await?.into_split();
+                    let mut from_etcd = from_etcd.take(bytes);
+                    tokio::select! {
+                        ended = tokio::io::copy(&mut from_etcd, &mut to_hub) => ended,
+                        ended = tokio::io::copy(&mut from_hub, &mut to_etcd) => ended,
+                    }
+                });
+            }
+        });
+    }
+
     pub async fn start(&mut self, hub: usize) {
         let opening = tamsin_ledger::open_marking(self.settings(hub), self.dialect, None);
         self.ledgers[hub] = Some(opening.await.unwrap());

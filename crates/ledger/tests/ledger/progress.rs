@@ -27,6 +27,18 @@ async fn the_heartbeat_goes_on_while_a_large_entry_is_on_its_way() {
     hubs.expect_everywhere(&log).await;
 }
 
+/// A broken connection stands for a read that a narrow link does not carry in time.
+#[tokio::test]
+async fn a_hub_gets_an_entry_that_is_too_large_for_its_link_to_carry_in_one_read() {
+    let mut hubs = Hubs::with_external(2).await;
+    let log = [large_entry(2 << 20), large_entry((2 << 20) + 1)];
+    hubs.stop(1).await;
+    hubs.break_links_after(1, 1 << 20).await;
+    hubs.start_all().await;
+    hubs.append(0, 0, &log).await;
+    hubs.expect_everywhere(&log).await;
+}
+
 #[tokio::test]
 async fn a_hub_learns_how_many_sites_reach_another_for_as_long_as_that_one_says_so() {
     let hubs = Hubs::with_external(2).await;
@@ -51,6 +63,22 @@ async fn members_that_are_slow_to_open_their_ports_form_a_cluster() {
     hubs.use_program(&program);
     hubs.start_all().await;
     grow(&hubs, 0, &mut Vec::new(), "first", 1).await;
+}
+
+/// A member that is slow to start stands for one whose link is slow to bring it the ledger.
+#[tokio::test]
+async fn an_emptied_hub_that_needs_longer_than_its_first_try_joins_in_the_end() {
+    let (mut hubs, mut log) = (Hubs::with_members(3).await, Vec::new());
+    grow(&hubs, 0, &mut log, "before", 5).await;
+    hubs.stop(2).await;
+    fs::remove_dir_all(hubs.folder(2)).unwrap();
+    let program = hubs.folder(2).with_extension("sh");
+    let script = "#!/bin/sh\n[ $1 = --help ] || sleep 18\nexec etcd \"$@\"\n";
+    fs::write(&program, script).unwrap();
+    fs::set_permissions(&program, fs::Permissions::from_mode(0o755)).unwrap();
+    hubs.use_program(&program);
+    hubs.start_all().await;
+    hubs.expect_everywhere(&log).await;
 }
 
 /// Hub 0 ends up with an old copy, and any others with nothing, while etcd lives on.

@@ -51,6 +51,8 @@ const ASK_LIMIT: Duration = Duration::from_secs(2);
 /// A member that stays out of a working quorum for this long is stuck, or belongs to an older
 /// cluster.
 const STUCK_AFTER: Duration = Duration::from_secs(15);
+/// A learner on a narrow link looks stuck too, so each gets twice the time of the last, up to this.
+const JOIN_PATIENCE_MAX: Duration = Duration::from_secs(480);
 const CLAIM_LEAD_EVERY: Duration = Duration::from_secs(3);
 /// A member that fails this often in a row without ever voting has data that etcd cannot use.
 const FAILURES_MAX: u32 = 5;
@@ -139,9 +141,9 @@ impl Supervisor {
 
     /// Keeps a member running, until dropped.
     pub async fn run(self) {
-        let mut failures = 0;
+        let (mut failures, mut join_patience) = (0, STUCK_AFTER);
         loop {
-            if let Err(error) = self.run_member(&mut failures).await {
+            if let Err(error) = self.run_member(&mut failures, &mut join_patience).await {
                 tracing::warn!(%error, "cannot start this hub's etcd member; trying again");
                 sleep(RETRY_AFTER).await;
             }
@@ -149,7 +151,11 @@ impl Supervisor {
     }
 
     /// Starts the member, and returns when it has ended or been given up.
-    async fn run_member(&self, failures: &mut u32) -> Result<(), Error> {
+    async fn run_member(
+        &self,
+        failures: &mut u32,
+        join_patience: &mut Duration,
+    ) -> Result<(), Error> {
         let hubs = self.settings.members.len();
         // Until it has been compared with the others, this hub's own member is the last to be
         // asked.
@@ -176,7 +182,7 @@ impl Supervisor {
             Process::spawn(self.program.command(&self.settings, &self.dir, &bootstrap)).await?;
         let ending = tokio::select! {
             exit = process.exited() => Ok(exit),
-            reason = self.watch(is_new) => Err(reason),
+            reason = self.watch(is_new, join_patience) => Err(reason),
             never = self.promote(bootstrap.learner) => match never {},
             reason = self.keep_advancing() => Err(reason),
             reason = self.keep_comparing() => Err(reason),
@@ -226,7 +232,7 @@ impl Supervisor {
     ///
     /// Hubs enter a cluster one at a time. So until a new member has first answered as a voter, a
     /// majority in the lobby may only be waiting for it.
-    async fn watch(&self, mut is_new: bool) -> &'static str {
+    async fn watch(&self, mut is_new: bool, join_patience: &mut Duration) -> &'static str {
         let mut claimed_at = Instant::now();
         let mut stuck = Duration::ZERO;
         loop {
@@ -255,12 +261,17 @@ impl Supervisor {
                 } else {
                     stuck + start.elapsed().min(ASK_LIMIT)
                 };
-                if stuck > STUCK_AFTER {
+                // A hub in the lobby may need this one there too, or its place as the learner.
+                let may_linger = is_new && !seen.contains(&Presence::Waiting);
+                if stuck > STUCK_AFTER && (!may_linger || stuck > *join_patience) {
+                    if may_linger {
+                        *join_patience = JOIN_PATIENCE_MAX.min(2 * *join_patience);
+                    }
                     return "it is not a voter that has a leader";
                 }
                 continue;
             };
-            (stuck, is_new) = (Duration::ZERO, false);
+            (stuck, is_new, *join_patience) = (Duration::ZERO, false, STUCK_AFTER);
             let id = status.header.member_id;
             // With etcd's leader on the hub that writes, an append crosses the network once, not
             // twice.
