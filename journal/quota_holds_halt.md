@@ -11,7 +11,7 @@ If a site overdraws that too, the hub stops waiting for it, as `--without` would
 **Tests.** `limits::a_site_gives_back_more_than_its_quota_*` and `limits::a_site_that_gives_back_too_much_*` in `crates/protocol/tests/leader`. Both failed before the fix.
 
 **Cost.** A hostile member can add two more days' quota to the ledger during a halt, and earns that back at one quota a day. A halt never waits for a removed hospital, so that gains nothing.
-A hospital with over three days' quota to give back, about 3.8 million patients by default, keeps erasures from completing until it has earned the rest or the quota is raised. They are fenced as usual, and the others serve.
+A hospital with over three days' quota to give back, about 3.8 million patients by default, keeps erasures from completing until it has earned the rest or the quota is raised. The others serve. If it is the only hospital that is left out, erasures are fenced as usual. With a second, a tester saw them all stay `accepted`.
 As before, one call gives back up to 50,000 patients for 7 MiB, so under a smaller quota waiting may never be enough, and it must be raised.
 
 **What we decided against.** A recovery cannot be free, since a ledger that was lost whole cannot tell a long roster from an invented one.

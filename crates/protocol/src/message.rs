@@ -160,6 +160,8 @@ pub enum Call {
     OfferCopies(Vec<CopyName>),
     /// Asks whether records of these patients, who are on the roster, may be loaded.
     CheckLoad(Vec<Pseudonym>),
+    /// Lets a halt end without these sites, as [`Call::Vouch`] does, but vouches for nothing.
+    Excuse(Vec<SiteId>),
 }
 
 /// The outcome of a [`Call`].

@@ -111,6 +111,10 @@ impl EntryBuilder<'_> {
             }
             Call::NoteRuns(news) => self.note_runs(quotas, site, news),
             Call::Vouch { excused } => self.vouch(quotas, site, &excused),
+            Call::Excuse(excused) => {
+                self.excuse(site, &excused);
+                Ok(())
+            }
             Call::Endorse(endorsement) => self.endorse(quotas, site, endorsement),
         };
         DeferredReply::Reply(id, outcome.err().unwrap_or(Reply::Done))
@@ -182,6 +186,7 @@ impl EntryBuilder<'_> {
                 | Call::RestoreRoster { .. }
                 | Call::Confirm(_)
                 | Call::Vouch { .. }
+                | Call::Excuse(_)
                 | Call::Endorse(_)
                 | Call::NoteUnknownLoss(_)
         );
@@ -342,6 +347,12 @@ impl EntryBuilder<'_> {
             self.charge(quotas, site, Event::Vouch { site }, Priority::Vital)?;
             self.vouching.insert(site);
         }
+        self.excuse(site, excused);
+        Ok(())
+    }
+
+    fn excuse(&mut self, site: SiteId, excused: &[SiteId]) {
+        let state = self.state;
         // A removed hospital has no say over others.
         for other in state
             .awaited()
@@ -350,7 +361,6 @@ impl EntryBuilder<'_> {
             self.events.push(Event::Excuse { site: other });
             self.sealed = true;
         }
-        Ok(())
     }
 }
 
@@ -382,6 +392,7 @@ impl Call {
             | Self::MarkTrail(_)
             | Self::Deposit(_)
             | Self::Endorse(_)
+            | Self::Excuse(_)
             | Self::NoteUnknownLoss(_) => 0,
         }
     }

@@ -12,7 +12,7 @@ use super::interface::{Recalled, Trouble, Verdict};
 use super::restoring::Restoring;
 use crate::hub::CALL_PATIENTS_MAX;
 use crate::{
-    Call, CallId, Commitment, Endorsement, Pseudonym, Reply, Seal, ToHub, ToSite, Welcome,
+    Call, CallId, Commitment, Endorsement, Pseudonym, Reply, Seal, SiteId, ToHub, ToSite, Welcome,
 };
 
 enum Step {
@@ -33,6 +33,8 @@ pub(super) struct Recovery {
     /// What is yet to be restored.
     endorsement: Option<Endorsement>,
     has_unknown_loss: bool,
+    /// The sites that its operator does without. A quota may keep the vouch from naming them.
+    excused: Option<Vec<SiteId>>,
     patients: Vec<Pseudonym>,
     seals: Vec<(Pseudonym, Seal)>,
     step: Step,
@@ -66,6 +68,8 @@ impl Recovery {
             halted,
             roster,
             has_unknown_loss: core.memory.has_unknown_loss,
+            excused: (core.recovery.clone())
+                .filter(|excused| halted && !excused.is_empty() && !core.is_removed()),
             patients: strays,
             seals,
             step: Step::Requests(restoring),
@@ -137,7 +141,9 @@ impl Recovery {
     fn call_next(&mut self, core: &mut Core) {
         let (id, settings) = (core.next_call(), &core.settings);
         self.step = Step::Restoring(id);
-        let call = if std::mem::take(&mut self.has_unknown_loss) {
+        let call = if let Some(excused) = self.excused.take() {
+            Call::Excuse(excused)
+        } else if std::mem::take(&mut self.has_unknown_loss) {
             Call::NoteUnknownLoss(true)
         } else if !self.patients.is_empty() {
             let pseudonyms = take_some(&mut self.patients);

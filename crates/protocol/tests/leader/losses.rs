@@ -129,9 +129,19 @@ fn a_removed_hospital_saves_that_it_lacks_a_stray_before_it_drops_them() {
 
 /// Has the holder start with its operator's consent, and make so many calls at most. Returns whether
 /// it has noted a loss that covers the patient.
-fn recovers(script: &mut Script, memory: Memory, disk: &dyn Disk, mut calls: usize) -> bool {
+fn recovers(script: &mut Script, memory: Memory, disk: &dyn Disk, calls: usize) -> bool {
+    recovers_without(&[], script, memory, disk, calls)
+}
+
+fn recovers_without(
+    excused: &[SiteId],
+    script: &mut Script,
+    memory: Memory,
+    disk: &dyn Disk,
+    mut calls: usize,
+) -> bool {
     let mut site = holder(script, memory);
-    site.recover(Vec::new());
+    site.recover(excused.to_vec());
     site.advance(0, disk);
     site.take_outputs();
     site.greeted();
@@ -322,4 +332,58 @@ fn a_backup_from_a_lost_history_does_not_pass_for_newer_than_the_ledger() {
     let head = script.head(99);
     assert!(lacks_records(&mut script, head, old));
     assert!(!lacks_records(&mut script, head, resent));
+}
+
+/// The first resend came before anybody had shown the loss.
+#[test]
+fn a_load_that_changes_nothing_still_moves_a_patient_to_the_new_epoch() {
+    let old = loaded(2, Some(loaded(1, None, 0, 1)), 1, 2);
+    let resent = loaded_in(1, 3, Some(loaded(3, None, 0, 3)), 3, 3);
+    assert!(old.lacks(&resent) && resent.recency(&old).is_gt());
+    assert_eq!(loaded_in(1, 4, Some(resent), 3, 3), resent);
+    assert_eq!(loaded_in(1, 4, None, 0, 0), Holding::default());
+}
+
+/// Every node went back to a backup from before a recovery, so the epoch is 0 again.
+#[test]
+fn a_mirror_from_an_epoch_that_the_ledger_has_not_reached_does_not_pass_for_newer() {
+    let (old, resent) = (loaded_in(1, 1, None, 0, 2), loaded(2, None, 0, 3));
+    let mut script = Script::new();
+    script.call(HOLDER, Call::Confirm(vec![(PATIENT, resent.seal(&SECRET))]));
+    let mut lacks = |holding| recovers(&mut script, Memory::default(), &Has(holding), usize::MAX);
+    assert!(lacks(old) && lacks(old));
+    assert!(!lacks(resent));
+}
+
+/// A known issue: the store chooses between two frames before it has heard from the ledger.
+#[test]
+#[should_panic(expected = "the old mirror's values win")]
+fn current_records_are_preferred_to_a_mirror_from_a_higher_epoch() {
+    let (old, resent) = (loaded_in(1, 1, None, 0, 2), loaded(2, None, 0, 3));
+    assert!(resent.recency(&old).is_ge(), "the old mirror's values win");
+}
+
+/// A known issue: a second history can count its way to the epoch of the first.
+#[test]
+#[should_panic(expected = "the old mirror passes for current")]
+fn a_mirror_from_another_history_of_the_same_epoch_does_not_pass_for_newer() {
+    let old = loaded_in(1, 2, Some(loaded_in(1, 1, None, 0, 1)), 1, 2);
+    let resent = loaded_in(1, 3, None, 0, 3);
+    assert!(old.lacks(&resent), "the old mirror passes for current");
+}
+
+/// A quota can stop the site before its last call.
+#[test]
+fn a_site_that_cannot_give_everything_back_still_excuses_another() {
+    let (lost, gone) = (confirmed(), SiteId(BYSTANDER));
+    let mut script = Script::started(2, &[], true);
+    script.show(lost.memory(BYSTANDER));
+    let memory = Memory {
+        head: Some(lost.head(99)),
+        ..Memory::default()
+    };
+    recovers_without(&[gone], &mut script, memory, &WithThePatient, 2);
+    assert!(script.hub.state().is_halted());
+    let waits = script.hub.state().awaited().any(|site| site == gone);
+    assert!(!waits, "the halt still waits");
 }
