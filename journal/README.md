@@ -166,6 +166,7 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 
 ### Fixed
 
+- [Requests that were taken back onto a nearly full disk had only one copy](taken_back_trail_has_one_copy.md)
 - [A pause of the leader stopped an erasure's clock](paused_hub_serves_erased_patient.md)
 - [Hubs that were rolled back in place served a fenced patient](rollback_in_place_serves_fenced_patient.md)
 - [Records that are lost together with the ledger were not missed](records_lost_with_the_ledger_are_not_missed.md)

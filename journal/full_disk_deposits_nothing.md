@@ -8,7 +8,7 @@
 and the site took the unchanged length for proof that it had.
 
 **Fix.** The site deposits the events that wait in memory along with those on the disk, and counts them in the length that it tells the ledger. Neither writes to the disk.
-Events that it takes back from the ledger wait in memory while the disk is nearly full, so they use none of the room that is set aside for erasures.
+Events that it takes back from the ledger wait in memory while the disk is nearly full, and only [requests and drafts](taken_back_trail_has_one_copy.md) use the room that is set aside for erasures.
 
 A first fix only refused to confirm a cancellation while any event waits. That did nothing for requests, which must be acknowledged. The refusal is still there.
 

@@ -339,6 +339,24 @@ def test_events_that_waited_for_a_full_disk_come_back_without_taking_its_reserve
     assert actions.count("started") == 4 and "gap" not in actions
 
 
+def test_a_request_that_is_taken_back_onto_a_nearly_full_disk_is_written_there(federation, tmp_path, mount):
+    net = federation(1, "--lease", "1s")
+    data = mount(net.folder / "site-1/data")
+    net.start().kill("site-1")
+    shutil.copytree(data / "office", tmp_path / "old")
+    ask(net.start("site-1"), "DSR-1")
+    eventually(lambda: net.persist("site-1", "/v1/audit-trail/latest")["is_witnessed"])
+    net.kill("site-1")
+    shutil.rmtree(data / "office")
+    shutil.copytree(tmp_path / "old", data / "office")
+    filler = fill(data)
+    os.truncate(filler, filler.stat().st_size - (4 << 20))
+    assert net.start("site-1").persist("site-1", "/v1/erasures")["erasures"][0]["reference"] == "DSR-1"
+    net.kill("site-1")
+    with closing(sqlite3.connect(shutil.copytree(data / "office", tmp_path / "copy") / "audit-trail.sqlite")) as copy:
+        assert copy.execute("SELECT count(*) FROM events WHERE json LIKE '%DSR-1%'").fetchone() == (1,)
+
+
 def test_a_site_that_cannot_open_its_trail_erases_but_tells_nothing_from_it(federation):
     net = federation(1, "--lease", "1s")
     set_limit(net, 5)

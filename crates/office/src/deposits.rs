@@ -170,7 +170,7 @@ fn merge(
             && let Ok(event) = row.event()
         {
             lock(chronicle).replay(id, &event);
-            replicas.push_again(row);
+            replicas.push_again(row, event.action);
         }
     }
     ids

@@ -244,9 +244,21 @@ impl Replicas {
         self.dropped_awaited |= !is_queued && urgency == Urgency::Awaited;
     }
 
-    /// Queues an original event that the trail once had, under its old id. The ledger still has it,
-    /// so it takes none of the room that is set aside.
-    pub(crate) fn push_again(&mut self, row: Row) {
+    /// Queues an original event that the trail once had, under its old id. Only the requests and
+    /// what became of their drafts may take the room that is set aside, as they did the first time.
+    pub(crate) fn push_again(&mut self, row: Row, action: Action) {
+        let urgency = match action {
+            Action::ErasureRequested
+            | Action::DraftOpened
+            | Action::DraftApproved
+            | Action::DraftSubmitted
+            | Action::DraftCancelled
+            | Action::ApprovalOvertaken
+            | Action::CancellationOvertaken
+            | Action::Gap
+            | Action::Unwitnessed => Urgency::Awaited,
+            _ => Urgency::Routine,
+        };
         self.is_replay_due = true;
         self.last_id = self.last_id.max(row.id);
         self.queued.add(self.queued.last_id.max(row.id));
@@ -257,7 +269,7 @@ impl Replicas {
         let row = Arc::new(row);
         for replica in &mut self.replicas {
             replica.backlog_bytes += row.bytes();
-            replica.backlog.push((row.clone(), Urgency::Routine));
+            replica.backlog.push((row.clone(), urgency));
         }
     }
 

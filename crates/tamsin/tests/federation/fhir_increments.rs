@@ -311,6 +311,8 @@ async fn two_dropped_numbers_stay_linked_if_another_list_has_joined_them() -> Re
     forget(&cluster, "urn:mrn|N-7").await?;
     let held = holds(cluster.site(1), &["urn:mrn|M-7", "b"]).await?;
     assert_eq!(held, [false, true]);
+    forget(&cluster, "urn:mrn|M-2").await?;
+    assert_eq!(holds(cluster.site(1), &["b"]).await?, [false]);
     Ok(())
 }
 
@@ -333,6 +335,14 @@ async fn a_chart_that_is_corrected_in_two_steps_leaves_the_strangers_link() -> R
     forget(&cluster, "urn:mrn|N-7").await?;
     let held = holds(cluster.site(1), &["urn:mrn|M-7", "b"]).await?;
     assert_eq!(held, [false, true]);
+    let table = table.replace("M-7", "M-2");
+    retry(PATIENCE, || {
+        cluster.site(1).load(Format::Csv, table.clone())
+    })
+    .await?;
+    forget(&cluster, "urn:mrn|N-2").await?;
+    let held = holds(cluster.site(1), &["urn:mrn|M-2", "b"]).await?;
+    assert_eq!(held, [false, false]);
     Ok(())
 }
 
