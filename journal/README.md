@@ -123,6 +123,7 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [Records that are lost together with the ledger were not missed](records_lost_with_the_ledger_are_not_missed.md)
 - [A mirror from a lost history passed for newer than the ledger](old_mirror_from_lost_history.md)
 - [A mirror from a higher epoch passed for newer than everything](mirror_from_higher_epoch.md)
+- [Records that were sent again before the halt kept revisions that recur](resend_before_halt_recurs.md)
 - [A storm cost eleven points, in silence](storm_loses_accuracy_silently.md)
 - [One large message on a narrow link outlasted a lease](large_message_outlasts_a_lease.md)
 - [A hub never caught up over a narrow link](hub_never_catches_up_on_slow_link.md)
@@ -339,7 +340,6 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [A hub's backup from a lost history outranked a whole site](hub_backup_from_lost_history.md)
 - [One large hospital's quota kept every hospital halted](quota_holds_halt.md)
 - [A quota swallowed an operator's `--without`](quota_swallows_without.md)
-- [Records that were sent again before the halt kept revisions that recur](resend_before_halt_recurs.md)
 - [A second attack on links and recoveries](second-attack-on-links.md)
 - [A spelling with spaces held up an erasure](padded_spelling_holds_up_an_erasure.md)
 - [Are the link model's allowances honest?](the-link-models-allowances.md)

@@ -91,7 +91,7 @@ impl<'a> Load<'a> {
     }
 
     /// What to write beside the merged rows, and to confirm. It is `last` if the load changes
-    /// nothing, and `last` is of this epoch.
+    /// nothing.
     pub fn holding(self) -> (Holding, Corrections) {
         let confirmed = self.confirmed.unwrap_or_default();
         let (base, Corrections(mut corrections)) = self
@@ -112,10 +112,8 @@ impl<'a> Load<'a> {
         base.checksums()
             .filter(|sum| !self.write_off && !is_back(sum))
             .for_each(|sum| next.lose(sum));
-        let epoch_start = self.epoch.min(EPOCH_MAX) * REVISIONS_PER_EPOCH;
-        // It may have been made after a loss that nobody had shown yet, at a revision that recurs.
-        let is_of_earlier_epoch = (1..epoch_start).contains(&base.revision);
-        if next != base || is_of_earlier_epoch {
+        if next != base {
+            let epoch_start = self.epoch.min(EPOCH_MAX) * REVISIONS_PER_EPOCH;
             next.revision = base.revision.max(epoch_start) + 1;
             if base.run != self.run {
                 (next.run, next.since) = (self.run, confirmed.revision);
@@ -158,11 +156,6 @@ impl Holding {
             false => self.revision,
         };
         Self { revision, ..self }
-    }
-
-    /// The epoch that its revision belongs to.
-    pub(crate) fn epoch(&self) -> u32 {
-        self.revision / REVISIONS_PER_EPOCH
     }
 
     /// Orders the holdings of two disks by how much of the ledger each has built on, which no

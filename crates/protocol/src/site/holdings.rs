@@ -39,7 +39,6 @@ pub(super) struct CatchUp {
 
 impl Holdings {
     /// `is_outdated` says that the disk is from a history which the site has since given up.
-    /// `epoch` is the ledger's, unless the ledger is known to have lost entries.
     pub(super) fn reconcile(
         site: SiteId,
         secret: [u8; 32],
@@ -47,7 +46,6 @@ impl Holdings {
         disk: Vec<(Pseudonym, Holding)>,
         memory: &Memory,
         is_outdated: bool,
-        epoch: Option<u32>,
     ) -> (Self, CatchUp) {
         let mut disk: BTreeMap<Pseudonym, Holding> = disk.into_iter().collect();
         let mut roster = Roster::new(site.0);
@@ -98,14 +96,9 @@ impl Holdings {
         let saved = memory.confirmed.iter().map(|(&it, &holding)| (it, holding));
         let losses = losses.chain(saved);
         let own = Vec::from_iter(losses.chain(on_disk));
-        // An epoch that this history has not reached is from another. What has outranked such a
-        // holding counts on in that epoch.
-        let is_foreign = |(pseudonym, holding): &(Pseudonym, Holding)| {
-            let reached = this.confirmed(*pseudonym).unwrap_or_default().epoch();
-            is_outdated || epoch.is_some_and(|epoch| holding.epoch() > epoch.max(reached))
-        };
-        let foreign = Vec::from_iter(own.iter().copied().filter(is_foreign));
-        catch_up.unconfirmed = this.outrank(&foreign);
+        if is_outdated {
+            catch_up.unconfirmed = this.outrank(&own);
+        }
         catch_up.unconfirmed.extend(this.confirm(&own));
         (this, catch_up)
     }

@@ -68,8 +68,7 @@ impl Site {
             saved.and_then(|it| settings.founding.replay(&it.configuration.records).ok());
         memory.configuration.take_if(|_| replayed.is_none());
         let (site, secret) = (settings.incarnation.site, settings.secret);
-        let (holdings, _) =
-            Holdings::reconcile(site, secret, &[], Vec::new(), &memory, false, None);
+        let (holdings, _) = Holdings::reconcile(site, secret, &[], Vec::new(), &memory, false);
         let core = Core {
             governance: replayed.unwrap_or_else(|| settings.founding.clone()),
             accepted: None,
@@ -424,16 +423,8 @@ impl Core {
             (known.difference(&listed)).partition(|stray| self.erased_strays.contains(stray));
         let (site, secret) = (self.settings.incarnation.site, self.settings.secret);
         let (roster, is_outdated) = (&welcome.roster, history.is_endorsed());
-        let epoch = (history.is_consistent() && !welcome.halted).then_some(welcome.head.head.epoch);
-        let (holdings, mut catch_up) = Holdings::reconcile(
-            site,
-            secret,
-            roster,
-            on_disk,
-            &self.memory,
-            is_outdated,
-            epoch,
-        );
+        let (holdings, mut catch_up) =
+            Holdings::reconcile(site, secret, roster, on_disk, &self.memory, is_outdated);
         (self.holdings, self.losses_saved) = (holdings, false);
         self.save_losses(disk);
         let diverged = !history.is_consistent();
