@@ -117,24 +117,27 @@ One page for each: how it showed, its cause, the fix and its test, and what the 
 
 ### Open
 
-The README's [known issues](../README.md#known-issues) also have what remains of some that are fixed.
+These are the README's [known issues](../README.md#known-issues). Most are fixed in part, and their pages say what remains.
 
-- [Hubs that were rolled back in place served a fenced patient](rollback_in_place_serves_fenced_patient.md)
-- [Records that are lost together with the ledger were not missed](records_lost_with_the_ledger_are_not_missed.md)
+- [The system `MRN` joined two hospitals' patients](fhir_local_system_name_joins_hospitals.md)
+- [Two loads joined two strangers who had had one number](split_export_joins_strangers.md)
+- [Two moved numbers stayed joined without a word once the series had started afresh](moved_numbers_stay_joined_after_fresh_export.md)
+- [A load token can still learn which other hospital has a patient](load_token_still_learns_who_is_where.md)
+- [A backup that turned up gave a complete erasure new times](found_backup_moves_erasure_times.md)
+- [A stay was stored under a stranger if its subject was not `Patient/ID`](fhir_stay_filed_under_stranger.md)
+- [An older FHIR export brought back a stay that was entered in error](older_export_revives_retracted_stay.md)
+- [Records that were sent again before the halt kept revisions that recur](resend_before_halt_recurs.md)
 - [A mirror from a lost history passed for newer than the ledger](old_mirror_from_lost_history.md)
 - [A mirror from a higher epoch passed for newer than everything](mirror_from_higher_epoch.md)
-- [Records that were sent again before the halt kept revisions that recur](resend_before_halt_recurs.md)
 - [A storm cost eleven points, in silence](storm_loses_accuracy_silently.md)
+- [A load with a bad id was applied in part, and some tables were passed over](load_applies_part_of_bad_input.md)
+- [A hub's memory grew with every load](hub_growth.md)
 - [One large message on a narrow link outlasted a lease](large_message_outlasts_a_lease.md)
+- [A holder whose offer waited for narrow links stayed in service](queued_holder_stays_in_service.md)
 - [A hub never caught up over a narrow link](hub_never_catches_up_on_slow_link.md)
-- [A backup that turned up gave a complete erasure new times](found_backup_moves_erasure_times.md)
 - [A member that kept a lost head can open erasures again](lost_head_reopens_erasures.md)
-- [`records_missing` stayed true after a full resend](records_missing_never_clears.md)
-- [An older withdrawal undid a restoration](older_withdrawal_undoes_a_restoration.md)
-- [A held-back request forgot that it saw a link](held_back_request_forgets_its_link.md)
-- [Records that rotted while their confirmation was lost were not missed](rot_with_a_lost_confirmation.md)
-- [The hubs waited for a newcomer that never heard of its admission](unaware_newcomer_is_awaited.md)
 - [One damaged deposit keeps an emptied site from taking requests](rotten_deposit_refuses_erasures.md)
+- [`records_missing` stayed true after a full resend](records_missing_never_clears.md)
 - [Which limits have no fix, and why?](limits-without-a-fix.md)
 
 ### Suspects, and attacks on the fixes
@@ -199,7 +202,6 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [A merge from another server erased a stranger](fhir_merge_from_another_server_erases_stranger.md): its Patient/7 was taken for ours.
 - [Two names of one system joined two Patients](fhir_alias_joins_two_patients.md): sharing was judged before names were resolved.
 - [A number that was another's `Patient.id` joined the two](fhir_number_that_is_anothers_id_joins_two.md): the flag that the refusal advised skipped the check.
-- [The system `MRN` joined two hospitals' patients](fhir_local_system_name_joins_hospitals.md): a name that is no URI was declared for everyone.
 - [Renaming the system of `Patient.id` parted records from their links](fhir_renamed_id_system_misses_records.md): the erasure found nobody.
 - [A merge that was not `Patient/ID` was dropped](fhir_unread_merge_is_dropped.md): the merged chart outlived its patient's erasure.
 - [A merge by identifier was taken for a shared number](fhir_merge_by_identifier_is_not_linked.md): both charts were held after `not_found`.
@@ -286,7 +288,6 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [A new leader sent the whole model again](new_leader_resends_the_model.md): sites say which parts they have, and leases are renewed ahead of the welcome.
 - [One hospital that could not reach the leader stayed cut off](lone_site_stays_cut_off.md): after a minute, the leader gives way for one too.
 - [A version that only lost entries named could not be traced](lost_version_cannot_be_traced.md): each site notes the versions that it serves.
-- [A hub's memory grew with every load](hub_growth.md): what grows with each entry lies in a file.
 - [An old hub backup beat the recovered ledger](hub_backup_from_lost_ledger.md): a ledger is founded from the last epoch first, and by length second.
 - [A removed hospital could not follow a switch of model](removed_hospital_cannot_follow_switch.md)
 - [A restart threw trained shards away](restart_forgets_trained_shards.md)
@@ -295,20 +296,15 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [An erased patient became `not_found` when the holder lost its disk with the ledger](not_found_after_holder_lost_its_disk.md)
 - [A private address joined two hospitals' patients](fhir_private_address_joins_hospitals.md)
 - [Correcting one Patient withdrew another person's right link](dropped_ids_withdraws_right_link.md)
-- [A stay was stored under a stranger if its subject was not `Patient/ID`](fhir_stay_filed_under_stranger.md)
 - [A quotation mark that was left open swallowed the rows after it](csv_open_quote_drops_rows.md)
-- [A load with a bad id was applied in part, and some tables were passed over](load_applies_part_of_bad_input.md)
 - [An export ignored the offset of its period](export_ignores_utc_offset.md)
-- [Two loads joined two strangers who had had one number](split_export_joins_strangers.md)
 - [A check of links told which other hospital had a patient](check_tells_who_is_where.md)
 - [A check of links settled a system's form](check_declares_system.md)
 - [Two loads joined strangers by a number in the system of `Patient.id`](split_export_in_own_system.md)
 - [Correcting a chart in two steps withdrew a stranger's right link](two_corrections_withdraw_right_link.md)
 - [Withdrawing dropped identifiers left two strangers joined](withdraw_leaves_strangers_joined.md)
-- [Two moved numbers stayed joined without a word once the series had started afresh](moved_numbers_stay_joined_after_fresh_export.md)
 - [A modifier on a superseded version refused the whole series](superseded_modifier_refuses_series.md)
 - [A check of links forgot a list that another hospital had sent first](check_forgets_own_repeated_list.md)
-- [A load token can still learn which other hospital has a patient](load_token_still_learns_who_is_where.md): open.
 - [An encoded subject was not compared, and an honest merge was refused](subject_encoded_or_merged.md)
 - [A merge by a record number led to a stranger's `Patient.id`](fhir_merge_by_number_reaches_anothers_id.md)
 - [A worker without its site's mark outlived the site's restart](unmarked_worker_outlives_restart.md)
@@ -353,7 +349,6 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [Emptied hubs passed for new though one remembered the ledger](emptied_hubs_outvote_a_witness.md)
 - [A third attack on the hubs' witnesses](third-attack-on-witnesses.md)
 - [A member from a lost history stopped the cluster](member_from_a_lost_history.md)
-- [A holder whose offer waits for narrow links stays in service](queued_holder_stays_in_service.md)
 - [One person passed their limit just after `data/` was restored](limit_forgotten_after_restore.md)
 - [After a lost disk, notices lacked their reference](webhook_loses_reference.md)
 - [A restore onto a nearly full disk revived a cancelled list](nearly_full_restore_revives_cancelled_list.md)
@@ -361,8 +356,6 @@ The README's [known issues](../README.md#known-issues) also have what remains of
 - [Over a narrow link an emptied site never got its trail back](narrow_link_never_returns_trail.md)
 - [The restore took another hospital's trail](restore_takes_anothers_trail.md)
 - [The Python client erased more than it previewed, and misreported a large frame](python_client_gaps.md)
-- [An older FHIR export brought back a stay that was entered in error](older_export_revives_retracted_stay.md)
-- [A holder whose offer waited for narrow links stayed in service](queued_holder_stays_in_service.md)
 - [A site whose link was a little behind skipped the version that its lease covered](late_site_skips_its_version.md)
 - [Which suspicions about the clients and connectors were right?](suspects-clients.md)
 - [A second federation's hub destroyed the ledger in a shared etcd](second_federation_wipes_etcd.md)

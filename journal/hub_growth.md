@@ -24,4 +24,9 @@ archive, the snapshot and the time of a restart still grow with every entry.
 **What we measured.** With these fixes a real follower, at 23 loads a second, grew by 8 MB in 70 minutes: by 1.5 MB in the first ten, and by 2.2 MB in the last thirty, partly in steps. That is 168 MB a day over the whole run,
 so a check that demands less than 100 MB a day still fails, and over two minutes it shows 400. A profile of the heap after 205 s found 1.8 MB in use. The parts of it that grow were the state's maps, with their patients and the chains' ends,
 the archive's index of its newest segment, and the caches of pages. All but the patients are bounded, by about 10 MB for the chains' ends and by less for the others. Limiting the allocator to one arena changed little.
-We have not run a hub until those bounds were reached, so **level memory is argued and not shown**. We have no test that fails for what remains.
+
+Each snapshot then turned out to add a step, partly since the allocator kept the snapshot's buffer of 1 MB. That is now 32 KB. Side by side, a follower had grown by 4.7 MB after 27 minutes without that change, and by 3.9 MB with it; it has no test.
+With it, at 22 loads a second, the follower had grown by 1.4 MB after 10 minutes, 4.0 after 30, 5.8 after 60, 7.2 after 80 and 8.5 after 110. That is 112 MB a day over the whole run, so the check still fails, and 64 over the last half hour.
+
+The state by itself does level off. In one run of the growth test with 8 million entries, it took 4.8 MB at half a million, 9.8 at two million, 11.4 at four, and 11.65 at both seven and eight.
+We have not run a real hub until those bounds were reached, so **level memory is argued and not shown**. We have no test that fails for what remains.

@@ -30,7 +30,20 @@ The same comparison was made again at b1553be, which also keeps a site's audit t
 | A hub's peak memory, in MB | 315, 308, 304 | 389, 382, 410 |
 | All disks together, in GB | 1.72 | 2.04 |
 
-Slow members were not timed, and nor were the fixes after b1553be.
+It was made a third time at ef2ff63. The only later change to the program takes back two rules for records after a recovery.
+
+| | 9c4fe45 | ef2ff63 |
+|---|---|---|
+| One erasure acknowledged, as the summary line gives it | 20, 17, 21 | 25, 22, 27 |
+| One erasure complete, p99 | 61, 69, 60 | 68, 59, 66 |
+| A storm of 5,000 acknowledged | 162, 171, 151 | **473, 477, 509** |
+| The storm complete, p99 | 638, 732, 536 | 737, 720, 755 |
+| A load during the storm, median | 119, 122, 114 | **244, 262, 195** |
+| Predictions during it, p99 | 10, 17, 10 | 8, 14, 11 |
+| A hub's peak memory, in MB | 323, 314, 317 | 404, 388, 390 |
+| All disks together, in GB | 1.70 to 1.72 | 2.10 to 2.11 |
+
+No prediction was refused. Slow members were not timed.
 
 ## Chaos at the brief's size
 
@@ -76,3 +89,5 @@ These ran at c5eeff2, which has those changes. Each ran once.
 | 50,000 new ones from 12,000,000 | All passed: 311 simulated hours, 1,356,657 faults, 38,143 recoveries and 710,908 erasures. |
 | 10,000 from 10,000, with `Scenario::narrow` | All passed, also [the two that had failed](third-attack-on-leases.md#what-held). |
 | 40,000 new ones from 14,000,000, with `Scenario::narrow` | All passed. |
+
+At 5954924, all of 50,000 new seeds from 13,000,000 passed: 313 simulated hours, 1,372,053 faults, 37,333 recoveries and 716,350 erasures.
