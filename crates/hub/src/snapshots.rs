@@ -19,7 +19,7 @@ use tamsin_ledger::{Fingerprint, Ledger};
 use tamsin_protocol::State;
 
 /// To be raised with any change to what [`State`] holds.
-const FORMAT: u32 = 16;
+const FORMAT: u32 = 17;
 /// A snapshot is due when replaying the entries since the last would take this long.
 const REPLAY_MAX: Duration = Duration::from_secs(1);
 /// After a snapshot, the next waits this many times as long as that one took.

@@ -29,7 +29,7 @@ pub use message::{Message, Overtaking};
 pub use sending::{send_all, send_all_in};
 
 /// The first byte of every envelope.
-const FORMAT: u8 = 7;
+const FORMAT: u8 = 8;
 /// The first byte of a blob that names kept parts, whose digests follow.
 const KEPT: u8 = 0;
 /// The longest frame that is read.
