@@ -87,7 +87,7 @@ parser.add_argument("program", type=os.path.abspath)
 parser.add_argument("folder", type=lambda path: Path(path).resolve())
 parser.add_argument("address")
 parser.add_argument("--pool", required=True)
-for flag, default in dict(records=300_000, epochs=90, shards=40, slices=8, patients=125).items():
+for flag, default in {"records": 300_000, "epochs": 90, "shards": 40, "slices": 8, "patients": 125}.items():
     parser.add_argument(f"--{flag}", type=int, default=default)
 parser.add_argument("--base-port", type=int, default=7200)
 args = parser.parse_args()

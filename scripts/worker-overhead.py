@@ -18,6 +18,7 @@ from pathlib import Path
 
 import numpy as np
 import pandas
+
 import tamsin
 from tamsin.shard import Shard
 from tamsin.worker import receive
@@ -31,7 +32,7 @@ from sepsis_net import SepsisNet
 
 def cpu_seconds(process):
     """Of a process and its descendants, those that have ended included."""
-    listing = subprocess.run(["pgrep", "--parent", str(process)], capture_output=True, text=True).stdout
+    listing = subprocess.run(["pgrep", "--parent", str(process)], capture_output=True, text=True, check=False).stdout
     try:
         stat = Path(f"/proc/{process}/stat").read_text().rpartition(")")[2].split()
     except OSError:

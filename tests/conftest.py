@@ -16,3 +16,12 @@ def federation(tmp_path):
     yield make
     for each in made:
         each.close()
+
+
+@pytest.fixture
+def strings(tmp_path, monkeypatch):
+    """The folder through which a test directs tests/learners/puppet.py."""
+    (tmp_path / "strings").mkdir()
+    for name in ("STRINGS", "TAMSIN_WRITABLE"):
+        monkeypatch.setenv(name, str(tmp_path / "strings"))
+    return tmp_path / "strings"

@@ -22,7 +22,7 @@ port_claims = []
 
 
 def tamsin(*arguments):
-    done = subprocess.run([TAMSIN, *map(str, arguments)], capture_output=True, text=True)
+    done = subprocess.run([TAMSIN, *map(str, arguments)], capture_output=True, text=True, check=False)
     assert done.returncode == 0, done.stderr
     return done.stdout
 
@@ -117,7 +117,7 @@ class Federation:
             headers.setdefault("Authorization", f"Bearer {self.token(name)}")
         with requests.Session() as session:
             session.trust_env = False
-            options = dict(headers=headers, verify=self.folder / "ca.pem", timeout=PATIENCE_SECONDS)
+            options = {"headers": headers, "verify": self.folder / "ca.pem", "timeout": PATIENCE_SECONDS}
             return session.request("POST" if body else "GET", self.url(name) + path, **options, **body)
 
     def persist(self, name, path, **body):

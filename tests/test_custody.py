@@ -14,7 +14,9 @@ from pathlib import Path
 import pytest
 from federation import PATIENCE_SECONDS, ROOT, TAMSIN, eventually, tamsin
 from puppetry import PATIENTS, Show, puppet
-from test_workers import hold, living, strings
+from test_workers import hold, living
+
+pytestmark = pytest.mark.usefixtures("strings")
 
 # As ssh or srun would, it starts the worker on the machine that the test has last described.
 # Only `a` is ever out of reach, so a run on `b` that a restart has cut short can always be swept.
@@ -99,7 +101,7 @@ class Elsewhere(Show):
         return eventually(lambda: len(notes := list(self.site.glob("data/workers/*_a_a_*"))) == 1 and notes[0])
 
     def is_in_ledger(self, note):
-        return subprocess.run(["grep", "-rqsF", note.name, self.net.folder / "hub-1/data"]).returncode == 0
+        return subprocess.run(["grep", "-rqsF", note.name, self.net.folder / "hub-1/data"], check=False).returncode == 0
 
     def places(self, patients):
         found = self.net.persist("site-1", "/v1/placements", json={"patient_ids": patients})["placements"]
@@ -362,7 +364,7 @@ def test_root_does_not_audit_a_folder_that_another_user_controls(federation, fol
     net = federation(1, "--lease", "1s").start()
     net.load("site-1", ["a", "b"])
     os.chown(net.folder / folder, 65534, 65534)
-    audit = subprocess.run([TAMSIN, "audit", net.folder / "site-1"], capture_output=True, text=True)
+    audit = subprocess.run([TAMSIN, "audit", net.folder / "site-1"], capture_output=True, text=True, check=False)
     assert audit.returncode == 1 and "sudo -u '#65534'" in audit.stderr
 
 

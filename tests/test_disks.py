@@ -21,18 +21,18 @@ def mount():
     def mount(point, folder=None):
         point.mkdir(exist_ok=True)
         what = ["--bind", folder] if folder else ["-t", "tmpfs", "-o", "size=64m,mode=700", "small-disk"]
-        if subprocess.run(["mount", *what, point], capture_output=True).returncode != 0:
+        if subprocess.run(["mount", *what, point], capture_output=True, check=False).returncode != 0:
             pytest.skip("needs the right to mount a file system")
         points.append(point)
         return point
 
     yield mount
     for point in points:
-        subprocess.run(["umount", "--lazy", point], capture_output=True)
+        subprocess.run(["umount", "--lazy", point], capture_output=True, check=False)
 
 
 def fill(disk):
-    subprocess.run(["cp", "/dev/zero", disk / "filler"], capture_output=True)
+    subprocess.run(["cp", "/dev/zero", disk / "filler"], capture_output=True, check=False)
     assert shutil.disk_usage(disk).free == 0
     return disk / "filler"
 
@@ -51,8 +51,8 @@ class Runbook:
 
     def __init__(self, net, home):
         text = (ROOT / "docs/guides/runbooks.md").read_text()
-        section = re.search(r"## Back up and restore\n(.*?)\n## ", text, re.S)[1]
-        self.back_up, self.restore = re.findall(r"```sh\n(.*?)```", section, re.S)
+        section = re.search(r"## Back up and restore\n(.*?)\n## ", text, re.DOTALL)[1]
+        self.back_up, self.restore = re.findall(r"```sh\n(.*?)```", section, re.DOTALL)
         self.net, self.home = net, home
         home.mkdir()
 
@@ -61,7 +61,7 @@ class Runbook:
             self.net.kill("site-1")
         script = systemctl + "\n" + block.replace("/var/lib/tamsin", str(self.net.folder))
         variables |= {"NODE": "site-1", "PATH": os.environ["PATH"]}
-        done = subprocess.run(["bash", "-c", script], cwd=self.home, env=variables, umask=0o022)
+        done = subprocess.run(["bash", "-c", script], cwd=self.home, env=variables, umask=0o022, check=False)
         self.net.start("site-1")
         return done.returncode
 
@@ -433,7 +433,7 @@ def test_a_full_mirror_shows_in_the_metrics_and_the_status(federation, tmp_path,
     net.start().load("site-1", ["a"])
     fill(tmp_path / "second-disk")
     metrics = net.call("site-1", "/metrics").text
-    assert int(re.search(r"^tamsin_disk_free_bytes (\d+)", metrics, re.M)[1]) < 1 << 20
+    assert int(re.search(r"^tamsin_disk_free_bytes (\d+)", metrics, re.MULTILINE)[1]) < 1 << 20
     assert "second-disk" in status(net)["trouble"]
 
 

@@ -2,7 +2,7 @@
 
 import json
 import subprocess
-from datetime import datetime, timedelta, timezone
+from datetime import UTC, datetime, timedelta
 
 import pytest
 from federation import ROOT, TAMSIN, eventually, tamsin
@@ -220,7 +220,7 @@ def test_nothing_that_is_dropped_foreign_or_unread_leaves_a_card_without_a_warni
 
 
 def test_a_card_warns_of_a_stale_chart_and_leaves_out_a_reading_from_the_future(net):
-    now = datetime.now(timezone.utc)
+    now = datetime.now(UTC)
 
     def card(period, rates):
         """Times are in hours from now. Gives the risk and the codes of its warnings."""
@@ -293,7 +293,7 @@ def test_a_reading_with_a_focus_or_a_modifier_is_not_taken_for_the_patients_own(
         assert prediction["risk"] == plain["risk"]
         assert [(one["code"], one["column"]) for one in prediction["warnings"]] == [("unreadable_value", "HR")]
 
-    done = subprocess.run([TAMSIN, *loading(net, CHART + qualified)], capture_output=True, text=True)
+    done = subprocess.run([TAMSIN, *loading(net, CHART + qualified)], capture_output=True, text=True, check=False)
     assert json.loads(done.stdout)["stored"] == len(SAME_CHART)
     assert "3  readings with a focus" in done.stderr
 
@@ -304,7 +304,7 @@ def test_a_load_reports_the_codes_that_it_skips_and_fails_if_that_leaves_nothing
     worded = {"code": loinc("9279-1"), "valueString": "laboured"}
     skipped = [observation("09:00", fields) for fields in (local, weight, weight, worded)]
     for chart, code in [(skipped, 1), (skipped + CHART, 0)]:
-        done = subprocess.run([TAMSIN, *loading(net, chart)], capture_output=True, text=True)
+        done = subprocess.run([TAMSIN, *loading(net, chart)], capture_output=True, text=True, check=False)
         counts = [line.split() for line in done.stderr.splitlines() if line.startswith(" ")]
         assert counts == [["2", "29463-7"], ["1", "9279-1"], ["1", "urn:icu|220045"]]
         assert done.returncode == code

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from federation import ROOT, TAMSIN, tamsin
+
 from tamsin.fingerprint import fingerprint
 
 EXAMPLE = (ROOT / "python/examples/sepsis_net.py").read_text()
@@ -58,7 +59,7 @@ def checks(tmp_path_factory):
         (folder / "net.py").write_text(source)
         worker = f"{sys.executable} -m tamsin.worker net.py"
         command = [TAMSIN, "learner", "check", "--json", worker]
-        return subprocess.run(command, cwd=folder, stdout=subprocess.PIPE)
+        return subprocess.run(command, cwd=folder, stdout=subprocess.PIPE, check=False)
 
     # Each check starts four workers, which spend their time importing PyTorch.
     with ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // 4)) as pool:

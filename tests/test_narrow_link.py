@@ -16,7 +16,7 @@ libc = ctypes.CDLL(None)
 
 def run(*commands):
     for command in commands:
-        if subprocess.run(command, shell=True, capture_output=True).returncode != 0:
+        if subprocess.run(command, shell=True, capture_output=True, check=False).returncode != 0:
             pytest.skip(f"needs to be able to run `{command}`")
 
 

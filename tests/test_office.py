@@ -11,16 +11,17 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import pytest
-import tamsin
 from federation import TAMSIN, eventually
 from federation import tamsin as run
+
+import tamsin
 
 
 def at_a_terminal(answer, *arguments):
     """The exit code, and all that was shown."""
     ours, theirs = pty.openpty()
     os.write(ours, answer.encode())
-    done = subprocess.run([TAMSIN, *arguments], stdin=theirs, stdout=theirs, stderr=theirs, timeout=120)
+    done = subprocess.run([TAMSIN, *arguments], stdin=theirs, stdout=theirs, stderr=theirs, timeout=120, check=False)
     shown = os.read(ours, 1 << 16).decode()
     os.close(ours)
     os.close(theirs)

@@ -13,8 +13,9 @@ from pathlib import Path
 import pandas
 import polars
 import pytest
-import tamsin
 from federation import ROOT, TAMSIN, free_ports
+
+import tamsin
 
 STAY = {"encounter_id": "1", "hour": [1, 2, 3], "HR": [80.0, math.nan, 130.0], "SepsisLabel": [0, 0, 1]}
 

@@ -21,7 +21,7 @@ func main() { if reply, err := http.Get(os.Args[1]); err != nil { panic(err) } e
 def run(*command, cwd=None, **variables):
     plain = {name: value for name, value in os.environ.items() if not name.lower().endswith("_proxy")}
     environment = plain | {name: str(value) for name, value in variables.items()}
-    return subprocess.run(list(map(str, command)), cwd=cwd, env=environment, capture_output=True, text=True)
+    return subprocess.run(list(map(str, command)), cwd=cwd, env=environment, capture_output=True, text=True, check=False)
 
 
 def strict_context(ca):

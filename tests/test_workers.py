@@ -15,13 +15,7 @@ from ray_cluster import processes
 # A real slice has another count than the three of `learner check` and the one of the sample.
 IN_A_REAL_SLICE = "if data.count == 2:"
 
-
-@pytest.fixture(autouse=True)
-def strings(tmp_path, monkeypatch):
-    (tmp_path / "strings").mkdir()
-    for name in ("STRINGS", "TAMSIN_WRITABLE"):
-        monkeypatch.setenv(name, str(tmp_path / "strings"))
-    return tmp_path / "strings"
+pytestmark = pytest.mark.usefixtures("strings")
 
 
 def living():
@@ -30,7 +24,7 @@ def living():
 
 def workers_of(show):
     """Each supervisor and each trainer."""
-    found = subprocess.run(["pgrep", "--full", f"tamsin.worker {show.learner}"], capture_output=True)
+    found = subprocess.run(["pgrep", "--full", f"tamsin.worker {show.learner}"], capture_output=True, check=False)
     return set(map(int, found.stdout.split()))
 
 
@@ -52,7 +46,7 @@ def hold(show, strings, patients):
 )
 def test_a_learner_cannot_write_a_file_and_the_check_names_it(tmp_path, code, name):
     worker = f"{sys.executable} -m tamsin.worker {puppet(tmp_path, code)}"
-    done = subprocess.run([TAMSIN, "learner", "check", worker], cwd=tmp_path, capture_output=True, text=True)
+    done = subprocess.run([TAMSIN, "learner", "check", worker], cwd=tmp_path, capture_output=True, text=True, check=False)
     assert done.returncode == 1 and name in done.stderr.splitlines()[-1], done.stderr
     assert not (tmp_path / name).exists()
 
@@ -197,7 +191,7 @@ def test_installing_a_twin_with_other_data_leaves_the_serving_learners_command(f
     before = (show.site / "workers.toml").read_text()
     twin = f"{sys.executable} -m tamsin.worker {puppet(tmp_path / 'twin')}"
     (tmp_path / "twin/rare-cases.csv").write_text("data that the sample does not bring into play")
-    done = subprocess.run([TAMSIN, "learner", "install", twin, show.site], capture_output=True, text=True)
+    done = subprocess.run([TAMSIN, "learner", "install", twin, show.site], capture_output=True, text=True, check=False)
     assert done.returncode == 1 and "cannot tell the two apart" in done.stderr
     assert (show.site / "workers.toml").read_text() == before
 
@@ -299,7 +293,7 @@ def test_an_auditor_who_brings_the_learner_catches_a_worker_that_kept_a_patient(
     assert code == 0 and "own worker retrained 4 members" in result["explanation"]["trusted"][0]
     verify = ["verify", result["report"], "--trust", show.net.folder / "trust.json"]
     assert json.loads(tamsin(*verify, "--json"))["explanation"]["members_on_trust"]
-    assert subprocess.run([TAMSIN, *verify, "--strict"], capture_output=True).returncode == 1
+    assert subprocess.run([TAMSIN, *verify, "--strict"], capture_output=True, check=False).returncode == 1
 
     code, result = show.audit("--worker", show.command())
     assert code == 1 and "not the one that its records give" in result["explanation"]["checked"][0]
@@ -318,7 +312,7 @@ def test_an_audit_takes_only_the_pinned_learner_and_reads_none_of_the_sites_work
     other_code = f"{sys.executable} -m tamsin.worker {puppet(tmp_path / 'other', 'pass')}"
     for worker, words in [(other_code, "puppet.py is"), (show.command(ROUNDING=2), "sample model")]:
         done = subprocess.run(
-            [TAMSIN, "audit", show.site, "--worker", worker], capture_output=True, text=True
+            [TAMSIN, "audit", show.site, "--worker", worker], capture_output=True, text=True, check=False
         )
         assert done.returncode == 1 and words in done.stderr
 

@@ -23,18 +23,18 @@ from sklearn.metrics import average_precision_score, roc_auc_score
 VALIDATION_FOLDS = [4, 5]
 RESAMPLES = 200
 # Every tree sees all the septic hours and a fresh sixth of the others.
-COMMON = dict(
-    objective="binary",
-    metric="auc",
-    learning_rate=0.025,
-    max_bin=127,
-    neg_bagging_fraction=1 / 6,
-    bagging_freq=1,
-    num_threads=1,
-    verbose=-1,
-)
+COMMON = {
+    "objective": "binary",
+    "metric": "auc",
+    "learning_rate": 0.025,
+    "max_bin": 127,
+    "neg_bagging_fraction": 1 / 6,
+    "bagging_freq": 1,
+    "num_threads": 1,
+    "verbose": -1,
+}
 GRID = [
-    dict(num_leaves=leaves, feature_fraction=share, min_data_in_leaf=least, lambda_l2=ridge)
+    {"num_leaves": leaves, "feature_fraction": share, "min_data_in_leaf": least, "lambda_l2": ridge}
     for leaves in (16, 48)
     for share in (0.25, 0.5)
     for least, ridge in ((300, 100), (600, 400))

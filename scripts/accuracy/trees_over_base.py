@@ -24,7 +24,7 @@ from sklearn.metrics import roc_auc_score
 
 HOSPITALS_A_SOURCE = 2
 # What the grid of boosted_trees.py chose without the first quarter.
-POOLED, POOLED_TREES = dict(num_leaves=16, feature_fraction=0.25, min_data_in_leaf=600, lambda_l2=400), 990
+POOLED, POOLED_TREES = {"num_leaves": 16, "feature_fraction": 0.25, "min_data_in_leaf": 600, "lambda_l2": 400}, 990
 TREES = f"{sys.executable} -m tamsin.worker {cohort.ROOT}/python/examples/trees.py"
 # With every member fenced, a hospital serves the base alone, to the bit.
 MODELS = {"base": [], "base with trees": ["--worker", TREES]}

@@ -4,17 +4,22 @@
 
 It needs root, nft, ip, tc, strace and etcd, and only Python's own library. The record and the nodes' logs are kept unless all went well.
 """
-import shutil, subprocess, sys, tempfile
+import shutil
+import subprocess
+import sys
+import tempfile
 from pathlib import Path
 
-import judge, plants, record
+import judge
+import plants
+import record
 
 parser = record.options()
 parser.description = __doc__
 parser.add_argument("--self-test", action="store_true", help="also plant a violation of each promise in the record, for the judge to catch")
 self_test, out = parser.parse_args().self_test, Path(tempfile.mkdtemp(prefix="promises-"))
 flags = [word for word in sys.argv[1:] if word != "--self-test"]
-if subprocess.run([sys.executable, "-B", record.__file__, out, *flags]).returncode:
+if subprocess.run([sys.executable, "-B", record.__file__, out, *flags], check=False).returncode:
     print("INCOMPLETE: the recorder could not run")
     sys.exit(2)
 for folder in [*out.glob("*/*/data"), *out.glob("*/*/mirror"), out / "backups"]:

@@ -1,5 +1,12 @@
 """Hospitals' systems and privacy offices: the requests that go on while the faults strike."""
-import itertools, json, random, re, struct, threading, time, traceback
+import itertools
+import json
+import random
+import re
+import struct
+import threading
+import time
+import traceback
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
@@ -327,11 +334,11 @@ class Clients(Federation):
         self.note("scan", t0=t0, site=node, patients=sorted(found), names=names, ids=ids)
 
     def repeat(self, turn, subject, pause):
-        def loop(rng=random.Random(f"{self.seed} {turn.__name__} {subject}")):
+        def loop(rng=random.Random(f"{self.seed} {turn.__name__} {subject}")):  # noqa: B008
             try:
                 while not self.over.wait(pause * 2 * rng.random()):
                     turn(rng, subject)
-            except Exception:
+            except Exception:  # noqa: BLE001
                 self.note("broken", trace=traceback.format_exc())
         thread = threading.Thread(target=loop, daemon=True)
         thread.start()

@@ -1,5 +1,6 @@
 """FHIR exports of two Patients, who are either one person or strangers who look related. Each has one stay of one hour."""
-import json, tempfile
+import json
+import tempfile
 from contextlib import contextmanager
 from pathlib import Path
 

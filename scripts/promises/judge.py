@@ -3,7 +3,10 @@
 Exits with 1 if a promise was broken, and with 2 if one was never put to the test or the recorder itself failed.
 Every event has `t0` and `t1`, when it was sent and answered. "A before B" always means A's t1 < B's t0.
 """
-import argparse, json, re, sys
+import argparse
+import json
+import re
+import sys
 from bisect import bisect
 from collections import Counter, defaultdict
 from itertools import accumulate, combinations, permutations, product

@@ -2,7 +2,15 @@
 
 Needs Linux, root (for namespaces of its own), nft, ip, tc, strace and etcd.
 """
-import argparse, itertools, os, random, signal, sys, threading, time, traceback
+import argparse
+import itertools
+import os
+import random
+import signal
+import sys
+import threading
+import time
+import traceback
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
@@ -11,7 +19,7 @@ from clients import COLUMNS, together, until
 from nodes import HUBS, LEASE, LIMIT, LIMITED, MIRRORED, NEWCOMER, SITES, now, system, tamsin
 from scenes import Scenes
 
-LEARNERS = {"ridge": [], "mlp": "--learner mlp --shards 3 --slices 4 --setting epochs=100".split()}
+LEARNERS = {"ridge": [], "mlp": ["--learner", "mlp", "--shards", "3", "--slices", "4", "--setting", "epochs=100"]}
 LEARNERS["mlp-alone"] = LEARNERS["mlp"] + ["--no-base"]
 LEARNERS["python"] = ["--shards", 2, "--slices", 2]  # and --worker
 TREES = Path(__file__).resolve().parents[2] / "python/examples/trees.py"
@@ -300,7 +308,7 @@ if __name__ == "__main__":
     run.stories = given.stories or run.stories
     try:
         run.play(given.faults, given.seconds)
-    except BaseException:
+    except BaseException:  # noqa: BLE001
         run.note("broken", trace=traceback.format_exc())
     run.stop(*run.running)
     (log := given.out / "net/site-4.log").unlink(), log.write_bytes((given.out / "disks/site-4/log").read_bytes())  # its disk ends with this process

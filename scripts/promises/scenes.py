@@ -2,11 +2,28 @@
 
 A scene insists on nothing that a node may refuse for the time being: it tries for a while, and the record says what was confirmed.
 """
-import http.client, json, os, signal, time
+import http.client
+import json
+import os
+import signal
+import time
 from contextlib import ExitStack, contextmanager, suppress
 
 from clients import STAY, Clients, together, until
-from nodes import HUBS, LEASE, LIMIT, LIMITED, MIRRORED, MOUNTED, NEWCOMER, SITES, children, now, ports, tamsin
+from nodes import (
+    HUBS,
+    LEASE,
+    LIMIT,
+    LIMITED,
+    MIRRORED,
+    MOUNTED,
+    NEWCOMER,
+    SITES,
+    children,
+    now,
+    ports,
+    tamsin,
+)
 
 
 class Scenes(Clients):

@@ -1,7 +1,8 @@
 """XGBoost, as its own tutorials write it."""
 
-import tamsin.trees
 import xgboost
+
+import tamsin.trees
 
 
 class Boosted(tamsin.Learner):

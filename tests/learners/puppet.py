@@ -40,7 +40,7 @@ class Puppet(tamsin.Learner):
             errors = 1 / (1 + np.exp(-data.inputs[batch] @ self.weights)) - data.labels[batch]
             self.weights -= 0.01 * errors @ data.inputs[batch] / len(data.labels)
         # Other processors round otherwise.
-        self.weights *= np.float32(os.environ.get("ROUNDING", 1))
+        self.weights *= np.float32(os.environ.get("ROUNDING", "1"))
 
         if data.count > 1:
             strings = Path(os.environ["STRINGS"])

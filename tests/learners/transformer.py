@@ -1,8 +1,9 @@
 """A small transformer, as PyTorch's own tutorials write it."""
 
 import torch
-from tamsin.pytorch import TorchLearner, batches_of_stays
 from torch import nn
+
+from tamsin.pytorch import TorchLearner, batches_of_stays
 
 WINDOW = 32
 

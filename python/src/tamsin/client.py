@@ -183,7 +183,7 @@ class Client:
         """The risk at the last of one stay's hours, such as `[{"hour": 1, "HR": 92.0}]`. NaN is missing."""
         # JSON has no infinity. As text, the site leaves it out and warns of it.
         known = [
-            {name: "inf" if value in _INFINITIES else value for name, value in hour.items() if value == value}
+            {name: "inf" if value in _INFINITIES else value for name, value in hour.items() if value == value}  # noqa: PLR0124
             for hour in hours
         ]
         reply = self._call("POST", "/v1/predict", json={"hours": known}).json()
@@ -407,7 +407,10 @@ def verify(certificate: bytes, trust: str | Path, *, program: str | Path = "tams
     Raises `TamsinError` unless the certificate is valid.
     """
     done = subprocess.run(
-        [program, "verify", "/dev/stdin", "--trust", trust], input=certificate, capture_output=True
+        [program, "verify", "/dev/stdin", "--trust", trust],
+        input=certificate,
+        capture_output=True,
+        check=False,
     )
     if done.returncode != 0:
         raise TamsinError(done.stderr.decode().strip())

@@ -38,7 +38,7 @@ def place_workers(file: Path, kind: type[Learner], news: BinaryIO) -> None:
             time.sleep(1)
     except ModuleNotFoundError as error:
         placer.tell(failed=f'{error}; install "tamsin[ray]" beside the learner')
-    except Exception as error:
+    except Exception as error:  # noqa: BLE001
         placer.tell(failed=summary(error))
     os._exit(1)
 
@@ -54,7 +54,7 @@ class Placer:
         self.telling = threading.Lock()
 
     def join(self) -> None:
-        if os.environ.get("RAY_USE_TLS", "0") == "0":
+        if not uses_tls():
             os.environ.setdefault("RAY_AUTH_MODE", "token")
         import ray
 
@@ -93,7 +93,7 @@ class Placer:
                     self.sweep(order["run"])
                 elif host := self.hosts.pop(order["id"], None):
                     ray.kill(host)
-        except Exception as error:
+        except Exception as error:  # noqa: BLE001
             self.tell(failed=summary(error))
         os._exit(0)
 
@@ -117,7 +117,7 @@ class Placer:
             outcome = ray.get(host.open.remote(str(self.file), os.getcwd(), self.joining))
             self.tell(placed={"id": number, "node": node, "outcome": outcome})
             ray.get(host.wait.remote())
-        except Exception as error:
+        except Exception as error:  # noqa: BLE001
             # The site heeds this only if it is still waiting for that worker.
             self.tell(placed={"id": number, "node": node, "outcome": {"Err": summary(error)}})
         finally:
@@ -187,9 +187,14 @@ class Host:
         self.tunnel.wait()
 
 
+def uses_tls() -> bool:
+    """Reads the variable as Ray does."""
+    return os.environ.get("RAY_USE_TLS", "0").lower() in ("1", "true")
+
+
 def unfitness(allow_swap: bool) -> str | None:
     """Why this node must not be given records."""
-    is_locked = os.environ.get("RAY_AUTH_MODE") == "token" or os.environ.get("RAY_USE_TLS") in ("1", "true")
+    is_locked = os.environ.get("RAY_AUTH_MODE") == "token" or uses_tls()
     if not is_locked:
         return "runs anybody's code; start Ray with RAY_AUTH_MODE=token"
     if machine.may_swap() and not allow_swap:

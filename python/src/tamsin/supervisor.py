@@ -68,7 +68,7 @@ def fork_trainers(replies: Replies) -> Scratch:
             for end in tether:
                 os.close(end)
             replies.send({"forgotten": True})
-        except BaseException:
+        except BaseException:  # noqa: BLE001
             os._exit(0)
 
 
