@@ -3,14 +3,21 @@
 import { download, h } from "./dom.js";
 import { attempt, request } from "./site.js";
 
-const DAY_MS = 24 * 3_600_000;
+/** The start of the day that is `days` after `date` by the reader's clock. Not every day has 24 hours. */
+const dayStart = (date, days) => new Date(date.getFullYear(), date.getMonth(), date.getDate() + days);
 
-/** Days are in UTC, and the last is included. */
+/** The reader's day, as a date field writes it. */
+const written = (date) => new Date(Date.UTC(date.getFullYear(), date.getMonth(), date.getDate())).toISOString().slice(0, 10);
+
+/** Days are the reader's, like every time on the screen, and the last is included. */
 export function exporter(path, name, message) {
-  const day = (label, ms) => h("input", { type: "date", "aria-label": label, required: true, value: new Date(ms).toISOString().slice(0, 10) });
-  const [first, last] = [day("First day of the export", Date.now() - 30 * DAY_MS), day("Last day of the export", Date.now())];
+  const field = (label, days) =>
+    h("input", { type: "date", "aria-label": label, required: true, min: "1971-01-01", max: "9998-12-31", value: written(dayStart(new Date(), days)) });
+  const [first, last] = [field("First day of the export", -30), field("Last day of the export", 0)];
+  const start = ({ value }, days) => dayStart(new Date(`${value}T12:00`), days).toISOString();
   const onsubmit = attempt(message, async () => {
-    const period = new URLSearchParams({ from: new Date(first.valueAsNumber).toISOString(), to: new Date(last.valueAsNumber + DAY_MS).toISOString(), format: "csv" });
+    if (last.value < first.value) throw new Error("the period ends before it starts");
+    const period = new URLSearchParams({ from: start(first, 0), to: start(last, 1), format: "csv" });
     download(`${name}-${first.value}-to-${last.value}.csv`, await (await request(`${path}?${period}`)).blob());
   });
   return h("form", { onsubmit }, first, h("span.note", "to"), last, h("button", "Export"));

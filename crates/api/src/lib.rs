@@ -20,6 +20,7 @@ mod openapi;
 mod outbound;
 mod pace;
 mod parquet_sandbox;
+mod period;
 mod pools;
 mod problem;
 mod reference;

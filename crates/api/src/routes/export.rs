@@ -20,7 +20,7 @@ use super::erasures::shown;
 use crate::app::App;
 use crate::extract::{Params, Who};
 use crate::problem::Result;
-use crate::spreadsheet;
+use crate::{period, spreadsheet};
 
 const COLUMNS: &str = "id,state,accepted_at,fenced_at,completed_at,due_at,wait_ms,late,waiting_for,\
                        outcome,purged_at,reference,requested_by,approved_by,later_references,\
@@ -60,11 +60,12 @@ pub async fn export(
     Who(caller): Who,
     Params(Period { from, to, format }): Params<Period>,
 ) -> Result<Response> {
+    let period_ms = period::check(from, to)?;
     let detail = format!("the requests from {from} to {to}");
     let event = Event::new(Action::Exported, &caller.name).detail(&detail);
     app.office.record_if_room(event).await?;
     app.deposits.ensure_fetched().await?;
-    let mut pages = Box::pin(pages(app, from.0..to.0));
+    let mut pages = Box::pin(pages(app, period_ms));
     // Once the reply has begun, a failure can only cut it short. One at the start should be a
     // proper refusal.
     let first = pages.try_next().await?;

@@ -15,7 +15,7 @@ use super::follower;
 use crate::app::App;
 use crate::extract::{Params, Who};
 use crate::problem::Result;
-use crate::{pools, spreadsheet};
+use crate::{period, pools, spreadsheet};
 
 const COLUMNS: &str = "at,who,action,count,reference,draft,detail,pseudonym\n";
 
@@ -57,6 +57,9 @@ pub async fn export(
     Who(caller): Who,
     Params(Period { from, to, format }): Params<Period>,
 ) -> Result<Response> {
+    // Events that were stamped while the clock was ahead are later than now.
+    let to_ms = to.map_or(u64::MAX, |to| to.0);
+    let period_ms = period::check(from.unwrap_or(Timestamp(0)), Timestamp(to_ms))?;
     let detail = match follower::catch_up_briefly(&app).await {
         Some(_) => "the audit trail",
         None => "the audit trail; no hub answered, so recent erasures and gaps may not be in it",
@@ -67,9 +70,6 @@ pub async fn export(
         Some(Format::Csv) => ("text/csv", COLUMNS, csv_lines),
         Some(Format::Jsonl) | None => ("application/jsonl", "", json_line),
     };
-    // Events that were stamped while the clock was ahead are later than now.
-    let to_ms = to.map_or(u64::MAX, |to| to.0);
-    let period_ms = from.map_or(0, |from| from.0)..to_ms;
     // A gap is noticed only after it ends, which may be after the period that it spoils.
     let mut gaps = app.office.gaps();
     gaps.retain(|gap| gap.since < Some(Timestamp(to_ms)) && gap.at.0 >= to_ms);

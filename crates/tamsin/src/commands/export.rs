@@ -8,12 +8,15 @@ use anyhow::{Context, Result, ensure};
 use tamsin_client::retry;
 use tamsin_client::shapes::{Account, Percentiles, Timestamp};
 
-use crate::dates::moment;
+use crate::dates::{local, moment};
 use crate::target::{PATIENCE, Target};
 
 /// Account for the requests of a period: received, completed, waits, overdue
 ///
-/// Covers the whole network, and names requests by their ids, never by patient. Times are in UTC.
+/// Covers the whole network, and names requests by their ids, never by patient.
+///
+/// A day, or a moment with no offset, is in this machine's time zone, or in the one that the variable TZ
+/// names. The times in CSV and JSON are in UTC.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -72,6 +75,7 @@ pub async fn run(
         as_of,
         ..
     } = account;
+    let (from, to, as_of) = (local(from)?, local(to)?, local(as_of)?);
     println!("Requests from {from} to {to}, as of {as_of}");
     println!("  received   {received}");
     println!("  completed  {completed} ({completed_late} after their 72 hours)");

@@ -2,7 +2,7 @@
 
 use std::io::{self, Write};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use tamsin_client::retry;
 use tamsin_client::shapes::Timestamp;
 
@@ -12,7 +12,10 @@ use crate::target::{PATIENCE, Target};
 /// Export a site's audit trail: sign-ins, refusals, look-ups, links, erasures and certificates
 ///
 /// Prints a line of JSON for each event, oldest first, with who and when. Patients are named by the
-/// ids of their erasures, never by their own. Each site has its own trail. Times are in UTC.
+/// ids of their erasures, never by their own. Each site has its own trail.
+///
+/// A day, or a moment with no offset, is in this machine's time zone, or in the one that the variable TZ
+/// names. The times in the output are in UTC.
 #[derive(clap::Args)]
 #[command(after_help = "Example:
   tamsin trail net/site-1 --from 2027-01-01 --to 2027-02-01 --csv > january.csv")]
@@ -32,6 +35,12 @@ pub struct Args {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<()> {
+    if let Some((from, to)) = args.from.zip(args.to) {
+        ensure!(
+            from < to,
+            "the period is empty; --to is the first moment after it"
+        );
+    }
     let site = args.target.site().await?;
     let format = if args.csv { "csv" } else { "jsonl" };
     let mut path = format!("/v1/audit-trail?format={format}");
