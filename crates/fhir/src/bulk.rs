@@ -364,6 +364,10 @@ fn read_labels(path: &Path) -> Result<Labels, ExportError> {
                 "patient_id must be a Patient's id, without `|` or outer spaces",
             ));
         }
+        let ids = [patient.expose(), &label.encounter_id];
+        if let Some(fault) = ids.into_iter().find_map(tamsin_records::NotAnId::of_chart) {
+            return Err(bad(fault.message()));
+        }
         let onset = Some(label.sepsis_onset)
             .filter(|text| !text.is_empty())
             .map(|text| text.parse())

@@ -11,7 +11,7 @@ use std::fmt;
 use std::path::Path;
 use std::sync::Arc;
 
-use tamsin_records::is_padded;
+use tamsin_records::{NotAnId, is_padded};
 
 use crate::naming::{Identifier, Naming};
 use crate::resources::{self, Patient, PatientLink, Target};
@@ -20,19 +20,6 @@ use crate::version::Version;
 /// The types in HL7's table 0203 that number an account, a visit, an order, a guarantor, an
 /// employer or an insurance policy. A family may share those.
 const IMPERSONAL_TYPES: [&str; 9] = ["ACSN", "AN", "EN", "GI", "GN", "MB", "NIIP", "SN", "VN"];
-
-/// What clerks and programs put into a field that may not stay empty, without its punctuation.
-const PLACEHOLDERS: [&str; 9] = [
-    "",
-    "na",
-    "nil",
-    "none",
-    "null",
-    "pending",
-    "undefined",
-    "unk",
-    "unknown",
-];
 
 /// More Patients than this with one identifier are not duplicates of one chart, whenever born.
 const DUPLICATES_MAX: usize = 3;
@@ -313,7 +300,7 @@ impl Reader<'_> {
             return Err(unread());
         }
         match link.other.target().ok_or_else(unread)? {
-            Target::Resource { id, .. } if is_placeholder(id) => {
+            Target::Resource { id, .. } if NotAnId::of(id).is_some() => {
                 Err((Doubt::Placeholder, String::new()))
             }
             Target::Resource { server: None, id } => Ok(self.naming.resource(id)),
@@ -355,7 +342,7 @@ impl Reader<'_> {
             Err(Doubt::Impersonal)
         } else if given.purpose.as_deref() == Some("temp") {
             Err(Doubt::Temporary)
-        } else if is_placeholder(&value) {
+        } else if NotAnId::of(&value).is_some() {
             Err(Doubt::Placeholder)
         } else if is_padded(&format!("|{value}")) {
             Err(Doubt::Padded)
@@ -444,16 +431,6 @@ fn carriers(identities: &[Identity]) -> Carriers {
         }
     }
     carriers
-}
-
-/// Whether `value` is what is written for want of a number, such as `UNKNOWN` or `999-99-9999`.
-pub fn is_placeholder(value: &str) -> bool {
-    let plain = value.replace(|c: char| !c.is_alphanumeric(), "");
-    let only = |digit| plain.chars().all(|c| c == digit);
-    // A short run of nines may be somebody's real number.
-    PLACEHOLDERS.contains(&plain.to_lowercase().as_str())
-        || only('0')
-        || (only('9') && plain.len() >= 8)
 }
 
 /// Which Patients are merged, directly or through others.

@@ -18,7 +18,7 @@ mod version;
 pub use bulk::{Export, ExportError, Skip, Skipped, read_export};
 pub use chart::Chart;
 pub use error::ChartError;
-pub use identity::{Doubt, Doubts, Fault, Identity, is_placeholder};
+pub use identity::{Doubt, Doubts, Fault, Identity};
 pub use mapping::{DEFAULT_MAPPING, Mapping, MappingError};
 pub use naming::{Identifier, Naming, is_common_uri};
 pub use prefetch::{Caveat, ChartedStay, Prefetched};

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use crate::{MEASUREMENTS, PatientId, Row, is_padded};
+use crate::{MEASUREMENTS, NotAnId, PatientId, Row, is_padded};
 
 pub(crate) const NAME_BYTES_MAX: usize = 24;
 pub(crate) type Name = arrayvec::ArrayString<NAME_BYTES_MAX>;
@@ -48,6 +48,8 @@ pub enum Fault {
     Padded,
     #[error("must be on one line; look for a quotation mark that is left open")]
     LineEnd,
+    #[error(transparent)]
+    NotAnId(NotAnId),
     #[error("must be a number")]
     NotNumber,
     #[error("must be finite")]
@@ -99,7 +101,7 @@ impl Column {
         }
     }
 
-    /// Checks an id in this column. In a prediction it names nobody, so it may be padded.
+    /// Checks an id in this column. In a prediction it names nobody, so any text on one line will do.
     pub(crate) fn id(self, cell: &[u8], labels: Labels) -> Result<&str, Fault> {
         let is_patient = self == Self::Patient;
         match str::from_utf8(cell) {
@@ -109,7 +111,15 @@ impl Column {
             Ok(id) if is_patient && labels == Labels::Required && is_padded(id) => {
                 Err(Fault::Padded)
             }
-            Ok(id) => Ok(id),
+            Ok(id) if labels == Labels::Optional => Ok(id),
+            Ok(id) => {
+                let value = id.split_once('|').map_or(id, |(_, value)| value);
+                // An empty value is refused later, with the rules of its system.
+                match NotAnId::of_chart(value).filter(|_| !value.is_empty()) {
+                    Some(fault) => Err(Fault::NotAnId(fault)),
+                    None => Ok(id),
+                }
+            }
             Err(_) => Err(Fault::NotText),
         }
     }

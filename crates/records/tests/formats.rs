@@ -85,6 +85,28 @@ fn a_bad_cell_is_named_and_never_quoted() {
 }
 
 #[test]
+fn no_format_stores_records_under_what_is_no_id() {
+    let mut stays = csv("0,0,1,80,0\n").unwrap().stays;
+    for (id, cause) in [
+        ("412345.0", "rewritten"),
+        ("site-2|3e+05", "rewritten"),
+        ("\\N", "placeholder"),
+        ("***-**-1234", "masked"),
+    ] {
+        stays[0].patient = PatientId::new(id).unwrap();
+        for (format, body) in [
+            (Format::Csv, to_csv(&stays)),
+            (Format::Parquet, to_parquet(&stays)),
+        ] {
+            let error = parse(format, body.clone().into(), Labels::Required).unwrap_err();
+            assert_eq!(error.column(), Some("patient_id"));
+            assert!(error.to_string().contains(cause), "{error}");
+            assert!(parse(format, body.into(), Labels::Optional).is_ok());
+        }
+    }
+}
+
+#[test]
 fn a_bad_header_is_refused() {
     for (text, message) in [
         (
@@ -204,7 +226,7 @@ fn stays() -> impl Strategy<Value = Vec<Stay>> {
             };
             let stay = |(id, rows): (String, Vec<_>)| Stay {
                 patient: PatientId::new(format!("<{id}>")).unwrap(),
-                encounter: id,
+                encounter: format!("{id}e{id}"),
                 rows: (0..).zip(rows).map(row).collect(),
             };
             stays.into_iter().map(stay).collect()

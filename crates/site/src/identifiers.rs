@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use tamsin_protocol::systems::{Declaration, Meaning};
 use tamsin_protocol::{ConfigChange, Identifier, Preview, Pseudonym, Tag};
-use tamsin_records::PatientId;
+use tamsin_records::{NotAnId, PatientId};
 use tokio::task::coop::consume_budget;
 
 use crate::systems::{Refusal, Systems, form};
@@ -25,13 +25,18 @@ struct Identified {
     undeclared: BTreeSet<String>,
 }
 
+fn not_an_id(id: &PatientId) -> Option<NotAnId> {
+    NotAnId::of_chart(id.split().1)
+}
+
 impl Site {
     /// The pseudonyms of `ids`, in order, for a request that will be remembered: a load, an erasure
     /// or a link. A system that it is the first to use can have no form declared afterwards.
     pub async fn identify(&self, ids: &[PatientId]) -> Result<Vec<Pseudonym>, Error> {
         let identified = self.check_or_catch_up(ids).await?;
-        if let Some(&row) = self.rows_with_new_padding(ids).await?.first() {
-            return Err(Refused(row, Refusal::Padded).into());
+        if let Some(&row) = self.rows_with_slips(ids).await?.first() {
+            let refusal = not_an_id(&ids[row]).map_or(Refusal::Padded, Refusal::NotAnId);
+            return Err(Refused(row, refusal).into());
         }
         if identified.undeclared.is_empty() {
             return Ok(identified.pseudonyms);
@@ -53,17 +58,14 @@ impl Site {
         }
     }
 
-    /// Earlier releases stored ids with outer spaces, and those must stay erasable. Any other
-    /// padded id is a slip, whose erasure would find nobody while its patient is held.
-    pub(crate) async fn rows_with_new_padding(
-        &self,
-        ids: &[PatientId],
-    ) -> Result<Vec<usize>, Error> {
-        let rows = Vec::from_iter((0..ids.len()).filter(|&row| ids[row].is_padded()));
-        let padded = Vec::from_iter(rows.iter().map(|&row| ids[row].clone()));
-        let are_known = self
-            .are_known(&self.check(&padded).await?.pseudonyms)
-            .await?;
+    /// Earlier releases stored ids with outer spaces, or such as `412345.0`, and those must stay
+    /// erasable. Any other such id is a slip, whose erasure would find nobody while its patient is
+    /// held.
+    pub(crate) async fn rows_with_slips(&self, ids: &[PatientId]) -> Result<Vec<usize>, Error> {
+        let is_odd = |id: &PatientId| id.is_padded() || not_an_id(id).is_some();
+        let rows = Vec::from_iter((0..ids.len()).filter(|&row| is_odd(&ids[row])));
+        let odd = Vec::from_iter(rows.iter().map(|&row| ids[row].clone()));
+        let are_known = self.are_known(&self.check(&odd).await?.pseudonyms).await?;
         let new = rows
             .into_iter()
             .zip(are_known)

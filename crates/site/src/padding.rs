@@ -51,7 +51,7 @@ impl Site {
         for some in ids.chunks(IDS_AT_ONCE) {
             let _turn = self.spelling_turns.acquire_many(some.len() as u32).await;
             let (mut owners, mut guesses) = (Vec::new(), Vec::new());
-            let slips = self.rows_with_new_padding(some).await?;
+            let slips = self.rows_with_slips(some).await?;
             let meant = (0..some.len()).filter(|row| !slips.contains(row));
             for (id, _) in meant.filter_map(|row| systems.check(&some[row]).ok()) {
                 let own = Identifier {

@@ -1,8 +1,7 @@
 //! Telling a patient's id from the other things that turn up in a column of ids.
 
 use tamsin_client::shapes::ListFault;
-use tamsin_fhir::is_placeholder;
-use tamsin_records::{is_invisible, is_padded};
+use tamsin_records::{NotAnId, is_invisible, is_padded};
 
 /// Why `value`, which is an id without its system, cannot be trusted to be one.
 pub fn objection(value: &str) -> Option<&'static str> {
@@ -14,30 +13,13 @@ pub fn objection(value: &str) -> Option<&'static str> {
         "the id has a character that is invisible, or is not UTF-8"
     } else if is_padded(value) {
         "the id begins or ends with a space"
-    } else if is_reformatted_number(value) {
-        "a spreadsheet has rewritten the id as a number; export the column as text"
+    } else if let Some(fault) = NotAnId::of(value) {
+        fault.message()
     } else if value.starts_with(['#', '=', '\'']) {
         "the id is a spreadsheet's formula, error or mark for text"
-    } else if is_placeholder(value) {
-        "the id is a placeholder for one that is not known"
     } else {
         return None;
     })
-}
-
-/// Such as `1.23E+11` or `101200.0`.
-fn is_reformatted_number(value: &str) -> bool {
-    let is_digits = |text: &str| !text.is_empty() && text.bytes().all(|b| b.is_ascii_digit());
-    let value = value.to_ascii_uppercase();
-    let (whole, fraction) = value.split_once('.').unwrap_or(("", &value));
-    let has_exponent = match fraction.split_once('E') {
-        Some((digits, power)) => {
-            let is_marked = power.starts_with('+') || is_digits(whole);
-            is_marked && is_digits(digits) && is_digits(power.trim_start_matches('+'))
-        }
-        None => false,
-    };
-    has_exponent || (is_digits(whole) && matches!(fraction, "0" | "00"))
 }
 
 /// Whether the first of a column's cells reads like a title, such as `Patientennummer` or

@@ -9,8 +9,8 @@ use serde::Deserialize;
 use tamsin_client::shapes::{LinkCheck, LinkReply, Links, WithdrawReply};
 use tamsin_node::access::Role;
 use tamsin_office::{Action, Event};
-use tamsin_protocol::{ErasureStatus, Identifier, LinkAction, Pseudonym, WaitingLink};
-use tamsin_records::PatientId;
+use tamsin_protocol::{ErasureStatus, Identifier, LinkAction, Pseudonym, SiteId, WaitingLink};
+use tamsin_records::{NotAnId, PatientId};
 use tamsin_site::Error;
 use utoipa::IntoParams;
 
@@ -46,11 +46,34 @@ pub async fn link(
     Params(options): Params<Options>,
     Object(links, _room): Object<Links>,
 ) -> Result<Json<LinkReply>> {
+    refuse_what_is_no_id(&links)?;
     let (persons, ids) = persons(&app, links).await?;
     let (who, may_erase) = (&caller.name, caller.may(Role::Erase));
     app.site.ensure_spellings_are_known().await?;
     link_spellings(&app, who, may_erase, &ids).await?;
     Ok(Json(make(&app, who, may_erase, &persons, options).await?))
+}
+
+/// Strangers share a null marker or a masked number, so none is linked, even if an earlier release
+/// has linked it before.
+fn refuse_what_is_no_id(links: &Links) -> Result<()> {
+    for (row, person) in links.links.iter().enumerate() {
+        for (place, id) in person.iter().enumerate() {
+            let is_chart = |system: &str| place == 0 || system.parse::<SiteId>().is_ok();
+            let fault = match id.split_once('|') {
+                // An empty value is refused later, in words of its own.
+                _ if id.is_empty() || id.ends_with('|') => None,
+                Some((system, value)) if !is_chart(system) => NotAnId::of(value),
+                Some((_, value)) => NotAnId::of_chart(value),
+                None => NotAnId::of_chart(id),
+            };
+            if let Some(fault) = fault {
+                let rule = fault.to_string();
+                return Err(Error::Identifier { row, rule }.into());
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Links each of `ids` to the spellings with outer spaces under which an earlier release knew it.

@@ -8,7 +8,7 @@ use tamsin_node::{IdScope, SiteConfig};
 use tamsin_protocol::SiteId;
 use tamsin_protocol::governance::Governance;
 use tamsin_protocol::systems::{Declaration, Declarations, Meaning, SHARED, is_built_in};
-use tamsin_records::PatientId;
+use tamsin_records::{NotAnId, PatientId};
 
 use self::form::Checker;
 
@@ -27,6 +27,8 @@ pub(crate) enum Refusal {
          hold it so"
     )]
     Padded,
+    #[error("{0}; no hospital is known to hold an id that is written so")]
+    NotAnId(NotAnId),
     #[error("an id of the system {system} must {rule}")]
     Form { system: String, rule: String },
     #[error(

@@ -536,6 +536,21 @@ async fn so_it_is_if_its_person_has_no_room_for_another_identifier() -> Result<(
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn what_is_no_id_is_never_linked_and_is_erased_only_if_it_was_stored() -> Result<()> {
+    let cluster = upgraded().await?;
+    let holder = holding_padded(&cluster, &["412345.0", "NULL"]).await?;
+    let (site, stored) = (cluster.site(1), ids(&["site-2|412345.0", "site-2|NULL"]));
+    let person = [ids(&["B1", "site-2|NULL"])];
+    let refusal = retry(PATIENCE, || site.link(&person)).await.err();
+    assert!(refusal.is_some_and(|error| error.to_string().contains("placeholder")));
+    let slip = erase(site, &ids(&["site-2|412346.0"])).await.err();
+    assert!(slip.is_some_and(|error| format!("{error:#}").contains("rewritten")));
+    complete(site, &erase(site, &stored).await?).await?;
+    assert_eq!(holder.engine().status().patients, 0);
+    Ok(())
+}
+
 /// Starts the hub, and has it recover without the second hospital.
 async fn recover_without_the_holder(cluster: &Cluster) -> Result<()> {
     cluster.start("hub-1")?;

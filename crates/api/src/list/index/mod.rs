@@ -12,8 +12,8 @@ use std::collections::{BTreeMap, HashMap};
 
 use shape::{Entry, Shape};
 use tamsin_client::shapes::ListFault;
-use tamsin_fhir::is_placeholder;
 use tamsin_protocol::PERSON_IDENTIFIERS_MAX;
+use tamsin_records::{NotAnId, is_placeholder};
 
 use super::columns::Columns;
 use super::{Names, id, text, value};
@@ -183,6 +183,12 @@ impl Reader<'_> {
         let mut systems = written.into_iter().chain(named.map(|(name, _)| name));
         if value.is_empty() || systems.any(|name| self.options.ignored_systems.contains(&name)) {
             return Ok(None);
+        } else if let Some(name) = written
+            && self.options.may_overlap
+            && NotAnId::of(value).is_some()
+        {
+            // Earlier releases linked some such values, and those links can be withdrawn.
+            return Ok(Some((self.names.system(name)?.into(), value.into())));
         } else if is_placeholder(value) {
             self.index.placeholders += 1;
             return Ok(None);

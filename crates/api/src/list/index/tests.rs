@@ -216,3 +216,24 @@ fn neither_a_name_nor_a_mark_makes_one_person_of_two_lines() {
         );
     }
 }
+
+#[test]
+fn a_null_marker_or_a_masked_number_links_nobody_but_can_be_withdrawn() {
+    for marker in ["\\N", "NaN", "<NA>", "XXX-XX-1234"] {
+        check(
+            &format!("site-1,site-2,nhs\n1,2,{marker}"),
+            &["2: site-1|1 site-2|2"],
+        );
+        let withdrawing = Options {
+            may_overlap: true,
+            ..options()
+        };
+        let expected = format!("1: nhs|{marker} site-1|1");
+        check_with(
+            &local(),
+            &withdrawing,
+            &format!("1,nhs|{marker}"),
+            &[&expected],
+        );
+    }
+}

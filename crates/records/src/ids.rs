@@ -1,0 +1,191 @@
+//! The one check that tells an id from what programs and clerks write in its place. Tables, lists,
+//! indexes, links and FHIR exports all use it.
+
+/// What programs write for a cell that has no value. Capitals do not count.
+const NULL_MARKERS: [&str; 14] = [
+    "NA", "NULL", "NaN", "\\N", ".", "N/A", "#N/A", "<NA>", "None", "(null)", "<null>", "[null]",
+    "nil", "missing",
+];
+
+/// What is put into a field of ids that may not stay empty, by its letters alone.
+const WORDS_FOR_NOBODY: &str = "na nan nat nil none null missing undefined unk unknown pending \
+    tbd notavailable notapplicable notknown notprovided notrecorded unavailable unassigned \
+    redacted masked withheld hivedefaultpartition";
+
+/// No national or hospital number is longer than this, so a longer run of `x` masks nothing.
+const MASKED_BYTES_MAX: usize = 20;
+
+/// Why a value cannot be trusted to name one patient.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{}", self.message())]
+pub enum NotAnId {
+    /// Such as `NULL`, `\N`, `NaN` or `UNKNOWN`.
+    NullMarker,
+    /// Such as `***-**-1234` or `XXXXX1234`, which strangers share.
+    Masked,
+    /// Such as `412345.0`, `3e+05` or `412,345`.
+    Rewritten,
+    /// Such as `#REF!` or `="0123"`.
+    Formula,
+    /// Such as `0`, `-1` or `999-99-9999`. Clerks write these for want of a number, but a numbering
+    /// may also begin at zero. So a chart may have one as its own id, and nothing else may.
+    Filler,
+}
+
+impl NotAnId {
+    /// What is wrong with `value`, which is an id without its system.
+    pub fn of(value: &str) -> Option<Self> {
+        let value = value.trim();
+        if is_word_for_nobody(value) {
+            Some(Self::NullMarker)
+        } else if is_masked(value) {
+            Some(Self::Masked)
+        } else if is_rewritten(value) {
+            Some(Self::Rewritten)
+        } else if value.starts_with("=\"")
+            || (value.starts_with('#') && value.ends_with(['!', '?']))
+        {
+            Some(Self::Formula)
+        } else {
+            is_filler(value).then_some(Self::Filler)
+        }
+    }
+
+    /// The same for the id under which a chart's records are stored, which may be a
+    /// [`Filler`](Self::Filler).
+    pub fn of_chart(value: &str) -> Option<Self> {
+        Self::of(value).filter(|&fault| fault != Self::Filler)
+    }
+
+    /// The cause in words, which never quote the value.
+    pub const fn message(self) -> &'static str {
+        match self {
+            Self::NullMarker | Self::Filler => "the id is a placeholder for one that is not known",
+            Self::Masked => "the id is masked; export the whole number",
+            Self::Rewritten => {
+                "a spreadsheet has rewritten the id as a number, or another program has; export the \
+                 column as text"
+            }
+            Self::Formula => "the id is a spreadsheet's formula or error",
+        }
+    }
+
+    /// Whether the source has no number to give, so that a reader of optional numbers may skip the
+    /// value. Any other fault has damaged a real number, which must be exported again.
+    pub fn is_placeholder(self) -> bool {
+        matches!(self, Self::NullMarker | Self::Masked | Self::Filler)
+    }
+}
+
+/// Whether `value` is written for want of a number, such as `UNKNOWN`, `\N`, `XXX-XX-1234` or
+/// `999-99-9999`.
+pub fn is_placeholder(value: &str) -> bool {
+    NotAnId::of(value).is_some_and(NotAnId::is_placeholder)
+}
+
+/// Whether `cell` is how some program writes that a value is missing.
+pub fn is_null_marker(cell: &str) -> bool {
+    let mut markers = NULL_MARKERS.iter();
+    markers.any(|marker| marker.eq_ignore_ascii_case(cell))
+}
+
+fn is_word_for_nobody(value: &str) -> bool {
+    if value.bytes().any(|byte| byte.is_ascii_digit()) {
+        return false;
+    }
+    let letters = value.replace(|c: char| !c.is_alphanumeric(), "");
+    let mut words = WORDS_FOR_NOBODY.split(' ');
+    is_null_marker(value)
+        || value.chars().all(|c| matches!(c, '-' | '–' | '—' | '?'))
+        || words.any(|word| word.eq_ignore_ascii_case(&letters))
+}
+
+fn is_masked(value: &str) -> bool {
+    let is_part_of_number = |byte: u8| byte.is_ascii_digit() || b"xX-./ ".contains(&byte);
+    let is_crossed_out = value.len() <= MASKED_BYTES_MAX
+        && value.bytes().all(is_part_of_number)
+        && value.matches(['x', 'X']).count() >= 4;
+    is_crossed_out || value.matches(['*', '•', '●']).count() >= 3 || value.contains("###")
+}
+
+fn is_digits(text: &str) -> bool {
+    !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
+}
+
+/// `12E45` may be hexadecimal, and some countries write their numbers as `12.345.678` or `123.000`,
+/// so those are ids.
+fn is_rewritten(value: &str) -> bool {
+    let value = value.strip_prefix('-').unwrap_or(value);
+    let (whole, rest) = value.split_at(value.bytes().take_while(u8::is_ascii_digit).count());
+    if whole.is_empty() || rest.is_empty() {
+        return false;
+    }
+    if let Some((fraction, power)) = rest.split_once(['e', 'E']) {
+        let has_fraction = fraction.strip_prefix(['.', ',']).is_some_and(is_digits);
+        return match power.strip_prefix('+') {
+            Some(power) => is_digits(power) && (has_fraction || fraction.is_empty()),
+            None => is_digits(power) && has_fraction,
+        };
+    }
+    let is_grouped_by = |mark: char| {
+        let is_group = |group: &str| group.len() == 3 && is_digits(group);
+        let groups = rest.strip_prefix(mark);
+        whole.len() <= 3 && groups.is_some_and(|groups| groups.split(mark).all(is_group))
+    };
+    let is_zeros = |digits: &str| !digits.is_empty() && digits.bytes().all(|byte| byte == b'0');
+    let has_zero_fraction = rest.strip_prefix(['.', ',']).is_some_and(is_zeros);
+    is_grouped_by(',') || (has_zero_fraction && !is_grouped_by('.'))
+}
+
+fn is_filler(value: &str) -> bool {
+    let characters = || {
+        let is_significant = |c: &char| !c.is_ascii_punctuation() && !c.is_whitespace();
+        value.chars().filter(is_significant)
+    };
+    let has_only = |digit| characters().all(|c| c == digit);
+    // A short run of nines may be somebody's real number.
+    let is_nines = has_only('9') && (value.starts_with('-') || characters().count() >= 8);
+    has_only('0') || is_nines || value == "-1"
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[track_caller]
+    fn check(values: &str, expected: Option<NotAnId>) {
+        for value in values.split(' ') {
+            assert_eq!(NotAnId::of(value), expected, "{value}");
+        }
+    }
+
+    #[test]
+    fn what_programs_write_in_place_of_an_id_is_none() {
+        check(
+            r"\N NaN nan NULL (null) <NA> N/A #N/A n.a. None NaT . - ? UNKNOWN [REDACTED]",
+            Some(NotAnId::NullMarker),
+        );
+        check(
+            "***-**-1234 XXX-XX-1234 xxxxx1234 943XXXXXXX ••••1234 ######## AB****12",
+            Some(NotAnId::Masked),
+        );
+        check(
+            "412345.0 412345,00 412345.000000 3e+05 1.23E+11 1,23E+11 1.2345678E7 1,234,567",
+            Some(NotAnId::Rewritten),
+        );
+        check(r#"#REF! #NAME? ="0123""#, Some(NotAnId::Formula));
+        check("0 000-00-0000 999-99-9999 -1 -99", Some(NotAnId::Filler));
+    }
+
+    #[test]
+    fn honest_ids_pass() {
+        check(
+            "412345 0012 999 12E45 3e05 p000000 NA-1 NULL7 N Nancy X1234567X XXX123 756.1234.5678.00 \
+             12.345.678 123.000 2024.0001 1.2.840.0 010190+123A RSSXXX80A01H501X #4711 患者 🙂 \
+             550e8400-e29b-41d4-a716-446655440000",
+            None,
+        );
+        check(&"x".repeat(128), None);
+        assert_eq!(NotAnId::of_chart("0"), None);
+    }
+}
