@@ -5,12 +5,13 @@ import subprocess
 from datetime import UTC, datetime, timedelta
 
 import pytest
-from federation import ROOT, TAMSIN, eventually, tamsin
+from federation import ROOT, TAMSIN, Federation, eventually, tamsin
 from fhir.resources.R4B.bundle import Bundle
 from fhir.resources.R4B.encounter import Encounter
 from fhir.resources.R4B.observation import Observation
 from fhir.resources.R4B.patient import Patient
 
+SERVER = "https://ehr.example/fhir"
 PATIENT = Patient(id="p1", gender="female", birthDate="1950-06-01")
 END = {"end": "2026-03-01T10:00:00Z"}
 ENCOUNTER = Encounter.model_validate(
@@ -74,6 +75,7 @@ def view(net, observations, spoil=lambda prefetch: None):
     call = {
         "hook": service["hook"],
         "hookInstance": "d1577c69-dfbe-44ad-ba6d-3e05e953b2ea",
+        "fhirServer": SERVER,
         "context": context,
     }
     (card,) = net.persist("site-1", f"/cds-services/{service['id']}", json={**call, "prefetch": prefetch})[
@@ -268,6 +270,22 @@ def test_an_unknown_unit_is_left_out_until_the_hospital_adds_it(net):
         net.persist("site-1", "/v1/records", data=same, headers={"Content-Type": "text/csv"})["unchanged"]
         == 2
     )
+
+
+def test_a_card_names_a_result_that_may_be_a_measurement(net: Federation) -> None:
+    card = view(net, [*CHART, observation("09:00", measured(["11557-6"], 60, "mm[Hg]"))])
+    (warning,) = card["extension"]["tamsin.prediction"]["warnings"]
+    assert (warning["code"], warning["column"]) == ("unreadable_value", "PaCO2")
+    assert "11557-6" in card["detail"] and card["indicator"] == "warning"
+
+
+def test_a_card_compares_a_subjects_address_with_the_server_that_calls(net: Federation) -> None:
+    def card(address: str) -> dict:
+        subject = {"reference": f"{address}/Patient/p1"}
+        return view(net, CHART, lambda sent: sent["observations"]["entry"][0]["resource"].update(subject=subject))
+
+    assert card(SERVER) == view(net, CHART)
+    assert "another server's" in refusal(card("https://other.example/fhir"))
 
 
 def test_a_saturation_among_the_vital_signs_is_pulse_oximetry(net):

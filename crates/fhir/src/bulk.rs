@@ -1,28 +1,32 @@
 //! A series of FHIR bulk exports (NDJSON) and a file of labels, as stays to load.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashSet};
 use std::fmt;
-use std::fs::File;
-use std::io::{self, BufRead, BufReader};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use jiff::Timestamp;
-use serde::Deserialize;
-use tamsin_records::{PatientId, Row, Stay};
+use tamsin_records::{Row, Stay};
 
 use crate::chart::{Chart, label};
+use crate::download::Download;
 use crate::error::ChartError;
 use crate::identity::{Doubts, Fault, Identity, LeftOut, Linked, identities};
+use crate::labels::{LabelledStay, Labels, read_labels};
 use crate::mapping::Mapping;
 use crate::naming::Naming;
-use crate::resources::{Patient, is_resource_id};
+use crate::resources::Patient;
 use crate::server::Server;
-use crate::subject::Judge;
+use crate::sorting::Sorting;
+use crate::stay::{Placement, StayPeriod};
+use crate::subject::{Judge, Subject};
 use crate::version::Version;
 
 /// Records filed under the wrong patient would outlive that patient's erasure.
 pub(crate) const MISFILED: &str = "the labels give this encounter to another patient";
+
+const UNITS_SHOWN: usize = 20;
 
 /// Why an export cannot be loaded. The text names a file and a line, never a patient or a value.
 #[derive(Debug, thiserror::Error)]
@@ -57,20 +61,18 @@ pub struct Export {
     /// How many values were left out under each code, because the mapping lacks it or they are not
     /// numbers.
     pub skipped_codes: BTreeMap<String, u64>,
+    /// How many stays begin with an Encounter that says nothing of where the patient was.
+    pub presumed_intensive: usize,
+    /// Each sign that an export is not whole, by its manifest, its server's errors or its log.
+    pub gaps: Vec<String>,
+    /// The first export's manifest says that it has only what changed since some time.
+    pub begins_with_increment: bool,
     /// One for each Patient, with or without a stay: an earlier export may have had the stays.
     pub identities: Vec<Identity>,
     /// The identifiers and links that are not in `identities`.
     pub doubts: Doubts,
     /// Those of `doubts` that an operator must settle, in order of line.
     pub faults: Vec<Fault>,
-}
-
-#[derive(Deserialize)]
-struct Label {
-    patient_id: String,
-    encounter_id: String,
-    /// Not an `Option`, lest a misspelt heading make everyone healthy.
-    sepsis_onset: String,
 }
 
 /// Why a resource or a reading was left out.
@@ -81,6 +83,12 @@ pub enum Skip {
     UnlabelledEncounter,
     UnlabelledObservation,
     BeforeAdmission,
+    BeforeIntensiveCare,
+    AfterStay,
+    OtherEncounter,
+    Unreadable(String),
+    TimeOfAdmission,
+    UnitInDoubt,
     Qualified,
     UnlabelledChange,
     RetractionWithoutId,
@@ -92,9 +100,28 @@ impl fmt::Display for Skip {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
             Self::Unused(kind) => return write!(f, "resources of the type {kind}"),
+            Self::Unreadable(reason) => return write!(f, "readings, because {reason}"),
             Self::UnlabelledEncounter => "Encounters that have no label",
             Self::UnlabelledObservation => "observations of encounters that have no label",
             Self::BeforeAdmission => "readings from before their encounter began",
+            Self::BeforeIntensiveCare => "readings from before intensive care began",
+            Self::AfterStay => {
+                "readings from after a labelled stay, such as those on a ward or of a readmission to \
+                 intensive care that has no Encounter of its own"
+            }
+            Self::OtherEncounter => {
+                "readings from the time of a labelled stay that name another Encounter, which partOf \
+                 does not connect with the stay's"
+            }
+            Self::TimeOfAdmission => {
+                "times of admission that are a date alone or have no time zone; those stays' hours \
+                 count from their first reading"
+            }
+            Self::UnitInDoubt => {
+                "checks of when intensive care began, since the Encounter's locations do not show it, \
+                 so those stays may count hours on other units; export Location too, or list your \
+                 units under `intensive_care` in fhir.toml"
+            }
             Self::Qualified => "readings with a focus, such as a foetus, or a modifierExtension",
             Self::UnlabelledChange => {
                 "retractions and moves out of encounters that have no label or are not in these \
@@ -111,25 +138,6 @@ impl fmt::Display for Skip {
 
 /// How many were left out, by reason.
 pub type Skipped = BTreeMap<Skip, u64>;
-
-pub(crate) struct LabelledStay {
-    line: usize,
-    pub patient: PatientId,
-    encounter: String,
-    onset: Option<Timestamp>,
-}
-
-#[derive(Default)]
-pub(crate) struct Labels {
-    pub stays: Vec<LabelledStay>,
-    by_encounter: HashMap<String, usize>,
-}
-
-impl Labels {
-    pub fn index_of(&self, encounter: &str) -> Option<usize> {
-        self.by_encounter.get(encounter).copied()
-    }
-}
 
 /// One encounter's hours, and each hour's versions.
 type Past = BTreeMap<u32, Vec<Row>>;
@@ -148,19 +156,21 @@ pub fn read_export(
     let mut server = Server::new(mapping, &labels);
     let mut pasts = vec![Past::new(); labels.stays.len()];
     let (mut linked, mut newest) = (Linked::new(), (Vec::new(), LeftOut::default()));
+    let (mut gaps, mut begins_with_increment) = (Vec::new(), false);
+    let mut admitted = vec![None; labels.stays.len()];
     for (number, files) in exports.iter().enumerate() {
+        let mut download = Download::default();
         for path in files {
             let shared: Arc<Path> = path.as_path().into();
-            for (text, line) in open(path)?.lines().zip(1..) {
-                let text = text.map_err(|error| ExportError::Read(path.clone(), error))?;
-                if !text.trim().is_empty() {
-                    let taken = server.take(&text, Version::new(&shared, line, number, &text));
-                    taken.map_err(|reason| bad_line(path, line, reason))?;
-                }
-            }
+            download.read(path, |text, line| {
+                server.take(text, Version::new(&shared, line, number, text))
+            })?;
         }
-        add_versions(&server, &labels, &mut pasts);
+        gaps.extend(download.gaps());
+        begins_with_increment |= number == 0 && download.is_increment();
         newest = identities(&server.patients, naming, &mut linked);
+        let sorting = Sorting::new(&server, &labels, judge(&server, &newest.0, naming));
+        admitted = add_versions(&server, &labels, &sorting, &mut pasts);
     }
 
     if let Some((version, reason)) = server.first_modified() {
@@ -173,24 +183,44 @@ pub fn read_export(
         unobserved_lines: Vec::new(),
         skipped: std::mem::take(&mut server.skipped),
         skipped_codes: BTreeMap::new(),
-        identities,
+        presumed_intensive: 0,
+        gaps,
+        begins_with_increment,
+        identities: Vec::new(),
         doubts: left_out.doubts,
         faults: left_out.faults.into_iter().collect(),
     };
-    check_subjects(&server, &labels, naming, &mut export)?;
-    check_observations(&server, &mut export)?;
-    let observations = server
+    let judge = judge(&server, &identities, naming);
+    check_subjects(&server, &labels, &judge, &mut export)?;
+    let sorting = Sorting::new(&server, &labels, judge);
+    check_observations(&server, &sorting, &mut export)?;
+    let mut retracted = HashSet::new();
+    for observed in server
         .observations
         .iter()
-        .filter(|observed| observed.version.is_withdrawn);
-    let mut retracted: HashSet<usize> = observations.filter_map(|observed| observed.stay).collect();
+        .filter(|observed| observed.version.is_withdrawn)
+    {
+        retracted.extend(
+            observed
+                .stay()
+                .into_iter()
+                .chain(sorting.stays_of(observed)),
+        );
+    }
     let admissions = server
         .admissions
         .iter()
         .filter(|(_, admission)| admission.version.is_withdrawn);
     retracted.extend(admissions.map(|(&stay, _)| stay));
     for (index, (stay, past)) in labels.stays.iter().zip(pasts).enumerate() {
-        let admitted = check_stay(&server, index, stay, labels_file)?;
+        if let Some(period) = &sorting.periods[index] {
+            export.presumed_intensive +=
+                usize::from(!period.is_shown_intensive && !period.is_unit_in_doubt);
+            check_stay(&server, index, stay, period, &mut export.skipped).map_err(|reason| {
+                let gaps = String::from_iter(export.gaps.iter().map(|gap| format!("\n  {gap}")));
+                bad_line(labels_file, stay.line, reason + &gaps)
+            })?;
+        }
         let mut rows = Vec::from_iter(past.into_values().flatten());
         if rows.is_empty() {
             rows.push(Row::empty(1));
@@ -198,7 +228,12 @@ pub fn read_export(
                 .unobserved_lines
                 .extend((!retracted.contains(&index)).then_some(stay.line));
         }
-        label(&mut rows, admitted, stay.onset);
+        // Without a time of admission, no hour has a value left to label.
+        label(
+            &mut rows,
+            admitted[index].unwrap_or(Timestamp::UNIX_EPOCH),
+            stay.onset,
+        );
         export.stays.push(Stay {
             patient: stay.patient.clone(),
             encounter: stay.encounter.clone(),
@@ -206,27 +241,33 @@ pub fn read_export(
         });
         export.label_lines.push(stay.line);
     }
+    export.identities = identities;
     Ok(export)
 }
 
-/// Adds to `pasts` each hour that the export which was read last has changed.
-fn add_versions(server: &Server, labels: &Labels, pasts: &mut [Past]) {
+/// Adds to `pasts` each hour that the export which was read last has changed. Returns when each
+/// stay's first hour now begins.
+fn add_versions<'a>(
+    server: &'a Server,
+    labels: &Labels,
+    sorting: &Sorting<'a>,
+    pasts: &mut [Past],
+) -> Vec<Option<Timestamp>> {
     let mut charts = Vec::from_iter(pasts.iter().map(|_| Chart::default()));
     for observed in &server.observations {
-        if let Some(stay) = observed.stay {
+        for stay in sorting.stays_of(observed) {
             charts[stay].extend(&observed.readings);
         }
     }
+    let mut admitted = vec![None; pasts.len()];
     for (index, (chart, past)) in charts.into_iter().zip(pasts).enumerate() {
         let mut present = BTreeMap::new();
-        if let Some(admission) = server.admissions.get(&index)
-            && admission.start.is_some()
-            && !admission.version.is_withdrawn
-        {
+        if let Some(period) = sorting.periods[index].filter(|period| period.start.is_some()) {
+            admitted[index] = chart.admitted(&period);
             let patient = labels.stays[index].patient.expose();
             let (located, nobody) = (server.patients.get(patient), Patient::default());
             let person = located.map_or(&nobody, |located| &located.patient);
-            for row in chart.into_rows(admission.start, person) {
+            for row in chart.into_rows(admitted[index], person) {
                 past.entry(row.hour).or_default();
                 present.insert(row.hour, row);
             }
@@ -238,29 +279,40 @@ fn add_versions(server: &Server, labels: &Labels, pasts: &mut [Past]) {
             }
         }
     }
+    admitted
+}
+
+/// The subject of each resource that names a labelled stay, after its version and the stay's index,
+/// and with what to do if it is somebody else.
+fn subjects<'a>(
+    server: &'a Server,
+) -> impl Iterator<Item = (&'a Version, usize, &'a Subject, &'static str)> {
+    const MOVED: &str = "; correct the labels, or, if the Encounter has moved between Patients, take it \
+                         out of them and see \"Later exports\" in the guide to EHR integration";
+    let encounters = server.subjects.iter();
+    let encounters = encounters.map(|(version, stay, subject)| (version, *stay, subject, MOVED));
+    let observations = server.observations.iter().filter_map(|observed| {
+        let stay = observed.stay()?;
+        let admission = server.admissions.get(&stay);
+        let is_withdrawn = admission.is_some_and(|admission| admission.version.is_withdrawn);
+        (!is_withdrawn).then_some((&observed.version, stay, &observed.subject, ""))
+    });
+    encounters.chain(observations)
+}
+
+fn judge<'a>(server: &'a Server, identities: &'a [Identity], naming: &'a Naming) -> Judge<'a> {
+    let subjects = subjects(server).map(|(_, _, subject, _)| subject);
+    Judge::new(&server.patients, identities, naming, subjects)
 }
 
 /// Refuses a labelled stay if one of its resources is about somebody else.
 fn check_subjects(
     server: &Server,
     labels: &Labels,
-    naming: &Naming,
+    judge: &Judge,
     export: &mut Export,
 ) -> Result<(), ExportError> {
-    const MOVED: &str = "; correct the labels, or, if the Encounter has moved between Patients, take it \
-                         out of them and see \"Later exports\" in the guide to EHR integration";
-    let encounters = server.subjects.iter();
-    let encounters = encounters.map(|(version, stay, subject)| (version, *stay, subject, MOVED));
-    let observations = server.observations.iter().filter_map(|observed| {
-        let stay = observed.stay?;
-        let admission = server.admissions.get(&stay);
-        let is_withdrawn = admission.is_some_and(|admission| admission.version.is_withdrawn);
-        (!is_withdrawn).then_some((&observed.version, stay, &observed.subject, ""))
-    });
-    let all = encounters.chain(observations);
-    let subjects = all.clone().map(|(_, _, subject, _)| subject);
-    let judge = Judge::new(&server.patients, &export.identities, naming, subjects);
-    for (version, stay, subject, advice) in all {
+    for (version, stay, subject, advice) in subjects(server) {
         match judge.confirms(subject, labels.stays[stay].patient.expose()) {
             Ok(true) => {}
             Ok(false) => *export.skipped.entry(Skip::UncheckedSubject).or_default() += 1,
@@ -275,130 +327,126 @@ fn check_subjects(
 }
 
 /// Counts what is left out of the Observations' newest versions, and refuses any that cannot be read.
-fn check_observations(server: &Server, export: &mut Export) -> Result<(), ExportError> {
-    for observed in &server.observations {
-        let (version, readings) = (&observed.version, &observed.readings);
-        let (skip, count) = match observed.stay {
-            None => (
-                Skip::UnlabelledObservation,
-                u64::from(!version.is_withdrawn),
-            ),
-            Some(stay) => {
-                let admission = server.admissions.get(&stay);
-                if admission.is_some_and(|admission| admission.version.is_withdrawn) {
-                    continue;
-                }
-                let start = admission.and_then(|admission| admission.start);
-                (
-                    Skip::BeforeAdmission,
-                    start.map_or(0, |start| readings.before(start)),
-                )
-            }
-        };
+fn check_observations<'a>(
+    server: &'a Server,
+    sorting: &Sorting<'a>,
+    export: &mut Export,
+) -> Result<(), ExportError> {
+    let mut count = |skip, count| {
         if count > 0 {
             *export.skipped.entry(skip).or_default() += count;
         }
-        for error in &readings.errors {
-            match error {
-                // This is valid FHIR, and is reported among the skipped codes.
-                ChartError::NotQuantity(_) => {}
-                ChartError::Qualified(_) => {
-                    *export.skipped.entry(Skip::Qualified).or_default() += 1
-                }
-                _ => return Err(bad_line(&version.path, version.line, error.to_string())),
+    };
+    let mut unknown_units: Vec<(&Version, &ChartError)> = Vec::new();
+    for observed in &server.observations {
+        let (version, readings) = (&observed.version, &observed.readings);
+        let is_stay_withdrawn = observed
+            .stay()
+            .is_some_and(|stay| sorting.periods[stay].is_none());
+        if version.is_withdrawn || is_stay_withdrawn {
+            continue;
+        }
+        let nearest = sorting
+            .place(observed)
+            .map(|(_, placement)| placement)
+            .min();
+        match nearest {
+            Some(Placement::Within) => {}
+            Some(Placement::OtherEncounter) => count(Skip::OtherEncounter, readings.measurements()),
+            Some(Placement::BeforeIntensiveCare) => {
+                count(Skip::BeforeIntensiveCare, readings.measurements())
+            }
+            Some(Placement::Before) => count(Skip::BeforeAdmission, readings.measurements()),
+            Some(Placement::After) => count(Skip::AfterStay, readings.measurements()),
+            Some(Placement::LongBefore) | None => {
+                count(Skip::UnlabelledObservation, 1);
+                continue;
             }
         }
         for code in &readings.skipped {
             *export.skipped_codes.entry(code.clone()).or_default() += 1;
         }
+        for error in readings
+            .errors
+            .iter()
+            .filter(|_| nearest == Some(Placement::Within))
+        {
+            match error {
+                // This is valid FHIR, and is reported among the skipped codes.
+                ChartError::NotQuantity(_) => {}
+                ChartError::Qualified(_) => count(Skip::Qualified, 1),
+                ChartError::Untimed(_) | ChartError::NoUnit(_) | ChartError::SkippedUnit(_) => {
+                    count(Skip::Unreadable(error.to_string()), 1);
+                }
+                ChartError::Unit { .. } => {
+                    let is_new = unknown_units.iter().all(|(_, known)| *known != error);
+                    if is_new && unknown_units.len() < UNITS_SHOWN {
+                        unknown_units.push((version, error));
+                    }
+                }
+                _ => return Err(bad_line(&version.path, version.line, error.to_string())),
+            }
+        }
     }
-    Ok(())
+    refuse_units(&unknown_units)
 }
 
-/// Requires that the exports have a labelled stay's Encounter and Patient. Returns when it began.
+/// Names all the unknown units at once, so that the export need not be read again for each.
+fn refuse_units(unknown: &[(&Version, &ChartError)]) -> Result<(), ExportError> {
+    let Some(((first, error), others)) = unknown.split_first() else {
+        return Ok(());
+    };
+    let others = others
+        .iter()
+        .map(|(version, error)| bad_line(&version.path, version.line, error.to_string()));
+    let others = String::from_iter(others.map(|other| format!("\n  {other}")));
+    Err(bad_line(
+        &first.path,
+        first.line,
+        format!("{error}{others}"),
+    ))
+}
+
+/// Requires that the exports have a labelled stay's Encounter and Patient, and counts what is
+/// uncertain about its start.
 fn check_stay(
     server: &Server,
     index: usize,
     stay: &LabelledStay,
-    labels_file: &Path,
-) -> Result<Timestamp, ExportError> {
+    period: &StayPeriod,
+    skipped: &mut Skipped,
+) -> Result<(), String> {
     let lacks = |what| {
-        let advice = "name the export that has it too, or take this line out";
-        let reason = format!("the export has no such {what}; {advice}");
-        bad_line(labels_file, stay.line, reason)
+        format!(
+            "the export has no such {what}; name the export that has it too, or take this line out"
+        )
     };
-    let admission = server.admissions.get(&index);
-    if admission.is_some_and(|admission| admission.version.is_withdrawn) {
-        // No hour of it has a value left to label.
-        return Ok(Timestamp::UNIX_EPOCH);
+    if !server.admissions.contains_key(&index) {
+        return Err(lacks("Encounter"));
     }
-    // Counting from the first observation instead would shift every hour when an earlier one turned
-    // up.
-    let Some(start) = admission.and_then(|known| known.start) else {
-        return Err(lacks("Encounter with a period.start"));
-    };
+    let start = period.start.ok_or(
+        "this Encounter's period.start is missing, or does not give the day; mend the export, or \
+         take this line out",
+    )?;
+    let doubts = [
+        (start.instant.is_none(), Skip::TimeOfAdmission),
+        (period.is_unit_in_doubt, Skip::UnitInDoubt),
+    ];
+    for (_, skip) in doubts.into_iter().filter(|(applies, _)| *applies) {
+        *skipped.entry(skip).or_default() += 1;
+    }
     match server.patients.get(stay.patient.expose()) {
         None => Err(lacks("Patient")),
         Some(located) if located.version.is_withdrawn => {
             let reason = "the server has deleted this Patient, but not the Encounter; erase the \
                           patient, and take this line out";
-            Err(bad_line(labels_file, stay.line, reason))
+            Err(reason.into())
         }
-        Some(_) => Ok(start),
+        Some(_) => Ok(()),
     }
 }
 
-fn read_labels(path: &Path) -> Result<Labels, ExportError> {
-    let mut labels = Labels::default();
-    for (label, line) in csv::Reader::from_reader(open(path)?)
-        .into_deserialize::<Label>()
-        .zip(2..)
-    {
-        let bad = |reason| bad_line(path, line, reason);
-        let label =
-            label.map_err(|_| bad("expected the columns patient_id,encounter_id,sepsis_onset"))?;
-        let patient = PatientId::new(label.patient_id)
-            .ok_or_else(|| bad("patient_id must have 1 to 128 bytes"))?;
-        if !is_resource_id(patient.expose()) {
-            return Err(bad(
-                "patient_id must be a Patient's id, without `|` or outer spaces",
-            ));
-        }
-        let ids = [patient.expose(), &label.encounter_id];
-        if let Some(fault) = ids.into_iter().find_map(tamsin_records::NotAnId::of_chart) {
-            return Err(bad(fault.message()));
-        }
-        let onset = Some(label.sepsis_onset)
-            .filter(|text| !text.is_empty())
-            .map(|text| text.parse())
-            .transpose();
-        let onset = onset
-            .map_err(|_| bad("sepsis_onset must be empty, or a time like 2026-03-01T14:00:00Z"))?;
-        let (encounter, index) = (label.encounter_id, labels.stays.len());
-        if labels
-            .by_encounter
-            .insert(encounter.clone(), index)
-            .is_some()
-        {
-            return Err(bad("this encounter is labelled twice"));
-        }
-        labels.stays.push(LabelledStay {
-            line,
-            patient,
-            encounter,
-            onset,
-        });
-    }
-    Ok(labels)
-}
-
-fn open(path: &Path) -> Result<BufReader<File>, ExportError> {
-    File::open(path)
-        .map(BufReader::new)
-        .map_err(|error| ExportError::Read(path.into(), error))
-}
-
-fn bad_line(path: &Path, line: usize, reason: impl Into<String>) -> ExportError {
+pub(crate) fn bad_line(path: &Path, line: usize, reason: impl Into<String>) -> ExportError {
     ExportError::Line {
         path: path.into(),
         line,

@@ -1,12 +1,16 @@
 //! One stay's observations, binned into hours.
 
+use std::collections::HashSet;
+
 use jiff::tz::TimeZone;
 use jiff::{Timestamp, Unit};
 use tamsin_records::{MEASUREMENT_COUNT, Row};
 
 use crate::error::ChartError;
 use crate::mapping::{Mapping, column_index};
-use crate::resources::{Observation, Patient};
+use crate::observation::Observation;
+use crate::resources::Patient;
+use crate::stay::StayPeriod;
 
 /// The label turns 1 this long before onset.
 const WARNING_HOURS: i64 = 6;
@@ -31,17 +35,21 @@ pub(crate) struct Readings {
 impl Readings {
     pub fn of(mapping: &Mapping, observation: &Observation) -> Self {
         let mut readings = Self::default();
+        let time = observation.time().and_then(|time| time.instant);
         for given in mapping.values(observation) {
             let Some(rule) = mapping.rule(observation, given.code) else {
-                readings.skipped.push(given.code.name());
+                readings.skipped.push(match mapping.suspects(given.code) {
+                    Some((column, code)) => format!("{code}, which may be {column}"),
+                    None => given.code.name(),
+                });
                 continue;
             };
             if given.is_qualified && !given.is_absent {
                 readings.errors.push(ChartError::Qualified(rule.column));
                 continue;
             }
-            let value = rule.convert(given.quantity);
-            match (value, observation.time()) {
+            let value = rule.read(given.quantity);
+            match (value, time) {
                 (Ok(value), Some(time)) => readings.usable.push(Reading {
                     time,
                     column: rule
@@ -50,7 +58,10 @@ impl Readings {
                         .expect("a mapping names only measurements"),
                     value,
                 }),
-                (Ok(_), None) => readings.errors.push(ChartError::Untimed(rule.column)),
+                (Ok(_), None) => readings.errors.push(match observation.is_untimed() {
+                    true => ChartError::Untimed(rule.column),
+                    false => ChartError::BadTime(rule.column),
+                }),
                 (Err(error @ ChartError::NotQuantity(_)), _) => {
                     readings.skipped.push(given.code.name());
                     readings.errors.extend((!given.is_absent).then_some(error));
@@ -61,10 +72,9 @@ impl Readings {
         readings
     }
 
-    /// How many are from before `admitted`, and so fall in no hour.
-    pub fn before(&self, admitted: Timestamp) -> u64 {
-        let is_early = |reading: &&Reading| reading.time < admitted;
-        self.usable.iter().filter(is_early).count() as u64
+    /// How many of the model's measurements it has, whether or not they can be read.
+    pub fn measurements(&self) -> u64 {
+        (self.usable.len() + self.errors.len()) as u64
     }
 }
 
@@ -94,6 +104,21 @@ impl Chart {
     /// The time of the newest reading.
     pub fn latest(&self) -> Option<Timestamp> {
         self.readings.iter().map(|reading| reading.time).max()
+    }
+
+    /// The measurement and the time of each reading.
+    pub(crate) fn measured(&self) -> HashSet<(usize, Timestamp)> {
+        self.readings
+            .iter()
+            .map(|reading| (reading.column, reading.time))
+            .collect()
+    }
+
+    /// When hour 1 begins: at the start of `stay` if that has a time of day, and otherwise at the
+    /// first reading.
+    pub(crate) fn admitted(&self, stay: &StayPeriod) -> Option<Timestamp> {
+        let first = || self.readings.iter().map(|reading| reading.time).min();
+        stay.start.and_then(|start| start.instant).or_else(first)
     }
 
     /// A row for each hour that has a reading, with the hour's last value of each measurement.

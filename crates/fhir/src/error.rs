@@ -2,6 +2,8 @@
 
 use tamsin_records::Column;
 
+const UNIT_CHARS_MAX: usize = 40;
+
 /// An observation that the model needs and that cannot be read without guessing.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ChartError {
@@ -13,12 +15,21 @@ pub enum ChartError {
         /// The start of the unit's text.
         unit: String,
     },
+    /// The value has no unit, and the mapping does not say what that means.
+    #[error("a value of {0} has no unit")]
+    NoUnit(Column),
+    /// The mapping says to leave out values in this unit.
+    #[error("a value of {0} is in a unit that fhir.toml skips")]
+    SkippedUnit(Column),
     /// The value does not fit a 32-bit float.
     #[error("a value of {0} is too large")]
     TooLarge(Column),
     /// The observation cannot be placed in an hour.
-    #[error("an observation of {0} has no effective time of day with a time zone")]
+    #[error("an observation of {0} has no effective time of day")]
     Untimed(Column),
+    /// The time is not written as FHIR requires.
+    #[error("the effective time of an observation of {0} has no time zone, or cannot be read")]
+    BadTime(Column),
     /// The result is text or a code, or is lacking for no stated reason.
     #[error("a result of {0} is not a quantity")]
     NotQuantity(Column),
@@ -38,6 +49,9 @@ impl ChartError {
     pub fn column(&self) -> Option<Column> {
         match self {
             Self::Unit { column, .. }
+            | Self::NoUnit(column)
+            | Self::SkippedUnit(column)
+            | Self::BadTime(column)
             | Self::TooLarge(column)
             | Self::Untimed(column)
             | Self::NotQuantity(column)
@@ -47,13 +61,15 @@ impl ChartError {
         }
     }
 
-    /// A unit is free text that ends up on screens, so only what a UCUM code can hold is kept of
-    /// it.
+    /// A unit is free text that ends up on terminals and in Markdown. So a character that no unit
+    /// has is shown as a question mark, and a link is broken up.
     pub(crate) fn unit(column: Column, unit: &str) -> Self {
-        let plain = |c: &char| c.is_ascii_alphabetic() || "/[]{}%*. 01".contains(*c);
+        let is_plain = |c: char| c.is_alphanumeric() || "/[]{}()%*.,^+-_#'°×℃℉ ".contains(c);
+        let shown = unit.chars().take(UNIT_CHARS_MAX);
+        let shown = String::from_iter(shown.map(|c| if is_plain(c) { c } else { '?' }));
         Self::Unit {
             column,
-            unit: unit.chars().filter(plain).take(20).collect(),
+            unit: shown.replace("](", "] ("),
         }
     }
 }

@@ -5,21 +5,36 @@
 
 mod bulk;
 mod chart;
+mod download;
+mod encounter;
 mod error;
+mod hospital;
 mod identity;
+mod labels;
 mod mapping;
+mod moment;
 mod naming;
+mod observation;
+mod origin;
+mod outcome;
 mod prefetch;
 mod resources;
 mod server;
+mod sorting;
+mod stay;
 mod subject;
+mod units;
 mod version;
 
 pub use bulk::{Export, ExportError, Skip, Skipped, read_export};
 pub use chart::Chart;
+pub use download::is_manifest;
+pub use encounter::{Encounter, Location};
 pub use error::ChartError;
 pub use identity::{Doubt, Doubts, Fault, Identity};
-pub use mapping::{DEFAULT_MAPPING, Mapping, MappingError};
+pub use mapping::{DEFAULT_MAPPING, Mapping, MappingError, Rule};
 pub use naming::{Identifier, Naming, is_common_uri};
+pub use observation::Observation;
+pub use outcome::Outcome;
 pub use prefetch::{Caveat, ChartedStay, Prefetched};
-pub use resources::{Bundle, Encounter, Observation, Patient, Resource};
+pub use resources::{Bundle, Patient, Resource};

@@ -1,14 +1,21 @@
-//! The file of LOINC codes and unit conversions that a hospital can edit.
+//! The file of codes and unit conversions that a hospital can edit.
+//!
+//! [`Mapping::rule_for`] and [`Rule::convert`] take plain codes, numbers and units, so that a feed
+//! in any format can use them.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
+use std::io;
 use std::path::{Path, PathBuf};
-use std::{fs, io};
+use std::sync::LazyLock;
 
 use serde::Deserialize;
 use tamsin_records::{Column, Columns, MEASUREMENTS};
 
+use crate::download::open_text;
 use crate::error::ChartError;
-use crate::resources::{Concept, LOINC, Lenient, Observation, Quantity, Value};
+use crate::observation::{Observation, Quantity, Value};
+use crate::resources::{Concept, LOINC, Lenient, code_system};
+use crate::units::plain_spelling;
 
 /// The mapping's name in a site's folder.
 const MAPPING_FILE: &str = "fhir.toml";
@@ -17,6 +24,24 @@ const MAPPING_FILE: &str = "fhir.toml";
 pub const DEFAULT_MAPPING: &str = include_str!("../fhir.toml");
 
 const FORMAT: u32 = 1;
+
+/// The measurement that each LOINC code may be. The shipped mapping's own codes are among them,
+/// since a hospital's copy of it may be older.
+static RELATED_CODES: LazyLock<HashMap<String, Column>> = LazyLock::new(|| {
+    const TESTED: &str = "the shipped files are parsed by this crate's tests";
+    let related: BTreeMap<String, Vec<String>> =
+        toml::from_str(include_str!("../related-codes.toml")).expect(TESTED);
+    let shipped = toml::from_str::<File>(DEFAULT_MAPPING)
+        .expect(TESTED)
+        .measurement;
+    let shipped = shipped.into_iter().map(|entry| (entry.column, entry.loinc));
+    let mut columns = HashMap::new();
+    for (name, codes) in shipped.chain(related) {
+        let column = Columns::default().named(&name).expect(TESTED);
+        columns.extend(codes.into_iter().map(|code| (code, column)));
+    }
+    columns
+});
 
 /// Why a mapping cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -46,7 +71,16 @@ struct Header {
 }
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct File {
+    #[serde(rename = "format")]
+    _format: u32,
+    #[serde(default)]
+    ignore: Vec<String>,
+    #[serde(default)]
+    intensive_care: Vec<String>,
+    #[serde(default)]
+    server_addresses: Vec<String>,
     measurement: Vec<Entry>,
 }
 
@@ -54,29 +88,51 @@ struct File {
 #[serde(deny_unknown_fields)]
 struct Entry {
     column: String,
+    #[serde(default)]
     loinc: Vec<String>,
+    #[serde(default)]
+    codes: Vec<String>,
     category: Option<String>,
     units: HashMap<String, Conversion>,
 }
 
-#[derive(Clone, Copy, Deserialize)]
-#[serde(untagged, deny_unknown_fields)]
+#[derive(Clone, Copy, PartialEq, Deserialize)]
+#[serde(
+    untagged,
+    deny_unknown_fields,
+    expecting = "a unit needs a factor, { add = a, times = t } or \"skip\""
+)]
 enum Conversion {
     Factor(f64),
     Affine { add: f64, times: f64 },
+    Word(Word),
+}
+
+#[derive(Clone, Copy, PartialEq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Word {
+    Skip,
 }
 
 /// How the values under some codes become one column.
-pub(crate) struct Rule {
+pub struct Rule {
+    /// Always a measurement.
     pub column: Column,
     category: Option<String>,
     units: HashMap<String, Conversion>,
+    /// The same by their plain spellings. `None` where two units that convert differently have one.
+    spellings: HashMap<String, Option<Conversion>>,
 }
 
-/// Which LOINC codes are which columns, and how their units convert.
+/// Which codes are which columns, how their units convert, and what else a hospital has said of
+/// its own server.
 pub struct Mapping {
     rules: Vec<Rule>,
-    rules_of_code: HashMap<String, Vec<usize>>,
+    /// By system and code, the indexes of its rules. A code that is to be ignored has none.
+    rules_of_code: HashMap<String, HashMap<String, Vec<usize>>>,
+    /// The names of intensive care units, and references to them.
+    pub(crate) intensive_care: Vec<String>,
+    pub(crate) server_addresses: Vec<String>,
 }
 
 impl Default for Mapping {
@@ -99,8 +155,9 @@ impl Mapping {
 
     /// Reads a mapping from a file.
     pub fn read(path: &Path, columns: &Columns) -> Result<Self, MappingError> {
+        let text = open_text(path).and_then(io::read_to_string);
         Self::parse(
-            &fs::read_to_string(path).map_err(|error| MappingError::Read(path.into(), error))?,
+            &text.map_err(|error| MappingError::Read(path.into(), error))?,
             columns,
         )
     }
@@ -111,21 +168,27 @@ impl Mapping {
         if format != FORMAT {
             return Err(MappingError::Format(format));
         }
+        let file: File = toml::from_str(text)?;
         let mut mapping = Self {
             rules: Vec::new(),
             rules_of_code: HashMap::new(),
+            intensive_care: file.intensive_care,
+            server_addresses: file.server_addresses,
         };
         for Entry {
             column,
             loinc,
+            codes,
             category,
             units,
-        } in toml::from_str::<File>(text)?.measurement
+        } in file.measurement
         {
-            let measurement = columns.named(&column).filter(|it| it.index().is_some());
+            let measurement = columns
+                .named(&column)
+                .filter(|named| named.index().is_some());
             let column = measurement.ok_or(MappingError::Column(column))?;
-            for code in loinc {
-                let earlier = mapping.rules_of_code.entry(code.clone()).or_default();
+            for code in loinc.into_iter().chain(codes) {
+                let earlier = rules_under(&mut mapping.rules_of_code, &code);
                 let hides_this = |rule: &Rule| rule.category.is_none() || rule.category == category;
                 if earlier
                     .iter()
@@ -135,28 +198,46 @@ impl Mapping {
                 }
                 earlier.push(mapping.rules.len());
             }
-            mapping.rules.push(Rule {
-                column,
-                category,
-                units,
-            });
+            mapping.rules.push(Rule::new(column, category, units));
+        }
+        for code in &file.ignore {
+            rules_under(&mut mapping.rules_of_code, code);
         }
         Ok(mapping)
     }
 
-    /// `None` if the model has no use for this code.
-    pub(crate) fn rule(&self, observation: &Observation, code: &Concept) -> Option<&Rule> {
-        let listed = code
-            .codes_in(LOINC)
-            .filter_map(|code| self.rules_of_code.get(code))
-            .flatten();
-        let applies = |rule: &Rule| {
-            rule.category
-                .as_ref()
-                .is_none_or(|name| observation.has_category(name))
-        };
+    /// The first rule for any of one value's `codes`, each after its system. `None` if the mapping
+    /// has no use for them.
+    pub fn rule_for<'a>(
+        &self,
+        codes: impl Iterator<Item = (&'a str, &'a str)>,
+        has_category: impl Fn(&str) -> bool,
+    ) -> Option<&Rule> {
+        let listed = codes.filter_map(|code| self.listed(code)).flatten();
+        let applies = |rule: &Rule| rule.category.as_deref().is_none_or(&has_category);
         let first = listed.filter(|&&rule| applies(&self.rules[rule])).min();
         first.map(|&rule| &self.rules[rule])
+    }
+
+    fn listed(&self, (system, code): (&str, &str)) -> Option<&Vec<usize>> {
+        self.rules_of_code.get(code_system(system))?.get(code)
+    }
+
+    /// The rule for the code of an observation, or of one of its components.
+    pub(crate) fn rule(&self, observation: &Observation, code: &Concept) -> Option<&Rule> {
+        self.rule_for(code.codes(), |name| observation.has_category(name))
+    }
+
+    /// Whether the hospital has said that the model has no use for this code.
+    pub(crate) fn ignores(&self, code: &Concept) -> bool {
+        code.codes()
+            .any(|code| self.listed(code).is_some_and(Vec::is_empty))
+    }
+
+    /// For a code without a rule: the measurement that it may be, and the LOINC code that says so.
+    pub(crate) fn suspects<'a>(&self, code: &'a Concept) -> Option<(Column, &'a str)> {
+        let mut codes = code.codes_in(LOINC).filter(|_| !self.ignores(code));
+        codes.find_map(|code| Some((*RELATED_CODES.get(code)?, code)))
     }
 
     /// The values of an observation that must be accounted for: its components', and its own unless
@@ -167,26 +248,63 @@ impl Mapping {
     ) -> impl Iterator<Item = Value<'a>> {
         let column_of = |value: &Value| Some(self.rule(observation, value.code)?.column);
         let own = observation.own_value();
-        let is_panel = own.quantity.is_none()
-            && observation.components().any(|component| {
-                column_of(&own).is_none_or(|column| column_of(&component) == Some(column))
-            });
+        let is_group = column_of(&own).is_none() && !observation.has_member.is_empty();
+        let gives_it = |component: Value| {
+            column_of(&own).is_none_or(|column| column_of(&component) == Some(column))
+        };
+        let is_panel =
+            own.quantity.is_none() && (is_group || observation.components().any(gives_it));
         let own = (!is_panel).then_some(own);
         own.into_iter().chain(observation.components())
     }
 }
 
+/// The rules under a code as a mapping writes it: `SYSTEM|CODE`, or a LOINC code alone.
+fn rules_under<'a>(
+    rules_of_code: &'a mut HashMap<String, HashMap<String, Vec<usize>>>,
+    written: &str,
+) -> &'a mut Vec<usize> {
+    let (system, code) = written.split_once('|').unwrap_or((LOINC, written));
+    let codes = rules_of_code
+        .entry(code_system(system.trim()).into())
+        .or_default();
+    codes.entry(code.trim().into()).or_default()
+}
+
 impl Rule {
-    /// The value in the model's unit.
-    pub(crate) fn convert(&self, quantity: Option<&Quantity>) -> Result<f32, ChartError> {
+    fn new(column: Column, category: Option<String>, units: HashMap<String, Conversion>) -> Self {
+        let mut spellings = HashMap::new();
+        for (unit, &conversion) in &units {
+            let known = spellings
+                .entry(plain_spelling(unit))
+                .or_insert(Some(conversion));
+            known.take_if(|known| *known != conversion);
+        }
+        Self {
+            column,
+            category,
+            units,
+            spellings,
+        }
+    }
+
+    /// A FHIR quantity's value in the model's unit.
+    pub(crate) fn read(&self, quantity: Option<&Quantity>) -> Result<f32, ChartError> {
         let given = quantity.and_then(|quantity| Some((quantity.value.as_ref()?, quantity.unit())));
-        let (value, unit) = given.ok_or(ChartError::NotQuantity(self.column))?;
-        let Lenient::Read(value) = value else {
-            return Err(ChartError::NotNumber(self.column));
-        };
-        let converted = match self.units.get(unit) {
+        match given.ok_or(ChartError::NotQuantity(self.column))? {
+            (Lenient::Read(value), unit) => self.convert(*value, unit),
+            (Lenient::Malformed(_), _) => Err(ChartError::NotNumber(self.column)),
+        }
+    }
+
+    /// The value in the model's unit. An empty `unit` means that none was given.
+    pub fn convert(&self, value: f64, unit: &str) -> Result<f32, ChartError> {
+        let respelt = || *self.spellings.get(&plain_spelling(unit))?;
+        let converted = match self.units.get(unit).copied().or_else(respelt) {
             Some(Conversion::Factor(times)) => value * times,
             Some(Conversion::Affine { add, times }) => (value + add) * times,
+            Some(Conversion::Word(Word::Skip)) => return Err(ChartError::SkippedUnit(self.column)),
+            None if unit.trim().is_empty() => return Err(ChartError::NoUnit(self.column)),
             None => return Err(ChartError::unit(self.column, unit)),
         } as f32;
         if converted.is_finite() {

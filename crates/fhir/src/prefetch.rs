@@ -3,42 +3,50 @@
 //! The rule: all that was sent is either used, or ends in a refusal, a [`Caveat`] or a note. A
 //! thing that is absent or cannot be read never counts as being in order.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use jiff::{SignedDuration, Timestamp};
-use tamsin_records::{GAP_HOURS, Row};
+use tamsin_records::{Column, GAP_HOURS, Row};
 
 use crate::chart::Chart;
+use crate::encounter::Encounter;
 use crate::error::ChartError;
+use crate::hospital::{Filing, Hospital};
 use crate::mapping::{Mapping, column_index};
+use crate::moment::Moment;
 use crate::naming::Naming;
+use crate::observation::Observation;
+use crate::origin::Origin;
 use crate::resources::{
-    Bundle, Encounter, Identifier, LOINC, Observation, Patient, Reference, Resource, Target,
+    Bundle, Entry, Identifier, LOINC, Lenient, Patient, Reference, Resource, Target,
     refuse_modifiers,
 };
+use crate::stay::{LEAD_UP, Placement, StayPeriod};
 use crate::subject::has_number;
 use crate::version::Age;
 
-/// The search finds the patient's earlier stays too. What precedes admission by less than this may
-/// be of the same illness, as an emergency department's lactate is.
-const LEAD_UP: SignedDuration = SignedDuration::from_hours(24);
 /// How far the clock of an EHR or a monitor may be ahead of the site's.
 const CLOCK_SKEW: SignedDuration = SignedDuration::from_mins(5);
-const CODES_SHOWN: usize = 10;
+const CODES_SHOWN: usize = 40;
 const OTHER_PATIENT: &str = "the EHR sent data of another patient";
 const WITHDRAWN_ENCOUNTER: &str =
     "the EHR says that this encounter is cancelled or entered in error";
 
 /// The ids in a call's context, and the resources that came with it.
+#[derive(Default)]
 pub struct Prefetched<'a> {
     /// Whose chart is open.
     pub patient_id: &'a str,
     /// Which of their encounters, if the call says.
     pub encounter_id: Option<&'a str>,
+    /// The address of the FHIR server, if the call says.
+    pub server: Option<&'a str>,
     /// Should be a Patient.
     pub patient: Option<Resource>,
     /// Should be an Encounter.
     pub encounter: Option<Resource>,
+    /// Should be a Bundle with the Encounter's Locations.
+    pub locations: Option<Resource>,
     /// Should be a Bundle, unless there are no observations.
     pub observations: Option<Resource>,
 }
@@ -50,6 +58,10 @@ pub enum Caveat {
     Incomplete,
     /// There is no Encounter, or its start cannot be read.
     NoAdmission,
+    /// The stay's start is known only to the day.
+    NoTimeOfAdmission,
+    /// The Encounter speaks of other places, and does not show when intensive care began.
+    UnitInDoubt,
     /// The newest reading is too long before now, or before the end of an encounter that is over.
     Stale,
     /// A measurement was left out, because its time is still to come.
@@ -78,6 +90,16 @@ impl Caveat {
                 "The EHR sent no time of admission, so the stay is taken to begin at its first \
                  observation.",
             ),
+            Self::NoTimeOfAdmission => (
+                Doubt::MissingHistory.code(),
+                "The EHR sent the date of admission without a time of day and a time zone, so the \
+                 stay is taken to begin at its first observation from that date on.",
+            ),
+            Self::UnitInDoubt => (
+                Doubt::Child.code(),
+                "The encounter does not show that the patient is in intensive care, or since when. \
+                 The model is made for intensive care, and hours on another unit distort its risk.",
+            ),
             Self::Stale => (
                 Doubt::MissingHistory.code(),
                 "The latest hours of this stay have no measurement, so the risk is out of date.",
@@ -96,12 +118,13 @@ impl Caveat {
             ),
             Self::OutsideStay => (
                 "outside_stay",
-                "Left out: recent results of another encounter, or from before this encounter's \
-                 start or after its end.",
+                "Left out: recent results of another encounter, or from before this stay's start \
+                 or after its end.",
             ),
             Self::Unrecognised => (
                 Doubt::UNREADABLE_CODE,
-                "Left out: results that are not Observations, or have no LOINC code.",
+                "Left out: results that are not Observations, or have neither a LOINC code nor one \
+                 that fhir.toml lists.",
             ),
         }
     }
@@ -114,12 +137,19 @@ pub struct ChartedStay {
     pub rows: Vec<Row>,
     /// The time of its newest reading.
     pub as_of: Timestamp,
-    /// When the encounter ended, if it is over.
-    ended: Option<Timestamp>,
+    period: StayPeriod,
+    /// When the stay ended, if it is over.
+    ended: Option<Moment>,
     /// Why the rows may mislead.
     pub caveats: BTreeSet<Caveat>,
     /// The first error of each measurement, which bounds a card.
     pub unreadable: BTreeMap<Option<String>, ChartError>,
+    /// For each measurement that a value which was left out may be, that value's LOINC code.
+    pub suspected: BTreeMap<String, String>,
+    /// How many observations are of the time before the patient came to intensive care.
+    before_intensive_care: usize,
+    /// How many values have a code that the hospital has said to ignore.
+    ignored: usize,
     /// How many observations are of the time before this stay and its lead-up.
     earlier: usize,
     /// The LOINC codes that the mapping does not list.
@@ -158,19 +188,37 @@ impl ChartedStay {
                 stay.caveats.insert(Caveat::Unattributed);
             }
         }
-        let bounds = Bounds {
+        let bundle = match call.observations {
+            Some(Resource::Bundle(bundle)) => bundle,
+            Some(_) => return Err("the EHR could not supply the observations".into()),
+            None => Bundle::default(),
+        };
+        stay.check_origin(mapping, call.server, encounter.as_deref(), &bundle)?;
+        let (encounter_id, now) = (call.encounter_id.or(sent_id), Timestamp::now().into());
+        let mut hospital = Hospital::new(mapping);
+        if let Some(Resource::Bundle(locations)) = call.locations {
+            for entry in locations.entry {
+                if let Some(Lenient::Read(Resource::Location(location))) = entry.resource {
+                    hospital.add_location(location);
+                }
+            }
+        }
+        let mut bounds = Bounds {
             patient_id,
             patient: &patient,
-            encounter_id: call.encounter_id.or(sent_id),
-            start: encounter.as_ref().and_then(Encounter::start),
-            end: encounter.as_ref().and_then(Encounter::end),
-            now: Timestamp::now(),
+            encounter_id,
+            hospital,
+            encounters_by_uuid: HashMap::new(),
+            now,
         };
-        let chart = match call.observations {
-            Some(Resource::Bundle(bundle)) => stay.read_bundle(mapping, &bounds, bundle)?,
-            Some(_) => return Err("the EHR could not supply the observations".into()),
-            None => Chart::default(),
-        };
+        let observations = stay.read_bundle(&mut bounds, bundle)?;
+        if let Some(encounter) = &encounter {
+            bounds
+                .hospital
+                .add_encounter(encounter_id.unwrap_or_default(), encounter, false);
+            stay.period = StayPeriod::present(encounter, &bounds.hospital, now);
+        }
+        let chart = stay.chart(mapping, &bounds, &observations)?;
         let Some(latest) = chart.latest() else {
             let reason = "this stay has no vital sign or laboratory result that the model can use";
             let errors = stay.unreadable.values().map(|error| format!("; {error}"));
@@ -179,30 +227,54 @@ impl ChartedStay {
             let errors = String::from_iter(errors.chain(postdated));
             return Err(format!("{reason}{errors}"));
         };
-        stay.ended = bounds.end.filter(|&end| end <= bounds.now);
-        let unmeasured = stay.ended.unwrap_or(bounds.now).duration_since(latest);
+        stay.ended = stay.period.end.filter(|&end| !now.precedes(end));
+        let unmeasured = stay.ended.unwrap_or(now).since(latest.into());
         if unmeasured.as_hours() >= GAP_HOURS.into() {
             stay.caveats.insert(Caveat::Stale);
         }
-        (stay.as_of, stay.rows) = (latest, chart.into_rows(bounds.start, &patient));
+        let admitted = chart.admitted(&stay.period);
+        (stay.as_of, stay.rows) = (latest, chart.into_rows(admitted, &patient));
         let age = column_index("Age").expect("age is a standard column");
         if stay.rows.iter().all(|row| row.values[age].is_nan()) {
             stay.caveats.insert(Caveat::UnknownAge);
         }
-        if bounds.start.is_none() {
-            stay.caveats.insert(Caveat::NoAdmission);
+        stay.caveats.extend(match stay.period.start {
+            Some(start) => start.instant.is_none().then_some(Caveat::NoTimeOfAdmission),
+            None => Some(Caveat::NoAdmission),
+        });
+        if stay.period.is_unit_in_doubt {
+            stay.caveats.insert(Caveat::UnitInDoubt);
         }
         Ok(stay)
     }
 
-    /// What a reader should know that is no reason for doubt: that the encounter is over, and what
-    /// was left out that nearly every chart has.
+    /// What a reader should know that is no reason for doubt: when the stay began and ended, and
+    /// what was left out that nearly every chart has.
     pub fn notes(&self) -> Vec<String> {
         let mut notes = Vec::new();
+        if let Some(start) = self.period.start.filter(|start| start.instant.is_some()) {
+            notes.push(match self.period.is_shown_intensive {
+                true => format!("Hours count from admission to intensive care {start}."),
+                false => format!("Hours count from the encounter's start {start}, which is taken for admission to intensive care."),
+            });
+        }
         if let Some(ended) = self.ended {
-            let ended = ended.strftime("%Y-%m-%d %H:%M UTC");
+            let what = match self.period.precedes_other_care {
+                true => "Intensive care",
+                false => "This encounter",
+            };
             notes.push(format!(
-                "This encounter ended at {ended}, so the risk is not the patient's present one."
+                "{what} ended {ended}, so the risk is not the patient's present one."
+            ));
+        }
+        if let count @ 1.. = self.before_intensive_care {
+            notes.push(format!(
+                "Not used: observations from before intensive care ({count})."
+            ));
+        }
+        if let count @ 1.. = self.ignored {
+            notes.push(format!(
+                "Not used: results whose codes fhir.toml ignores ({count})."
             ));
         }
         if self.earlier > 0 {
@@ -232,93 +304,169 @@ impl ChartedStay {
         Ok(())
     }
 
+    /// Refuses a call in which the patient's id may be another server's.
+    fn check_origin(
+        &mut self,
+        mapping: &Mapping,
+        server: Option<&str>,
+        encounter: Option<&Encounter>,
+        bundle: &Bundle,
+    ) -> Result<(), String> {
+        let entries = bundle.entry.iter();
+        let subject_of = |entry| Some((Entry::resource(entry)?.subject()?, entry.server()));
+        let mut subjects = Vec::from_iter(entries.filter_map(subject_of));
+        subjects.extend(encounter.map(|encounter| (&encounter.subject, None)));
+        let origin = Origin::new(
+            mapping
+                .server_addresses
+                .iter()
+                .map(String::as_str)
+                .chain(server),
+            subjects.iter().map(|(subject, _)| *subject),
+            subjects.iter().filter_map(|(_, address)| *address),
+        );
+        for (subject, address) in subjects {
+            self.attribute(origin.confirms(subject, address)?.then_some(true))?;
+        }
+        Ok(())
+    }
+
+    /// Returns the newest version of each Observation, and adds to `bounds` what else was included.
     fn read_bundle(
+        &mut self,
+        bounds: &mut Bounds<'_>,
+        bundle: Bundle,
+    ) -> Result<Vec<Observation>, String> {
+        let (mut is_partial, mut observations) = (bundle.is_partial(), Vec::new());
+        for Entry { full_url, resource } in bundle.entry {
+            let Some(Lenient::Read(resource)) = resource else {
+                self.leave_out(ChartError::Malformed);
+                continue;
+            };
+            match resource {
+                Resource::Observation(observation) => observations.push(*observation),
+                Resource::Patient(included) => {
+                    self.attribute(included.id.map(|id| id == bounds.patient_id))?;
+                }
+                Resource::Encounter(included) => {
+                    self.attribute(names(&included.subject, bounds.patient_id, bounds.patient))?;
+                    bounds.include(&included, full_url.as_deref())?;
+                }
+                Resource::Location(location) => bounds.hospital.add_location(location),
+                Resource::OperationOutcome(outcome) => is_partial |= outcome.reports_loss(),
+                Resource::Bundle(_) | Resource::Other => {
+                    _ = self.caveats.insert(Caveat::Unrecognised)
+                }
+            }
+        }
+        if is_partial
+            || bundle
+                .total
+                .is_some_and(|total| total > observations.len() as u64)
+        {
+            self.caveats.insert(Caveat::Incomplete);
+        }
+        Ok(newest_versions(observations)?)
+    }
+
+    fn leave_out(&mut self, error: ChartError) {
+        let column = error.column().map(|column| column.to_string());
+        self.unreadable.entry(column).or_insert(error);
+    }
+
+    /// The readings of this stay. Also accounts for all else in `observations`.
+    fn chart(
         &mut self,
         mapping: &Mapping,
         bounds: &Bounds<'_>,
-        bundle: Bundle,
+        observations: &[Observation],
     ) -> Result<Chart, String> {
-        let (is_partial, total) = (bundle.is_partial(), bundle.total);
-        let (mut observations, mut errors) = (Vec::new(), Vec::new());
-        for resource in bundle.into_resources() {
-            match resource {
-                Ok(Resource::Observation(observation)) => observations.push(*observation),
-                Ok(Resource::Patient(included)) => {
-                    self.attribute(included.id.map(|id| id == bounds.patient_id))?;
+        let mut standing = Vec::new();
+        for observation in observations {
+            let filing = bounds.filing(observation);
+            let is_of_patient = names(&observation.subject, bounds.patient_id, bounds.patient);
+            // A uuid that is not the patient's id may be a stranger's, whatever the encounter.
+            let by_encounter = filing == Filing::Own && !observation.subject.is_uuid();
+            self.attribute(is_of_patient.or(by_encounter.then_some(true)))?;
+            if !observation.is_withdrawn() {
+                let time = observation.time();
+                if let (Filing::Own, Some(time)) = (filing, time) {
+                    self.period.extend_to_own_observation(time);
                 }
-                Ok(Resource::Encounter(included)) => {
-                    self.attribute(names(&included.subject, bounds.patient_id, bounds.patient))?;
-                    let is_own =
-                        included.id.is_some() && included.id.as_deref() == bounds.encounter_id;
-                    if is_own && included.is_withdrawn() {
-                        return Err(WITHDRAWN_ENCOUNTER.into());
-                    }
-                }
-                Ok(Resource::OperationOutcome) => _ = self.caveats.insert(Caveat::Incomplete),
-                Ok(Resource::Bundle(_) | Resource::Other) => {
-                    self.caveats.insert(Caveat::Unrecognised);
-                }
-                Err(error) => errors.push(error),
+                standing.push((observation, filing, time));
             }
         }
-        if is_partial || total.is_some_and(|total| total > observations.len() as u64) {
-            self.caveats.insert(Caveat::Incomplete);
-        }
-        let mut chart = Chart::default();
-        for observation in newest_versions(observations)? {
-            if self.admits(mapping, bounds, &observation)? {
-                errors.extend(chart.add(mapping, &observation));
+        let (mut chart, mut suspects) = (Chart::default(), Vec::new());
+        for (observation, filing, time) in standing {
+            let is_postdated = time
+                .is_some_and(|time| time.instant.is_some() && time.since(bounds.now) > CLOCK_SKEW);
+            let caveat = match self.period.place(filing, time) {
+                Placement::LongBefore => {
+                    self.earlier += 1;
+                    continue;
+                }
+                Placement::BeforeIntensiveCare => {
+                    self.before_intensive_care += 1;
+                    continue;
+                }
+                _ if is_postdated => Some(Caveat::Postdated),
+                Placement::Before | Placement::After | Placement::OtherEncounter => {
+                    Some(Caveat::OutsideStay)
+                }
+                Placement::Within => None,
+            };
+            let suspected = self.account_for_codes(mapping, observation, caveat);
+            let instant = time.and_then(|time| time.instant);
+            suspects.extend(
+                suspected
+                    .into_iter()
+                    .map(|(column, code)| (column, code, instant)),
+            );
+            if caveat.is_none() {
+                for error in chart.add(mapping, observation) {
+                    self.leave_out(error);
+                }
             }
         }
-        for error in errors {
-            let column = error.column().map(|column| column.to_string());
-            self.unreadable.entry(column).or_insert(error);
+        // A corrected or calculated value comes beside the plain one, and then nothing is lost.
+        let measured = chart.measured();
+        for (column, code, instant) in suspects {
+            if !column
+                .index()
+                .zip(instant)
+                .is_some_and(|reading| measured.contains(&reading))
+            {
+                self.suspected
+                    .entry(column.to_string())
+                    .or_insert(code.into());
+            }
         }
         Ok(chart)
     }
 
-    /// Whether an observation is of this stay. Also accounts for what the chart will not take of it.
-    fn admits(
+    /// Raises `caveat` if the observation has one of the model's measurements, and notes the codes
+    /// that the mapping lacks. Returns those of them that may be a measurement.
+    fn account_for_codes<'a>(
         &mut self,
         mapping: &Mapping,
-        bounds: &Bounds<'_>,
-        observation: &Observation,
-    ) -> Result<bool, String> {
-        let encounters = observation.encounter().zip(bounds.encounter_id);
-        let is_of_encounter = encounters.map(|(id, own)| id == own);
-        let is_of_patient = names(&observation.subject, bounds.patient_id, bounds.patient);
-        // A uuid that is not the patient's id may be a stranger's, whatever the encounter.
-        let by_encounter =
-            is_of_encounter.filter(|&is_own| is_own && !observation.subject.is_uuid());
-        self.attribute(is_of_patient.or(by_encounter))?;
-        if observation.is_withdrawn() {
-            return Ok(false);
-        }
-        let since = |bound: Option<Timestamp>| Some(observation.time()?.duration_since(bound?));
-        let stay_time = since(bounds.start).unwrap_or_default();
-        if stay_time < -LEAD_UP && is_of_encounter != Some(true) {
-            self.earlier += 1;
-            return Ok(false);
-        }
-        let is_after_end = since(bounds.end).is_some_and(|time| time.is_positive());
-        // A result that names this encounter may come in after its end.
-        let is_inside = !stay_time.is_negative() && is_of_encounter.unwrap_or(!is_after_end);
-        let is_postdated = since(Some(bounds.now)).is_some_and(|ahead| ahead > CLOCK_SKEW);
-        let caveat = match (is_postdated, is_inside) {
-            (true, _) => Some(Caveat::Postdated),
-            (false, false) => Some(Caveat::OutsideStay),
-            (false, true) => None,
-        };
+        observation: &'a Observation,
+        caveat: Option<Caveat>,
+    ) -> Vec<(Column, &'a str)> {
+        let mut suspected = Vec::new();
         for value in mapping.values(observation) {
             if mapping.rule(observation, value.code).is_some() {
                 self.caveats.extend(caveat);
+            } else if mapping.ignores(value.code) {
+                self.ignored += 1;
+            } else if let Some(suspect) = mapping.suspects(value.code) {
+                suspected.extend((value.quantity.is_some() || !value.is_absent).then_some(suspect));
             } else if let Some(code) = value.code.codes_in(LOINC).find(|code| is_loinc(code)) {
                 self.unlisted.insert(code.into());
             } else {
                 self.caveats.insert(Caveat::Unrecognised);
             }
         }
-        Ok(caveat.is_none())
+        suspected
     }
 }
 
@@ -357,10 +505,43 @@ struct Bounds<'a> {
     patient_id: &'a str,
     patient: &'a Patient,
     encounter_id: Option<&'a str>,
-    start: Option<Timestamp>,
-    end: Option<Timestamp>,
+    hospital: Hospital<'a>,
+    /// The id of each Encounter that the bundle includes under a `urn:uuid:`.
+    encounters_by_uuid: HashMap<String, String>,
     /// By the site's clock.
-    now: Timestamp,
+    now: Moment,
+}
+
+impl Bounds<'_> {
+    /// Takes an Encounter that came with the observations.
+    fn include(
+        &mut self,
+        encounter: &Encounter,
+        full_url: Option<&str>,
+    ) -> Result<(), &'static str> {
+        let Some(id) = encounter.id.as_deref() else {
+            return Ok(());
+        };
+        if Some(id) == self.encounter_id && encounter.is_withdrawn() {
+            return Err(WITHDRAWN_ENCOUNTER);
+        }
+        self.hospital
+            .add_encounter(id, encounter, encounter.is_withdrawn());
+        let uuid = full_url.and_then(|url| url.strip_prefix("urn:uuid:"));
+        self.encounters_by_uuid
+            .extend(uuid.map(|uuid| (uuid.into(), id.into())));
+        Ok(())
+    }
+
+    fn filing(&self, observation: &Observation) -> Filing {
+        let id_of = |named| {
+            self.encounters_by_uuid
+                .get(named)
+                .map_or(named, String::as_str)
+        };
+        self.hospital
+            .filing(observation.encounter().map(id_of), self.encounter_id)
+    }
 }
 
 /// Whether `subject` is the patient. `None` if the call does not show that.

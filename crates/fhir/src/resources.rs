@@ -1,15 +1,23 @@
 //! The few fields of FHIR R4 that Tamsin reads. None of these types can be printed.
 
-use jiff::Timestamp;
 use jiff::civil::Date;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use tamsin_records::is_padded;
 
-use crate::error::ChartError;
+use crate::encounter::{Encounter, Location};
+use crate::observation::Observation;
+use crate::outcome::Outcome;
 
 pub(crate) const LOINC: &str = "http://loinc.org";
-const UCUM: &str = "http://unitsofmeasure.org";
+/// Other names that servers give LOINC: its secure address, its OID, and its name in HL7 v2.
+const LOINC_ALIASES: [&str; 5] = [
+    "http://loinc.org/",
+    "https://loinc.org",
+    "https://loinc.org/",
+    "urn:oid:2.16.840.1.113883.6.1",
+    "LN",
+];
 const NAME_CHARS_MAX: usize = 160;
 
 /// Any resource.
@@ -21,21 +29,47 @@ pub enum Resource {
     /// Gives age, sex and identifiers.
     Patient(Patient),
     /// Gives the time of admission.
-    Encounter(Encounter),
+    Encounter(Box<Encounter>),
+    /// Says whether a place gives intensive care.
+    Location(Location),
     /// The result of a search.
     Bundle(Bundle),
-    /// The server's word that it could not answer.
-    OperationOutcome,
+    /// The server's word that it could not answer in full, or a notice.
+    OperationOutcome(Outcome),
     /// Of no use to the model.
     #[serde(other)]
     Other,
+}
+
+impl Resource {
+    /// The name of its type, unless Tamsin has no use for that type.
+    pub(crate) fn kind(&self) -> Option<&'static str> {
+        Some(match self {
+            Self::Observation(_) => "Observation",
+            Self::Patient(_) => "Patient",
+            Self::Encounter(_) => "Encounter",
+            Self::Location(_) => "Location",
+            Self::Bundle(_) => "Bundle",
+            Self::OperationOutcome(_) => "OperationOutcome",
+            Self::Other => return None,
+        })
+    }
+
+    /// Whom it says that it is about.
+    pub(crate) fn subject(&self) -> Option<&Reference> {
+        match self {
+            Self::Observation(observation) => Some(&observation.subject),
+            Self::Encounter(encounter) => Some(&encounter.subject),
+            _ => None,
+        }
+    }
 }
 
 /// A FHIR Bundle.
 #[derive(Default, Deserialize)]
 pub struct Bundle {
     #[serde(default)]
-    entry: Vec<Entry>,
+    pub(crate) entry: Vec<Entry>,
     #[serde(default)]
     link: Vec<BundleLink>,
     /// How many resources the search found.
@@ -50,8 +84,23 @@ struct BundleMeta {
 }
 
 #[derive(Deserialize)]
-struct Entry {
-    resource: Option<Lenient<Resource>>,
+#[serde(rename_all = "camelCase")]
+pub(crate) struct Entry {
+    pub full_url: Option<String>,
+    pub resource: Option<Lenient<Resource>>,
+}
+
+impl Entry {
+    pub fn resource(&self) -> Option<&Resource> {
+        self.resource.as_ref()?.read()
+    }
+
+    /// The address of the server that has its resource, if `fullUrl` says.
+    pub fn server(&self) -> Option<&str> {
+        let kind = format!("/{}/", self.resource()?.kind()?);
+        let (address, _) = self.full_url.as_ref()?.rsplit_once(&kind)?;
+        address.contains("://").then_some(address)
+    }
 }
 
 #[derive(Deserialize)]
@@ -67,6 +116,15 @@ pub(crate) enum Lenient<T> {
     Malformed(IgnoredAny),
 }
 
+impl<T> Lenient<T> {
+    pub fn read(&self) -> Option<&T> {
+        match self {
+            Self::Read(part) => Some(part),
+            Self::Malformed(_) => None,
+        }
+    }
+}
+
 impl Bundle {
     /// Whether it says that it is one page of several, or that the server left parts out.
     pub(crate) fn is_partial(&self) -> bool {
@@ -74,14 +132,6 @@ impl Bundle {
         let mut tags = self.meta.iter().flat_map(|meta| &meta.tag);
         relations.any(|relation| matches!(relation, "next" | "previous" | "prev"))
             || tags.any(|tag| matches!(tag.code.as_deref(), Some("SUBSETTED" | "REDACTED")))
-    }
-
-    /// The resource of each entry.
-    pub(crate) fn into_resources(self) -> impl Iterator<Item = Result<Resource, ChartError>> {
-        self.entry.into_iter().map(|entry| match entry.resource {
-            Some(Lenient::Read(resource)) => Ok(resource),
-            Some(Lenient::Malformed(_)) | None => Err(ChartError::Malformed),
-        })
     }
 }
 
@@ -153,20 +203,6 @@ pub(crate) struct PatientLink {
     pub(crate) kind: Option<String>,
 }
 
-/// A FHIR Encounter.
-#[derive(Deserialize)]
-#[serde(rename_all = "camelCase")]
-pub struct Encounter {
-    /// The server's id for the encounter.
-    pub id: Option<String>,
-    status: Option<String>,
-    #[serde(default)]
-    pub(crate) subject: Reference,
-    period: Option<Period>,
-    #[serde(default)]
-    pub(crate) modifier_extension: Vec<IgnoredAny>,
-}
-
 /// FHIR forbids the use of a resource by a reader that does not know one of its modifiers.
 pub(crate) fn refuse_modifiers(modifiers: &[IgnoredAny]) -> Result<(), &'static str> {
     let reason =
@@ -177,151 +213,6 @@ pub(crate) fn refuse_modifiers(modifiers: &[IgnoredAny]) -> Result<(), &'static 
 /// Whether a resource's `status` takes it back.
 pub(crate) fn is_withdrawn(status: Option<&str>) -> bool {
     matches!(status, Some("entered-in-error" | "cancelled"))
-}
-
-impl Encounter {
-    pub(crate) fn is_withdrawn(&self) -> bool {
-        is_withdrawn(self.status.as_deref())
-    }
-
-    /// When it began, if that is known to the second.
-    pub fn start(&self) -> Option<Timestamp> {
-        self.period.as_ref()?.start.as_ref()?.parse().ok()
-    }
-
-    /// When it ended, if that is known to the second.
-    pub(crate) fn end(&self) -> Option<Timestamp> {
-        self.period.as_ref()?.end.as_ref()?.parse().ok()
-    }
-}
-
-/// A FHIR Observation.
-#[derive(PartialEq, Deserialize)]
-#[serde(rename_all = "camelCase")]
-pub struct Observation {
-    pub(crate) id: Option<String>,
-    meta: Option<Meta>,
-    status: Option<String>,
-    #[serde(default)]
-    category: Vec<Concept>,
-    code: Concept,
-    #[serde(default)]
-    pub(crate) subject: Reference,
-    #[serde(default)]
-    pub(crate) encounter: Reference,
-    #[serde(default)]
-    focus: Vec<IgnoredAny>,
-    #[serde(default)]
-    modifier_extension: Vec<IgnoredAny>,
-    effective_date_time: Option<String>,
-    effective_instant: Option<String>,
-    effective_period: Option<Period>,
-    value_quantity: Option<Quantity>,
-    data_absent_reason: Option<IgnoredAny>,
-    #[serde(default)]
-    component: Vec<Component>,
-}
-
-#[derive(PartialEq, Deserialize)]
-#[serde(rename_all = "camelCase")]
-struct Meta {
-    last_updated: Option<String>,
-}
-
-/// The value of an observation, or of one of its components.
-pub(crate) struct Value<'a> {
-    pub code: &'a Concept,
-    pub quantity: Option<&'a Quantity>,
-    /// The source itself says that there is no result.
-    pub is_absent: bool,
-    /// It is of somebody or something other than the subject, such as a foetus, or an extension
-    /// changes its meaning. FHIR forbids reading such a value as the patient's plain measurement.
-    pub is_qualified: bool,
-}
-
-impl Observation {
-    /// The id of the encounter that it belongs to, if it says.
-    pub fn encounter(&self) -> Option<&str> {
-        self.encounter.id_of("Encounter")
-    }
-
-    /// When the server last changed it, if it says.
-    pub(crate) fn updated(&self) -> Option<Timestamp> {
-        self.meta.as_ref()?.last_updated.as_ref()?.parse().ok()
-    }
-
-    pub(crate) fn is_withdrawn(&self) -> bool {
-        is_withdrawn(self.status.as_deref())
-    }
-
-    /// Whatever the system: the standard one has had two addresses, and some servers give none.
-    pub(crate) fn has_category(&self, code: &str) -> bool {
-        let mut codings = self.category.iter().flat_map(|category| &category.coding);
-        codings.any(|coding| coding.code.as_deref() == Some(code))
-    }
-
-    /// When it held true, if that is known to the second.
-    pub(crate) fn time(&self) -> Option<Timestamp> {
-        let period = self
-            .effective_period
-            .as_ref()
-            .and_then(|period| period.end.as_ref().or(period.start.as_ref()));
-        self.effective_date_time
-            .as_ref()
-            .or(self.effective_instant.as_ref())
-            .or(period)?
-            .parse()
-            .ok()
-    }
-
-    /// The value that goes with its own code, which a panel lacks.
-    pub(crate) fn own_value(&self) -> Value<'_> {
-        let is_absent = self.is_pending() || self.data_absent_reason.is_some();
-        Value {
-            code: &self.code,
-            quantity: self.value_quantity.as_ref().filter(|_| !is_absent),
-            is_absent,
-            is_qualified: self.is_qualified(),
-        }
-    }
-
-    /// The values of its components, as blood pressure has them. That a panel has no value of its
-    /// own does not take theirs back.
-    pub(crate) fn components(&self) -> impl Iterator<Item = Value<'_>> {
-        self.component.iter().map(|component| {
-            let is_absent = self.is_pending() || component.data_absent_reason.is_some();
-            Value {
-                code: &component.code,
-                quantity: component.value_quantity.as_ref().filter(|_| !is_absent),
-                is_absent: is_absent || self.data_absent_reason.is_some(),
-                is_qualified: self.is_qualified() || !component.modifier_extension.is_empty(),
-            }
-        })
-    }
-
-    fn is_qualified(&self) -> bool {
-        !self.focus.is_empty() || !self.modifier_extension.is_empty()
-    }
-
-    fn is_pending(&self) -> bool {
-        self.status.as_deref() == Some("registered")
-    }
-}
-
-#[derive(PartialEq, Deserialize)]
-#[serde(rename_all = "camelCase")]
-struct Component {
-    code: Concept,
-    #[serde(default)]
-    modifier_extension: Vec<IgnoredAny>,
-    value_quantity: Option<Quantity>,
-    data_absent_reason: Option<IgnoredAny>,
-}
-
-#[derive(PartialEq, Deserialize)]
-struct Period {
-    start: Option<String>,
-    end: Option<String>,
 }
 
 #[derive(Clone, Default, PartialEq, Deserialize)]
@@ -408,46 +299,75 @@ impl Reference {
 
     /// The id in `Patient/7`, `https://ehr.example/Patient/7` or `Patient/7/_history/2`.
     pub(crate) fn id_of(&self, resource_type: &str) -> Option<&str> {
-        self.reference
-            .as_deref()?
-            .split('/')
-            .skip_while(|segment| *segment != resource_type)
-            .nth(1)
+        id_in_path(self.reference.as_deref()?, resource_type)
+    }
+
+    /// The id of the Encounter that it names.
+    pub(crate) fn encounter(&self) -> Option<&str> {
+        referenced_id(self.reference.as_deref()?, "Encounter")
     }
 }
 
-#[derive(Clone, PartialEq, Deserialize)]
+fn id_in_path<'a>(url: &'a str, resource_type: &str) -> Option<&'a str> {
+    url.split('/')
+        .skip_while(|segment| *segment != resource_type)
+        .nth(1)
+}
+
+/// The id in a reference to a resource of this type, or in `urn:uuid:ID`.
+pub(crate) fn referenced_id<'a>(url: &'a str, resource_type: &str) -> Option<&'a str> {
+    url.strip_prefix("urn:uuid:")
+        .or_else(|| id_in_path(url, resource_type))
+}
+
+/// The one name by which Tamsin knows a system of codes.
+pub(crate) fn code_system(name: &str) -> &str {
+    if LOINC_ALIASES.contains(&name) {
+        LOINC
+    } else {
+        name
+    }
+}
+
+#[derive(Clone, Default, PartialEq, Deserialize)]
 pub(crate) struct Concept {
     #[serde(default)]
     coding: Vec<Coding>,
+    text: Option<String>,
 }
 
 impl Concept {
-    pub(crate) fn codes_in(&self, system: &'static str) -> impl Iterator<Item = &str> {
-        let codings = self
-            .coding
-            .iter()
-            .filter(move |coding| coding.system.as_deref() == Some(system));
-        codings.filter_map(|coding| coding.code.as_deref())
+    /// Each code after its system, which is empty if the server gives none.
+    pub(crate) fn codes(&self) -> impl Iterator<Item = (&str, &str)> {
+        self.coding.iter().filter_map(|coding| {
+            let system = code_system(coding.system.as_deref().unwrap_or_default());
+            Some((system, coding.code.as_deref()?.trim()))
+        })
     }
 
-    /// For a report: its LOINC code, or else `system|code`. Text for people is left out, as it may
-    /// name one.
+    pub(crate) fn codes_in(&self, wanted: &'static str) -> impl Iterator<Item = &str> {
+        let codes = self.codes().filter(move |(system, _)| *system == wanted);
+        codes.map(|(_, code)| code)
+    }
+
+    /// What it says in words. These may name a person, so they are never shown.
+    pub(crate) fn texts(&self) -> impl Iterator<Item = &str> {
+        let displays = self
+            .coding
+            .iter()
+            .filter_map(|coding| coding.display.as_deref());
+        displays.chain(self.text.as_deref())
+    }
+
+    /// For a report: its LOINC code, or else `system|code`, as a mapping would list it.
     pub(crate) fn name(&self) -> String {
-        let other = || {
-            let named = |Coding { system, code }: &Coding| {
-                Some(format!(
-                    "{}|{}",
-                    system.as_deref().unwrap_or_default(),
-                    code.as_ref()?
-                ))
-            };
-            self.coding
-                .iter()
-                .find_map(named)
-                .unwrap_or("(uncoded)".into())
+        let name = match (self.codes_in(LOINC).next(), self.codes().next()) {
+            (Some(code), _) => code.into(),
+            (None, Some((system, code))) => format!("{system}|{code}"),
+            (None, None) => "(uncoded)".into(),
         };
-        printable(&self.codes_in(LOINC).next().map_or_else(other, String::from))
+        let is_shown = |c: &char| c.is_alphanumeric() || c.is_ascii_graphic() || *c == ' ';
+        name.chars().filter(is_shown).take(NAME_CHARS_MAX).collect()
     }
 }
 
@@ -460,28 +380,8 @@ pub(crate) fn printable(name: &str) -> String {
 }
 
 #[derive(Clone, PartialEq, Deserialize)]
-struct Coding {
+pub(crate) struct Coding {
     system: Option<String>,
-    code: Option<String>,
-}
-
-#[derive(PartialEq, Deserialize)]
-pub(crate) struct Quantity {
-    /// With a `comparator`, as in "<0.01", this is the assay's limit, which is the best value that
-    /// there is.
-    pub(crate) value: Option<Lenient<f64>>,
-    unit: Option<String>,
-    system: Option<String>,
-    code: Option<String>,
-}
-
-impl Quantity {
-    /// The UCUM code if there is one, else the unit as written for people.
-    pub(crate) fn unit(&self) -> &str {
-        let ucum = self
-            .code
-            .as_deref()
-            .filter(|_| self.system.as_deref().is_none_or(|system| system == UCUM));
-        ucum.or(self.unit.as_deref()).unwrap_or_default()
-    }
+    pub code: Option<String>,
+    display: Option<String>,
 }

@@ -4,38 +4,78 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use jiff::Timestamp;
-use serde::de::IgnoredAny;
+use serde_json::error::Category;
 
-use crate::bulk::{Labels, Skip, Skipped};
+use crate::bulk::{Skip, Skipped};
 use crate::chart::Readings;
+use crate::download::Taken;
+use crate::encounter::Encounter;
+use crate::hospital::Hospital;
 use crate::identity::Located;
+use crate::labels::Labels;
 use crate::mapping::Mapping;
-use crate::resources::{
-    Observation, Patient, Reference, Resource, is_resource_id, printable, refuse_modifiers,
-};
+use crate::moment::Moment;
+use crate::observation::Observation;
+use crate::resources::{Patient, Resource, Target, is_resource_id, printable, refuse_modifiers};
 use crate::subject::Subject;
 use crate::version::{Deletions, Envelope, Version};
 
 /// The newest version of a labelled Encounter.
 pub(crate) struct Admission {
     pub version: Version,
-    pub start: Option<Timestamp>,
-    modifiers: Vec<IgnoredAny>,
+    pub encounter: Box<Encounter>,
 }
 
 /// The newest version of an Observation.
 pub(crate) struct Observed {
     pub version: Version,
-    /// An index into the labels; `None` if its encounter has no label.
-    pub stay: Option<usize>,
+    pub filed_under: FiledUnder,
     pub subject: Subject,
+    pub time: Option<Moment>,
     pub readings: Readings,
+}
+
+/// The Encounter that an Observation names.
+pub(crate) enum FiledUnder {
+    /// By index into the labels.
+    Labelled(usize),
+    /// The id of one that has no label, if it names any.
+    Other(Option<Box<str>>),
+}
+
+impl Observed {
+    /// A version of which only the age matters: a deletion, or one of a patient without a label.
+    fn unread(version: Version) -> Self {
+        Self {
+            version,
+            filed_under: FiledUnder::Other(None),
+            subject: Subject::Unstated,
+            time: None,
+            readings: Readings::default(),
+        }
+    }
+
+    /// An index into the labels, if the Encounter that it names has a label.
+    pub fn stay(&self) -> Option<usize> {
+        match self.filed_under {
+            FiledUnder::Labelled(stay) => Some(stay),
+            FiledUnder::Other(_) => None,
+        }
+    }
+
+    /// Whether it names a labelled Encounter, or else no Encounter and perhaps a labelled patient.
+    fn is_labelled(&self) -> bool {
+        matches!(
+            (&self.filed_under, &self.subject),
+            (FiledUnder::Labelled(_), _) | (FiledUnder::Other(None), Subject::Other(_))
+        )
+    }
 }
 
 pub(crate) struct Server<'a> {
     mapping: &'a Mapping,
     labels: &'a Labels,
+    pub hospital: Hospital<'a>,
     pub patients: BTreeMap<String, Located>,
     /// By index into the labels.
     pub admissions: HashMap<usize, Admission>,
@@ -53,6 +93,7 @@ impl<'a> Server<'a> {
         Self {
             mapping,
             labels,
+            hospital: Hospital::new(mapping),
             patients: BTreeMap::new(),
             admissions: HashMap::new(),
             subjects: Vec::new(),
@@ -63,13 +104,26 @@ impl<'a> Server<'a> {
     }
 
     /// Takes one line of an export, or says why it cannot be used.
-    pub fn take(&mut self, text: &str, mut version: Version) -> Result<(), String> {
-        const MALFORMED: &str = "not a well-formed FHIR resource";
-        let resource = serde_json::from_str(text).map_err(|_| MALFORMED)?;
+    pub fn take(&mut self, text: &str, version: Version) -> Result<Taken, String> {
+        let resource: Resource = serde_json::from_str(text).map_err(malformed)?;
+        let taken = Taken {
+            kind: resource.kind(),
+            reports_loss: matches!(&resource, Resource::OperationOutcome(outcome) if outcome.reports_loss()),
+        };
+        self.apply(resource, text, version)?;
+        Ok(taken)
+    }
+
+    fn apply(
+        &mut self,
+        resource: Resource,
+        text: &str,
+        mut version: Version,
+    ) -> Result<(), String> {
         if let Resource::Observation(observation) = resource {
             return self.observe(*observation, version);
         }
-        let envelope: Envelope = serde_json::from_str(text).map_err(|_| MALFORMED)?;
+        let envelope: Envelope = serde_json::from_str(text).map_err(malformed)?;
         (version.updated, version.is_withdrawn) = (envelope.updated(), envelope.is_withdrawn());
         match resource {
             Resource::Patient(patient) => {
@@ -80,14 +134,10 @@ impl<'a> Server<'a> {
                 self.register(id, patient, version)?;
             }
             Resource::Encounter(encounter) => {
-                let id = encounter.id.as_deref();
-                let admission = Admission {
-                    version,
-                    start: encounter.start(),
-                    modifiers: encounter.modifier_extension,
-                };
-                self.admit(id, &encounter.subject, admission)?;
+                let id = encounter.id.clone();
+                self.admit(id.as_deref(), Admission { version, encounter })?;
             }
+            Resource::Location(location) => self.hospital.add_location(location),
             Resource::Bundle(_) => self.delete(text, &version)?,
             _ => self.skip(Skip::Unused(printable(&envelope.resource_type))),
         }
@@ -102,7 +152,7 @@ impl<'a> Server<'a> {
         let admissions = self.admissions.values();
         let admissions = admissions.filter(|each| !each.version.is_withdrawn);
         patients
-            .chain(admissions.map(|each| (&each.version, &each.modifiers)))
+            .chain(admissions.map(|each| (&each.version, &each.encounter.modifier_extension)))
             .filter_map(|(version, modifiers)| Some((version, refuse_modifiers(modifiers).err()?)))
             .min_by_key(|&(version, _)| (version.export, &version.path, version.line))
     }
@@ -128,42 +178,66 @@ impl<'a> Server<'a> {
         Ok(())
     }
 
-    fn admit(
-        &mut self,
-        id: Option<&str>,
-        subject: &Reference,
-        admission: Admission,
-    ) -> Result<(), String> {
+    fn admit(&mut self, id: Option<&str>, admission: Admission) -> Result<(), String> {
         let Some(stay) = id.and_then(|id| self.labels.index_of(id)) else {
+            self.relate(id, &admission);
             self.skip(match admission.version.is_withdrawn {
                 true => Skip::UnlabelledChange,
                 false => Skip::UnlabelledEncounter,
             });
             return Ok(());
         };
-        let subject = Subject::of(subject, self.labels.stays[stay].patient.expose());
+        let labelled = self.labels.stays[stay].patient.expose();
+        let subject = Subject::of(&admission.encounter.subject, labelled);
         let version = admission.version.clone();
         self.subjects.push((version, stay, subject));
         match self.admissions.get(&stay) {
             Some(earlier) if !admission.version.supersedes(&earlier.version)? => {}
-            _ => drop(self.admissions.insert(stay, admission)),
+            _ => {
+                self.relate(id, &admission);
+                self.admissions.insert(stay, admission);
+            }
         }
         Ok(())
+    }
+
+    fn relate(&mut self, id: Option<&str>, Admission { version, encounter }: &Admission) {
+        if let Some(id) = id {
+            self.hospital
+                .add_encounter(id, encounter, version.is_withdrawn);
+        }
     }
 
     fn observe(&mut self, observation: Observation, mut version: Version) -> Result<(), String> {
         version.updated = observation.updated();
         version.is_withdrawn = observation.is_withdrawn();
-        let stay = observation.encounter();
-        let stay = stay.and_then(|id| self.labels.index_of(id));
-        let counting = stay.filter(|_| !version.is_withdrawn);
-        let labelled = counting.map(|stay| self.labels.stays[stay].patient.expose());
-        let subject = labelled.map(|labelled| Subject::of(&observation.subject, labelled));
-        let readings = counting.map(|_| Readings::of(self.mapping, &observation));
+        let encounter = observation.encounter();
+        let (filed_under, subject) = match encounter.and_then(|id| self.labels.index_of(id)) {
+            Some(stay) if version.is_withdrawn => (FiledUnder::Labelled(stay), Subject::Unstated),
+            Some(stay) => {
+                let labelled = self.labels.stays[stay].patient.expose();
+                (
+                    FiledUnder::Labelled(stay),
+                    Subject::of(&observation.subject, labelled),
+                )
+            }
+            None => {
+                if let Some(Target::Resource { id, .. } | Target::Uuid(id)) =
+                    observation.subject.target()
+                    && self.labels.stays_of(id).is_empty()
+                {
+                    return self.keep(observation.id, Observed::unread(version));
+                }
+                let subject = Subject::stated(&observation.subject);
+                (FiledUnder::Other(encounter.map(Box::from)), subject)
+            }
+        };
+        let readings = (!version.is_withdrawn).then(|| Readings::of(self.mapping, &observation));
         let observed = Observed {
             version,
-            stay,
-            subject: subject.unwrap_or(Subject::Unstated),
+            filed_under,
+            subject,
+            time: observation.time(),
             readings: readings.unwrap_or_default(),
         };
         self.keep(observation.id, observed)
@@ -174,7 +248,7 @@ impl<'a> Server<'a> {
         let Some(&index) = id.as_ref().and_then(|id| self.observation_ids.get(id)) else {
             if is_withdrawn && id.is_none() {
                 self.skip(Skip::RetractionWithoutId);
-            } else if is_withdrawn && observed.stay.is_none() {
+            } else if is_withdrawn && !observed.is_labelled() {
                 self.skip(Skip::UnlabelledChange);
             }
             let index = self.observations.len();
@@ -184,8 +258,8 @@ impl<'a> Server<'a> {
         };
         let earlier = &self.observations[index];
         if observed.version.supersedes(&earlier.version)? {
-            let has_left = is_withdrawn || observed.stay.is_some();
-            if has_left && earlier.stay.is_none() && !earlier.version.is_withdrawn {
+            let has_left = is_withdrawn || observed.is_labelled();
+            if has_left && !earlier.is_labelled() && !earlier.version.is_withdrawn {
                 self.skip(Skip::UnlabelledChange);
             }
             self.observations[index] = observed;
@@ -207,22 +281,10 @@ impl<'a> Server<'a> {
         for (kind, id) in deletions {
             let version = deleted.clone();
             match kind.as_str() {
-                "Observation" => {
-                    let observed = Observed {
-                        version,
-                        stay: None,
-                        subject: Subject::Unstated,
-                        readings: Readings::default(),
-                    };
-                    self.keep(Some(id), observed)?;
-                }
+                "Observation" => self.keep(Some(id), Observed::unread(version))?,
                 "Encounter" => {
-                    let admission = Admission {
-                        version,
-                        start: None,
-                        modifiers: Vec::new(),
-                    };
-                    self.admit(Some(&id), &Reference::default(), admission)?;
+                    let encounter = Box::default();
+                    self.admit(Some(&id), Admission { version, encounter })?;
                 }
                 "Patient" => {
                     self.skip(Skip::DeletedPatient);
@@ -233,5 +295,19 @@ impl<'a> Server<'a> {
             }
         }
         Ok(())
+    }
+}
+
+/// Why a line is no resource. The parser's own message is not used, since it may quote a value.
+fn malformed(error: serde_json::Error) -> &'static str {
+    match error.classify() {
+        Category::Eof => {
+            "not a well-formed FHIR resource, since the line ends in the middle of it; either the \
+             download broke off, or the file is not NDJSON, which has each resource on one line"
+        }
+        Category::Syntax => {
+            "not a well-formed FHIR resource, since the line is not one JSON object"
+        }
+        Category::Data | Category::Io => "not a well-formed FHIR resource",
     }
 }

@@ -3,6 +3,7 @@
 //! A subject may be written in any of the ways that a merge may. Most of them can be judged only
 //! once every Patient has been read.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use crate::bulk::MISFILED;
@@ -27,8 +28,15 @@ impl Subject {
     pub fn of(reference: &Reference, labelled: &str) -> Self {
         match reference.target() {
             Some(Target::Resource { server: None, id }) if id == labelled => Self::Labelled,
-            _ if *reference == Reference::default() => Self::Unstated,
-            _ => Self::Other(Box::new(reference.clone())),
+            _ => Self::stated(reference),
+        }
+    }
+
+    /// The subject of a resource that no label gives to anybody.
+    pub fn stated(reference: &Reference) -> Self {
+        match *reference == Reference::default() {
+            true => Self::Unstated,
+            false => Self::Other(Box::new(reference.clone())),
         }
     }
 }
@@ -38,7 +46,7 @@ pub(crate) struct Judge<'a> {
     patients: &'a BTreeMap<String, Located>,
     naming: &'a Naming,
     /// Every id and number that the newest version of some Patient has, with those Patients.
-    numbers: HashMap<Identifier, Vec<&'a str>>,
+    numbers: OnceCell<HashMap<Identifier, Vec<&'a str>>>,
     /// The charts that each chart is merged with, in either direction.
     merges: HashMap<&'a str, Vec<&'a str>>,
     /// The address under which every subject is written, if there is such a one.
@@ -52,23 +60,19 @@ impl<'a> Judge<'a> {
         naming: &'a Naming,
         subjects: impl Iterator<Item = &'a Subject>,
     ) -> Self {
-        let (mut addresses, mut has_numbers) = (BTreeSet::new(), false);
+        let mut addresses = BTreeSet::new();
         for subject in subjects {
             match subject {
                 Subject::Unstated => {}
                 Subject::Labelled => _ = addresses.insert(None),
-                Subject::Other(reference) => match reference.target() {
-                    Some(Target::Resource { server, .. }) => _ = addresses.insert(server),
-                    _ => has_numbers = true,
-                },
+                Subject::Other(reference) => {
+                    if let Some(Target::Resource { server, .. }) = reference.target() {
+                        addresses.insert(server);
+                    }
+                }
             }
         }
-        let (mut carriers, mut merges) = (HashMap::<_, Vec<_>>::new(), HashMap::<_, Vec<_>>::new());
-        for (id, located) in patients.iter().filter(|_| has_numbers) {
-            for number in numbers(&located.patient, naming) {
-                carriers.entry(number).or_default().push(id.as_str());
-            }
-        }
+        let mut merges = HashMap::<_, Vec<_>>::new();
         for Identity { id, same_as, .. } in identities {
             for other in same_as
                 .iter()
@@ -87,7 +91,7 @@ impl<'a> Judge<'a> {
         Self {
             patients,
             naming,
-            numbers: carriers,
+            numbers: OnceCell::new(),
             merges,
             only_address: addresses
                 .pop_first()
@@ -120,6 +124,38 @@ impl<'a> Judge<'a> {
         }
     }
 
+    /// The id of the one Patient of this server whom `subject` names, where no label says.
+    pub fn patient_of(&self, subject: &'a Subject) -> Option<&'a str> {
+        let Subject::Other(reference) = subject else {
+            return None;
+        };
+        let given = match reference.target() {
+            Some(Target::Resource { server, id }) => {
+                return server
+                    .is_none_or(|address| self.is_own_server(address))
+                    .then_some(id);
+            }
+            Some(Target::Uuid(id)) => return Some(id),
+            Some(Target::Identified(given)) => given,
+            None => reference.number()?,
+        };
+        let (first, others) = self.carriers(&number(&given, self.naming)?).split_first()?;
+        others.iter().all(|other| other == first).then_some(first)
+    }
+
+    fn carriers(&self, wanted: &Identifier) -> &[&'a str] {
+        let carriers = self.numbers.get_or_init(|| {
+            let mut carriers = HashMap::<_, Vec<_>>::new();
+            for (id, located) in self.patients {
+                for number in numbers(&located.patient, self.naming) {
+                    carriers.entry(number).or_default().push(id.as_str());
+                }
+            }
+            carriers
+        });
+        carriers.get(wanted).map_or(&[], Vec::as_slice)
+    }
+
     fn is_own_server(&self, address: &str) -> bool {
         let id_system = self.naming.id_system();
         match self.naming.server(address) {
@@ -135,7 +171,7 @@ impl<'a> Judge<'a> {
     fn has_number(&self, labelled: &str, given: &resources::Identifier) -> Option<bool> {
         let (located, wanted) = (self.patients.get(labelled)?, number(given, self.naming)?);
         let has = |version: &Located| has_number(&version.patient, given, self.naming);
-        let carriers = self.numbers.get(&wanted).map_or(&[][..], Vec::as_slice);
+        let carriers = self.carriers(&wanted);
         match has(located) {
             Some(true) => Some(true),
             _ if located

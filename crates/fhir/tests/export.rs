@@ -182,6 +182,7 @@ fn a_card_is_refused_for_a_subject_with_another_record_number() {
             observations: resource(
                 json!({"resourceType": "Bundle", "entry": [{"resource": pulse}]}),
             ),
+            ..Prefetched::default()
         };
         ChartedStay::read(&Mapping::default(), call).err()
     };
@@ -224,6 +225,7 @@ fn read_card([patient, encounter, pulse]: [Value; 3]) -> Result<ChartedStay, Str
         patient: resource(patient),
         encounter: resource(encounter),
         observations: resource(json!({"resourceType": "Bundle", "entry": [{"resource": pulse}]})),
+        ..Prefetched::default()
     };
     ChartedStay::read(&Mapping::default(), call)
 }
@@ -287,9 +289,7 @@ fn a_card_warns_of_a_uuid_that_is_not_the_patients() {
     }
 }
 
-/// A known issue: see `journal/fhir_stay_filed_under_stranger.md`.
 #[test]
-#[should_panic(expected = "another server's Patient passed")]
 fn a_card_doubts_a_subject_at_another_server() {
     let subject = "https://other.example/fhir/Patient/p1";
     assert!(is_doubted(2, subject), "another server's Patient passed");
@@ -405,8 +405,12 @@ fn nothing_is_guessed() {
         "HR came in the unit \"Hz\", which fhir.toml does not convert",
     );
     refused(
-        with(pulse.clone(), "effectiveDateTime", json!("2026-03-01")),
-        "an observation of HR has no effective time of day with a time zone",
+        with(
+            pulse.clone(),
+            "effectiveDateTime",
+            json!("2026-03-01T08:00:00"),
+        ),
+        "the effective time of an observation of HR has no time zone, or cannot be read",
     );
     refused(
         with(

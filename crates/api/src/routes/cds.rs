@@ -37,6 +37,7 @@ pub async fn discover() -> Json<Value> {
         "prefetch": {
             "patient": "Patient/{{context.patientId}}",
             "encounter": "Encounter/{{context.encounterId}}",
+            "locations": "Encounter?_id={{context.encounterId}}&_include=Encounter:location",
             "observations": "Observation?patient={{context.patientId}}&category=vital-signs,laboratory&_sort=-date&_count=1000",
         },
     }]}))
@@ -47,6 +48,9 @@ pub async fn discover() -> Json<Value> {
 pub struct Call {
     #[schema(inline)]
     hook: Hook,
+    /// The address of the EHR's FHIR server. A Patient at another address is somebody else.
+    #[serde(rename = "fhirServer")]
+    fhir_server: Option<String>,
     #[serde(deserialize_with = "object")]
     #[schema(inline)]
     context: Context,
@@ -76,6 +80,9 @@ struct Prefetch {
     /// A FHIR R4 Encounter. Without it, hours are counted from the first observation.
     #[schema(value_type = Option<Object>)]
     encounter: Option<Resource>,
+    /// A FHIR R4 Bundle with the Encounter's Locations, which show when intensive care began.
+    #[schema(value_type = Option<Object>)]
+    locations: Option<Resource>,
     /// A FHIR R4 Bundle of Observations, or null if there are none.
     #[serde(default, deserialize_with = "present")]
     #[schema(value_type = Option<Object>)]
@@ -145,6 +152,7 @@ pub async fn sepsis_risk(
 ) -> Result<Json<Cards>> {
     let Call {
         hook: Hook::PatientView,
+        fhir_server,
         context,
         prefetch,
     } = call;
@@ -154,8 +162,10 @@ pub async fn sepsis_risk(
     let prefetched = Prefetched {
         patient_id: &context.patient_id,
         encounter_id: context.encounter_id.as_deref(),
+        server: fhir_server.as_deref().filter(|address| !address.is_empty()),
         patient: prefetch.patient,
         encounter: prefetch.encounter,
+        locations: prefetch.locations,
         observations: prefetch.observations.ok_or(missing)?,
     };
     let outcome = match ChartedStay::read(&app.mapping, prefetched) {
@@ -183,12 +193,20 @@ fn warnings_of(stay: &ChartedStay) -> impl Iterator<Item = Warning> {
             ..Warning::default()
         }
     });
-    caveats.chain(stay.unreadable.iter().map(|(column, error)| Warning {
+    let suspected = stay.suspected.iter().map(|(column, code)| Warning {
         code: Doubt::UNREADABLE_CODE.into(),
-        detail: format!("Left out: {error}."),
-        column: column.clone(),
+        detail: format!("Left out: a result that may be {column}, since fhir.toml does not list its LOINC code {code}."),
+        column: Some(column.clone()),
         ..Warning::default()
-    }))
+    });
+    caveats
+        .chain(suspected)
+        .chain(stay.unreadable.iter().map(|(column, error)| Warning {
+            code: Doubt::UNREADABLE_CODE.into(),
+            detail: format!("Left out: {error}."),
+            column: column.clone(),
+            ..Warning::default()
+        }))
 }
 
 fn risk_card(prediction: &Prediction, stay: &ChartedStay) -> Card {

@@ -194,8 +194,8 @@ async fn a_retraction_counts_however_it_comes_or_the_load_is_refused() -> Result
     fs::create_dir(&packed)?;
     load(&cluster, &[&full], " ../packed").fails(1, "found no .ndjson file in ../packed");
     fs::write(packed.join("Patient.ndjson"), "")?;
-    fs::write(packed.join("Observation.ndjson.gz"), "")?;
-    load(&cluster, &[&full], " ../packed").fails(1, "Observation.ndjson.gz is not an .ndjson");
+    fs::write(packed.join("Observation.zip"), "")?;
+    load(&cluster, &[&full], " ../packed").fails(1, "Observation.zip is not an .ndjson");
 
     let unused = [
         observation("usable", "12:10", PULSE, 70.0),
@@ -212,6 +212,45 @@ async fn a_retraction_counts_however_it_comes_or_the_load_is_refused() -> Result
     }
     import(&cluster, &[&[encounter("e", "p")]], "p,e,\n", "").fails(1, "no such Patient");
     Ok(())
+}
+
+#[tokio::test]
+async fn a_downloaded_folder_loads_unless_it_is_partial() -> Result<()> {
+    let cluster = hospital().await?;
+    let folder = cluster.scratch().join("z");
+    fs::create_dir_all(folder.join(".ipynb_checkpoints"))?;
+    let discarded = observation("discarded", "12:10", PULSE, 60.0);
+    fs::write(
+        folder.join(".ipynb_checkpoints/all.ndjson"),
+        discarded.to_string(),
+    )?;
+    fs::write(folder.join("log.ndjson"), r#"{"eventId": "kickoff"}"#)?;
+    for companion in [
+        "._all.ndjson",
+        "download.log",
+        "parameters.json",
+        "SHA256SUMS.txt",
+    ] {
+        fs::write(folder.join(companion), "not FHIR")?;
+    }
+    let list = |request, count| {
+        let output =
+            json!([{"type": "Observation", "url": "https://ehr.example/1", "count": count}]);
+        fs::write(
+            folder.join("manifest.json"),
+            json!({"request": request, "output": output}).to_string(),
+        )
+    };
+    let full = [observation("pulse", "08:10", PULSE, 90.0)];
+    list("$export", 2)?;
+    load(&cluster, &[&full], "").fails(1, "lists 2 resources of the type Observation");
+    tamsin(cluster.dir(), "load site-1 ../z").fails(1, "needs --fhir-labels");
+    assert_eq!(cluster.site(1).status().await?.records, 0);
+    load(&cluster, &[&full], " --fhir-partial").fails(0, "Loading a PARTIAL export");
+    list("$export?_since=2026-03-01", 1)?;
+    load(&cluster, &[&full], " --fhir-replace").fails(1, "made with _since");
+    load(&cluster, &[&full], "").succeeds();
+    assert_holds(cluster.site(1), &["1,90,"]).await
 }
 
 #[tokio::test]
@@ -510,7 +549,7 @@ async fn an_export_without_a_usable_observation_fails_and_removes_nothing() -> R
     let cluster = hospital().await?;
     let mut pulse = observation("pulse", "08:10", PULSE, 80.0);
     load(&cluster, &[&[pulse.clone()]], "").succeeds();
-    pulse["encounter"] = json!({"reference": "urn:uuid:e"});
+    pulse["encounter"] = json!({"reference": "urn:uuid:another"});
     for export in [&[pulse][..], &[]] {
         load(&cluster, &[export], " --fhir-replace").fails(1, "no Observation was usable");
     }

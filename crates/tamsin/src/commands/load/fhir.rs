@@ -17,7 +17,7 @@ use tamsin_site::Checker;
 use super::dropped_ids::{
     Carriers, Dropped, DroppedIds, links_to_withdraw, standing_ids, withdraw,
 };
-use super::exports::list_exports;
+use super::exports::{ensure_whole, list_exports};
 use super::shared_numbers::given_to_others;
 use crate::linking::{Id, Links, Person, Systems, forms};
 use crate::target::PATIENCE;
@@ -31,7 +31,7 @@ pub struct Args {
     /// Read FHIR NDJSON, labelled by this CSV file of patient_id,encounter_id,sepsis_onset
     #[arg(long, value_name = "FILE")]
     fhir_labels: Option<PathBuf>,
-    /// Your own LOINC codes and units [default: the site folder's fhir.toml, or else those that
+    /// Your own codes and units [default: the site folder's fhir.toml, or else those that
     /// ship]
     #[arg(long, value_name = "FILE", requires = "fhir_labels")]
     fhir_mapping: Option<PathBuf>,
@@ -48,6 +48,14 @@ pub struct Args {
     // journal/whole-stays-from-fhir.md.
     #[arg(long, requires = "fhir_labels")]
     pub fhir_replace: bool,
+    /// Load although the manifest, the server's errors or the download's log say that an export is
+    /// not whole [default: refuse to load]
+    // Off by default. It lets an export be loaded whose errors are about other patients or other
+    // data; that gain was not measured. It is off because a stay that lacks results would be trained
+    // on as a whole one. Turn it on once you have read the errors. See
+    // journal/is-an-export-whole.md.
+    #[arg(long, requires = "fhir_labels", conflicts_with = "fhir_replace")]
+    fhir_partial: bool,
     /// What to do about the link to an identifier that a Patient has lost, now shares with another,
     /// or had until it was deleted [default: refuse to load]
     #[arg(long, value_name = "CHOICE", requires = "fhir_labels")]
@@ -92,6 +100,7 @@ impl Args {
         let naming = self.naming(&known)?;
         let mut export = read_export(&list_exports(paths, labels)?, labels, &mapping, &naming)?;
         report_what_is_skipped(&export);
+        ensure_whole(&export, self.fhir_partial, self.fhir_replace)?;
         ensure_usable(&export)?;
         if let (true, Some(line)) = (self.fhir_replace, export.unobserved_lines.first()) {
             bail!(
@@ -430,6 +439,11 @@ async fn declare(site: &Client, systems: &BTreeSet<String>) -> Result<()> {
 }
 
 fn report_what_is_skipped(export: &Export) {
+    if let count @ 1.. = export.presumed_intensive {
+        eprintln!(
+            "For {count} stays, the Encounter's start is taken for admission to intensive care."
+        );
+    }
     if !export.skipped.is_empty() {
         eprintln!("Skipping:");
         for (reason, count) in &export.skipped {

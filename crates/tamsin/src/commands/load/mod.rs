@@ -85,6 +85,7 @@ pub fn run(args: Args) -> Result<()> {
         return settled.context("the records were loaded");
     }
 
+    exports::refuse_unlabelled(&args.paths)?;
     let names = Vec::from_iter(sites.iter().map(Client::name));
     let (shares, unowned) = share_out(&args.paths, &names, args.target.is_federation())?;
     // Every site has the same columns and systems, and this one has to be up anyway.

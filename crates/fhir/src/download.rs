@@ -1,0 +1,319 @@
+//! The files of one downloaded export, and whether they are all that the server meant to send.
+//!
+//! Three things can say that they are not: the server's manifest, the server's OperationOutcomes,
+//! and the log of the program that downloaded them. Those programs rename the files, so files are
+//! counted by what they hold, and never looked for by name.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Read};
+use std::path::{Path, PathBuf};
+
+use encoding_rs_io::DecodeReaderBytesBuilder;
+use flate2::read::MultiGzDecoder;
+use serde::Deserialize;
+
+use crate::bulk::{ExportError, bad_line};
+
+/// The types of resource without which a stay may be wrong. A Bundle lists deletions, and an
+/// OperationOutcome what the server could not export.
+const NEEDED: [&str; 6] = [
+    "Patient",
+    "Encounter",
+    "Location",
+    "Observation",
+    "Bundle",
+    "OperationOutcome",
+];
+
+/// Whether a file is named as an export's manifest is.
+pub fn is_manifest(path: &Path) -> bool {
+    let name = path
+        .file_name()
+        .unwrap_or_default()
+        .to_string_lossy()
+        .to_lowercase();
+    name.contains("manifest") && name.ends_with(".json")
+}
+
+/// A file's text, unpacked if its name ends in `.gz`, and decoded as its byte-order mark says.
+pub(crate) fn open_text(path: &Path) -> io::Result<impl BufRead + use<>> {
+    let file = File::open(path)?;
+    let is_packed = path
+        .extension()
+        .is_some_and(|ending| ending.eq_ignore_ascii_case("gz"));
+    let bytes: Box<dyn Read> = match is_packed {
+        true => Box::new(MultiGzDecoder::new(file)),
+        false => Box::new(file),
+    };
+    let mut decoder = DecodeReaderBytesBuilder::new();
+    Ok(BufReader::new(
+        decoder.utf8_passthru(true).strip_bom(true).build(bytes),
+    ))
+}
+
+#[derive(Deserialize)]
+struct Manifest {
+    request: Option<String>,
+    output: Vec<Listed>,
+    deleted: Option<Vec<Listed>>,
+    error: Option<Vec<Listed>>,
+    /// The later name of `error`.
+    outcome: Option<Vec<Listed>>,
+    link: Option<Vec<Link>>,
+}
+
+#[derive(Deserialize)]
+struct Listed {
+    #[serde(rename = "type")]
+    kind: Option<String>,
+    url: String,
+    count: Option<u64>,
+}
+
+#[derive(Deserialize)]
+struct Link {
+    relation: String,
+}
+
+/// A line of the log that SMART's bulk data clients write.
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct LogEvent {
+    event_id: String,
+    event_detail: Option<LogDetail>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct LogDetail {
+    file_url: Option<String>,
+    resource_type: Option<String>,
+    item_type: Option<String>,
+    output_file_count: Option<usize>,
+}
+
+/// What one log says of the last export in it.
+#[derive(Default)]
+struct Log {
+    files_listed: usize,
+    begun: BTreeSet<String>,
+    /// The files that were downloaded whole, and those that are not needed.
+    settled: BTreeSet<String>,
+}
+
+#[derive(Default)]
+struct Found {
+    resources: u64,
+    files: usize,
+    /// The number of the last file that had one.
+    last_file: usize,
+}
+
+/// What has been read of one export.
+#[derive(Default)]
+pub(crate) struct Download {
+    manifests: Vec<(PathBuf, Manifest)>,
+    logs: BTreeMap<PathBuf, Log>,
+    files_read: usize,
+    found: BTreeMap<&'static str, Found>,
+    /// For each file with OperationOutcomes that report a loss, their lines.
+    losses: BTreeMap<PathBuf, Vec<usize>>,
+}
+
+/// What a line of an export held.
+pub(crate) struct Taken {
+    /// The type of the resource, if Tamsin reads that type.
+    pub kind: Option<&'static str>,
+    pub reports_loss: bool,
+}
+
+impl Download {
+    /// Reads one file, and gives each resource's text to `take` with the number of its line.
+    pub fn read(
+        &mut self,
+        path: &Path,
+        mut take: impl FnMut(&str, usize) -> Result<Taken, String>,
+    ) -> Result<(), ExportError> {
+        let unreadable = |error| ExportError::Read(path.into(), error);
+        let text = open_text(path).map_err(unreadable)?;
+        if is_manifest(path) {
+            let manifest = serde_json::from_reader(text).map_err(|error| {
+                let reason = "not the manifest of a bulk export, which is JSON with an `output` \
+                              that lists each file's `url`; download it again";
+                bad_line(path, error.line().max(1), reason)
+            })?;
+            self.manifests.push((path.into(), manifest));
+            return Ok(());
+        }
+        self.files_read += 1;
+        for (text, line) in text.lines().zip(1..) {
+            let text = text.map_err(|error| match error.kind() {
+                io::ErrorKind::InvalidData => {
+                    let reason = "not UTF-8 text; save the file as UTF-8, or, if it is packed with \
+                                  gzip, end its name in .ndjson.gz";
+                    bad_line(path, line, reason)
+                }
+                _ => unreadable(error),
+            })?;
+            // Files that were joined into one keep their byte-order marks.
+            let text = text.trim_start_matches('\u{feff}').trim();
+            if text.is_empty() {
+                continue;
+            }
+            match take(text, line) {
+                Ok(taken) => self.count(&taken, path, line),
+                Err(reason) => {
+                    let event =
+                        serde_json::from_str(text).map_err(|_| bad_line(path, line, reason))?;
+                    self.logs.entry(path.into()).or_default().take(event);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn count(&mut self, taken: &Taken, path: &Path, line: usize) {
+        if let Some(kind) = taken.kind {
+            let found = self.found.entry(kind).or_default();
+            found.resources += 1;
+            found.files += usize::from(found.last_file != self.files_read);
+            found.last_file = self.files_read;
+        }
+        if taken.reports_loss {
+            self.losses.entry(path.into()).or_default().push(line);
+        }
+    }
+
+    /// Whether a manifest says that only what changed since some time was asked for.
+    pub fn is_increment(&self) -> bool {
+        let mut requests = self
+            .manifests
+            .iter()
+            .filter_map(|(_, manifest)| manifest.request.as_ref());
+        requests.any(|request| request.contains("_since="))
+    }
+
+    /// Each sign that the export is not whole.
+    pub fn gaps(&self) -> Vec<String> {
+        let mut gaps = self.gaps_by_manifest();
+        for (path, lines) in &self.losses {
+            gaps.push(format!(
+                "{}, line {}: the server reports that it left something out (in {} OperationOutcomes)",
+                path.display(),
+                lines[0],
+                lines.len()
+            ));
+        }
+        let data_files = self.files_read - self.logs.len();
+        for (path, log) in &self.logs {
+            let unfinished = log.begun.difference(&log.settled).count();
+            let missing = log
+                .files_listed
+                .saturating_sub(log.settled.len().max(data_files));
+            if let lacking @ 1.. = unfinished.max(missing) {
+                gaps.push(format!(
+                    "{} says that {lacking} files were not downloaded whole",
+                    path.display()
+                ));
+            }
+        }
+        gaps
+    }
+
+    /// Several manifests are the pages of one, or are of several requests that make up one export.
+    fn gaps_by_manifest(&self) -> Vec<String> {
+        let Some((path, _)) = self.manifests.first() else {
+            return Vec::new();
+        };
+        let (path, mut gaps) = (path.display(), Vec::new());
+        let mut listed = BTreeMap::<Option<&str>, BTreeMap<&str, Option<u64>>>::new();
+        for (_, manifest) in &self.manifests {
+            for (kind, file) in manifest.files().filter(|(_, file)| file.count != Some(0)) {
+                listed
+                    .entry(kind)
+                    .or_default()
+                    .insert(&file.url, file.count);
+            }
+        }
+        // An export that is ordered by patient has files of no one type.
+        if let Some(mixed) = listed.get(&None).map(BTreeMap::len)
+            && mixed > self.files_read - self.logs.len()
+        {
+            gaps.push(format!("{path} lists {mixed} files, and fewer are there"));
+        }
+        for kind in NEEDED {
+            let Some(files) = listed.get(&Some(kind)) else {
+                continue;
+            };
+            let nothing = Found::default();
+            let found = self.found.get(kind).unwrap_or(&nothing);
+            let counted: u64 = files.values().flatten().sum();
+            // Files may have been joined, which only exact counts can show.
+            let is_exact = files.values().all(Option::is_some) && counted == found.resources;
+            if found.files < files.len() && !is_exact {
+                gaps.push(format!(
+                    "{path} lists {} files of the type {kind}, and the export has {}",
+                    files.len(),
+                    found.files
+                ));
+            } else if found.resources < counted {
+                gaps.push(format!(
+                    "{path} lists {counted} resources of the type {kind}, and the export has {}",
+                    found.resources
+                ));
+            }
+        }
+        if self
+            .manifests
+            .iter()
+            .all(|(_, manifest)| manifest.has_next_page())
+        {
+            gaps.push(format!(
+                "{path} links to a further page, which is not there"
+            ));
+        }
+        gaps
+    }
+}
+
+impl Manifest {
+    /// Each file that it lists, after the type of the resources in it.
+    fn files(&self) -> impl Iterator<Item = (Option<&str>, &Listed)> {
+        let output = self.output.iter().map(|file| (file.kind.as_deref(), file));
+        let deleted = self
+            .deleted
+            .iter()
+            .flatten()
+            .map(|file| (Some("Bundle"), file));
+        let outcomes = self.error.iter().chain(&self.outcome).flatten();
+        output
+            .chain(deleted)
+            .chain(outcomes.map(|file| (Some("OperationOutcome"), file)))
+    }
+
+    fn has_next_page(&self) -> bool {
+        self.link
+            .iter()
+            .flatten()
+            .any(|link| link.relation == "next")
+    }
+}
+
+impl Log {
+    fn take(&mut self, event: LogEvent) {
+        let detail = event.event_detail.unwrap_or_default();
+        let is_needed = detail.item_type.as_deref() != Some("attachment")
+            && detail
+                .resource_type
+                .is_none_or(|kind| NEEDED.contains(&kind.as_str()));
+        match event.event_id.as_str() {
+            "kickoff" => *self = Self::default(),
+            "download_request" | "download_error" if is_needed => {
+                self.begun.extend(detail.file_url)
+            }
+            "download_request" | "download_complete" => self.settled.extend(detail.file_url),
+            _ => self.files_listed = self.files_listed.max(detail.output_file_count.unwrap_or(0)),
+        }
+    }
+}

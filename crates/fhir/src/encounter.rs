@@ -1,0 +1,118 @@
+//! The fields of FHIR's Encounter and Location that say when and where a stay was.
+
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+
+use crate::moment::Moment;
+use crate::resources::{Coding, Concept, Lenient, Reference, Resource, is_withdrawn};
+
+/// A FHIR Encounter.
+#[derive(Default, Deserialize)]
+#[serde(default, rename_all = "camelCase")]
+pub struct Encounter {
+    /// The server's id for the encounter.
+    pub id: Option<String>,
+    status: Option<String>,
+    pub(crate) subject: Reference,
+    period: Option<Period>,
+    pub(crate) class: Option<Lenient<Coding>>,
+    #[serde(rename = "type")]
+    pub(crate) kinds: Option<Lenient<Vec<Concept>>>,
+    pub(crate) service_type: Option<Lenient<Concept>>,
+    pub(crate) part_of: Reference,
+    pub(crate) location: Vec<Whereabouts>,
+    contained: Vec<Lenient<Resource>>,
+    pub(crate) modifier_extension: Vec<IgnoredAny>,
+}
+
+/// Where the patient was during a part of an Encounter.
+#[derive(Default, Deserialize)]
+#[serde(default, rename_all = "camelCase")]
+pub(crate) struct Whereabouts {
+    pub location: Place,
+    pub status: Option<String>,
+    physical_type: Concept,
+    pub period: Period,
+}
+
+/// A reference to a Location.
+#[derive(Default, Deserialize)]
+pub(crate) struct Place {
+    pub reference: Option<String>,
+    pub display: Option<String>,
+}
+
+/// A FHIR Location.
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Location {
+    pub(crate) id: Option<String>,
+    pub(crate) name: Option<String>,
+    #[serde(rename = "type")]
+    pub(crate) kinds: Option<Lenient<Vec<Concept>>>,
+    pub(crate) part_of: Option<Place>,
+}
+
+#[derive(Default, PartialEq, Deserialize)]
+pub(crate) struct Period {
+    start: Option<String>,
+    end: Option<String>,
+}
+
+impl Period {
+    pub fn start(&self) -> Option<Moment> {
+        Moment::parse(self.start.as_ref()?)
+    }
+
+    pub fn end(&self) -> Option<Moment> {
+        Moment::parse(self.end.as_ref()?)
+    }
+
+    /// The text of its end, or else of its start.
+    pub fn latest(&self) -> Option<&str> {
+        self.end.as_deref().or(self.start.as_deref())
+    }
+}
+
+impl Encounter {
+    pub(crate) fn is_withdrawn(&self) -> bool {
+        is_withdrawn(self.status.as_deref())
+    }
+
+    pub(crate) fn is_finished(&self) -> bool {
+        self.status.as_deref() == Some("finished")
+    }
+
+    pub(crate) fn start(&self) -> Option<Moment> {
+        self.period.as_ref()?.start()
+    }
+
+    pub(crate) fn end(&self) -> Option<Moment> {
+        self.period.as_ref()?.end()
+    }
+
+    pub(crate) fn contained_location(&self, id: &str) -> Option<&Location> {
+        self.contained
+            .iter()
+            .find_map(|resource| match resource.read()? {
+                Resource::Location(location) if location.id.as_deref() == Some(id) => {
+                    Some(location)
+                }
+                _ => None,
+            })
+    }
+}
+
+impl Whereabouts {
+    /// Whether the patient has been there, and is not merely expected.
+    pub fn has_begun(&self) -> bool {
+        !matches!(self.status.as_deref(), Some("planned" | "reserved"))
+    }
+
+    /// Some servers list a room and a bed beside the unit that they are in.
+    pub fn is_bed_or_room(&self) -> bool {
+        self.physical_type
+            .codes()
+            .any(|(_, code)| matches!(code, "bd" | "ro"))
+    }
+}

@@ -1,0 +1,194 @@
+//! What a server's resources say of a hospital: which Locations give intensive care, and which
+//! Encounters are parts of others.
+
+use std::collections::{HashMap, HashSet};
+use std::iter::successors;
+
+use crate::encounter::{Encounter, Location, Place};
+use crate::mapping::Mapping;
+use crate::resources::{Concept, Lenient, referenced_id};
+
+/// How many times `partOf` is followed, which also ends a circle.
+const DEPTH_MAX: usize = 8;
+
+/// HL7's roles of a location, in the system that has had two addresses which end so.
+const ROLE_SYSTEM: &str = "RoleCode";
+const INTENSIVE_ROLES: [&str; 4] = ["ICU", "CCU", "PEDICU", "PEDNICU"];
+const SNOMED: &str = "http://snomed.info/sct";
+/// An intensive care unit, and admission to one.
+const INTENSIVE_SNOMED: [&str; 2] = ["309904001", "305351004"];
+const INTENSIVE_PHRASES: [&str; 4] = [
+    "intensive care",
+    "critical care",
+    "coronary care",
+    "intensive therapy",
+];
+#[rustfmt::skip]
+const INTENSIVE_WORDS: [&str; 17] = [
+    "icu", "itu", "ccu", "csru", "cicu", "csicu", "cticu", "cvicu", "micu", "msicu", "nicu", "nsicu",
+    "picu", "sicu", "sticu", "ticu", "tsicu",
+];
+/// Words that turn such a name into that of another place, as in "ICU step-down".
+#[rustfmt::skip]
+const OTHER_WORDS: [&str; 11] = [
+    "non", "post", "pre", "step", "stepdown", "intermediate", "outreach", "follow", "followup", "waiting", "office",
+];
+
+/// What kind of care a place gives.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Care {
+    Intensive,
+    /// It has a name or a type, and neither speaks of intensive care.
+    Other,
+    /// Only a reference to it is known.
+    Unknown,
+}
+
+/// The Encounter under which an observation is filed, as seen from one stay.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Filing {
+    Own,
+    /// None at all, one that the stay is a part of, or a part of the stay.
+    Around,
+    Unrelated,
+}
+
+pub(crate) struct Hospital<'a> {
+    mapping: &'a Mapping,
+    locations: HashMap<String, Location>,
+    /// For the id of each Encounter that is a part of another, the id of that one.
+    parents: HashMap<String, String>,
+    withdrawn_encounters: HashSet<String>,
+}
+
+impl<'a> Hospital<'a> {
+    pub fn new(mapping: &'a Mapping) -> Self {
+        Self {
+            mapping,
+            locations: HashMap::new(),
+            parents: HashMap::new(),
+            withdrawn_encounters: HashSet::new(),
+        }
+    }
+
+    /// Takes a Location, in place of any with the same id.
+    pub fn add_location(&mut self, location: Location) {
+        self.locations
+            .extend(location.id.clone().map(|id| (id, location)));
+    }
+
+    /// Takes what an Encounter says of itself, in place of what was known under its id.
+    pub fn add_encounter(&mut self, id: &str, encounter: &Encounter, is_withdrawn: bool) {
+        match encounter.part_of.encounter() {
+            Some(parent) => self.parents.insert(id.into(), parent.into()),
+            None => self.parents.remove(id),
+        };
+        match is_withdrawn {
+            true => self.withdrawn_encounters.insert(id.into()),
+            false => self.withdrawn_encounters.remove(id),
+        };
+    }
+
+    /// How the Encounter `filed_under` stands to that of `stay`.
+    pub fn filing(&self, filed_under: Option<&str>, stay: Option<&str>) -> Filing {
+        let Some((filed_under, stay)) = filed_under.zip(stay) else {
+            return Filing::Around;
+        };
+        let is_related =
+            || self.is_part_of(stay, filed_under) || self.is_part_of(filed_under, stay);
+        if filed_under == stay {
+            Filing::Own
+        } else if is_related() && !self.withdrawn_encounters.contains(filed_under) {
+            Filing::Around
+        } else {
+            Filing::Unrelated
+        }
+    }
+
+    fn is_part_of(&self, part: &str, whole: &str) -> bool {
+        let ancestors = successors(self.parents.get(part), |id| self.parents.get(*id));
+        ancestors.take(DEPTH_MAX).any(|id| id == whole)
+    }
+
+    /// A place gives intensive care if it, or a Location that it lies in, is known to.
+    pub fn care_at(&self, place: &Place, encounter: &Encounter) -> Care {
+        let (mut care, mut next) = (Care::Unknown, Some(place));
+        for _ in 0..DEPTH_MAX {
+            let Some(place) = next else { break };
+            let reference = place.reference.as_deref().unwrap_or_default();
+            let id = referenced_id(reference, "Location");
+            let location = match reference.strip_prefix('#') {
+                Some(contained) => encounter.contained_location(contained),
+                None => id.and_then(|id| self.locations.get(id)),
+            };
+            let own_name = location.and_then(|location| location.name.as_deref());
+            let mut names = place
+                .display
+                .as_deref()
+                .into_iter()
+                .chain(own_name)
+                .peekable();
+            let kinds = location.map_or(&[][..], |location| listed(&location.kinds));
+            if names.peek().is_some() || !kinds.is_empty() {
+                care = Care::Other;
+            }
+            let declared = || self.mapping.intensive_care.iter();
+            let is_declared =
+                |name: &str| declared().any(|unit| unit.eq_ignore_ascii_case(name.trim()));
+            if (id.is_some() && declared().any(|unit| referenced_id(unit, "Location") == id))
+                || names.any(|name| is_declared(name) || names_intensive_care(name))
+                || kinds.iter().any(is_intensive_care)
+            {
+                return Care::Intensive;
+            }
+            next = location.and_then(|location| location.part_of.as_ref());
+        }
+        care
+    }
+}
+
+/// What an Encounter's own type, service and class say of it.
+pub(crate) fn care_during(encounter: &Encounter) -> Care {
+    let service = encounter.service_type.as_ref().and_then(Lenient::read);
+    let class = encounter.class.as_ref().and_then(Lenient::read);
+    if listed(&encounter.kinds)
+        .iter()
+        .chain(service)
+        .any(is_intensive_care)
+    {
+        return Care::Intensive;
+    }
+    match class.and_then(|class| class.code.as_deref()) {
+        // These are the classes of visit in which a patient has no bed for acute care.
+        Some("AMB" | "EMER" | "FLD" | "HH" | "NONAC" | "OBSENC" | "PRENC" | "SS" | "VR") => {
+            Care::Other
+        }
+        _ => Care::Unknown,
+    }
+}
+
+fn listed(kinds: &Option<Lenient<Vec<Concept>>>) -> &[Concept] {
+    kinds
+        .as_ref()
+        .and_then(Lenient::read)
+        .map_or(&[], Vec::as_slice)
+}
+
+fn is_intensive_care(kind: &Concept) -> bool {
+    let is_coded_so = |(system, code): (&str, &str)| {
+        (system.ends_with(ROLE_SYSTEM) && INTENSIVE_ROLES.contains(&code))
+            || (system == SNOMED && INTENSIVE_SNOMED.contains(&code))
+            || names_intensive_care(code)
+    };
+    kind.codes().any(is_coded_so) || kind.texts().any(names_intensive_care)
+}
+
+fn names_intensive_care(name: &str) -> bool {
+    let name = name.to_lowercase();
+    let words = name.split(|c: char| !c.is_alphabetic());
+    let words = Vec::from_iter(words.filter(|word| !word.is_empty()));
+    let has_any = |wanted: &[&str]| words.iter().any(|word| wanted.contains(word));
+    let text = words.join(" ");
+    let has_phrase = INTENSIVE_PHRASES.iter().any(|phrase| text.contains(phrase));
+    (has_phrase || has_any(&INTENSIVE_WORDS)) && !has_any(&OTHER_WORDS)
+}

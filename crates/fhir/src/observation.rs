@@ -1,0 +1,164 @@
+//! The fields of a FHIR Observation that Tamsin reads. None of these types can be printed.
+
+use jiff::Timestamp;
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+
+use crate::encounter::Period;
+use crate::moment::Moment;
+use crate::resources::{Concept, Lenient, Reference, is_withdrawn};
+
+const UCUM: &str = "http://unitsofmeasure.org";
+
+/// A FHIR Observation.
+#[derive(PartialEq, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Observation {
+    pub(crate) id: Option<String>,
+    meta: Option<Meta>,
+    status: Option<String>,
+    #[serde(default)]
+    category: Vec<Concept>,
+    code: Concept,
+    #[serde(default)]
+    pub(crate) subject: Reference,
+    #[serde(default)]
+    pub(crate) encounter: Reference,
+    #[serde(default)]
+    focus: Vec<IgnoredAny>,
+    #[serde(default)]
+    modifier_extension: Vec<IgnoredAny>,
+    effective_date_time: Option<String>,
+    effective_instant: Option<String>,
+    effective_period: Option<Period>,
+    value_quantity: Option<Quantity>,
+    data_absent_reason: Option<IgnoredAny>,
+    #[serde(default)]
+    component: Vec<Component>,
+    #[serde(default)]
+    pub(crate) has_member: Vec<IgnoredAny>,
+}
+
+#[derive(PartialEq, Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Meta {
+    last_updated: Option<String>,
+}
+
+/// The value of an observation, or of one of its components.
+pub(crate) struct Value<'a> {
+    pub code: &'a Concept,
+    pub quantity: Option<&'a Quantity>,
+    /// The source itself says that there is no result.
+    pub is_absent: bool,
+    /// It is of somebody or something other than the subject, such as a foetus, or an extension
+    /// changes its meaning. FHIR forbids reading such a value as the patient's plain measurement.
+    pub is_qualified: bool,
+}
+
+impl Observation {
+    /// The id of the encounter that it belongs to, if it says.
+    pub fn encounter(&self) -> Option<&str> {
+        self.encounter.encounter()
+    }
+
+    /// When the server last changed it, if it says.
+    pub(crate) fn updated(&self) -> Option<Timestamp> {
+        self.meta.as_ref()?.last_updated.as_ref()?.parse().ok()
+    }
+
+    pub(crate) fn is_withdrawn(&self) -> bool {
+        is_withdrawn(self.status.as_deref())
+    }
+
+    /// Whatever the system: the standard one has had two addresses, and some servers give none.
+    pub(crate) fn has_category(&self, code: &str) -> bool {
+        let mut codes = self.category.iter().flat_map(Concept::codes);
+        codes.any(|(_, given)| given == code)
+    }
+
+    /// When it held true, if that is known to the day or better.
+    pub(crate) fn time(&self) -> Option<Moment> {
+        Moment::parse(self.effective()?)
+    }
+
+    /// Whether it gives no time of day, which FHIR allows.
+    pub(crate) fn is_untimed(&self) -> bool {
+        self.effective().is_none_or(Moment::is_date_alone)
+    }
+
+    fn effective(&self) -> Option<&str> {
+        let period = self.effective_period.as_ref().and_then(Period::latest);
+        let point = self
+            .effective_date_time
+            .as_deref()
+            .or(self.effective_instant.as_deref());
+        point.or(period)
+    }
+
+    /// The value that goes with its own code, which a panel lacks.
+    pub(crate) fn own_value(&self) -> Value<'_> {
+        let is_absent = self.is_pending() || self.data_absent_reason.is_some();
+        Value {
+            code: &self.code,
+            quantity: self.value_quantity.as_ref().filter(|_| !is_absent),
+            is_absent,
+            is_qualified: self.is_qualified(),
+        }
+    }
+
+    /// The values of its components, as blood pressure has them. That a panel has no value of its
+    /// own does not take theirs back.
+    pub(crate) fn components(&self) -> impl Iterator<Item = Value<'_>> {
+        self.component.iter().map(|component| {
+            let is_absent = self.is_pending() || component.data_absent_reason.is_some();
+            Value {
+                code: &component.code,
+                quantity: component.value_quantity.as_ref().filter(|_| !is_absent),
+                is_absent: is_absent || self.data_absent_reason.is_some(),
+                is_qualified: self.is_qualified() || !component.modifier_extension.is_empty(),
+            }
+        })
+    }
+
+    fn is_qualified(&self) -> bool {
+        !self.focus.is_empty() || !self.modifier_extension.is_empty()
+    }
+
+    fn is_pending(&self) -> bool {
+        self.status.as_deref() == Some("registered")
+    }
+}
+
+#[derive(PartialEq, Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Component {
+    code: Concept,
+    #[serde(default)]
+    modifier_extension: Vec<IgnoredAny>,
+    value_quantity: Option<Quantity>,
+    data_absent_reason: Option<IgnoredAny>,
+}
+
+#[derive(PartialEq, Deserialize)]
+pub(crate) struct Quantity {
+    /// With a `comparator`, as in "<0.01", this is the assay's limit, which is the best value that
+    /// there is.
+    pub(crate) value: Option<Lenient<f64>>,
+    unit: Option<String>,
+    system: Option<String>,
+    code: Option<String>,
+}
+
+impl Quantity {
+    /// The UCUM code if there is one, else the unit as written for people, else any other code.
+    pub(crate) fn unit(&self) -> &str {
+        let ucum = self
+            .code
+            .as_deref()
+            .filter(|_| self.system.as_deref().is_none_or(|system| system == UCUM));
+        ucum.or(self.unit.as_deref())
+            .or(self.code.as_deref())
+            .unwrap_or_default()
+    }
+}

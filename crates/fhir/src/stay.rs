@@ -1,0 +1,198 @@
+//! When a stay in intensive care began and ended, and which observations are a part of it.
+//!
+//! The model counts hours from admission to intensive care. An Encounter may be that stay, or the
+//! whole time in hospital. Cards and loads both ask this module, so they give the same hours.
+
+use jiff::SignedDuration;
+
+use crate::encounter::{Encounter, Whereabouts};
+use crate::hospital::{Care, Filing, Hospital, care_during};
+use crate::moment::Moment;
+
+/// What precedes admission by less than this may be of the same illness, as an emergency
+/// department's lactate is.
+pub(crate) const LEAD_UP: SignedDuration = SignedDuration::from_hours(24);
+/// A patient who is back in intensive care sooner than this, as after an operation, has one stay.
+const ABSENCE_MAX: SignedDuration = SignedDuration::from_hours(24);
+
+/// One stay in intensive care. The default is that of an unknown Encounter, and has no bounds.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct StayPeriod {
+    pub start: Option<Moment>,
+    pub end: Option<Moment>,
+    /// The patient came from another unit during the Encounter.
+    pub follows_other_care: bool,
+    /// The Encounter went on elsewhere after `end`.
+    pub precedes_other_care: bool,
+    /// The Encounter says that the patient was in intensive care from `start` on.
+    pub is_shown_intensive: bool,
+    /// The Encounter speaks of other places, and does not show when intensive care began.
+    pub is_unit_in_doubt: bool,
+    /// The Encounter is finished, and does not say when.
+    lacks_end: bool,
+    /// Where `end` is unknown, the last time at which the stay is taken to have gone on.
+    presumed_end: Option<Moment>,
+}
+
+/// Where an observation of the patient lies, as seen from one stay. The nearest comes first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Placement {
+    Within,
+    /// Its time is the stay's, but it is filed under an unrelated Encounter.
+    OtherEncounter,
+    /// It is of the same Encounter's time on another unit, before intensive care.
+    BeforeIntensiveCare,
+    /// It is of the stay's own Encounter or of the [`LEAD_UP`], and precedes the start.
+    Before,
+    After,
+    LongBefore,
+}
+
+/// An unbroken time in intensive care, by an Encounter's locations.
+struct Spell {
+    start: Moment,
+    end: Option<Moment>,
+}
+
+impl StayPeriod {
+    /// The Encounter's first stay, which a later transfer cannot change.
+    pub fn first(encounter: &Encounter, hospital: &Hospital) -> Self {
+        Self::choose(encounter, hospital, |spells| spells.first())
+    }
+
+    /// The Encounter's latest stay that has begun.
+    pub fn present(encounter: &Encounter, hospital: &Hospital, now: Moment) -> Self {
+        Self::choose(encounter, hospital, |spells| {
+            let begun = spells.iter().rfind(|spell| !now.precedes(spell.start));
+            begun.or(spells.first())
+        })
+    }
+
+    fn choose(
+        encounter: &Encounter,
+        hospital: &Hospital,
+        choose: impl Fn(&[Spell]) -> Option<&Spell>,
+    ) -> Self {
+        let (start, end) = (encounter.start(), encounter.end());
+        let visited = encounter.location.iter().filter(|entry| entry.has_begun());
+        let visited = Vec::from_iter(
+            visited.map(|entry| (entry, hospital.care_at(&entry.location, encounter))),
+        );
+        let mut stay = Self {
+            start,
+            end,
+            lacks_end: encounter.is_finished() && end.is_none(),
+            ..Self::default()
+        };
+        let spells = spells(&visited, start);
+        let Some(spell) = choose(&spells) else {
+            let care = care_throughout(encounter, &visited);
+            stay.is_shown_intensive = care == Care::Intensive;
+            stay.is_unit_in_doubt = care == Care::Other;
+            return stay;
+        };
+        stay.start = Some(start.map_or(spell.start, |start| start.later(spell.start)));
+        stay.follows_other_care = stay.start != start;
+        if let Some(left) = spell
+            .end
+            .filter(|left| end.is_none_or(|end| left.precedes(end)))
+        {
+            (stay.end, stay.precedes_other_care) = (Some(left), true);
+        }
+        // A place of which nothing is known may be another intensive care unit.
+        stay.is_unit_in_doubt = visited.iter().any(|(entry, care)| {
+            let is_earlier = entry
+                .period
+                .start()
+                .is_some_and(|came| came.precedes(spell.start));
+            *care == Care::Unknown && is_earlier && stay.follows_other_care
+        });
+        stay.is_shown_intensive = true;
+        stay
+    }
+
+    /// A finished Encounter without an end is taken to end at the last observation that names it.
+    /// Give each of those here before any is placed.
+    pub fn extend_to_own_observation(&mut self, time: Moment) {
+        if self.lacks_end {
+            self.presumed_end = Some(self.presumed_end.map_or(time, |known| known.later(time)));
+        }
+    }
+
+    /// A stay without an end is taken to be over when a later stay of the patient begins.
+    pub fn end_before(&mut self, next: Moment) {
+        let is_later = self.start.is_some_and(|start| start.precedes(next));
+        if is_later && self.presumed_end.is_none_or(|known| next.precedes(known)) {
+            self.presumed_end = Some(next);
+        }
+    }
+
+    /// Places one of the patient's observations. One without a time may be of the stay.
+    pub fn place(&self, filing: Filing, time: Option<Moment>) -> Placement {
+        let since = |bound: Option<Moment>| {
+            let known = time.zip(bound);
+            known.map_or(SignedDuration::ZERO, |(time, bound)| time.since(bound))
+        };
+        let stay_time = since(self.start);
+        // A result that names this Encounter may come in after its end.
+        let may_be_late = filing == Filing::Own && !self.precedes_other_care;
+        if stay_time.is_negative() && self.follows_other_care {
+            Placement::BeforeIntensiveCare
+        } else if stay_time < -LEAD_UP && filing != Filing::Own {
+            Placement::LongBefore
+        } else if stay_time.is_negative() {
+            Placement::Before
+        } else if since(self.end.or(self.presumed_end)).is_positive() && !may_be_late {
+            Placement::After
+        } else if filing == Filing::Unrelated {
+            Placement::OtherEncounter
+        } else {
+            Placement::Within
+        }
+    }
+}
+
+/// The times in intensive care that have a start and reach into the Encounter, oldest first.
+fn spells(visited: &[(&Whereabouts, Care)], encounter_start: Option<Moment>) -> Vec<Spell> {
+    let mut moves = Vec::from_iter(visited.iter().filter_map(|&(entry, care)| {
+        let is_unit = care == Care::Intensive || !entry.is_bed_or_room();
+        Some((entry.period.start().filter(|_| is_unit)?, entry, care))
+    }));
+    moves.sort_by_key(|(start, ..)| start.order());
+    let mut spells: Vec<Spell> = Vec::new();
+    for &(start, entry, _) in moves.iter().filter(|(.., care)| *care == Care::Intensive) {
+        let next = moves.partition_point(|(other, ..)| other.order() <= start.order());
+        let next_move = moves.get(next).map(|(start, ..)| *start);
+        let is_still_there = entry.status.as_deref() == Some("active");
+        let end = entry.period.end().or(next_move.filter(|_| !is_still_there));
+        match spells.last_mut() {
+            Some(last) if last.end.is_none_or(|left| start.since(left) < ABSENCE_MAX) => {
+                last.end = last.end.zip(end).map(|(one, other)| one.later(other));
+            }
+            _ => spells.push(Spell { start, end }),
+        }
+    }
+    spells.retain(|spell| {
+        let bounds = spell.end.zip(encounter_start);
+        bounds.is_none_or(|(left, start)| !left.precedes(start))
+    });
+    spells
+}
+
+/// The care of an Encounter whose locations give intensive care no start. It is `Other` if there is
+/// any sign that some of its time was spent elsewhere.
+fn care_throughout(encounter: &Encounter, visited: &[(&Whereabouts, Care)]) -> Care {
+    let has = |wanted| visited.iter().any(|(_, care)| *care == wanted);
+    let has_moved = visited.windows(2).any(|pair| {
+        let (one, other) = (pair[0].0, pair[1].0);
+        (&one.period, &one.status) != (&other.period, &other.status)
+    });
+    // An Encounter that is a part of another is one unit's, so moves within it are between its beds.
+    let is_one_units = encounter.part_of.encounter().is_some() && !has(Care::Other);
+    match care_during(encounter) {
+        _ if has_moved && !is_one_units && (has(Care::Other) || has(Care::Unknown)) => Care::Other,
+        _ if has(Care::Intensive) => Care::Intensive,
+        Care::Unknown if has(Care::Other) => Care::Other,
+        care => care,
+    }
+}

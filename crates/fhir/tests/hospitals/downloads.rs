@@ -1,0 +1,171 @@
+//! An export is read as download programs leave it, and one that is not whole says so.
+
+use std::io::Write;
+
+use flate2::Compression;
+use flate2::write::GzEncoder;
+use serde_json::{Value, json};
+use tamsin_fhir::{Export, Mapping};
+
+use crate::support::*;
+
+fn packed(bytes: &[u8]) -> Vec<u8> {
+    let mut packer = GzEncoder::new(Vec::new(), Compression::default());
+    packer
+        .write_all(bytes)
+        .and_then(|()| packer.finish())
+        .expect("memory is writable")
+}
+
+/// Reads these files beside those of the Patient and the Encounter.
+fn read(files: &[(&str, Vec<u8>)]) -> Result<Export, String> {
+    let context = [
+        ("1.Patient.ndjson", ndjson(&[patient()])),
+        ("1.Encounter.ndjson", ndjson(&[encounter(json!({}))])),
+    ];
+    read_files(&Mapping::default(), LABELS, &[&[&context, files].concat()])
+}
+
+fn pulses() -> [Value; 2] {
+    [pulse(0.5, 80.0), pulse(1.5, 90.0)]
+}
+
+/// The gaps of an export with one file of two Observations, and a further file of these lines.
+fn gaps(name: &str, lines: &[Value]) -> String {
+    let export = read(&[
+        ("1.Observation.ndjson", ndjson(&pulses())),
+        (name, ndjson(lines)),
+    ]);
+    export.expect("the export is readable").gaps.join("\n")
+}
+
+#[test]
+fn packed_and_marked_files_give_the_same_hours() {
+    let text = format!("\u{feff}{}\r\n{}", pulses()[0], pulses()[1]);
+    for file in [
+        ("o.ndjson", text.clone().into_bytes()),
+        (
+            "o.ndjson",
+            text.encode_utf16().flat_map(u16::to_le_bytes).collect(),
+        ),
+        ("o.NDJSON.GZ", packed(text.as_bytes())),
+        (
+            "o.ndjson.gz",
+            pulses().map(|pulse| packed(&ndjson(&[pulse]))).concat(),
+        ),
+    ] {
+        assert_eq!(
+            hours(&read(&[file]).unwrap().stays[0].rows),
+            "1: HR=80; 2: HR=90"
+        );
+    }
+}
+
+#[test]
+fn a_damaged_file_is_refused_with_the_cause() {
+    let plain = ndjson(&pulses());
+    let cut = |bytes: &[u8]| bytes[..bytes.len() - 5].to_vec();
+    for (file, cause) in [
+        (("o.ndjson", cut(&plain)), "the download broke off"),
+        (
+            ("o.ndjson.gz", cut(&packed(&plain))),
+            "cannot read o.ndjson.gz",
+        ),
+        (("o.ndjson", packed(&plain)), "packed with gzip"),
+        (
+            ("manifest.json", b"{}".to_vec()),
+            "not the manifest of a bulk export",
+        ),
+        (
+            ("log.ndjson", b"{\"level\": 1}".to_vec()),
+            "not a well-formed FHIR resource",
+        ),
+    ] {
+        let error = read(&[file]).err().unwrap();
+        assert!(error.contains(cause), "{error}");
+    }
+}
+
+#[test]
+fn the_manifest_is_compared_with_what_the_files_hold() {
+    let file = |kind, url, count: Option<u64>| json!({"type": kind, "url": url, "count": count});
+    let observations = |url, count| file("Observation", url, count);
+    for (changes, expected) in [
+        (json!({}), ""),
+        (
+            json!({"output": [observations("a", None), file("Condition", "b", None)]}),
+            "",
+        ),
+        (
+            json!({"output": [observations("a", Some(1)), observations("b", Some(1))]}),
+            "",
+        ),
+        (
+            json!({"output": [observations("a", None), observations("b", Some(0))]}),
+            "",
+        ),
+        (
+            json!({"output": [observations("a", None), observations("b", None)]}),
+            "lists 2 files of the type Observation",
+        ),
+        (
+            json!({"output": [observations("a", Some(3))]}),
+            "lists 3 resources of the type Observation",
+        ),
+        (
+            json!({"output": (["a", "b", "c", "d"].map(|url| json!({"url": url})))}),
+            "lists 4 files",
+        ),
+        (
+            json!({"error": [file("OperationOutcome", "c", None)]}),
+            "of the type OperationOutcome",
+        ),
+        (
+            json!({"deleted": [file("Bundle", "c", None)]}),
+            "of the type Bundle",
+        ),
+        (json!({"link": [{"relation": "next"}]}), "a further page"),
+    ] {
+        let manifest = with(
+            json!({"output": [observations("a", Some(2))], "error": []}),
+            changes,
+        );
+        let gaps = gaps("manifest.json", &[manifest]);
+        assert!(
+            gaps.contains(expected) && gaps.is_empty() == expected.is_empty(),
+            "{expected}: {gaps}"
+        );
+    }
+}
+
+#[test]
+fn a_download_programs_log_is_read_for_the_files_that_failed() {
+    let event = |id, detail| json!({"exportId": "1", "eventId": id, "eventDetail": detail});
+    let [kickoff, request, error, complete] = [
+        "kickoff",
+        "download_request",
+        "download_error",
+        "download_complete",
+    ]
+    .map(|id| event(id, json!({"fileUrl": "a"})));
+    let [three, four] =
+        [3, 4].map(|count| event("status_complete", json!({"outputFileCount": count})));
+    for (events, is_whole) in [
+        (vec![&kickoff], true),
+        (
+            vec![&kickoff, &three, &request, &error, &request, &complete],
+            true,
+        ),
+        (vec![&kickoff, &request, &kickoff], true),
+        (vec![&kickoff, &request], false),
+        (vec![&kickoff, &error], false),
+        (vec![&kickoff, &four, &request, &complete], false),
+    ] {
+        let events = Vec::from_iter(events.into_iter().cloned());
+        assert_eq!(
+            gaps("log.ndjson", &events).is_empty(),
+            is_whole,
+            "{events:?}"
+        );
+    }
+}

@@ -1,0 +1,7 @@
+//! Exports and prefetches in the shapes that hospitals' servers and download programs give them.
+
+mod codes;
+mod downloads;
+mod prefetches;
+mod stays;
+mod support;

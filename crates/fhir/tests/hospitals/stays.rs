@@ -1,0 +1,362 @@
+//! A card and a load agree on when a stay began, and on which results are a part of it.
+
+use serde_json::{Value, json};
+use tamsin_fhir::{Caveat, ChartedStay, Mapping, Prefetched, Skip};
+
+use crate::support::*;
+
+fn named(name: &str) -> Value {
+    json!({"display": name})
+}
+
+/// An Encounter from hour -90 to hour `end`, in which the patient came to each place at its hour.
+fn admission(moves: &[(f64, Value)], end: f64) -> Value {
+    let ends = moves.iter().skip(1).map(|(hour, _)| *hour).chain([end]);
+    let entries = moves.iter().zip(ends).map(|((start, place), end)| {
+        json!({"location": place, "period": {"start": at(*start), "end": at(end)}})
+    });
+    encounter(
+        json!({"period": {"start": at(-90.0), "end": at(end)}, "location": Vec::from_iter(entries)}),
+    )
+}
+
+#[test]
+fn hours_count_from_intensive_care_however_the_unit_is_known() {
+    let role =
+        json!({"system": "http://terminology.hl7.org/CodeSystem/v3-RoleCode", "code": "ICU"});
+    let unit = json!({"resourceType": "Location", "id": "unit", "type": [{"coding": [role]}]});
+    let bed = json!({"resourceType": "Location", "id": "bed", "name": "Bed 4", "partOf": to("Location/unit")});
+    let mapping = mapping_with(r#"intensive_care = ["4 West", "Location/1701"]"#);
+    let others = [
+        pulse(-50.0, 70.0),
+        pulse(-1.0, 75.0),
+        pulse(0.5, 80.0),
+        unit.clone(),
+        bed,
+    ];
+    let references = [
+        "#unit",
+        "Location/unit",
+        "urn:uuid:unit",
+        "Location/bed",
+        "Location/1701",
+    ]
+    .map(to);
+    let names = [
+        "ICU",
+        "EMH MICU-2",
+        "Surgical Intensive Care Unit",
+        "4 WEST",
+    ]
+    .map(named);
+    for place in references.into_iter().chain(names) {
+        let whole = admission(
+            &[
+                (-90.0, named("Ward 7")),
+                (-20.0, named("ICU step-down")),
+                (0.0, place),
+            ],
+            6.0,
+        );
+        let whole = with(whole, json!({"contained": [unit]}));
+        let (card, export) = check_with(&mapping, &whole, &others, "1: HR=80");
+        assert_eq!(card.caveats, [].into());
+        assert!(
+            card.notes()
+                .concat()
+                .contains("from before intensive care (2)")
+        );
+        assert_eq!(export.skipped, [(Skip::BeforeIntensiveCare, 2)].into());
+    }
+}
+
+#[test]
+fn a_card_reads_the_locations_that_were_prefetched() {
+    let whole = admission(&[(-90.0, to("Location/a")), (0.0, to("Location/b"))], 6.0);
+    let location = |id, name| json!({"resourceType": "Location", "id": id, "name": name});
+    let locations = bundle(&[
+        whole.clone(),
+        location("a", "Medicine"),
+        location("b", "SICU"),
+    ]);
+    let call = Prefetched {
+        locations: serde_json::from_value(locations).ok(),
+        ..call(&whole, bundle(&[pulse(0.5, 80.0)]))
+    };
+    let card = ChartedStay::read(&Mapping::default(), call).unwrap();
+    assert_eq!(
+        (hours(&card.rows), card.caveats),
+        ("1: HR=80".into(), [].into())
+    );
+}
+
+#[test]
+fn a_stay_that_may_have_begun_on_a_ward_is_doubted() {
+    let ward = json!({"location": named("Ward 7"), "status": "completed"});
+    let planned =
+        json!({"location": named("ICU"), "status": "planned", "period": {"start": at(0.2)}});
+    for (doubtful, expected) in [
+        (admission(&[(-90.0, named("Ward 7"))], 6.0), "91: HR=80"),
+        (
+            admission(&[(-90.0, to("Location/a")), (0.0, to("Location/b"))], 6.0),
+            "91: HR=80",
+        ),
+        (
+            admission(&[(-90.0, to("Location/a")), (0.0, named("ICU"))], 6.0),
+            "1: HR=80",
+        ),
+        (
+            encounter(json!({"location": [ward, {"location": named("ICU"), "status": "active"}]})),
+            "1: HR=80",
+        ),
+        (encounter(json!({"location": [ward, planned]})), "1: HR=80"),
+        (encounter(json!({"class": {"code": "EMER"}})), "1: HR=80"),
+    ] {
+        let (card, export) = check(&doubtful, &[pulse(0.5, 80.0)], expected);
+        assert_eq!(card.caveats, [Caveat::UnitInDoubt].into(), "{doubtful}");
+        assert_eq!(
+            export.skipped,
+            [(Skip::UnitInDoubt, 1)].into(),
+            "{doubtful}"
+        );
+    }
+}
+
+#[test]
+fn a_units_own_encounter_is_not_doubted_and_one_that_is_silent_is_said_to_be_taken_for_it() {
+    let admitted = json!([{"coding": [{"system": "http://snomed.info/sct", "code": "305351004"}]}]);
+    for (changes, presumed) in [
+        (json!({}), 1),
+        (json!({"location": [{"location": to("Location/a")}]}), 1),
+        (
+            json!({"location": [{"location": named("ICU")}, {"location": named("Bed 4")}]}),
+            0,
+        ),
+        (
+            json!({"type": admitted, "location": [{"location": named("General Hospital")}]}),
+            0,
+        ),
+    ] {
+        let (card, export) = check(&encounter(changes), &[pulse(0.5, 80.0)], "1: HR=80");
+        assert!(card.caveats.is_empty() && export.skipped.is_empty());
+        assert_eq!(export.presumed_intensive, presumed);
+        assert_eq!(
+            card.notes()[0].contains("is taken for admission"),
+            presumed == 1
+        );
+    }
+}
+
+#[test]
+fn a_stay_goes_on_through_an_operation_and_ends_on_the_ward() {
+    let moves = [
+        (-90.0, "Ward"),
+        (0.0, "MICU"),
+        (2.0, "Theatre"),
+        (4.0, "SICU"),
+        (6.0, "Ward"),
+    ];
+    let whole = admission(&moves.map(|(hour, name)| (hour, named(name))), 50.0);
+    let mut without_ends = whole.clone();
+    for entry in without_ends["location"].as_array_mut().unwrap() {
+        entry["period"] = with(entry["period"].take(), json!({"end": null}));
+    }
+    for whole in [whole, without_ends] {
+        let pulses = [0.5, 2.5, 4.5, 30.0].map(|hour| pulse(hour, 80.0));
+        let (card, export) = check(&whole, &pulses, "1: HR=80; 3: HR=80; 5: HR=80");
+        assert_eq!(card.caveats, [Caveat::OutsideStay].into());
+        assert!(
+            card.notes()
+                .concat()
+                .contains("Intensive care ended at 2026-03-10 06:00")
+        );
+        assert_eq!(export.skipped, [(Skip::AfterStay, 1)].into());
+    }
+}
+
+#[test]
+fn after_a_readmission_a_card_counts_afresh_and_a_load_keeps_the_first_stay() {
+    let moves = [(-90.0, "ICU"), (-80.0, "Ward"), (0.0, "ICU")];
+    let whole = admission(&moves.map(|(hour, name)| (hour, named(name))), 6.0);
+    let (mapping, pulses) = (Mapping::default(), [pulse(-88.5, 70.0), pulse(0.5, 80.0)]);
+    let card = ChartedStay::read(&mapping, call(&whole, bundle(&pulses))).unwrap();
+    assert_eq!(hours(&card.rows), "1: HR=80");
+    let export = load(&mapping, &whole, &pulses).unwrap();
+    assert_eq!(hours(&export.stays[0].rows), "2: HR=70");
+    assert_eq!(export.skipped, [(Skip::AfterStay, 1)].into());
+}
+
+#[test]
+fn labels_count_from_intensive_care_too() {
+    let whole = admission(&[(-90.0, named("Ward")), (0.0, named("ICU"))], 20.0);
+    let files = [(
+        "all.ndjson",
+        ndjson(&[patient(), whole, pulse(0.5, 80.0), pulse(1.5, 90.0)]),
+    )];
+    let labels = LABELS.replace("p,e,", &format!("p,e,{}", at(7.5)));
+    let export = read_files(&Mapping::default(), labels, &[&files]).unwrap();
+    let labelled = export.stays[0].rows.iter().map(|row| (row.hour, row.label));
+    assert_eq!(
+        Vec::from_iter(labelled),
+        [(1, Some(false)), (2, Some(true))]
+    );
+}
+
+fn lactate(hours: f64, changes: Value) -> Value {
+    with(reading(hours, "32693-4", 5.0, "mmol/L"), changes)
+}
+
+#[test]
+fn a_result_joins_the_stay_if_it_is_filed_under_the_admission_a_part_of_the_stay_or_nothing() {
+    let stay = encounter(json!({"partOf": to("Encounter/admission")}));
+    let procedure = encounter(json!({"id": "procedure", "partOf": to("Encounter/e")}));
+    let by_number = json!({"identifier": {"system": "urn:visit", "value": "7"}});
+    let references = [
+        "Encounter/admission",
+        "urn:uuid:admission",
+        "Encounter/procedure",
+    ]
+    .map(to);
+    for filed_under in references.into_iter().chain([by_number, Value::Null]) {
+        let [early, within, late] =
+            [-1.0, 1.5, 7.0].map(|hour| lactate(hour, json!({"encounter": filed_under})));
+        let (card, _) = check(&stay, &[procedure.clone(), within.clone()], "2: Lactate=5");
+        assert_eq!(card.caveats, [].into());
+        let (card, export) = check(
+            &stay,
+            &[procedure.clone(), early, within, late],
+            "2: Lactate=5",
+        );
+        assert_eq!(card.caveats, [Caveat::OutsideStay].into());
+        assert_eq!(
+            [Skip::BeforeAdmission, Skip::AfterStay].map(|skip| export.skipped[&skip]),
+            [1, 1]
+        );
+    }
+}
+
+#[test]
+fn a_uuid_names_the_stay_and_an_unrelated_encounters_result_is_named_as_left_out() {
+    let own = lactate(6.5, json!({"encounter": to("urn:uuid:e")}));
+    for other in ["Encounter/other", "urn:uuid:other"] {
+        let others = [own.clone(), lactate(1.5, json!({"encounter": to(other)}))];
+        let (card, export) = check(&encounter(json!({})), &others, "7: Lactate=5");
+        assert_eq!(card.caveats, [Caveat::OutsideStay].into());
+        assert_eq!(export.skipped, [(Skip::OtherEncounter, 1)].into());
+    }
+}
+
+#[test]
+fn a_result_that_does_not_name_the_stay_must_name_its_patient() {
+    let stay = encounter(json!({"partOf": to("Encounter/admission")}));
+    for (subject, is_used) in [
+        (to("urn:uuid:p"), true),
+        (to("Patient?identifier=urn:mrn|M-1"), true),
+        (to("Patient?identifier=urn:mrn|M-2"), false),
+        (to("Patient/newborn"), false),
+        (to("https://other.example/fhir/Patient/p"), false),
+        (Value::Null, false),
+    ] {
+        let result = lactate(
+            1.5,
+            json!({"encounter": to("Encounter/admission"), "subject": subject}),
+        );
+        let export = load(&Mapping::default(), &stay, &[result]).unwrap();
+        assert_eq!(
+            hours(&export.stays[0].rows) == "2: Lactate=5",
+            is_used,
+            "{subject}"
+        );
+        assert_eq!(
+            export.skipped.contains_key(&Skip::UnlabelledObservation),
+            !is_used,
+            "{subject}"
+        );
+    }
+}
+
+#[test]
+fn a_stay_without_an_end_does_not_take_the_results_of_later_years() {
+    let unfiled = [0.2, 9000.5].map(|hour| lactate(hour, json!({"encounter": null})));
+    let others = [&unfiled[..], &[pulse(0.5, 80.0)]].concat();
+    let open = encounter(json!({"period": {"start": at(0.0)}}));
+    check(
+        &with(open.clone(), json!({"status": "finished"})),
+        &others,
+        "1: HR=80 Lactate=5",
+    );
+
+    let later = encounter(json!({"id": "later", "period": {"start": at(9000.0)}}));
+    let files = [(
+        "all.ndjson",
+        ndjson(&[&others[..], &[patient(), open, later]].concat()),
+    )];
+    let export = read_files(
+        &Mapping::default(),
+        format!("{LABELS}p,later,\n"),
+        &[&files],
+    )
+    .unwrap();
+    let stays = Vec::from_iter(export.stays.iter().map(|stay| hours(&stay.rows)));
+    assert_eq!(stays, ["1: HR=80 Lactate=5", "1: Lactate=5"]);
+}
+
+#[test]
+fn a_later_export_takes_back_a_result_that_named_no_encounter() {
+    let result = lactate(0.7, json!({"id": "o", "encounter": null}));
+    let retraction = with(result.clone(), json!({"status": "entered-in-error"}));
+    let full = [(
+        "full.ndjson",
+        ndjson(&[patient(), encounter(json!({})), pulse(0.5, 80.0), result]),
+    )];
+    let later = [("later.ndjson", ndjson(&[retraction]))];
+    let export = read_files(&Mapping::default(), LABELS, &[&full, &later]).unwrap();
+    assert_eq!(hours(&export.stays[0].rows), "1: HR=80 Lactate=5; 1: HR=80");
+    assert_eq!(export.skipped, [].into());
+}
+
+#[test]
+fn a_stay_that_starts_on_a_date_alone_counts_from_its_first_reading_of_that_date() {
+    let dated = encounter(json!({"period": {"start": "2026-03-10", "end": "2026-03-10"}}));
+    let next_day = lactate(25.0, json!({"encounter": null}));
+    let others = [
+        pulse(-2.0, 70.0),
+        pulse(9.5, 80.0),
+        pulse(11.0, 90.0),
+        next_day,
+    ];
+    let (card, export) = check(&dated, &others, "1: HR=80; 2: HR=90");
+    assert_eq!(
+        card.caveats,
+        [Caveat::NoTimeOfAdmission, Caveat::OutsideStay].into()
+    );
+    let skips = [
+        Skip::BeforeAdmission,
+        Skip::AfterStay,
+        Skip::TimeOfAdmission,
+    ];
+    assert_eq!(export.skipped, skips.map(|skip| (skip, 1)).into());
+
+    let undated = encounter(json!({"period": {"start": "2026-03"}}));
+    let error = load(&Mapping::default(), &undated, &others).err().unwrap();
+    assert!(
+        error.contains("period.start is missing, or does not give the day"),
+        "{error}"
+    );
+}
+
+#[test]
+fn a_result_on_a_date_alone_is_named_as_left_out_unless_it_is_of_an_earlier_stay() {
+    for (date, left_out) in [("2026-03-10", 1), ("2025-01-01", 0)] {
+        let dated = lactate(0.0, json!({"effectiveDateTime": date, "encounter": null}));
+        let (card, export) = check(
+            &encounter(json!({})),
+            &[pulse(0.5, 80.0), dated],
+            "1: HR=80",
+        );
+        assert_eq!(card.unreadable.len(), left_out);
+        let skip =
+            Skip::Unreadable("an observation of Lactate has no effective time of day".into());
+        assert_eq!(export.skipped.contains_key(&skip), left_out == 1);
+    }
+}
