@@ -42,6 +42,9 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [How can `site-4|123` keep its meaning?](whose-ids-a-newcomer-has.md) A newcomer's system comes from its key, and a successor's from its predecessor.
 - [How is a registry's list read without erasing a stranger?](how-is-a-registrys-list-read.md) One strict reader.
 - [How can a later FHIR export be loaded without losing values?](whole-stays-from-fhir.md) Whole stays, with their versions.
+- [Which hours has a FHIR stay?](which-hours-has-a-fhir-stay.md) Those of intensive care, by one rule for cards and loads.
+- [Which codes and units are the model's?](which-codes-are-the-models.md) Those that are read, those that warn, and spellings.
+- [Is a FHIR export whole?](is-an-export-whole.md) Count what the files hold against the manifest.
 - [How does a trail know what it lacks?](how-does-a-trail-know-what-it-lacks.md) The ledger fills it in, and witnesses its length.
 - [HTTP lanes](http-lanes.md): quick predictions beside 64 MiB tables.
 - [Predictions in a storm](predictions-in-a-storm.md): five ways to share the processor, and the one that stayed.
@@ -124,7 +127,6 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [Two moved numbers stayed joined without a word once the series had started afresh](moved_numbers_stay_joined_after_fresh_export.md)
 - [A load token can still learn which other hospital has a patient](load_token_still_learns_who_is_where.md)
 - [A backup that turned up gave a complete erasure new times](found_backup_moves_erasure_times.md)
-- [A stay was stored under a stranger if its subject was not `Patient/ID`](fhir_stay_filed_under_stranger.md)
 - [An older FHIR export brought back a stay that was entered in error](older_export_revives_retracted_stay.md)
 - [Records that were sent again before the halt kept revisions that recur](resend_before_halt_recurs.md)
 - [A mirror from a lost history passed for newer than the ledger](old_mirror_from_lost_history.md)
@@ -305,6 +307,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [Withdrawing dropped identifiers left two strangers joined](withdraw_leaves_strangers_joined.md)
 - [A modifier on a superseded version refused the whole series](superseded_modifier_refuses_series.md)
 - [A check of links forgot a list that another hospital had sent first](check_forgets_own_repeated_list.md)
+- [A stay was stored under a stranger if its subject was not `Patient/ID`](fhir_stay_filed_under_stranger.md)
 - [An encoded subject was not compared, and an honest merge was refused](subject_encoded_or_merged.md)
 - [A merge by a record number led to a stranger's `Patient.id`](fhir_merge_by_number_reaches_anothers_id.md)
 - [A worker without its site's mark outlived the site's restart](unmarked_worker_outlives_restart.md)

@@ -10,7 +10,7 @@ it exited with 0. Erasing y was complete, and the stay remained under x. Another
 A subject that the exports cannot place, such as a number in a system that no Patient of theirs uses, contradicts nothing. The command counts it and believes the labels, as it does when there is no subject.
 Refusing would leave an honest export with no way in. A call has no other Patients, so a card warns of `unattributed_data` for a `urn:uuid:` other than the patient's (`a_card_warns_of_a_uuid_that_is_not_the_patients`).
 
-**What remains.** A card ignores a subject's address. A fix must compare it with the call's `fhirServer`, which is optional and is not read. `a_card_doubts_a_subject_at_another_server` is expected to fail.
+**A card** ignored a subject's address for longer. It now [compares it with the call's `fhirServer`](which-hours-has-a-fhir-stay.md#whose-patient-is-it).
 
 **Tests.** `a_subject_is_compared_with_the_labels_however_it_is_written` and `a_card_is_refused_for_a_subject_with_another_record_number` in `crates/fhir`.
 
