@@ -55,6 +55,11 @@ impl Host {
         }
         names
     }
+
+    /// Whether this is a subdomain of `other`.
+    pub(crate) fn is_below(&self, other: &Self) -> bool {
+        matches!((self, other), (Self::Name(name), Self::Name(domain)) if name.ends_with(&format!(".{domain}")))
+    }
 }
 
 impl FromStr for Host {

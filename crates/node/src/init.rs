@@ -155,6 +155,10 @@ impl InitOptions {
             };
             node.host = host.clone();
         }
+        let hosts: Vec<Host> = nodes.iter().map(|node| node.host.clone()).collect();
+        for node in &mut nodes {
+            node.has_node_below = hosts.iter().any(|other| other.is_below(&node.host));
+        }
         Ok(nodes)
     }
 }
@@ -166,6 +170,8 @@ pub(crate) struct NewNode {
     pub host: Host,
     pub port: u16,
     pub identity: SigningKey,
+    /// Whether the host of another node is a subdomain of this one's.
+    pub has_node_below: bool,
 }
 
 impl NewNode {
@@ -177,6 +183,7 @@ impl NewNode {
             host,
             port,
             identity,
+            has_node_below: false,
         }
     }
 
@@ -193,7 +200,7 @@ impl NewNode {
 
     /// The files that every node has.
     fn common_files(&self, trust: &Trust, root: &Authority) -> Result<NewFolder, Error> {
-        let issuer = root.delegate(&self.name, &self.host)?;
+        let issuer = root.delegate(&self.name, &self.host, self.has_node_below)?;
         let mut new_folder = NewFolder::default();
         new_folder.public(files::TRUST, trust.to_json());
         new_folder.private(files::IDENTITY_KEY, keys::encode(self.identity.as_bytes()));

@@ -54,8 +54,18 @@ impl Authority {
         })
     }
 
-    /// An issuer for `node` that can certify `host` and nothing else.
-    pub fn delegate(&self, node: &str, host: &Host) -> Result<Credential, Error> {
+    /// An issuer for `node` that can certify `host`.
+    ///
+    /// X.509 lets it certify the names below `host` too. If another node has such a name, they are
+    /// all excluded, since excluding that one would still let a wildcard pass. Other issuers go
+    /// without the exclusion, because RFC 5280 does not define its leading dot, and a strict client
+    /// may refuse it.
+    pub fn delegate(
+        &self,
+        node: &str,
+        host: &Host,
+        has_node_below: bool,
+    ) -> Result<Credential, Error> {
         let subtree = |name| match name {
             Host::Name(name) => GeneralSubtree::DnsName(name),
             Host::Address(ip) => GeneralSubtree::IpAddress(CidrSubnet::from_addr_prefix(
@@ -64,10 +74,11 @@ impl Authority {
             )),
         };
         let permitted_subtrees = host.certified_names().into_iter().map(subtree).collect();
+        let below = has_node_below.then(|| GeneralSubtree::DnsName(format!(".{host}")));
         let mut params = issuer_params(node);
         params.name_constraints = Some(NameConstraints {
             permitted_subtrees,
-            excluded_subtrees: Vec::new(),
+            excluded_subtrees: Vec::from_iter(below),
         });
         self.sign(params)
     }

@@ -64,6 +64,25 @@ fn a_site_cannot_pose_as_another_machine() {
 }
 
 #[test]
+fn a_site_cannot_pose_as_one_whose_name_lies_below_its_own() {
+    let (upper, lower) = ("hospital.example", "north.hospital.example");
+    let hosts = [("site-1", upper), ("site-2", lower), ("hub-1", "192.0.2.1")]
+        .map(|(node, host)| (node.into(), host.parse().unwrap()))
+        .into();
+    let founded = Founded::new(&InitOptions { hosts, ..options() });
+    let ca = founded.read("ca.pem");
+    handshake(&founded.site(1), &ca, upper).unwrap();
+    handshake(&founded.site(2), &ca, lower).unwrap();
+
+    founded.edit("site-1/site.toml", upper, lower);
+    let error = handshake(&founded.site(1), &ca, lower).unwrap_err();
+    assert!(
+        format!("{error:?}").contains("NameConstraintViolation"),
+        "{error:?}"
+    );
+}
+
+#[test]
 fn a_certificate_renews_and_no_handshake_fails() {
     let founded = Founded::new(&options());
     founded.edit(
