@@ -91,6 +91,22 @@ def test_webhooks_outlast_a_receiver_that_is_down_and_a_crash(federation, receiv
     assert len(receiver.told("erasure.at_risk")) == 1
 
 
+def test_a_notice_in_plain_http_goes_through_no_proxy(federation, receiver, monkeypatch):
+    net = federation(1)
+    subscribe(net, receiver)
+    with Receiver() as proxy:
+        proxy.secret = receiver.secret
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        for name in ["HTTP_PROXY", "http_proxy"]:
+            monkeypatch.setenv(name, f"http://127.0.0.1:{proxy.server_port}")
+        for name in ["NO_PROXY", "no_proxy"]:
+            monkeypatch.delenv(name, raising=False)
+        net.start().erase("site-1", ["a"])
+        eventually(lambda: receiver.notices or proxy.notices)
+        proxy.shutdown()
+    assert not proxy.notices
+
+
 def test_a_notice_has_its_reference_after_the_disk_was_emptied(federation, receiver):
     net = federation(1)
     subscribe(net, receiver)

@@ -10,6 +10,9 @@ const REPLY_LIMIT: Duration = Duration::from_secs(15);
 
 /// A client for the service at `url`. It trusts the authorities in the file `ca` of the site's
 /// `folder`, or else the system's, and follows no redirect.
+///
+/// Plain HTTP is private only while it stays on this machine. So a client either speaks only HTTPS,
+/// or uses no proxy.
 pub fn client(url: &Url, folder: &Path, ca: Option<&Path>) -> Result<Client, String> {
     let mut client = Client::builder()
         .timeout(REPLY_LIMIT)
@@ -21,7 +24,10 @@ pub fn client(url: &Url, folder: &Path, ca: Option<&Path>) -> Result<Client, Str
         client = Certificate::from_pem_bundle(&pem)
             .map_err(|error| unusable(error.to_string()))?
             .into_iter()
-            .fold(client, reqwest::ClientBuilder::add_root_certificate);
+            .fold(client, reqwest::ClientBuilder::add_root_certificate)
+            .https_only(true);
+    } else {
+        client = client.no_proxy();
     }
     client.build().map_err(|error| error.to_string())
 }
