@@ -35,3 +35,16 @@ async fn a_token_works_until_it_expires_and_then_says_so() -> Result<()> {
     assert!(line("lasting").ends_with("Z audit"), "{list}");
     Ok(())
 }
+
+#[tokio::test]
+async fn a_token_that_may_not_erase_is_not_told_to_try_again() -> Result<()> {
+    let cluster = Cluster::launch(TAMSIN, Spec::new(1)).await?;
+    let token = tamsin(cluster.dir(), "token create site-1 auditor --role audit").succeeds();
+    std::fs::write(cluster.dir().join("auditor.token"), token)?;
+    tamsin(
+        cluster.dir(),
+        "erase site-1 patient-1 -y --token-file auditor.token",
+    )
+    .fails(1, "no erasure was accepted");
+    Ok(())
+}

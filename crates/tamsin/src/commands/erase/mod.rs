@@ -162,7 +162,14 @@ async fn request(
                     drafts.push(draft.to_owned());
                     count += some.len();
                 }
-                None => return Err(error).context("not all were accepted; run this again"),
+                None if error.is_transient() => {
+                    return Err(error).context("not all were accepted; run this again");
+                }
+                None if ids.is_empty() => return Err(error).context("no erasure was accepted"),
+                None => {
+                    return Err(error)
+                        .context(format!("only {} erasures were accepted", ids.len()));
+                }
             },
         }
     }
