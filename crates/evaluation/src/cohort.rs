@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 
+use serde::Serialize;
 use tamsin_records::{MEASUREMENTS, Stay};
 
 use crate::utility;
@@ -25,6 +26,42 @@ pub struct Cohort {
     /// For each stay, the system and the value of its patient's id.
     patients: Vec<(String, String)>,
     pub(crate) outcomes: Vec<Outcome>,
+    /// What became of the patients that the model was trained on.
+    pub overlap: Overlap,
+}
+
+/// What the sites said when they were asked whether they train on the patients to be scored.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum Overlap {
+    /// They could not be asked.
+    #[default]
+    Unknown,
+    /// Those that they train on are not scored.
+    LeftOut {
+        /// How many those are.
+        patients: usize,
+    },
+    /// They train on every one, and all are scored.
+    Everyone,
+}
+
+impl Overlap {
+    /// What a reader of the figures must be told.
+    pub(crate) fn remark(self) -> Option<String> {
+        Some(match self {
+            Self::LeftOut { patients: 0 } => return None,
+            Self::LeftOut { patients } => format!(
+                "{patients} further patients were left out, because the model was trained on them."
+            ),
+            Self::Unknown => "The model may have been trained on these patients, which would make \
+                the figures too good. Checking that takes a token that may audit, at sites that answer."
+                .into(),
+            Self::Everyone => "The model was trained on ALL of these patients, so the figures are \
+                better than they would be for new ones."
+                .into(),
+        })
+    }
 }
 
 /// What is known of one hour in hindsight.

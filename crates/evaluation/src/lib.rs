@@ -20,8 +20,8 @@ use rand_chacha::rand_core::{RngCore, SeedableRng};
 use rayon::prelude::*;
 use serde::Serialize;
 
-pub use self::cohort::Cohort;
 use self::cohort::Group;
+pub use self::cohort::{Cohort, Overlap};
 pub use self::curves::Curves;
 pub use self::measures::Measure;
 use self::measures::{Ranking, Values};
@@ -65,6 +65,8 @@ pub struct Evaluation {
     /// How it was judged.
     #[serde(flatten)]
     pub settings: Settings,
+    /// Whether the patients are really held out.
+    pub overlap: Overlap,
     /// Everyone first, then by hospital, sex and age.
     pub groups: Vec<GroupFindings>,
     /// For each model, on everyone.
@@ -116,6 +118,7 @@ pub fn evaluate(
     Evaluation {
         model_version,
         settings,
+        overlap: cohort.overlap,
         groups: groups
             .par_iter()
             .map(|group| judge(cohort, group, models, settings))

@@ -2,6 +2,7 @@
 
 mod commands;
 mod dates;
+mod held_out;
 mod ids;
 mod linking;
 mod target;

@@ -57,12 +57,14 @@ impl Evaluation {
             records,
             ..
         } = &self.groups[0];
-        format!(
+        let mut summary = format!(
             "{patients} patients, {septic_patients} of them septic, in {records} hours. An hour \
              alerts at a risk of {}. \
              Intervals are 95%, from {} resamples of patients.",
             self.settings.threshold, self.settings.resamples
-        )
+        );
+        summary.extend(self.overlap.remark().map(|remark| format!("\n{remark}")));
+        summary
     }
 
     fn plots(&self) -> Markup {

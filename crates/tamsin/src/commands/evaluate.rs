@@ -6,15 +6,15 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use tamsin_client::{Client, retry};
-use tamsin_evaluation::{Cohort, Scored, Settings, evaluate, train_pooled, train_whole};
+use tamsin_evaluation::{Scored, Settings, evaluate, train_pooled, train_whole};
 use tamsin_learn::{Learner, Members, Model};
 use tamsin_node::SiteConfig;
-use tamsin_protocol::systems::SHARED;
 use tamsin_protocol::{Digest, ModelSpec, TrainingPlan};
-use tamsin_records::{Labels, Row, Stay, read_file, screen};
+use tamsin_records::{Row, Stay, screen};
 use tamsin_unlearn::Inspection;
 
 use crate::exit::Exit;
+use crate::held_out::read_cohort;
 use crate::progress;
 use crate::target::{PATIENCE, Target};
 
@@ -76,7 +76,7 @@ pub async fn run(args: Args) -> Result<()> {
     );
     let (sites, site) = (target.sites()?, target.any_site().await?);
     let usual = retry(PATIENCE, || site.with_further_columns()).await?;
-    let cohort = read_cohort(&usual, &args.held_out).await?;
+    let cohort = read_cohort(&usual, &sites, &args.held_out).await?;
     let mut scorers = Vec::new();
     for (name, stays) in cohort.hospitals() {
         let site = sites
@@ -126,32 +126,6 @@ pub async fn run(args: Args) -> Result<()> {
             .with_context(|| format!("cannot write {}", path.display()))?;
     }
     Ok(())
-}
-
-/// Each file or folder is one hospital.
-pub async fn read_cohort(site: &Client, paths: &[PathBuf]) -> Result<Cohort> {
-    let systems = retry(PATIENCE, || site.systems()).await?;
-    let mut cohort = Cohort::default();
-    for path in paths {
-        let stays = read_file(path, site.columns().schema(Labels::Required))
-            .with_context(|| path.display().to_string())?
-            .stays;
-        let name = path.file_stem().unwrap_or(path.as_os_str());
-        let name = name.to_string_lossy();
-        // Where ids are local, a bare id is that hospital's own number.
-        let bare = if systems.bare == SHARED {
-            SHARED
-        } else {
-            &name
-        };
-        cohort.add(name.to_string(), stays, |system| {
-            let system = system.unwrap_or(bare);
-            let declared = systems.declared.iter().find(|known| known.name == system);
-            let same = declared.and_then(|declared| declared.same_as.clone());
-            same.unwrap_or_else(|| system.into())
-        });
-    }
-    Ok(cohort)
 }
 
 /// A site, and the held-out stays that it scores.

@@ -8,8 +8,9 @@ use tamsin_client::{Client, retry};
 use tamsin_evaluation::{Scored, Settings, evaluate};
 use tamsin_records::Stay;
 
-use super::evaluate::{ask, read_cohort};
+use super::evaluate::ask;
 use crate::exit::Exit;
+use crate::held_out::read_cohort;
 use crate::target::PATIENCE;
 
 /// Each request gathers the candidate afresh, so they are large.
@@ -36,7 +37,7 @@ pub async fn run(site: &Client, args: &ScoreArgs, json: bool) -> Result<()> {
         "the threshold is a risk, from 0 to 1"
     );
     let site = &retry(PATIENCE, || site.with_further_columns()).await?;
-    let cohort = read_cohort(site, &args.data).await?;
+    let cohort = read_cohort(site, std::slice::from_ref(site), &args.data).await?;
     let candidate = ask_candidate(site, cohort.stays()).await?;
     let (version, served) = ask(&[(site, cohort.stays())]).await?;
     let models = [("served", served), ("candidate", candidate.risks)].map(|(name, risks)| Scored {

@@ -86,3 +86,37 @@ async fn evaluate_counts_one_number_at_two_hospitals_as_two_patients_where_ids_a
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn evaluate_leaves_out_the_patients_that_any_site_trained_on() -> Result<()> {
+    let region = Region::launch(Spec::new(2)).await?;
+    let all = stays(130);
+    let (held_out, trained_on) = all.split_at(100);
+    load(region.site(2), trained_on).await?;
+    region.settle().await?;
+    let evaluate = |stays, flags: &str| {
+        std::fs::write(region.dir().join("ward.csv"), to_csv(stays)).unwrap();
+        tamsin(
+            region.dir(),
+            &format!("evaluate . ward.csv --resamples=40{flags}"),
+        )
+    };
+
+    let mixed = evaluate(&all[..], " --json").json();
+    assert_eq!(
+        mixed["groups"],
+        evaluate(held_out, " --json").json()["groups"]
+    );
+    assert_eq!(mixed["overlap"]["patients"], 30);
+    assert!(
+        evaluate(&all[..], "")
+            .succeeds()
+            .contains("30 further patients were left out")
+    );
+    assert!(
+        evaluate(trained_on, "")
+            .succeeds()
+            .contains("trained on ALL")
+    );
+    Ok(())
+}
