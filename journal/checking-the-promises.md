@@ -164,6 +164,29 @@ The tester traced those of seeds 64003 to 64005 to a new scene, which did not te
 In 64006 the hub aborted as its disk was cut, and its log was lost; that did not recur, and is not explained. Nobody else has checked these verdicts.
 Neither check judged promises 12, 13, 22 to 25, 29, 30, 36, 43, 44, 57 or 60.
 
+## Up to 6881317
+
+| commit | seed | learner | hubs | faults | requests | erasures | promises broken, and how often |
+|---|---|---|---|---|---|---|---|
+| 8aedc41 | 64002 | `mlp` | 1 | 37 | 290,396 | 3,192 | 3 (4), 7 (69), 37 (5) |
+| 8aedc41 | 64101 | `ridge` | 3 | 48 | 332,714 | 4,149 | none |
+| c4f5c71 | 64201 | `ridge` | 1 | 37 | 244,212 | 3,264 | none |
+| 5954924 | 65001 | `ridge` | 3 | 48 | 349,401 | 4,502 | 3 (2), 7 (108) |
+| 5954924 | 65002 | `mlp` | 1 | 37 | 295,630 | 3,263 | none |
+| 5954924 | 65003 | `mlp-alone` | 3 | 48 | 336,230 | 4,201 | none |
+| ef2ff63 | 65004 | `ridge` | 1 | 37 | 284,997 | 3,284 | none |
+| ef2ff63 | 65005 | `mlp` | 3 | 48 | 335,992 | 4,700 | none |
+| ef2ff63 | 65006 | `mlp-alone` | 1 | 37 | 305,202 | 3,746 | none |
+| ef2ff63 | 65007 | `ridge` | 3 | 48 | 372,544 | 4,565 | none |
+| ef2ff63 | 65008 | `mlp` | 3 | 48 | 361,435 | 4,321 | none |
+| ef2ff63 | 65009 | `mlp-alone` | 3 | 48 | 383,062 | 4,404 | none |
+| 6881317 | 66001 | `ridge` | 3 | 48 | 359,439 | 4,124 | none |
+| 6881317 | 66002 | `mlp` | 1 | 37 | 316,233 | 3,548 | none |
+| 6881317 | 66003 | `mlp-alone` | 3 | 48 | 366,691 | 4,241 | none |
+
+Both failures match [a backup that opens a complete erasure again](found_backup_moves_erasure_times.md). No run had a Python learner.
+Chaos with seed 770105 passed at c4f5c71 and at 6881317, the second with 44 faults and 114,271 erasures. The simulator passed 50,000 new seeds at c5eeff2 and at 5954924, and 49,999 at 6881317, where seed 15038058 failed.
+
 ## Two mistakes of the check
 
 In the runs of c79a756, every violation but these began in `roll-back-past-request`.
