@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use tamsin_memory_disk::MemoryDisk;
 use tamsin_protocol::{Digest, Layout, Millis};
+use tamsin_store::{Folders, Secret};
 
 use crate::Patients;
 use crate::learner::{records_in, seen_in};
@@ -27,7 +28,7 @@ impl Clone for Files {
 pub(crate) struct Disk {
     /// The engine's records, checkpoints and retirement log.
     pub files: Files,
-    /// Whose records any file has, or could have again after a power cut.
+    /// Whose records any file has, or could have again after a power cut, even in a torn frame.
     pub held: Patients,
     /// The same for checkpoints, and whom they saw.
     pub trained: Patients,
@@ -40,8 +41,6 @@ pub(crate) struct Disk {
     pub full_until: Option<Millis>,
     /// The patients of the loads that the site has acknowledged with this disk.
     pub acknowledged: Patients,
-    /// Whether a bit has flipped, so that records which seem to be held may be lost.
-    pub has_rotted: bool,
     /// The oracle's knowledge of whom each checkpoint saw, which all copies of the disk share.
     pub saw: Rc<RefCell<BTreeMap<Digest, Patients>>>,
 }
@@ -50,6 +49,28 @@ impl Disk {
     /// Everyone of whom any file has a trace.
     pub fn traces(&self) -> Patients {
         self.held | self.trained
+    }
+
+    /// Whose records the site of this number could read back. [`Self::held`] also counts the bytes
+    /// of torn and rotten frames, which an erasure must wipe but which are lost all the same.
+    pub fn intact(&self, site: usize) -> Patients {
+        // On a copy, so that the scan meets none of the failures that are meant for the engine.
+        let files = self.files.0.after_kill();
+        files.state().bad_blocks.clear();
+        let paths = ["/data/records", "/mirror/records"].into_iter();
+        let paths = paths.filter(|path| !files.paths(path).is_empty());
+        let paths = paths.map(Into::into).collect();
+        let folders = Folders::new(files, Secret([site as u8; 32]), paths);
+        let mut patients = Vec::new();
+        for folder in &folders.paths {
+            for segment in folders.segments(folder).expect("the copy works") {
+                let scanned = folders.scan(folder, segment, |_, frame| {
+                    patients.extend(frame.map(|frame| frame.pseudonym));
+                });
+                scanned.expect("the copy works");
+            }
+        }
+        patients.into_iter().collect()
     }
 
     /// Reads every byte, if any has changed.

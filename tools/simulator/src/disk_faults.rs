@@ -63,7 +63,6 @@ impl World<'_> {
                 .into_iter()
                 .for_each(|byte| *byte ^= 1 << (place % 8));
         });
-        disk.has_rotted = true;
         disk.scan();
         self.release_lost_records(site);
         if let Some((process, running)) = self

@@ -124,11 +124,7 @@ impl World<'_> {
         let reported = self.sites[site]
             .iter()
             .filter_map(|it| it.site.missing(|pseudonym| it.engine.holding(pseudonym)));
-        let held = if disk.has_rotted {
-            disk.acknowledged
-        } else {
-            disk.acknowledged | disk.held
-        };
+        let held = disk.acknowledged | disk.intact(site);
         let shown = (self.sites[site].as_ref()).map_or(Patients::default(), |it| it.shown_lost);
         let known = held | shown | confirmed.chain(saved).chain(reported.flatten()).collect();
         oracle.accountable[site] &= known;

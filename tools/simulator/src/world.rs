@@ -234,11 +234,15 @@ impl<'t> World<'t> {
     fn conclude(&mut self) -> Result<Counts, Violation> {
         let oracle = &self.env.oracle;
         for (site, (process, disk)) in self.sites.iter_mut().zip(&self.disks).enumerate() {
-            let lost = oracle.accountable[site] - disk.held - oracle.ever.accepted;
+            let intact = disk.intact(site);
+            let lost = oracle.accountable[site] - intact - oracle.ever.accepted;
             // A newcomer whose admission was lost has no ledger to set its disk against.
             let is_stranger = oracle.ledger.member(site_id(site)).is_none();
             let admits = |process: &mut SiteProcess| {
-                (is_stranger && !process.site.is_connected()) || process.site.records_missing()
+                // The status shows either as `records_missing`.
+                let says_missing =
+                    process.site.records_missing() || process.site.has_unknown_loss();
+                (is_stranger && !process.site.is_connected()) || says_missing
             };
             if !lost.is_empty() && self.env.scenario.keeps_every_byte() {
                 return Err(Violation::DestroyedRecords(site_id(site), lost));
@@ -258,7 +262,7 @@ impl<'t> World<'t> {
             {
                 let named = rules.missing(|pseudonym| engine.holding(pseudonym));
                 let named: Patients = named.into_iter().flatten().collect();
-                let unnamed = oracle.answerable[site] - disk.held - oracle.ever.accepted - named;
+                let unnamed = oracle.answerable[site] - intact - oracle.ever.accepted - named;
                 if !unnamed.is_empty() {
                     return Err(Violation::SilentLoss(site_id(site), unnamed));
                 }

@@ -220,10 +220,11 @@ fn disks_that_are_lost_around_a_recovery_are_missed() {
 }
 
 /// They found `journal/unaware_newcomer_is_awaited.md`, `journal/rot_with_a_lost_confirmation.md` and
-/// two cases of `journal/held_back_request_forgets_its_link.md`.
+/// two cases of `journal/held_back_request_forgets_its_link.md`. The last restores a backup that
+/// has torn frames.
 #[test]
 fn seeds_that_once_failed_keep_every_promise() {
-    for seed in [9_027_238, 9_049_263, 10_018_690, 10_054_841] {
+    for seed in [9_027_238, 9_049_263, 10_018_690, 10_054_841, 15_038_058] {
         if let Err(failure) = run(Scenario::of(seed), None) {
             panic!("{failure}");
         }
