@@ -36,6 +36,7 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [Finish the run](finish-the-run.md): never restart a replay, and spend checkpoints on shards.
 - [Planning over a base](planning-over-a-base.md): what `tamsin plan` asks now, and why no layout saves members from a storm.
 - [Zeros in place](zeros-in-place.md): erasing records durably, on disks that fail.
+- [Which copy of a patient's records is newer?](which-copy-is-newer.md) The one that names the other as its ancestor.
 - [Reading records](reading-records.md): parsers, and the choice of allocator.
 - [Further columns](further-columns.md): a fixed row with spare places, named at founding.
 - [A form refuses, and never rewrites](forms-refuse.md): identifier systems, and why no id is folded.
@@ -128,9 +129,6 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [A load token can still learn which other hospital has a patient](load_token_still_learns_who_is_where.md)
 - [A backup that turned up gave a complete erasure new times](found_backup_moves_erasure_times.md)
 - [An older FHIR export brought back a stay that was entered in error](older_export_revives_retracted_stay.md)
-- [Records that were sent again before the halt kept revisions that recur](resend_before_halt_recurs.md)
-- [A mirror from a lost history passed for newer than the ledger](old_mirror_from_lost_history.md)
-- [A mirror from a higher epoch passed for newer than everything](mirror_from_higher_epoch.md)
 - [A storm cost eleven points, in silence](storm_loses_accuracy_silently.md)
 - [A load with a bad id was applied in part, and some tables were passed over](load_applies_part_of_bad_input.md)
 - [A hub's memory grew with every load](hub_growth.md)
@@ -334,6 +332,9 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [A disk that was lost in the middle of a recovery was not missed](halt_hides_lost_records.md)
 - [An emptied site that a recovery left out named too few patients](left_out_empty_site_names_too_few.md)
 - [An old mirror passed for current](old_mirror_passes_for_current.md)
+- [Records that were sent again before the halt kept revisions that recur](resend_before_halt_recurs.md)
+- [A mirror from a lost history passed for newer than the ledger](old_mirror_from_lost_history.md)
+- [A mirror from a higher epoch passed for newer than everything](mirror_from_higher_epoch.md)
 - [A backup from a lost history passed for newer than the ledger](backup_from_lost_history_passes_for_newer.md)
 - [A site that started empty threw away its witness of the ledger's loss](witness_wiped_by_empty_disk.md)
 - [A hub's backup from a lost history outranked a whole site](hub_backup_from_lost_history.md)

@@ -1,6 +1,6 @@
 # A mirror from a higher epoch passed for newer than everything
 
-**This is open.**
+**Fixed since** by [naming ancestors](which-copy-is-newer.md), which replaced the epochs and the tests that this page names.
 
 **How it showed.** A tester of the latest fixes recovered a ledger once, and loaded records. Then every node went back to a backup from before that recovery, with a reboot, so nobody could show a loss and the epoch was 0 again.
 The records were sent again, and then the mirror of epoch 1 came back. With an empty `data/` the site had 100 of its 180 records. With a whole one the mirror undid 100 confirmed corrections. `records_missing` was false both times.

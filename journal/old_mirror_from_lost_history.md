@@ -1,5 +1,7 @@
 # A mirror from a lost history passed for newer than the ledger
 
+**Fixed since** by [naming ancestors](which-copy-is-newer.md), which replaced the epochs and the tests that this page names.
+
 **How it showed.** A tester of the latest fixes had a site and the ledger lose their disks, recovered, and sent the records again. Then the site's mirror came back from a snapshot that was older than that loss.
 With an empty `data/` the site served with 100 of its 180 records. With a whole `data/` the mirror undid 100 confirmed corrections. `records_missing` was false both times. An old `data/records` in a current folder did the same.
 

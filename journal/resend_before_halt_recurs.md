@@ -1,6 +1,6 @@
 # Records that were sent again before the halt kept revisions that recur
 
-**This is open.**
+**Fixed since** by [naming ancestors](which-copy-is-newer.md), which replaced the epochs and the tests that this page names.
 
 **How it showed.** A tester of the latest fixes had a site and the hub lose their disks, and sent the records again before another hospital had shown the loss. A recovery, a full resend and a write-off followed.
 An old mirror then [passed for newer](old_mirror_from_lost_history.md), with 100 of 180 records and `records_missing` false.

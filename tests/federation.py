@@ -62,6 +62,10 @@ def free_ports(count):
 class Federation:
     def __init__(self, folder, sites, *flags):
         tamsin("init", folder, "--sites", sites, "--base-port", free_ports(4 * (sites + 5)), *flags)
+        self.adopt(folder)
+
+    def adopt(self, folder: Path) -> None:
+        """Takes on the federation in `folder`, of which no node runs yet."""
         self.folder = folder
         self.nodes = {
             node["name"]: node for node in json.loads((folder / "cluster.json").read_text())["nodes"]

@@ -117,7 +117,7 @@ impl Confirmed {
         loaded_at: Option<SignedHead>,
     ) -> io::Result<()> {
         let mut outcome = Ok(());
-        for &(pseudonym, holding) in news {
+        for &(pseudonym, ref holding) in news {
             outcome = outcome.and(match holding {
                 Some(holding) => self.put(pseudonym, holding),
                 None => self.forget(pseudonym),
@@ -145,7 +145,7 @@ impl Confirmed {
         self.file.write_all_at(&record, 0)
     }
 
-    fn put(&mut self, pseudonym: Pseudonym, holding: Holding) -> io::Result<()> {
+    fn put(&mut self, pseudonym: Pseudonym, holding: &Holding) -> io::Result<()> {
         let place = *self.places.entry(pseudonym).or_insert_with(|| {
             self.free.pop().unwrap_or_else(|| {
                 self.end += PLACE_BYTES as u64;
@@ -232,13 +232,13 @@ mod tests {
             confirmed.save(news, Some(head(1))).unwrap();
             machine.start().1
         };
-        let (first, last) = (Holding::default(), largest());
-        save(&[(patient(1), Some(first)), (patient(2), Some(first))]);
-        let kept = save(&[(patient(1), None), (patient(2), Some(last))]);
-        assert_eq!(kept, [(patient(2), last)]);
+        let first = Holding::default;
+        save(&[(patient(1), Some(first())), (patient(2), Some(first()))]);
+        let kept = save(&[(patient(1), None), (patient(2), Some(largest()))]);
+        assert_eq!(kept, [(patient(2), largest())]);
         assert_eq!(bytes()[PLACE_BYTES..2 * PLACE_BYTES], [0; PLACE_BYTES]);
-        let kept = save(&[(patient(3), Some(last))]);
-        assert_eq!(kept, [(patient(3), last), (patient(2), last)]);
+        let kept = save(&[(patient(3), Some(largest()))]);
+        assert_eq!(kept, [(patient(3), largest()), (patient(2), largest())]);
         assert_eq!(bytes().len(), 3 * PLACE_BYTES);
     }
 

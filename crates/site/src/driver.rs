@@ -47,11 +47,16 @@ impl Disk for SiteDisk {
     fn holding(&self, pseudonym: Pseudonym) -> Option<Holding> {
         self.engine.holding(pseudonym)
     }
+
+    fn rivals(&self) -> Vec<(Pseudonym, Holding)> {
+        self.engine.rivals()
+    }
 }
 
 pub(crate) struct Driver {
     rules: Site,
     disk: SiteDisk,
+    inputs: mpsc::UnboundedSender<Input>,
     installer: Installer,
     serving: Arc<Serving>,
     log_tasks: std::sync::mpsc::Sender<LogTask>,
@@ -92,6 +97,7 @@ impl Driver {
             disk: SiteDisk {
                 engine: Arc::clone(&site.engine),
             },
+            inputs: site.inputs.clone(),
             installer: Installer::start(
                 Arc::clone(&site.serving),
                 Combining::new(site.config.id, site.config.min_serving_share),
@@ -274,6 +280,7 @@ impl Driver {
                     self.follow();
                 }
                 Output::Erase { batch, pseudonyms } => self.disk.engine.erase(batch, pseudonyms),
+                Output::Compare(patients) => self.compare(patients),
                 Output::Attested(pseudonyms) => self.disk.engine.attested(&pseudonyms),
                 Output::Install {
                     version,
@@ -301,6 +308,24 @@ impl Driver {
                 restart the site to try again");
         }
         saved.is_ok()
+    }
+
+    /// Has the engine compare on another thread, since it may read and write many frames.
+    fn compare(&self, patients: Vec<(Pseudonym, Option<Holding>)>) {
+        tracing::info!(
+            patients = patients.len(),
+            "comparing records from different histories with what was confirmed"
+        );
+        let (engine, inputs) = (Arc::clone(&self.disk.engine), self.inputs.clone());
+        tokio::task::spawn_blocking(move || {
+            let holdings = engine.compare(patients).unwrap_or_else(|error| {
+                tracing::error!(%error, "cannot compare the records; restart the site to try again");
+                Vec::new()
+            });
+            _ = inputs.send(Input::With(Box::new(move |rules| {
+                rules.compared(&holdings)
+            })));
+        });
     }
 
     fn recall(&self, copies: Option<(Turn, u64)>) {

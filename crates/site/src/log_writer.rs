@@ -90,7 +90,7 @@ fn run(mut recovery_log: RecoveryLog, queue: &Receiver<LogTask>, inputs: &Unboun
 
 fn confirmation(note: &Note) -> Option<Confirmation> {
     match *note {
-        Note::Confirmed(pseudonym, holding) => Some((pseudonym, holding)),
+        Note::Confirmed(pseudonym, ref holding) => Some((pseudonym, holding.clone())),
         _ => None,
     }
 }

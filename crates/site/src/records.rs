@@ -224,9 +224,8 @@ impl Site {
             {
                 self.engine.ensure_room()?;
             }
-            let (enrolled, epoch) = match self.run(ClientRequest::Enrol(pseudonyms.clone())).await?
-            {
-                Outcome::Enrolled(enrolled, epoch) => (enrolled, epoch),
+            let enrolled = match self.run(ClientRequest::Enrol(pseudonyms.clone())).await? {
+                Outcome::Enrolled(enrolled) => enrolled,
                 Outcome::Reply(reply) => return Err(reply.into()),
             };
             let enrolled: Vec<Patient> = (enrolled.into_iter())
@@ -235,7 +234,6 @@ impl Site {
                         pseudonym,
                         stays: patients.remove(&pseudonym)?,
                         confirmed,
-                        epoch,
                     })
                 })
                 .collect();
@@ -254,7 +252,7 @@ impl Site {
             total.stored += loaded.stored;
             total.values_removed += loaded.values_removed;
             total.refused.extend(loaded.refused);
-            total.holdings.extend(&loaded.holdings);
+            total.holdings.extend_from_slice(&loaded.holdings);
             self.done(ClientRequest::Confirm(loaded.holdings)).await?;
         }
         Ok(total)

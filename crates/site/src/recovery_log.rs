@@ -61,8 +61,8 @@ enum Record {
 impl Record {
     fn pack(notes: &[Note]) -> Vec<Self> {
         let mut records = Vec::new();
-        for &note in notes {
-            match (note, records.last_mut()) {
+        for note in notes {
+            match (note.clone(), records.last_mut()) {
                 (Note::Receipt(receipt), _) => records.push(Self::Receipt(receipt)),
                 (Note::Enrolled(pseudonym), Some(Self::Enrolled(others)))
                     if others.len() < ENROLLED_PER_RECORD =>
@@ -416,7 +416,7 @@ pub(crate) mod tests {
         let dir = tempfile::tempdir().unwrap();
         let (mut recovery_log, _) = start(dir.path()).unwrap();
         recovery_log
-            .save(head(1), &[request(1); 100], true)
+            .save(head(1), &vec![request(1); 100], true)
             .unwrap();
         recovery_log.notes.own = File::open("/proc/self/mem").unwrap();
         assert_eq!(recovery_log.requests().unwrap().len(), 100);

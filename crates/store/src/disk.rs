@@ -4,7 +4,6 @@ use std::fs::{self, File, OpenOptions};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
-use std::time::SystemTime;
 
 use rustix::fs::FallocateFlags;
 
@@ -41,8 +40,6 @@ pub trait Disk: Send + Sync {
     fn free_bytes(&self, folder: &Path) -> Result<u64, Error>;
     /// A number to name a file by, which no copy of this disk has used or will use.
     fn unique_number(&self) -> u64;
-    /// The time that the machine's clock shows, in microseconds since 1970. It may be wrong.
-    fn time_us(&self) -> u64;
 
     /// Tells a folder from any other that may come to have its path. `None` if none can.
     fn identity(&self, _folder: &Path) -> Result<Option<(u64, u64)>, Error> {
@@ -189,11 +186,6 @@ impl Disk for SystemDisk {
 
     fn unique_number(&self) -> u64 {
         getrandom::u64().expect("the system has randomness")
-    }
-
-    fn time_us(&self) -> u64 {
-        let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        time.as_micros() as u64
     }
 }
 

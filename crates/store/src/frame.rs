@@ -14,16 +14,15 @@ use tamsin_protocol::holding::Corrections;
 use tamsin_protocol::{Holding, Pseudonym};
 
 use crate::chart::{Chart, take};
-use crate::history::History;
 use crate::keys::Secret;
+use crate::notes::{MAGIC, Notes, is_magic};
 
 /// Frames start at multiples of this, which is how a scan finds the next one after damage.
 pub(crate) const ALIGNMENT_BYTES: usize = 16;
-const MAGIC: [u8; 4] = *b"TRF1";
 const HEADER_BYTES: usize = 56;
 
 /// What the index keeps of a frame.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Summary {
     /// A keyed hash of the pseudonym and all the records.
     pub fingerprint: u128,
@@ -38,12 +37,15 @@ pub struct Summary {
 pub struct Frame {
     /// Whose they are.
     pub pseudonym: Pseudonym,
-    /// Of two frames of one patient in one folder, the later has the greater sequence number.
+    /// Greater than that of every frame that the folders had when this one was written. An audit
+    /// tells frames apart by it. It can recur in another history, so it makes no frame newer.
     pub sequence: u64,
     /// What the index keeps of them.
     pub summary: Summary,
-    /// The holding and its corrections, and then the chart's history if it has one, encoded.
-    notes: Arc<[u8]>,
+    /// Names the format of the notes. Compaction moves a frame in the format that it has.
+    magic: [u8; 4],
+    /// The [`Notes`], encoded.
+    pub(crate) notes: Arc<[u8]>,
     body: Arc<[u8]>,
 }
 
@@ -60,27 +62,26 @@ impl Frame {
         let summary = Summary {
             fingerprint: fingerprint(secret, pseudonym, &body),
             rows: chart.rows() as u32,
-            holding: notes.0,
+            holding: notes.0.clone(),
         };
-        let History { versions, visits } = &chart.history;
-        let notes = if chart.history == History::default() {
-            postcard::to_stdvec(notes)
-        } else {
-            postcard::to_stdvec(&(notes, versions, visits))
-        };
-        let notes = notes.expect("notes are plain data").into();
         Self {
             pseudonym,
             sequence,
             summary,
-            notes,
+            magic: MAGIC,
+            notes: Notes::encode(&notes.0, &notes.1, &chart.history).into(),
             body: body.into(),
         }
     }
 
     /// The holding and its corrections.
     pub fn notes(&self) -> (Holding, Corrections) {
-        postcard::from_bytes(&self.notes).expect("the check shows that `Frame::new` wrote this")
+        let notes = self.decode_notes();
+        (notes.holding, notes.corrections)
+    }
+
+    fn decode_notes(&self) -> Notes {
+        Notes::decode(self.magic, &self.notes).expect("the check shows that a store wrote this")
     }
 
     /// Decodes the records.
@@ -90,15 +91,10 @@ impl Frame {
 
     /// Decodes the records and their history, for a load to build on.
     pub fn chart_with_history(&self) -> Chart {
-        const INTACT: &str = "the check shows that `Frame::new` wrote this";
-        let mut chart = self.chart();
-        let (_, rest) =
-            postcard::take_from_bytes::<(Holding, Corrections)>(&self.notes).expect(INTACT);
-        if !rest.is_empty() {
-            let (versions, visits) = postcard::from_bytes(rest).expect(INTACT);
-            chart.history = History { versions, visits };
+        Chart {
+            history: self.decode_notes().history,
+            ..self.chart()
         }
-        chart
     }
 
     /// How much of a segment the frame takes.
@@ -113,7 +109,7 @@ impl Frame {
 
     pub(crate) fn write(&self, secret: &Secret, out: &mut Vec<u8>) {
         let start = out.len();
-        out.extend(MAGIC);
+        out.extend(self.magic);
         out.extend((self.body.len() as u32).to_le_bytes());
         out.extend(self.pseudonym.0);
         out.extend(self.sequence.to_le_bytes());
@@ -130,12 +126,13 @@ impl Frame {
     pub fn is_anywhere_in(secret: &Secret, bytes: &[u8]) -> bool {
         let mut starts = bytes.windows(MAGIC.len()).enumerate();
         starts
-            .any(|(start, magic)| magic == MAGIC && Self::parse(secret, &bytes[start..]).is_some())
+            .any(|(start, magic)| is_magic(magic) && Self::parse(secret, &bytes[start..]).is_some())
     }
 
     /// The frame at the start of `bytes`, if an intact one is there.
     pub(crate) fn parse(secret: &Secret, bytes: &[u8]) -> Option<Self> {
-        let mut rest = bytes.strip_prefix(&MAGIC)?;
+        let mut rest = bytes;
+        let magic = take(&mut rest).filter(|magic| is_magic(magic))?;
         let length = u32::from_le_bytes(take(&mut rest)?) as usize;
         let pseudonym = Pseudonym(take(&mut rest)?);
         let sequence = u64::from_le_bytes(take(&mut rest)?);
@@ -147,7 +144,7 @@ impl Frame {
         let body = rest.get(..length)?;
         let intact = check == secret.short_hash("frame", &[&bytes[..HEADER_BYTES + notes_length]])
             && claimed == fingerprint(secret, pseudonym, body);
-        let (holding, _) = intact.then(|| postcard::take_from_bytes(notes).ok())??;
+        let (holding, _) = intact.then(|| Notes::take_holding(magic, notes).ok())??;
         let summary = Summary {
             fingerprint: claimed,
             rows,
@@ -157,6 +154,7 @@ impl Frame {
             pseudonym,
             sequence,
             summary,
+            magic,
             notes: notes.into(),
             body: body.into(),
         };

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use serde::{Deserialize, Serialize};
 use tamsin_records::{MEASUREMENT_COUNT, Row};
 
 use crate::chart::Chart;
@@ -15,7 +16,7 @@ const OVERRULED: u32 = u32::MAX;
 
 /// What loads of whole stays have done to a patient's records. It has no measurement's value. It
 /// depends on the order of past loads, so training must never read it.
-#[derive(Clone, Default, PartialEq, Eq)]
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct History {
     /// For each stay and hour that was corrected or removed, how many versions each corrected
     /// column has had. Having no value counts as a version once there has been one.
@@ -103,7 +104,7 @@ impl Chart {
 
     /// Adds the hours of an `older` chart that this one has never heard of. A stay that was sent
     /// whole needs none.
-    pub(crate) fn fill_from(&mut self, older: Self) {
+    pub fn fill_from(&mut self, older: Self) {
         let is_news = |&(encounter, hour): &(u128, u32)| {
             let rows = self.stays.get(&encounter);
             !self.history.visits.contains_key(&encounter)

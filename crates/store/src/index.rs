@@ -8,7 +8,7 @@ use crate::folders::{Extent, SegmentId};
 use crate::frame::Summary;
 
 /// A patient's present frame.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct Entry {
     /// What it holds.
     pub summary: Summary,
@@ -21,6 +21,9 @@ pub struct Entry {
 pub struct Index {
     /// Durable frames only.
     pub entries: BTreeMap<Pseudonym, Entry>,
+    /// Frames from other histories than their patient's entry, any of which may be the one that was
+    /// confirmed. They stay on the disk until a load has joined them, or their patient is erased.
+    pub rivals: BTreeMap<Pseudonym, Vec<Entry>>,
     /// The sum of the entries' rows.
     pub rows: u64,
     /// How many of the entries have a row.
@@ -49,13 +52,13 @@ impl Index {
         self.entries
             .get(&pseudonym)
             .filter(|_| !self.damaged.contains(&pseudonym))
-            .copied()
+            .cloned()
     }
 
     /// Returns the entry that this one replaces, whose frame is then dead.
     pub fn insert(&mut self, pseudonym: Pseudonym, entry: Entry) -> Option<Entry> {
-        let old = self.entries.get(&pseudonym).copied();
-        let superseded = self.remove(pseudonym);
+        let old = self.entries.get(&pseudonym).cloned();
+        let superseded = self.take_frame(pseudonym);
         self.dead.extend(superseded.map(|old| old.extent));
         self.rows += u64::from(entry.summary.rows);
         self.patients += u64::from(entry.summary.rows > 0);
@@ -66,6 +69,17 @@ impl Index {
 
     /// The caller must see to it that the frame is wiped, which may be an unreadable one.
     pub fn remove(&mut self, pseudonym: Pseudonym) -> Option<Entry> {
+        self.discard_rivals(pseudonym);
+        self.take_frame(pseudonym)
+    }
+
+    /// Has a patient's rival frames wiped.
+    pub fn discard_rivals(&mut self, pseudonym: Pseudonym) {
+        let rivals = self.rivals.remove(&pseudonym).into_iter().flatten();
+        self.dead.extend(rivals.map(|rival| rival.extent));
+    }
+
+    fn take_frame(&mut self, pseudonym: Pseudonym) -> Option<Entry> {
         self.readable_again.remove(&pseudonym);
         let unreadable = self.unreadable.remove(&pseudonym);
         self.take_entry(pseudonym).or(unreadable)
@@ -95,9 +109,9 @@ impl Index {
         let is_wanted = |pseudonym: &Pseudonym| {
             !self.entries.contains_key(pseudonym) && !self.suppressed.contains(pseudonym)
         };
-        let patients = Vec::from_iter(self.readable_again.iter().copied().filter(is_wanted));
+        let patients = Vec::from_iter(self.readable_again.iter().cloned().filter(is_wanted));
         for &pseudonym in &patients {
-            if let Some(entry) = self.remove(pseudonym) {
+            if let Some(entry) = self.take_frame(pseudonym) {
                 self.insert(pseudonym, entry);
                 // One good read is no reason to trust the place, or the other copy.
                 self.degraded.insert(pseudonym);
@@ -108,19 +122,24 @@ impl Index {
 
     /// Whether a segment must stay, because it has a frame that cannot be moved out of it.
     pub(crate) fn pins(&self, segment: SegmentId) -> bool {
-        let mut frames = self.unreadable.values();
+        let mut frames = self
+            .unreadable
+            .values()
+            .chain(self.rivals.values().flatten());
         frames.any(|entry| entry.extent.segment == segment)
     }
 
     /// Whether a segment has a frame that is still wanted, readable or not.
     pub(crate) fn uses(&self, segment: SegmentId) -> bool {
-        let mut frames = self.entries.values().chain(self.unreadable.values());
-        frames.any(|entry| entry.extent.segment == segment)
+        let mut frames = self.entries.values();
+        self.pins(segment) || frames.any(|entry| entry.extent.segment == segment)
     }
 
     /// Whether a patient has a frame, in whatever condition.
     pub fn has_frame(&self, pseudonym: Pseudonym) -> bool {
-        self.entries.contains_key(&pseudonym) || self.unreadable.contains_key(&pseudonym)
+        self.entries.contains_key(&pseudonym)
+            || self.unreadable.contains_key(&pseudonym)
+            || self.rivals.contains_key(&pseudonym)
     }
 
     fn take_entry(&mut self, pseudonym: Pseudonym) -> Option<Entry> {

@@ -8,7 +8,8 @@
 //! From the top down:
 //!
 //! - [`Store`] reads, appends and purges, and [`Scrub`] takes it through every record to find rot.
-//! - `open` decides at a start which frames count, and `unreadable` keeps those that cannot be read.
+//! - `open` decides at a start which frames count. `rivals` keeps those of which only the ledger can
+//!   tell, and `unreadable` those that cannot be read.
 //! - [`Index`] says in memory where each patient's frame is, and `writer` changes the segments.
 //! - [`Folders`] names and scans the segment files, on the site's disk and on its mirror.
 //! - [`Frame`] is a patient's [`Chart`] as bytes, checked by hashes keyed with the [`Secret`].
@@ -26,7 +27,9 @@ mod frame;
 mod history;
 mod index;
 mod keys;
+mod notes;
 mod open;
+mod rivals;
 pub mod salvage;
 mod scrub;
 mod store;

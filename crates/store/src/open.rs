@@ -1,6 +1,6 @@
 //! Opening a store: scanning its folders, and deciding which frame of each patient counts.
 
-use std::cmp::Ordering;
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -8,8 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::{Mutex, RwLock};
-use tamsin_protocol::Pseudonym;
-use tamsin_protocol::holding::Load;
+use tamsin_protocol::{Holding, Pseudonym};
 
 use crate::disk::Disk;
 use crate::error::Error;
@@ -20,42 +19,51 @@ use crate::keys::Secret;
 use crate::store::Store;
 use crate::writer::Writer;
 
-/// How many joined frames are written at a time.
-const JOINED_AT_ONCE: usize = 1024;
-/// A process numbers its frames from the time of its start on. Numbers below this one, a day in
-/// 2001, come from a clock that was never set or from a release that counted from 1.
-const TIMED_SEQUENCE_MIN: u64 = 1_000_000_000_000_000;
-
 /// An intact frame that a scan found, perhaps in several folders.
-#[derive(Clone)]
 struct FoundFrame {
     sequence: u64,
     entry: Entry,
+    /// A hash of its notes, which can change while its holding stays the same.
+    notes: blake3::Hash,
     files: Vec<PathBuf>,
 }
 
 impl FoundFrame {
-    /// Sequence numbers can go back on emptied disks, so they are proof only within one folder.
-    fn supersedes(&self, other: &Self) -> bool {
-        let has_other = |file: &PathBuf| other.files.iter().any(|it| it.parent() == file.parent());
-        self.sequence > other.sequence && self.files.iter().any(has_other)
+    fn holding(&self) -> &Holding {
+        &self.entry.summary.holding
     }
 
-    /// Orders frames of which neither supersedes the other. The holdings tell which is later unless
-    /// the ledger has lost loads, and the sequence numbers unless the clock was set back. If the two
-    /// disagree, the mirror's frame is the later, because backups are restored to the other folder.
-    fn recency(&self, other: &Self, mirror: Option<&Path>) -> Ordering {
-        let by_ledger = (self.entry.summary.holding).recency(&other.entry.summary.holding);
-        let time = |frame: &Self| frame.sequence.max(TIMED_SEQUENCE_MIN);
-        let by_clock = time(self).cmp(&time(other));
-        // Of two copies of one frame, keep the one that the most folders have.
-        let place = |frame: &Self| {
-            let is_in_mirror = frame.files.iter().any(|file| file.parent() == mirror);
-            (is_in_mirror, frame.sequence, frame.files.len())
-        };
-        let votes = by_ledger as i8 + by_clock as i8;
-        votes.cmp(&0).then(place(self).cmp(&place(other)))
+    fn descends_from(&self, other: &Self) -> bool {
+        self.holding().supersedes(other.holding())
     }
+
+    /// Whether `other` has nothing to add to this frame. An ancestor does if it may have the records
+    /// that this frame notes as lost.
+    fn replaces(&self, other: &Self) -> bool {
+        self.notes == other.notes || (self.descends_from(other) && !self.holding().has_lost())
+    }
+}
+
+/// Those of one patient's frames that must be kept. The first is used until the ledger has chosen,
+/// and for good if that knows none of them. It is the mirror's unless another descends from that,
+/// because backups are restored to the other folder. Within a folder it is the last that was written.
+fn worth_keeping<'a>(seen: &'a [FoundFrame], mirror: Option<&Path>) -> Vec<&'a FoundFrame> {
+    let mut frames = Vec::from_iter(seen);
+    frames.sort_by_cached_key(|frame| {
+        let descendants = seen.iter().filter(|other| other.descends_from(frame));
+        let is_in_mirror = frame.files.iter().any(|file| file.parent() == mirror);
+        (
+            descendants.count(),
+            Reverse((is_in_mirror, frame.sequence, frame.files.len())),
+        )
+    });
+    let mut kept = Vec::<&FoundFrame>::new();
+    for frame in frames {
+        if !kept.iter().any(|better| better.replaces(frame)) {
+            kept.push(frame);
+        }
+    }
+    kept
 }
 
 #[derive(Default)]
@@ -68,9 +76,9 @@ struct Scan {
 }
 
 impl Store {
-    /// Indexes the newest intact frame of each patient in any folder, and lists all else for
-    /// wiping: whose a torn or damaged frame was cannot be known, so none may outlive the next
-    /// purge. For that reason it fails if it cannot read bytes that have no other copy.
+    /// Indexes the newest intact frame of each patient in any folder with its rivals, and lists all
+    /// else for wiping: whose a torn or damaged frame was cannot be known, so none may outlive the
+    /// next purge. For that reason it fails if it cannot read bytes that have no other copy.
     pub fn open(disk: Arc<dyn Disk>, secret: Secret, paths: Vec<PathBuf>) -> Result<Self, Error> {
         paths.iter().try_for_each(|path| disk.create_folder(path))?;
         let folders = Folders::new(disk, secret, paths).pinned()?;
@@ -90,9 +98,9 @@ impl Store {
         if !has_consent {
             scan.ensure_all_read(&folders)?;
         }
-        let (index, rivals) = scan.index(&folders.paths);
-        let first_sequence = folders.disk.time_us().max(scan.last_sequence + 1);
-        let store = Self {
+        let index = scan.index(&folders.paths);
+        let first_sequence = scan.last_sequence + 1;
+        Ok(Self {
             folders,
             index: RwLock::new(index),
             writer: Mutex::new(scan.writer),
@@ -100,31 +108,7 @@ impl Store {
             writer_has_work: AtomicBool::new(true),
             has_leftovers: AtomicBool::new(false),
             uses_consent: AtomicBool::new(has_consent),
-        };
-        for rivals in rivals.chunks(JOINED_AT_ONCE) {
-            store.join(rivals)?;
-        }
-        Ok(store)
-    }
-
-    /// Gives patients the rows that only their rival frame has, before that is wiped. So a restored
-    /// backup and a mirror that went on without it lose nothing to each other.
-    fn join(&self, rivals: &[(Pseudonym, FoundFrame)]) -> Result<(), Error> {
-        let (secret, mut joined) = (&self.folders.secret, Vec::new());
-        for (pseudonym, rival) in rivals {
-            let unreadable = || Error::Unreadable(rival.files[0].clone());
-            let newer = self.read(*pseudonym)?.ok_or_else(unreadable)?;
-            let older = self.folders.read(&rival.files[0], rival.entry.extent)?;
-            let mut chart = newer.chart_with_history();
-            let before = chart.hashes(secret);
-            chart.fill_from(older.ok_or_else(unreadable)?.chart_with_history());
-            let after = chart.hashes(secret);
-            if after != before {
-                let notes = Load::continuing(newer.notes(), &before, &after).holding();
-                joined.push(self.frame(*pseudonym, &chart, &notes));
-            }
-        }
-        self.write_again(&mut self.writer.lock(), &joined)
+        })
     }
 }
 
@@ -156,8 +140,9 @@ impl Scan {
             Some(twin) => twin.files.push(file.to_owned()),
             None => seen.push(FoundFrame {
                 sequence: frame.sequence,
+                notes: blake3::hash(&frame.notes),
                 entry: Entry {
-                    summary: frame.summary,
+                    summary: frame.summary.clone(),
                     extent,
                 },
                 files: vec![file.to_owned()],
@@ -180,32 +165,32 @@ impl Scan {
         Ok(())
     }
 
-    /// Indexes each patient's newest frame, and lists the others for wiping. Also returns the
-    /// rivals: those of the others that were the newest in a folder of their own.
-    fn index(&mut self, folders: &[PathBuf]) -> (Index, Vec<(Pseudonym, FoundFrame)>) {
-        let (mut index, mut rivals) = (Index::default(), Vec::new());
+    /// Indexes each patient's newest frame and its rivals, and lists the others for wiping.
+    fn index(&mut self, folders: &[PathBuf]) -> Index {
+        let mut index = Index::default();
+        let mirror = folders.get(1).map(PathBuf::as_path);
         for (pseudonym, seen) in std::mem::take(&mut self.found) {
-            let is_last = |frame: &&FoundFrame| !seen.iter().any(|other| other.supersedes(frame));
-            let mut last = Vec::from_iter(seen.iter().filter(is_last));
-            let mirror = folders.get(1).map(PathBuf::as_path);
-            let newest = last.iter().copied().max_by(|a, b| a.recency(b, mirror));
-            let newest = newest.expect("nothing supersedes the highest sequence number");
-            last.retain(|frame| frame.entry.summary != newest.entry.summary);
-            rivals.extend(last.into_iter().map(|frame| (pseudonym, frame.clone())));
-
-            let extent = newest.entry.extent;
-            index.insert(pseudonym, newest.entry);
-            let is_degraded = newest.files.len() < folders.len();
+            let kept = worth_keeping(&seen, mirror);
+            index.insert(pseudonym, kept[0].entry.clone());
+            let is_degraded = kept[0].files.len() < folders.len();
             index.degraded.extend(is_degraded.then_some(pseudonym));
-            let segment = self.writer.segments.entry(extent.segment).or_default();
-            segment.live_bytes += u64::from(extent.length);
-            for other in seen.iter().filter(|frame| frame.entry.extent != extent) {
-                for file in &other.files {
+            for rival in &kept[1..] {
+                let rivals = index.rivals.entry(pseudonym).or_default();
+                rivals.push(rival.entry.clone());
+            }
+            for frame in &seen {
+                let extent = frame.entry.extent;
+                if kept.iter().any(|kept| kept.entry.extent == extent) {
+                    let segment = self.writer.segments.entry(extent.segment).or_default();
+                    segment.live_bytes += u64::from(extent.length);
+                    continue;
+                }
+                for file in &frame.files {
                     let to_wipe = self.writer.to_wipe.entry(file.clone());
-                    to_wipe.or_default().push(other.entry.extent);
+                    to_wipe.or_default().push(extent);
                 }
             }
         }
-        (index, rivals)
+        index
     }
 }

@@ -83,7 +83,7 @@ impl Store {
                 }
             }
             if is_unreadable {
-                index.unreadable.insert(pseudonym, entry);
+                index.unreadable.insert(pseudonym, entry.clone());
             } else {
                 tracing::error!("a patient's records are damaged, and must be sent again");
             }
@@ -144,7 +144,7 @@ impl Store {
             (
                 frame.pseudonym,
                 Entry {
-                    summary: frame.summary,
+                    summary: frame.summary.clone(),
                     extent,
                 },
             )
@@ -238,7 +238,7 @@ impl Store {
                 index.insert(
                     frame.pseudonym,
                     Entry {
-                        summary: frame.summary,
+                        summary: frame.summary.clone(),
                         extent,
                     },
                 );

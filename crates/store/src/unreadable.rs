@@ -31,7 +31,7 @@ impl Store {
                 return Ok(Held::Intact(frame));
             }
             let index = self.index.read();
-            if let Some(&entry) = index.unreadable.get(&pseudonym) {
+            if let Some(entry) = index.unreadable.get(&pseudonym).cloned() {
                 drop(index);
                 return self.retry(pseudonym, entry);
             } else if index.intact(pseudonym).is_none() {
@@ -50,8 +50,8 @@ impl Store {
         outcome
     }
 
-    /// Reads an unreadable frame once more, and notes if it has turned out intact or damaged.
-    fn retry(&self, pseudonym: Pseudonym, entry: Entry) -> Result<Held, Error> {
+    /// Tries each copy of a frame once.
+    pub(crate) fn read_any_copy(&self, entry: &Entry) -> Result<Held, Error> {
         let mut outcome = Ok(Held::Nothing);
         for file in self.folders.files(entry.extent.segment) {
             match self.read_copy(&file, entry) {
@@ -66,7 +66,12 @@ impl Store {
                 Err(error) => outcome = Err(error),
             }
         }
-        let held = outcome?;
+        outcome
+    }
+
+    /// Reads an unreadable frame once more, and notes if it has turned out intact or damaged.
+    fn retry(&self, pseudonym: Pseudonym, entry: Entry) -> Result<Held, Error> {
+        let held = self.read_any_copy(&entry)?;
         let mut index = self.index.write();
         if index.unreadable.get(&pseudonym) == Some(&entry) {
             match held {
@@ -79,7 +84,7 @@ impl Store {
     }
 
     /// One try at one copy of a frame.
-    fn read_copy(&self, file: &Path, entry: Entry) -> Result<Option<Frame>, Error> {
+    fn read_copy(&self, file: &Path, entry: &Entry) -> Result<Option<Frame>, Error> {
         let (folders, extent) = (&self.folders, entry.extent);
         let length = extent.length as usize;
         let bytes = folders.disk.read(file, extent.offset.into(), length)?;
@@ -98,7 +103,7 @@ impl Store {
         let index = self.index.read();
         let inside: Vec<(Pseudonym, Entry)> = (index.entries.iter().chain(&index.unreadable))
             .filter(|(_, entry)| entry.extent.overlaps(segment, &block))
-            .map(|(&pseudonym, &entry)| (pseudonym, entry))
+            .map(|(&pseudonym, entry)| (pseudonym, entry.clone()))
             .collect();
         drop(index);
         let mut has_only_copy = false;
@@ -106,7 +111,8 @@ impl Store {
             // This has the frame restored from its other copy, or else reported as missing.
             self.read(pseudonym)?;
             let mut others = self.folders.files(segment).filter(|other| other != file);
-            has_only_copy |= !others.any(|it| matches!(self.read_copy(&it, entry), Ok(Some(_))));
+            has_only_copy |=
+                !others.any(|copy| matches!(self.read_copy(&copy, &entry), Ok(Some(_))));
         }
         if has_only_copy {
             self.ensure_consent(file)?;

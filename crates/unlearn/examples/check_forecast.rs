@@ -150,7 +150,6 @@ fn load(engine: &Engine, scenario: Scenario) -> Result<Vec<(f64, Pseudonym)>> {
         pseudonym,
         stays: vec![population.held_out(number)],
         confirmed: None,
-        epoch: 0,
     });
     engine.load(patients.collect())?;
     Ok(requests)

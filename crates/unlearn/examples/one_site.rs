@@ -117,7 +117,6 @@ fn patients() -> Vec<Patient> {
             pseudonym,
             stays: Vec::new(),
             confirmed: None,
-            epoch: 0,
         };
         patients
             .entry(stay.patient.clone())

@@ -37,6 +37,7 @@ mod resources;
 mod scheduler;
 mod settings;
 mod status;
+mod stored;
 mod train;
 mod training_plan;
 mod visits;

@@ -6,10 +6,11 @@ use parking_lot::Mutex;
 use tamsin_protocol::holding::{Corrections, Load};
 use tamsin_protocol::{Holding, Pseudonym};
 use tamsin_records::Stay;
-use tamsin_store::{Chart, Entry, Frame, Held};
+use tamsin_store::{Entry, Frame};
 
 use crate::error::Error;
 use crate::resources::Resources;
+use crate::stored::Stored;
 use crate::train::trainer::{Before, Change};
 use crate::visits::Visits;
 
@@ -38,11 +39,18 @@ pub struct Patient {
     pub stays: Vec<Stay>,
     /// What the ledger says that the site holds of them.
     pub confirmed: Option<Holding>,
-    /// The ledger's epoch when it said so.
-    pub epoch: u32,
 }
 
 impl Patient {
+    /// A patient for [`LoadMode::Compare`].
+    pub(crate) fn without_stays((pseudonym, confirmed): (Pseudonym, Option<Holding>)) -> Self {
+        Self {
+            pseudonym,
+            stays: Vec::new(),
+            confirmed,
+        }
+    }
+
     fn rows(&self) -> usize {
         self.stays.iter().map(|stay| stay.rows.len()).sum()
     }
@@ -84,10 +92,13 @@ pub enum LoadMode {
     /// As [`Self::Rows`], and whatever is then still missing of the patients is given up for good.
     WriteOff,
     /// Each stay takes the place of the stored stay. One that would change a value without showing
-    /// that it knows that value's past is refused; see [`Chart::revise`].
+    /// that it knows that value's past is refused; see [`tamsin_store::Chart::revise`].
     WholeStays,
     /// As [`Self::WholeStays`], but no stay is refused.
     ReplaceStays,
+    /// The patients bring no stays. Their rival frames are joined, as by any load, and their rows are
+    /// set against what was confirmed.
+    Compare,
 }
 
 impl LoadMode {
@@ -102,12 +113,12 @@ pub(crate) struct Loader {
     /// Lets one portion at a time read, merge and write, so that two loads of a patient both count.
     turn: Mutex<()>,
     /// Names this process in the holdings that it makes.
-    run: u32,
+    run: u64,
     pub visits: Visits,
 }
 
 impl Loader {
-    pub fn new(run: u32) -> Self {
+    pub fn new(run: u64) -> Self {
         Self {
             turn: Mutex::default(),
             run,
@@ -132,14 +143,16 @@ impl Loader {
         let mut loaded = StoredLoad::default();
         let (mut portion, mut rows) = (Vec::new(), 0);
         while let Some((_, patient)) = distinct.pop_first() {
-            rows += patient.rows();
+            rows += patient
+                .rows()
+                .max(resources.records(patient.pseudonym) as usize);
             portion.push(patient);
             if rows >= PORTION_ROWS || distinct.is_empty() {
                 scheduler.await_room()?;
                 let _turn = self.turn.lock();
                 let merged = portion
                     .iter()
-                    .map(|patient| self.merge(resources, patient, mode));
+                    .filter_map(|patient| self.merge(resources, patient, mode).transpose());
                 let written = merged
                     .collect::<Result<Vec<_>, _>>()
                     .and_then(|merged| write(resources, scheduler, &merged, &mut loaded));
@@ -151,24 +164,25 @@ impl Loader {
         Ok(loaded)
     }
 
+    /// Nothing, if a comparison leaves the patient as they are.
     fn merge(
         &self,
         resources: &Resources,
         patient: &Patient,
         mode: LoadMode,
-    ) -> Result<Merged, Error> {
+    ) -> Result<Option<Merged>, Error> {
         let Resources { store, secret, .. } = resources;
-        let (pseudonym, confirmed) = (patient.pseudonym, patient.confirmed);
-        let (old, unreadable) = match store.read_to_change(pseudonym)? {
-            Held::Nothing => (None, None),
-            Held::Intact(frame) => (Some(frame), None),
-            Held::Unreadable(file) => (None, Some(file)),
-        };
-        let mut chart = old
-            .as_ref()
-            .map_or_else(Chart::default, Frame::chart_with_history);
+        let pseudonym = patient.pseudonym;
+        let Stored {
+            in_use: old,
+            unreadable,
+            has_rivals,
+            mut chart,
+            notes,
+            before,
+            joined,
+        } = Stored::read(resources, pseudonym, patient.confirmed.as_ref())?;
         let history = chart.history.clone();
-        let before = chart.hashes(secret);
         let (mut rows_sent, mut rows_changed, mut values_removed) = (0, 0, 0);
         let mut refused = Vec::new();
         for (index, stay) in patient.stays.iter().enumerate() {
@@ -197,20 +211,26 @@ impl Loader {
                 .read()
                 .frameless
                 .get(&pseudonym)
-                .map(|&last| (last, Corrections::default()))
+                .map(|last| (last.clone(), Corrections::default()))
         };
-        let last = old.as_ref().map(Frame::notes).or_else(frameless);
+        let last = notes.or_else(frameless);
         let (after, write_off) = (chart.hashes(secret), mode == LoadMode::WriteOff);
         let notes = Load {
             run: self.run,
-            epoch: patient.epoch,
-            confirmed,
+            confirmed: patient.confirmed.clone(),
+            joined: &joined,
             last,
             before: &before,
             after: &after,
             write_off,
         }
         .holding();
+        // A frame that is only old stays as it is, so that a newer one which turns up later still
+        // descends from it.
+        let may_join = has_rivals && unreadable.is_none();
+        if mode == LoadMode::Compare && notes.0.has_lost() && !may_join {
+            return Ok(None);
+        }
         if let Some(file) = unreadable {
             // Only a load that brings every row back may take the place of records that may be sound.
             if notes.0.has_lost() {
@@ -225,12 +245,13 @@ impl Loader {
                 .index
                 .write()
                 .frameless
-                .insert(pseudonym, frame.summary.holding);
+                .insert(pseudonym, frame.summary.holding.clone());
         }
         let is_held = old.as_ref().is_some_and(|old| old.summary == frame.summary)
             && chart.history == history
+            && !has_rivals
             && store.is_fully_held(pseudonym);
-        Ok(Merged {
+        Ok(Some(Merged {
             frame,
             before: old.map_or(Before::Nothing, Before::Records),
             rows_sent,
@@ -238,7 +259,7 @@ impl Loader {
             values_removed,
             refused,
             needs_writing: !is_held && !after.is_empty(),
-        })
+        }))
     }
 }
 
@@ -289,7 +310,7 @@ fn write(
             loaded.unchanged += rows_sent - rows_changed;
             loaded
                 .holdings
-                .push((frame.pseudonym, frame.summary.holding));
+                .push((frame.pseudonym, frame.summary.holding.clone()));
         }
     }
     Ok(())

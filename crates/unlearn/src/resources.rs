@@ -42,6 +42,20 @@ impl Resources {
             .map(|entry| entry.summary.holding)
     }
 
+    pub fn rivals(&self) -> Vec<(Pseudonym, Holding)> {
+        let mut rivals = Vec::new();
+        for (&pseudonym, entries) in &self.store.index.read().rivals {
+            let holdings = entries.iter().map(|entry| entry.summary.holding.clone());
+            rivals.extend(holdings.map(|holding| (pseudonym, holding)));
+        }
+        rivals
+    }
+
+    pub fn records(&self, pseudonym: Pseudonym) -> u32 {
+        let entry = self.store.index.read().intact(pseudonym);
+        entry.map_or(0, |entry| entry.summary.rows)
+    }
+
     pub fn count_trained(&self, rows: u64) {
         self.rows_trained.fetch_add(rows, Ordering::Relaxed);
     }

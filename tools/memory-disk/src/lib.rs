@@ -467,9 +467,4 @@ impl Disk for MemoryDisk {
         state.last_number += 1;
         state.last_number
     }
-
-    /// A second passes with each unique number.
-    fn time_us(&self) -> u64 {
-        (1_800_000_000 + self.0.lock().last_number) * 1_000_000
-    }
 }

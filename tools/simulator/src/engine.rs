@@ -123,18 +123,24 @@ impl Engine {
         &mut self,
         env: &mut Env,
         enrolled: Vec<(Pseudonym, Option<Holding>)>,
-        epoch: u32,
     ) -> Option<Vec<(Pseudonym, Holding)>> {
         let patient = |(pseudonym, confirmed)| Patient {
             pseudonym,
             stays: vec![stay(pseudonym, env.dice.pick(&[0, 0, 0, 0, 1, 2]))],
             confirmed,
-            epoch,
         };
         let loaded = self
             .wake()
             .load(enrolled.into_iter().map(patient).collect());
         loaded.ok().map(|loaded| loaded.holdings)
+    }
+
+    /// Returns nothing if the comparison failed, as the daemon does.
+    pub fn compare(
+        &mut self,
+        patients: Vec<(Pseudonym, Option<Holding>)>,
+    ) -> Vec<(Pseudonym, Holding)> {
+        self.wake().compare(patients).unwrap_or_default()
     }
 
     /// Reads all records.
@@ -245,5 +251,9 @@ impl site::Disk for Engine {
 
     fn holding(&self, pseudonym: Pseudonym) -> Option<Holding> {
         self.scheduler.holding(pseudonym)
+    }
+
+    fn rivals(&self) -> Vec<(Pseudonym, Holding)> {
+        self.scheduler.rivals()
     }
 }

@@ -22,9 +22,9 @@ pub(crate) struct RecoveryLog {
 impl RecoveryLog {
     pub fn save(&mut self, head: SignedHead, notes: &[Note]) {
         self.memory.head = Some(head);
-        for &note in notes {
-            self.memory.recall(note);
-            if let Note::Receipt(receipt) = note
+        for note in notes {
+            self.memory.recall(note.clone());
+            if let Note::Receipt(receipt) = *note
                 && !self.requests.contains(&receipt)
             {
                 self.requests.push(receipt);

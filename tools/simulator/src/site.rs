@@ -40,7 +40,9 @@ pub(crate) enum Input {
     RecalledCopies(LinkId, Turn, u64),
     /// The oldest save is durable.
     Saved,
-    Load(Vec<(Pseudonym, Option<Holding>)>, u32),
+    Load(Vec<(Pseudonym, Option<Holding>)>),
+    /// The engine gets to a comparison that the rules asked for.
+    Compare(Vec<(Pseudonym, Option<Holding>)>),
     /// The next stage of one of the engine's jobs happens.
     Work(u64),
     Scrub,
@@ -202,7 +204,12 @@ impl SiteProcess {
             }
             Input::Recalled(_) | Input::RecalledCopies(..) => {}
             Input::Saved => self.save(env, disk, 1),
-            Input::Load(enrolled, epoch) => self.load(env, disk, enrolled, epoch),
+            Input::Load(enrolled) => self.load(env, disk, enrolled),
+            Input::Compare(patients) => {
+                let holdings = self.engine.compare(patients);
+                self.step_engine(env, disk);
+                self.site.compared(&holdings);
+            }
             Input::Work(job) => self.engine.work(env, disk, job),
             Input::Scrub => self.engine.scrub(),
             Input::Heal => {
@@ -337,11 +344,9 @@ impl SiteProcess {
     fn finish(&mut self, env: &mut Env, disk: &mut Disk, id: CallId, outcome: Outcome) {
         env.note(format_args!("{:?} answers: {outcome:?}", self.process.node));
         match (self.waiting.remove(&id), outcome) {
-            (_, Outcome::Enrolled(enrolled, epoch)) => self.soon(
-                env,
-                env.scenario.brief_work_ms,
-                Input::Load(enrolled, epoch),
-            ),
+            (_, Outcome::Enrolled(enrolled)) => {
+                self.soon(env, env.scenario.brief_work_ms, Input::Load(enrolled))
+            }
             (_, Outcome::Reply(Reply::Answer(Answer::LinksOfDraft(links)))) => {
                 officers::cancel(env, links)
             }
@@ -437,6 +442,9 @@ impl SiteProcess {
             }
             Output::Follow(plans) => self.engine.follow(env, disk, Some(plans)),
             Output::Erase { batch, pseudonyms } => self.engine.erase(disk, batch, pseudonyms),
+            Output::Compare(patients) => {
+                self.soon(env, env.scenario.brief_work_ms, Input::Compare(patients))
+            }
             Output::Attested(pseudonyms) => self.engine.attested(&pseudonyms),
             Output::Install {
                 version,
@@ -503,10 +511,9 @@ impl SiteProcess {
         env: &mut Env,
         disk: &mut Disk,
         enrolled: Vec<(Pseudonym, Option<Holding>)>,
-        epoch: u32,
     ) {
         self.shown_lost -= enrolled.iter().map(|&(pseudonym, _)| pseudonym).collect();
-        let holdings = self.engine.load(env, enrolled, epoch);
+        let holdings = self.engine.load(env, enrolled);
         self.step_engine(env, disk);
         env.note(format_args!(
             "{:?} now holds {:?}",

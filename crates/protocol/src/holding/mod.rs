@@ -5,16 +5,22 @@
 //! load until the very rows that it was made of turn up among those on the disk. Everything here
 //! errs towards "missing".
 //!
+//! One holding is newer than another only if it names that one as its ancestor. If neither names the
+//! other, they are compared by content.
+//!
 //! Invariant: a patient's rows only grow, or this check would take a lost removal for nothing lost.
 //! The store therefore gives a removed hour a hash too.
 
+mod ancestry;
 mod checksum;
+#[cfg(test)]
+mod histories;
 mod seal;
 #[cfg(test)]
 mod tests;
 
-use std::cmp::Ordering;
-
+pub use ancestry::Ancestors;
+use ancestry::Stamp;
 use checksum::Checksum;
 pub use checksum::RowHash;
 pub use seal::Seal;
@@ -24,29 +30,28 @@ use serde::{Deserialize, Serialize};
 const LOSSES_MAX: usize = 3;
 /// How many corrections are remembered while records are missing.
 const CORRECTIONS_MAX: usize = 32;
-/// Each epoch of the ledger has this many revisions to itself. A site and the ledger may both lose
-/// count, and no holding from the lost history may then pass for later than a new one.
-const REVISIONS_PER_EPOCH: u32 = 1 << 20;
-/// Later epochs share the revisions of this one, which leaves room to count on.
-const EPOCH_MAX: u32 = 4_000;
 
-/// All that a site has acknowledged of one patient, in a fixed size. It lies beside the records,
-/// and in the ledger.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// All that a site has acknowledged of one patient. It lies beside the records, and in a fixed size,
+/// without its ancestors, in the ledger.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Holding {
-    /// One more than that of the holding that it was built on, or than the start of its epoch.
-    revision: u32,
-    /// Names the process that made it. A restored disk can count to the same revision by another
-    /// way.
-    run: u32,
-    /// The revision that the ledger had when that process first loaded the patient, or the start of
-    /// its epoch if that is more.
-    since: u32,
+    stamp: Stamp,
     held: Checksum,
     /// Records that were acknowledged, and are not known to be among those held. Unused places are
     /// empty.
     lost: [Checksum; LOSSES_MAX],
+    /// Only a frame keeps these, so they take no part in telling whether two holdings are the same.
+    #[serde(skip)]
+    pub ancestors: Ancestors,
 }
+
+impl PartialEq for Holding {
+    fn eq(&self, other: &Self) -> bool {
+        (self.stamp, self.held, self.lost) == (other.stamp, other.held, other.lost)
+    }
+}
+
+impl Eq for Holding {}
 
 /// How rows were corrected while others were missing. A lost checksum has the old values, and a
 /// resend the new ones. Only the disk keeps this.
@@ -54,16 +59,17 @@ pub struct Holding {
 pub struct Corrections(Vec<u128>);
 
 /// One load of one patient.
+#[derive(Default)]
 pub struct Load<'a> {
     /// Names this process, at random.
-    pub run: u32,
-    /// The ledger's epoch, at the same moment as `confirmed`.
-    pub epoch: u32,
+    pub run: u64,
     /// What the ledger had at some moment since this process began.
     pub confirmed: Option<Holding>,
     /// What the disk has. If that is nothing, the last holding that this process read or made, if
     /// any.
     pub last: Option<(Holding, Corrections)>,
+    /// The holdings of frames from other histories, whose rows the load merges in.
+    pub joined: &'a [Holding],
     /// The rows on the disk, in order of stay and hour.
     pub before: &'a [RowHash],
     /// The same, with the load's rows merged in.
@@ -72,62 +78,52 @@ pub struct Load<'a> {
     pub write_off: bool,
 }
 
-impl<'a> Load<'a> {
-    /// A load as the process that made `last` would have gone on to do it.
-    pub fn continuing(
-        last: (Holding, Corrections),
-        before: &'a [RowHash],
-        after: &'a [RowHash],
-    ) -> Self {
-        Self {
-            run: last.0.run,
-            epoch: 0,
-            confirmed: None,
-            last: Some(last),
-            before,
-            after,
-            write_off: false,
-        }
-    }
-
+impl Load<'_> {
     /// What to write beside the merged rows, and to confirm. It is `last` if the load changes
     /// nothing.
     pub fn holding(self) -> (Holding, Corrections) {
         let confirmed = self.confirmed.unwrap_or_default();
-        let (base, Corrections(mut corrections)) = self
-            .last
-            .filter(|(last, _)| last.follows(&confirmed))
-            .unwrap_or((confirmed, Corrections::default()));
+        let (last, Corrections(earlier_corrections)) = self.last.unwrap_or_default();
+        let (base, mut corrections) = match last.follows(&confirmed) {
+            true => (&last, earlier_corrections),
+            false => (&confirmed, Vec::new()),
+        };
         corrections.extend(checksum::corrections(self.before, self.after));
         corrections.drain(..corrections.len().saturating_sub(CORRECTIONS_MAX));
 
         let is_back = |sum: &Checksum| {
             sum.is_among(self.before, &[]) || sum.is_among(self.after, &corrections)
         };
+        let is_lost = |sum: &Checksum| !self.write_off && !is_back(sum);
         let mut next = Holding {
             held: Checksum::of(self.after),
             lost: Default::default(),
-            ..base
+            ..base.clone()
         };
-        base.checksums()
-            .filter(|sum| !self.write_off && !is_back(sum))
-            .for_each(|sum| next.lose(sum));
-        if next != base {
-            let epoch_start = self.epoch.min(EPOCH_MAX) * REVISIONS_PER_EPOCH;
-            next.revision = base.revision.max(epoch_start) + 1;
-            if base.run != self.run {
-                (next.run, next.since) = (self.run, confirmed.revision);
-            }
-            next.since = next.since.max(epoch_start);
+        for sum in base.checksums().filter(is_lost) {
+            next.lose(sum);
         }
-        (
-            next,
-            Corrections(if next.has_lost() {
-                corrections
-            } else {
-                Vec::new()
-            }),
-        )
+        let mut parents = vec![base];
+        for other in std::iter::once(&last).chain(self.joined) {
+            if base.follows(other) {
+                parents.push(other);
+                continue;
+            }
+            // An old disk's losses may have been written off since. They are left behind, so its
+            // holding cannot be an ancestor. A holding of this run is one in any case.
+            let lost = Vec::from_iter(other.losses().filter(is_lost));
+            if lost.is_empty() || other.stamp.is_of_run(self.run) {
+                lost.into_iter().for_each(|sum| next.lose(sum));
+                parents.push(other);
+            }
+        }
+        if next != *base || parents.iter().any(|parent| !base.follows(parent)) {
+            next.descend_from(&parents, self.run);
+        }
+        if !next.has_lost() {
+            corrections.clear();
+        }
+        (next, Corrections(corrections))
     }
 }
 
@@ -144,32 +140,53 @@ impl Holding {
 
     /// Whether this should take the place of `confirmed` in the ledger.
     pub fn supersedes(&self, confirmed: &Self) -> bool {
-        self.revision > confirmed.revision && self.follows(confirmed)
+        self != confirmed && self.follows(confirmed)
     }
 
-    /// The same content, at a revision that `other` cannot seem to be built on. An earlier release
-    /// counted from one again once a site and the ledger had both lost their revisions.
-    pub(crate) fn ahead_of(self, other: &Self) -> Self {
-        let seems_later = other.run != self.run && other.follows(&self);
-        let revision = match seems_later {
-            true => other.revision + 1,
-            false => self.revision,
-        };
-        Self { revision, ..self }
+    /// Whether this is `other` or was built on it.
+    pub fn follows(&self, other: &Self) -> bool {
+        self == other || self.stamp.is_after(other.stamp) || self.ancestors.contains(other.stamp)
     }
 
-    /// Orders the holdings of two disks by how much of the ledger each has built on, which no
-    /// restore of a site's disk sets back. A ledger that has lost loads can make it wrong.
-    pub fn recency(&self, other: &Self) -> Ordering {
-        let by_descent = self.supersedes(other).cmp(&other.supersedes(self));
-        by_descent.then((self.since, self.revision).cmp(&(other.since, other.revision)))
+    /// Whether the two were made of the same rows.
+    pub fn has_rows_of(&self, other: &Self) -> bool {
+        self.held == other.held
     }
 
-    /// Whether this is `other` or was built on it, and so accounts for all that it does.
-    fn follows(&self, other: &Self) -> bool {
-        self == other
-            || self.since >= other.revision
-            || (self.run == other.run && self.revision > other.revision)
+    /// Whether every record that `other` knows of is held or noted as lost here.
+    pub(crate) fn accounts_for(&self, other: &Self) -> bool {
+        let is_known = |sum| self.checksums().any(|own| own == sum);
+        self.follows(other) || other.checksums().all(is_known)
+    }
+
+    /// Whether reading the rows may show that they include all of `confirmed`, although this does
+    /// not descend from it.
+    pub(crate) fn may_include(&self, confirmed: &Self) -> bool {
+        let may_be_among = |sum: Checksum| sum == self.held || sum.rows < self.held.rows;
+        !self.accounts_for(confirmed) && confirmed.checksums().all(may_be_among)
+    }
+
+    /// A holding that asks for all the records of two, of which neither is known to be the newer.
+    pub(crate) fn joint(self, other: Self) -> Self {
+        if self.accounts_for(&other) {
+            return self;
+        } else if other.accounts_for(&self) {
+            return other;
+        }
+        let mut joint = self.clone();
+        for sum in other.checksums().filter(|&sum| sum != self.held) {
+            joint.lose(sum);
+        }
+        joint.descend_from(&[&self, &other], self.stamp.joint_run(other.stamp));
+        joint
+    }
+
+    /// Gives this holding a new name in `run`, and makes `parents` and their ancestors its own.
+    fn descend_from(&mut self, parents: &[&Self], run: u64) {
+        let stamps = parents.iter().map(|parent| parent.stamp);
+        let earlier = parents.iter().flat_map(|parent| parent.ancestors.stamps());
+        self.stamp = Stamp::after(stamps.clone(), run);
+        self.ancestors = Ancestors::of(self.stamp, stamps.chain(earlier));
     }
 
     /// Whether it knows of acknowledged records that it does not hold.
@@ -177,12 +194,14 @@ impl Holding {
         self.lost.iter().any(Checksum::has_rows)
     }
 
+    fn losses(&self) -> impl Iterator<Item = Checksum> {
+        self.lost.into_iter().filter(Checksum::has_rows)
+    }
+
     /// Oldest first.
     fn checksums(&self) -> impl Iterator<Item = Checksum> {
-        self.lost
-            .into_iter()
-            .chain([self.held])
-            .filter(Checksum::has_rows)
+        self.losses()
+            .chain(Some(self.held).filter(Checksum::has_rows))
     }
 
     fn lose(&mut self, sum: Checksum) {

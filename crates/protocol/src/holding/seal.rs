@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Checksum, Holding, LOSSES_MAX};
+use super::{Ancestors, Checksum, Holding, LOSSES_MAX, Stamp};
 
 const CHECKSUM_BYTES: usize = 28;
 
@@ -30,7 +30,7 @@ impl Holding {
             .finalize();
         let plain = Seal {
             nonce: part(hash.as_bytes(), 0),
-            version: [self.revision, self.run, self.since].map(u32::to_le_bytes),
+            version: self.stamp.to_bytes(),
             held: encode(self.held),
             lost: self.lost.map(|lost| lost.has_rows().then(|| encode(lost))),
         };
@@ -39,7 +39,7 @@ impl Holding {
 }
 
 impl Seal {
-    /// The inverse of [`Holding::seal`].
+    /// The inverse of [`Holding::seal`], but for the ancestors, which a seal has no room for.
     pub fn open(&self, secret: &[u8; 32]) -> Holding {
         let Self {
             version,
@@ -47,11 +47,9 @@ impl Seal {
             lost,
             ..
         } = self.masked(secret);
-        let [revision, run, since] = version.map(u32::from_le_bytes);
         Holding {
-            revision,
-            run,
-            since,
+            stamp: Stamp::from_bytes(version),
+            ancestors: Ancestors::default(),
             held: decode(held),
             lost: lost.map(|lost| lost.map(decode).unwrap_or_default()),
         }

@@ -41,7 +41,7 @@ enum Step {
 struct World {
     disk: Disk,
     backups: Vec<Disk>,
-    run: u32,
+    run: u64,
     ledger: Holding,
     /// What the ledger had when the process began, which is the oldest news that a load can have.
     welcome: Holding,
@@ -88,7 +88,7 @@ impl World {
     fn take(&mut self, step: Step) {
         match step {
             Step::Load(rows) => {
-                let holding = self.write(&rows, self.ledger, false);
+                let holding = self.write(&rows, self.ledger.clone(), false);
                 self.confirm(holding);
                 self.spent.extend(
                     self.disk
@@ -107,11 +107,11 @@ impl World {
                     .overtaken
                     .extend(replaced.map(|(key, old)| (key, old, self.writes)));
                 self.writes += 1;
-                let holding = self.write(&rows, self.welcome, false);
+                let holding = self.write(&rows, self.welcome.clone(), false);
                 self.unconfirmed.push(holding);
             }
             Step::Confirm(index) => {
-                self.confirm(self.unconfirmed.get(index).copied().unwrap_or_default())
+                self.confirm(self.unconfirmed.get(index).cloned().unwrap_or_default())
             }
             Step::Restart => self.restart(self.disk.clone()),
             Step::Backup => self.backups.push(self.disk.clone()),
@@ -121,7 +121,7 @@ impl World {
             Step::Wipe => self.restart(Disk::default()),
             Step::Rot => {
                 let notes = std::mem::take(&mut self.disk).notes;
-                self.remembered = notes.map(|(holding, _)| holding).or(self.remembered);
+                self.remembered = notes.map(|(holding, _)| holding).or(self.remembered.take());
             }
         }
         let is_held = |&(key, value): &(Key, u8)| {
@@ -154,6 +154,7 @@ impl World {
         }
         let last = self.disk.notes.take().or(self
             .remembered
+            .clone()
             .map(|holding| (holding, Corrections::default())));
         let (run, confirmed, after) = (self.run, Some(confirmed), hashes(&self.disk.rows));
         self.disk
@@ -161,7 +162,7 @@ impl World {
             .insert(
                 Load {
                     run,
-                    epoch: 0,
+                    joined: &[],
                     confirmed,
                     last,
                     before: &before,
@@ -171,6 +172,7 @@ impl World {
                 .holding(),
             )
             .0
+            .clone()
     }
 
     fn confirm(&mut self, holding: Holding) {
@@ -184,14 +186,14 @@ impl World {
         (self.disk, self.run, self.remembered, self.unconfirmed) =
             (disk, self.run + 1, None, Vec::new());
         self.confirm(self.on_disk());
-        self.welcome = self.ledger;
+        self.welcome = self.ledger.clone();
     }
 
     fn on_disk(&self) -> Holding {
         self.disk
             .notes
             .as_ref()
-            .map(|(holding, _)| *holding)
+            .map(|(holding, _)| holding.clone())
             .unwrap_or_default()
     }
 
@@ -228,7 +230,7 @@ proptest! {
     #[test]
     fn no_loss_is_silent_and_an_operator_can_write_any_off(steps in any_steps()) {
         let mut world = World::after(steps);
-        let holding = world.write(&Rows::new(), world.ledger, true);
+        let holding = world.write(&Rows::new(), world.ledger.clone(), true);
         world.confirm(holding);
         prop_assert!(!world.is_missing());
     }

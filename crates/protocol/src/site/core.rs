@@ -37,6 +37,8 @@ pub(super) struct Core {
     pub(super) holdings: Holdings,
     /// Whether [`Memory::losses`] has every loss that `holdings` knows of.
     pub(super) losses_saved: bool,
+    /// How many of its [`Output::Compare`]s have yet to be answered.
+    pub(super) comparisons: u32,
     pub(super) serving: Serving,
     pub(super) exchange: Exchange,
     pub(super) requests: BTreeMap<CallId, Pending>,
@@ -163,13 +165,15 @@ impl Core {
     fn note_confirmed(&mut self, pseudonyms: impl Iterator<Item = Pseudonym>) -> Vec<Note> {
         let note = |pseudonym| Note::Confirmed(pseudonym, self.holdings.confirmed(pseudonym));
         let notes = Vec::from_iter(pseudonyms.map(note));
-        notes.iter().for_each(|&note| self.memory.recall(note));
+        notes
+            .iter()
+            .for_each(|note| self.memory.recall(note.clone()));
         notes
     }
 
     /// Saves that, for those of whom it is news.
     pub(super) fn save_confirmed(&mut self, pseudonyms: impl Iterator<Item = Pseudonym>) {
-        let saved = |pseudonym| self.memory.confirmed.get(&pseudonym).copied();
+        let saved = |pseudonym| self.memory.confirmed.get(&pseudonym).cloned();
         let news =
             Vec::from_iter(pseudonyms.filter(|&it| saved(it) != self.holdings.confirmed(it)));
         if !news.is_empty() {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tamsin_transparency::{Hash, Roster};
 
+use super::expected::{Confirmations, Standing};
 use super::interface::Disk;
 use super::memory::Memory;
 use crate::{Claim, Holding, Pseudonym, RosterStatus, Seal, SiteId};
@@ -35,19 +36,27 @@ pub(super) struct CatchUp {
     pub(super) attested: Vec<Pseudonym>,
     /// Loads that reached the disk but not the ledger, and those that only the site remembers.
     pub(super) unconfirmed: Vec<(Pseudonym, Seal)>,
+    /// Patients whose holdings do not tell whether the disk has what was confirmed, or in which
+    /// frame. Their rows must be read.
+    pub(super) to_compare: Vec<Pseudonym>,
 }
 
 impl Holdings {
-    /// `is_outdated` says that the disk is from a history which the site has since given up.
     pub(super) fn reconcile(
         site: SiteId,
         secret: [u8; 32],
         listings: &[(Pseudonym, RosterStatus)],
         disk: Vec<(Pseudonym, Holding)>,
+        rivals: Vec<(Pseudonym, Holding)>,
         memory: &Memory,
-        is_outdated: bool,
+        ledger: Standing,
     ) -> (Self, CatchUp) {
-        let mut disk: BTreeMap<Pseudonym, Holding> = disk.into_iter().collect();
+        let contested = BTreeSet::from_iter(rivals.iter().map(|&(pseudonym, _)| pseudonym));
+        let mut frames = BTreeMap::<Pseudonym, Vec<Holding>>::new();
+        for (pseudonym, holding) in disk.into_iter().chain(rivals) {
+            let own = frames.entry(pseudonym);
+            own.or_insert_with(|| Vec::with_capacity(1)).push(holding);
+        }
         let mut roster = Roster::new(site.0);
         roster.extend(
             &listings
@@ -66,58 +75,50 @@ impl Holdings {
             forfeited,
         };
         let mut catch_up = CatchUp::default();
-        let mut on_disk = Vec::new();
+        let mut in_ledger = BTreeMap::new();
         for &(pseudonym, listing) in listings {
-            let held = disk.remove(&pseudonym);
             if let RosterStatus::Held(seal) = listing {
-                let confirmed = seal.map(|seal| seal.open(&secret));
-                this.confirmed
-                    .extend(confirmed.map(|confirmed| (pseudonym, confirmed)));
-                if this.lacks(pseudonym, held) {
-                    this.doubted.insert(pseudonym);
-                }
-                on_disk.extend(held.map(|held| (pseudonym, held)));
+                in_ledger.extend(seal.map(|seal| (pseudonym, seal)));
                 continue;
             }
             this.erased.insert(pseudonym);
             let is_owed = listing.awaits(Claim::Retrained);
             let claimed = (listing == RosterStatus::Purged).then_some(Claim::Purged);
             this.owed.extend(is_owed.then_some((pseudonym, claimed)));
-            let list = if is_owed || held.is_some() {
+            let list = if is_owed || frames.contains_key(&pseudonym) {
                 &mut catch_up.to_erase
             } else {
                 &mut catch_up.attested
             };
             list.push(pseudonym);
         }
-        // The rest are strays, whom the site is about to put back on its roster.
-        on_disk.extend(disk);
-        let losses = (memory.losses.iter()).map(|(it, seal)| (*it, seal.open(&secret)));
-        let saved = memory.confirmed.iter().map(|(&it, &holding)| (it, holding));
-        let losses = losses.chain(saved);
-        let own = Vec::from_iter(losses.chain(on_disk));
-        if is_outdated {
-            catch_up.unconfirmed = this.outrank(&own);
-        }
-        catch_up.unconfirmed.extend(this.confirm(&own));
-        (this, catch_up)
-    }
-
-    /// Sees to it that none of `outdated` passes for later than what is confirmed, now or in a later
-    /// session. Returns what the ledger must be told for that.
-    fn outrank(&mut self, outdated: &[(Pseudonym, Holding)]) -> Vec<(Pseudonym, Seal)> {
-        let mut seals = Vec::new();
-        for (pseudonym, holding) in outdated {
-            if let Some(confirmed) = self.confirmed.get_mut(pseudonym)
-                && let ahead = confirmed.ahead_of(holding)
-                && ahead != *confirmed
-            {
-                *confirmed = ahead;
-                self.doubted.insert(*pseudonym);
-                seals.push((*pseudonym, ahead.seal(&self.secret)));
+        // These include strays, whom the site is about to put back on its roster.
+        let losses = BTreeMap::from_iter(memory.losses.iter().copied());
+        let sealed = in_ledger.keys().chain(losses.keys());
+        let known = sealed.chain(memory.confirmed.keys()).chain(frames.keys());
+        for &pseudonym in BTreeSet::from_iter(known.copied()).difference(&this.erased) {
+            let frames = frames.remove(&pseudonym).unwrap_or_default();
+            let in_ledger = in_ledger.get(&pseudonym).map(|seal| seal.open(&secret));
+            let confirmations = Confirmations {
+                in_ledger: in_ledger.clone(),
+                remembered: memory.confirmed.get(&pseudonym).cloned(),
+                missed: losses.get(&pseudonym).map(|seal| seal.open(&secret)),
+            };
+            let Some(expected) = confirmations.expected(ledger, &frames) else {
+                continue;
+            };
+            if expected != in_ledger.unwrap_or_default() {
+                let seal = expected.seal(&secret);
+                catch_up.unconfirmed.push((pseudonym, seal));
             }
+            if contested.contains(&pseudonym) || frames.iter().any(|own| own.may_include(&expected))
+            {
+                catch_up.to_compare.push(pseudonym);
+            }
+            this.doubted.insert(pseudonym);
+            this.confirmed.insert(pseudonym, expected);
         }
-        seals
+        (this, catch_up)
     }
 
     /// Whether the ledger has told this site nothing about `pseudonym`.
@@ -157,7 +158,7 @@ impl Holdings {
 
     /// What was last confirmed of a patient who is not erased.
     pub(super) fn confirmed(&self, pseudonym: Pseudonym) -> Option<Holding> {
-        self.confirmed.get(&pseudonym).copied()
+        self.confirmed.get(&pseudonym).cloned()
     }
 
     /// Those of `pseudonyms` whose records may be written, each with what was last confirmed.
@@ -166,21 +167,21 @@ impl Holdings {
             self.roster.contains(&pseudonym.0) && !self.erased.contains(pseudonym)
         });
         allowed
-            .map(|&pseudonym| (pseudonym, self.confirmed.get(&pseudonym).copied()))
+            .map(|&pseudonym| (pseudonym, self.confirmed.get(&pseudonym).cloned()))
             .collect()
     }
 
     /// Notes what the disk now holds, and returns the part that is news to the ledger.
     pub(super) fn confirm(&mut self, holdings: &[(Pseudonym, Holding)]) -> Vec<(Pseudonym, Seal)> {
         let mut seals = Vec::new();
-        for &(pseudonym, holding) in holdings
+        for &(pseudonym, ref holding) in holdings
             .iter()
             .filter(|(pseudonym, _)| !self.erased.contains(pseudonym))
         {
-            let confirmed = self.confirmed.get(&pseudonym).copied().unwrap_or_default();
+            let confirmed = self.confirmed.get(&pseudonym).cloned().unwrap_or_default();
             self.doubted.insert(pseudonym);
             if holding.supersedes(&confirmed) {
-                self.confirmed.insert(pseudonym, holding);
+                self.confirmed.insert(pseudonym, holding.clone());
                 seals.push((pseudonym, holding.seal(&self.secret)));
             }
         }

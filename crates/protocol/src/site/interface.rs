@@ -56,6 +56,10 @@ pub trait Disk {
     fn holdings(&self) -> Vec<(Pseudonym, Holding)>;
     /// One patient's entry among them.
     fn holding(&self, pseudonym: Pseudonym) -> Option<Holding>;
+    /// The holdings of frames that are not in use, but may be the ones that were confirmed.
+    fn rivals(&self) -> Vec<(Pseudonym, Holding)> {
+        Vec::new()
+    }
 }
 
 /// Something to do for a client. Each names at most [`CALL_PATIENTS_MAX`] patients.
@@ -87,8 +91,8 @@ pub enum ClientRequest {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Outcome {
     /// The patients whose records may be written, each with what was last confirmed. The rest are
-    /// erased. The number is the ledger's epoch.
-    Enrolled(Vec<(Pseudonym, Option<Holding>)>, u32),
+    /// erased.
+    Enrolled(Vec<(Pseudonym, Option<Holding>)>),
     /// What the hub replied, or why it did not.
     Reply(Reply),
 }
@@ -139,6 +143,9 @@ pub enum Output {
         batch: u64,
         pseudonyms: Vec<Pseudonym>,
     },
+    /// Reads these patients' frames, and sets their rows against what was confirmed.
+    /// [`Site::compared`] hears the result, even if the link has changed.
+    Compare(Vec<(Pseudonym, Option<Holding>)>),
     /// The purges of these patients need not be remembered any more.
     Attested(Vec<Pseudonym>),
     /// Serves new predictions from this version, leased until then. Once nothing can answer from it

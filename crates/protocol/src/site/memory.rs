@@ -55,7 +55,7 @@ impl Memory {
 }
 
 /// Something to keep for good.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Note {
     /// A request or a link that the site sent, or that concerns one of its patients.
     Receipt(Receipt),

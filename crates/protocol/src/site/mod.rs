@@ -7,6 +7,7 @@
 
 mod core;
 mod exchange;
+mod expected;
 mod history;
 mod holdings;
 mod interface;
@@ -23,6 +24,7 @@ use std::sync::Arc;
 
 use self::core::Core;
 use self::exchange::Exchange;
+use self::expected::Standing;
 use self::history::History;
 use self::holdings::Holdings;
 use self::interface::Verdict;
@@ -68,7 +70,15 @@ impl Site {
             saved.and_then(|it| settings.founding.replay(&it.configuration.records).ok());
         memory.configuration.take_if(|_| replayed.is_none());
         let (site, secret) = (settings.incarnation.site, settings.secret);
-        let (holdings, _) = Holdings::reconcile(site, secret, &[], Vec::new(), &memory, false);
+        let (holdings, _) = Holdings::reconcile(
+            site,
+            secret,
+            &[],
+            Vec::new(),
+            Vec::new(),
+            &memory,
+            Standing::Diverged,
+        );
         let core = Core {
             governance: replayed.unwrap_or_else(|| settings.founding.clone()),
             accepted: None,
@@ -78,6 +88,7 @@ impl Site {
             next_page_at: Some(0),
             holdings,
             losses_saved: true,
+            comparisons: 0,
             serving: Serving::default(),
             exchange: Exchange::default(),
             requests: BTreeMap::new(),
@@ -227,6 +238,20 @@ impl Site {
         let core = &mut self.core;
         core.holdings.doubt(pseudonyms);
         (core.records_missing, core.losses_saved) = (true, false);
+    }
+
+    /// Answers [`Output::Compare`] with what the disk now holds of those patients. After a failure
+    /// that is nothing, and the next session or load tries again.
+    pub fn compared(&mut self, holdings: &[(Pseudonym, Holding)]) {
+        let core = &mut self.core;
+        core.comparisons -= 1;
+        core.losses_saved = false;
+        if let Link::Open(session) = &mut self.link
+            && !core.is_removed()
+        {
+            let seals = core.holdings.confirm(holdings);
+            session.confirm(core, &seals);
+        }
     }
 
     /// No prediction can answer from the version installed at `log_index` any more.
@@ -402,7 +427,8 @@ impl Site {
 impl Core {
     /// Begins the kind of session that a welcome calls for.
     fn begin(&mut self, welcome: Welcome, disk: &dyn Disk) -> Verdict<Link> {
-        let on_disk = disk.holdings();
+        let (on_disk, rivals) = (disk.holdings(), disk.rivals());
+        let has_head = self.memory.head.is_some();
         let history = History::open(self, &welcome)?;
         if !welcome.vouched && (welcome.halted || !history.is_consistent()) {
             // Another history may take them back.
@@ -415,6 +441,7 @@ impl Core {
             .collect();
         let known: BTreeSet<Pseudonym> = on_disk
             .iter()
+            .chain(&rivals)
             .map(|(pseudonym, _)| pseudonym)
             .chain(&self.memory.roster)
             .copied()
@@ -422,9 +449,18 @@ impl Core {
         let (erased, strays): (Vec<Pseudonym>, Vec<_>) =
             (known.difference(&listed)).partition(|stray| self.erased_strays.contains(stray));
         let (site, secret) = (self.settings.incarnation.site, self.settings.secret);
-        let (roster, is_outdated) = (&welcome.roster, history.is_endorsed());
+        let has_given_back = has_head && welcome.vouched && !welcome.halted && !self.is_removed();
+        let ledger = match (
+            history.is_consistent() || history.is_endorsed(),
+            has_given_back,
+        ) {
+            (true, true) => Standing::Whole,
+            (true, false) => Standing::Incomplete,
+            (false, _) => Standing::Diverged,
+        };
+        let roster = &welcome.roster;
         let (holdings, mut catch_up) =
-            Holdings::reconcile(site, secret, roster, on_disk, &self.memory, is_outdated);
+            Holdings::reconcile(site, secret, roster, on_disk, rivals, &self.memory, ledger);
         (self.holdings, self.losses_saved) = (holdings, false);
         self.save_losses(disk);
         let diverged = !history.is_consistent();

@@ -142,7 +142,6 @@ impl Session {
                     }) = core.requests.get(&id)
                     {
                         let enrolled = core.holdings.enrolled(pseudonyms);
-                        let epoch = core.memory.head.map_or(0, |signed| signed.head.epoch);
                         let is_listed = |(pseudonym, _): &(Pseudonym, _)| {
                             core.memory.roster.contains(pseudonym)
                         };
@@ -152,7 +151,7 @@ impl Session {
                         );
                         // Records must not outlive the site's memory of the head that enrolled them,
                         // or a ledger that loses this write would go unnoticed.
-                        core.finish_once_saved(id, Outcome::Enrolled(enrolled, epoch));
+                        core.finish_once_saved(id, Outcome::Enrolled(enrolled));
                     }
                 }
             }

@@ -14,7 +14,8 @@ use crate::hub::CALL_PATIENTS_MAX;
 use crate::sealing::Unopened;
 use crate::{
     Attestation, Call, CallId, Claim, Contribution, Digest, LogIndex, Millis, Pseudonym, Purge,
-    Receipt, Reply, RosterSignature, SignedHead, ToHub, ToSite, TrainingPlans, Version, Welcome,
+    Receipt, Reply, RosterSignature, Seal, SignedHead, ToHub, ToSite, TrainingPlans, Version,
+    Welcome,
 };
 
 /// How long a purge waits for its retraining, so that one signature can cover both. A learner that
@@ -120,12 +121,22 @@ impl Session {
             let is_diverged = !session.history.is_consistent();
             session.restoring = is_diverged.then(|| Restoring::begin(core, true));
         } else {
-            for seals in catch_up.unconfirmed.chunks(CALL_PATIENTS_MAX) {
-                session.call(core, Call::Confirm(seals.to_vec()));
-            }
+            session.confirm(core, &catch_up.unconfirmed);
+        }
+        let to_compare = core.holdings.enrolled(&catch_up.to_compare);
+        if !to_compare.is_empty() {
+            core.comparisons += 1;
+            core.outputs.push(Output::Compare(to_compare));
         }
         session.look_for_losses(core, disk);
         session
+    }
+
+    /// Tells the ledger of holdings for which no client waits.
+    pub(super) fn confirm(&mut self, core: &mut Core, seals: &[(Pseudonym, Seal)]) {
+        for seals in seals.chunks(CALL_PATIENTS_MAX) {
+            self.call(core, Call::Confirm(seals.to_vec()));
+        }
     }
 
     pub(super) fn receive(&mut self, core: &mut Core, now: Millis, message: ToSite) -> Verdict {
@@ -465,6 +476,8 @@ impl Session {
 
     pub(super) fn is_settled(&self, core: &Core) -> bool {
         let is_included = |(batch, name)| batch == core.last_batch && self.included == Some(name);
-        self.latest.is_some_and(is_included) && core.holdings.owes_nothing()
+        self.latest.is_some_and(is_included)
+            && core.holdings.owes_nothing()
+            && core.comparisons == 0
     }
 }

@@ -72,7 +72,7 @@ fn load(script: &mut Script, loads: &[&[Pseudonym]]) -> Vec<Option<Vec<Pseudonym
     }
     site.outcomes.sort_by_key(|&(call, _)| call);
     let stored = |(_, outcome)| match outcome {
-        Outcome::Enrolled(patients, _) => Some(patients.iter().map(|&(id, _)| id).collect()),
+        Outcome::Enrolled(patients) => Some(patients.iter().map(|&(id, _)| id).collect()),
         Outcome::Reply(reply) => is_refused(Some(reply)).then_some(None).unwrap(),
     };
     site.outcomes.into_iter().map(stored).collect()

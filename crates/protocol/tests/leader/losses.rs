@@ -28,12 +28,8 @@ fn one_row() -> Holding {
     }];
     Load {
         run: 1,
-        epoch: 0,
-        confirmed: None,
-        last: None,
-        before: &[],
         after,
-        write_off: false,
+        ..Load::default()
     }
     .holding()
     .0
@@ -227,81 +223,64 @@ struct Has(Holding);
 
 impl Disk for Has {
     fn holdings(&self) -> Vec<(Pseudonym, Holding)> {
-        vec![(PATIENT, self.0)]
+        vec![(PATIENT, self.0.clone())]
     }
 
     fn holding(&self, pseudonym: Pseudonym) -> Option<Holding> {
-        (pseudonym == PATIENT).then_some(self.0)
+        (pseudonym == PATIENT).then(|| self.0.clone())
     }
 }
 
 /// The holding after the process `run` has lengthened the stay from `had` hours to `has`.
-fn loaded(run: u32, last: Option<Holding>, had: usize, has: usize) -> Holding {
-    loaded_in(0, run, last, had, has)
-}
-
-fn loaded_in(epoch: u32, run: u32, last: Option<Holding>, had: usize, has: usize) -> Holding {
+fn loaded(run: u64, last: Option<Holding>, had: usize, has: usize) -> Holding {
     let rows = [1, 2, 3].map(|hour| RowHash {
         stay: 1,
         hour,
-        hash: hour as u128,
+        hash: 1 << hour,
     });
     let load = Load {
         run,
-        epoch,
-        confirmed: last,
+        confirmed: last.clone(),
         last: last.map(|last| (last, Default::default())),
         before: &rows[..had],
         after: &rows[..has],
-        write_off: false,
+        ..Load::default()
+    };
+    load.holding().0
+}
+
+/// The holding after the process `run` has put a row of another stay on an empty disk.
+fn another_stay(run: u64, confirmed: Option<Holding>) -> Holding {
+    let after = &[RowHash {
+        stay: 2,
+        hour: 9,
+        hash: 1 << 9,
+    }];
+    let load = Load {
+        run,
+        confirmed,
+        after,
+        ..Load::default()
     };
     load.holding().0
 }
 
 /// The old holding may come back on a mirror, or in a backup of the hub.
 #[test]
-fn a_resend_after_a_joint_loss_is_later_than_all_of_the_lost_history() {
-    for epoch in [0, 1, 7] {
-        let old = loaded_in(epoch, 2, Some(loaded_in(epoch, 1, None, 0, 1)), 1, 2);
-        let resent = loaded_in(epoch + 1, 3, None, 0, 3);
-        assert!(old.lacks(&resent) && !old.supersedes(&resent));
-        assert!(!resent.lacks(&old) && resent.supersedes(&old));
-        assert!(resent.recency(&old).is_gt());
-    }
-}
-
-/// A known issue: that release counted in every epoch as this one does in the first.
-#[test]
-#[should_panic(expected = "the old mirror passes for current")]
-fn a_resend_under_an_earlier_release_is_later_than_the_lost_history() {
+fn a_higher_revision_from_a_lost_history_is_not_newer() {
     let old = loaded(2, Some(loaded(1, None, 0, 1)), 1, 2);
     let resent = loaded(3, None, 0, 3);
-    assert!(old.lacks(&resent), "the old mirror passes for current");
+    assert!(old.lacks(&resent));
+    assert!(!old.supersedes(&resent) && !resent.supersedes(&old));
 }
 
 #[test]
-fn a_later_epoch_does_not_make_up_for_rows_that_the_ledger_knows_of() {
-    let (had, row) = (
-        loaded(1, None, 0, 2),
-        [RowHash {
-            stay: 1,
-            hour: 9,
-            hash: 9,
-        }],
-    );
-    let load = Load {
-        run: 2,
-        epoch: 1,
-        confirmed: Some(had),
-        last: None,
-        before: &[],
-        after: &row,
-        write_off: false,
-    };
-    assert!(load.holding().0.lacks(&had));
+fn new_rows_do_not_make_up_for_rows_that_the_ledger_knows_of() {
+    let had = loaded(1, None, 0, 2);
+    assert!(another_stay(2, Some(had.clone())).lacks(&had));
 }
 
-/// The site and the ledger were both lost, and an earlier release began to count revisions again.
+/// The site and the ledger were both lost, so revisions were counted from one again.
 #[test]
 fn a_backup_from_a_lost_history_does_not_pass_for_newer_than_the_ledger() {
     let (old, resent) = (
@@ -315,67 +294,68 @@ fn a_backup_from_a_lost_history_does_not_pass_for_newer_than_the_ledger() {
         head: Some(lost.head(99)),
         ..Memory::default()
     };
-    recovers(&mut script, memory, &Has(resent), usize::MAX);
+    recovers(&mut script, memory, &Has(resent.clone()), usize::MAX);
     let excused = Vec::new();
     script.call(BYSTANDER, Call::Vouch { excused });
     script.pass(LEASE_MS + 500, &[]);
-    let lacks_records = |script: &mut Script, head, holding| {
+    let lacks_records = |script: &mut Script, head, holding: &Holding| {
         let memory = Memory {
             head: Some(head),
-            confirmed: [(PATIENT, holding)].into(),
+            confirmed: [(PATIENT, holding.clone())].into(),
             ..Memory::default()
         };
-        recovers(script, memory, &Has(holding), usize::MAX)
+        recovers(script, memory, &Has(holding.clone()), usize::MAX)
     };
-    assert!(lacks_records(&mut script, lost.head(99), old));
+    assert!(lacks_records(&mut script, lost.head(99), &old));
     // That lasts after the site has taken the ledger's head, and until the rows are back.
     let head = script.head(99);
-    assert!(lacks_records(&mut script, head, old));
-    assert!(!lacks_records(&mut script, head, resent));
+    assert!(lacks_records(&mut script, head, &old));
+    assert!(!lacks_records(&mut script, head, &resent));
 }
 
-/// A known issue: the first resend came before anybody had shown the loss.
+/// A restored backup would otherwise pass for newer than the mirror that went on from it.
 #[test]
-#[should_panic(expected = "the old mirror passes for current")]
-fn a_load_that_changes_nothing_still_moves_a_patient_to_the_new_epoch() {
+fn a_load_that_changes_nothing_makes_no_new_holding() {
+    let held = loaded(3, None, 0, 3);
+    assert_eq!(loaded(4, Some(held.clone()), 3, 3), held);
+    assert_eq!(loaded(4, None, 0, 0), Holding::default());
+}
+
+#[test]
+fn a_mirror_from_an_abandoned_history_does_not_pass_for_newer() {
     let old = loaded(2, Some(loaded(1, None, 0, 1)), 1, 2);
-    let resent = loaded_in(1, 3, Some(loaded(3, None, 0, 3)), 3, 3);
-    let is_later = old.lacks(&resent) && resent.recency(&old).is_gt();
-    assert!(is_later, "the old mirror passes for current");
-    assert_eq!(loaded_in(1, 4, Some(resent), 3, 3), resent);
-    assert_eq!(loaded_in(1, 4, None, 0, 0), Holding::default());
-}
-
-/// A known issue: every node went back to a backup from before a recovery, so the epoch is 0 again.
-#[test]
-#[should_panic(expected = "the old mirror passes for current")]
-fn a_mirror_from_an_epoch_that_the_ledger_has_not_reached_does_not_pass_for_newer() {
-    let (old, resent) = (loaded_in(1, 1, None, 0, 2), loaded(2, None, 0, 3));
+    let resent = loaded(3, None, 0, 3);
     let mut script = Script::new();
     script.call(HOLDER, Call::Confirm(vec![(PATIENT, resent.seal(&SECRET))]));
     let mut lacks = |holding| recovers(&mut script, Memory::default(), &Has(holding), usize::MAX);
     assert!(
-        lacks(old) && lacks(old),
+        lacks(old.clone()) && lacks(old),
         "the old mirror passes for current"
     );
     assert!(!lacks(resent));
 }
 
-/// A known issue: the store chooses between two frames before it has heard from the ledger.
 #[test]
-#[should_panic(expected = "the old mirror's values win")]
-fn current_records_are_preferred_to_a_mirror_from_a_higher_epoch() {
-    let (old, resent) = (loaded_in(1, 1, None, 0, 2), loaded(2, None, 0, 3));
-    assert!(resent.recency(&old).is_ge(), "the old mirror's values win");
-}
-
-/// A known issue: a second history can count its way to the epoch of the first.
-#[test]
-#[should_panic(expected = "the old mirror passes for current")]
-fn a_mirror_from_another_history_of_the_same_epoch_does_not_pass_for_newer() {
-    let old = loaded_in(1, 2, Some(loaded_in(1, 1, None, 0, 1)), 1, 2);
-    let resent = loaded_in(1, 3, None, 0, 3);
-    assert!(old.lacks(&resent), "the old mirror passes for current");
+fn a_site_expects_what_it_remembers_as_well_as_what_a_diverged_ledger_has() {
+    let (in_ledger, remembered) = (loaded(1, None, 0, 2), another_stay(2, None));
+    for on_disk in [&in_ledger, &remembered] {
+        let mut script = Script::new();
+        script.call(
+            HOLDER,
+            Call::Confirm(vec![(PATIENT, in_ledger.seal(&SECRET))]),
+        );
+        let memory = Memory {
+            head: Some(confirmed().head(99)),
+            confirmed: [(PATIENT, remembered.clone())].into(),
+            ..Memory::default()
+        };
+        assert!(recovers(
+            &mut script,
+            memory,
+            &Has(on_disk.clone()),
+            usize::MAX
+        ));
+    }
 }
 
 /// A quota can stop the site before its last call.

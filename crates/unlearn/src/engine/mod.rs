@@ -165,10 +165,24 @@ impl Engine {
         self.resources.holding(pseudonym)
     }
 
+    /// The holdings of frames that are not in use, but may be the ones that were confirmed.
+    pub fn rivals(&self) -> Vec<(Pseudonym, Holding)> {
+        self.resources.rivals()
+    }
+
+    /// Sets each patient's frames against what was confirmed, as [`LoadMode::Compare`] says, and
+    /// returns the holdings to confirm.
+    pub fn compare(
+        &self,
+        patients: Vec<(Pseudonym, Option<Holding>)>,
+    ) -> Result<Vec<(Pseudonym, Holding)>, Error> {
+        let patients = patients.into_iter().map(Patient::without_stays).collect();
+        Ok(self.load_as(LoadMode::Compare, patients)?.holdings)
+    }
+
     /// How many intact records of a patient are held.
     pub fn records(&self, pseudonym: Pseudonym) -> u32 {
-        let entry = self.resources.store.index.read().intact(pseudonym);
-        entry.map_or(0, |entry| entry.summary.rows)
+        self.resources.records(pseudonym)
     }
 
     /// How many of these hours, which are listed by encounter, the patient has no record of.

@@ -101,7 +101,7 @@ impl Scheduler {
         let store = Store::open(disk.clone(), secret.clone(), settings.record_folders())?;
         let (checkpoint_store, recovered) =
             CheckpointStore::open(disk.clone(), secret.clone(), settings.checkpoint_folder())?;
-        let loader = Arc::new(Loader::new(disk.unique_number() as u32));
+        let loader = Arc::new(Loader::new(disk.unique_number()));
         let (mut contributed, serving) =
             ContributedLabels::open(disk.clone(), secret.clone(), settings.contributed_folder())?;
         contributed.save(&serving, &checkpoint_store);
@@ -172,6 +172,23 @@ impl Scheduler {
         self.loader
             .clone()
             .load(&self.resources.clone(), self, patients, LoadMode::Rows)
+    }
+
+    /// See [`Engine::compare`](crate::Engine::compare).
+    pub fn compare(
+        &mut self,
+        patients: Vec<(Pseudonym, Option<Holding>)>,
+    ) -> Result<Vec<(Pseudonym, Holding)>, Error> {
+        let patients = patients.into_iter().map(Patient::without_stays).collect();
+        let (loader, resources) = (self.loader.clone(), self.resources.clone());
+        Ok(loader
+            .load(&resources, self, patients, LoadMode::Compare)?
+            .holdings)
+    }
+
+    /// See [`Engine::rivals`](crate::Engine::rivals).
+    pub fn rivals(&self) -> Vec<(Pseudonym, Holding)> {
+        self.resources.rivals()
     }
 
     /// See [`Engine::scrub`](crate::Engine::scrub).
@@ -345,7 +362,9 @@ impl Scheduler {
             // afresh.
             let records = wants_records.then(|| store.read(pseudonym).ok().flatten());
             let entry = store.index.write().remove(pseudonym);
-            self.purger.erased.extend(entry.map(|entry| entry.extent));
+            self.purger
+                .erased
+                .extend(entry.as_ref().map(|entry| entry.extent));
             let was_held = self.lost.remove(&pseudonym) || entry.is_some();
             let before = match records.flatten() {
                 Some(records) => Before::Records(records),
@@ -446,9 +465,11 @@ impl Intake for Scheduler {
                 index.discard(entry.extent);
                 continue;
             }
+            // The load has joined them into this frame.
+            index.discard_rivals(change.pseudonym);
             let was_damaged = index.damaged.contains(&change.pseudonym);
             let old = index
-                .insert(change.pseudonym, entry)
+                .insert(change.pseudonym, entry.clone())
                 .map(|old| old.summary.fingerprint);
             drop(index);
             if was_damaged {

@@ -109,9 +109,9 @@ fn a_scrub_finds_rot_in_every_segment_and_restores_or_drops_it() {
 #[test]
 fn a_load_with_old_news_of_the_ledger_does_not_forget_records_that_rotted() {
     let rig = Rig::holding(&Setup::subtracted(1, 1), []);
-    let first = rig.load([1], 5).unwrap().holdings[0].1;
+    let first = rig.load([1], 5).unwrap().holdings.remove(0).1;
     damage(&rig.disk, "/data/records", 1);
-    let second = rig.load([1], 0).unwrap().holdings[0].1;
+    let second = rig.load([1], 0).unwrap().holdings.remove(0).1;
     assert!(second.supersedes(&first) && second.lacks(&second));
     assert_eq!(rig.log.lock().damaged, [pseudonym(1)]);
 }

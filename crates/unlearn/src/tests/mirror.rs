@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use tamsin_memory_disk::MemoryDisk;
+use tamsin_protocol::Holding;
 use tamsin_store::{Disk, Secret, Store};
 
 use super::rig::{Rig, Setup};
-use super::toy::{patient, pseudonym};
+use super::toy::{marked, patient, pseudonym};
 use crate::Patient;
 
 /// A site that holds patient 2 is backed up, has both its disks emptied and is sent the patient
@@ -18,7 +19,8 @@ struct Restore {
     loads: u32,
     /// How many of those the ledger knows of afterwards.
     loads_in_ledger: u32,
-    is_clock_set_back: bool,
+    /// Whether the later process draws smaller numbers than the backup's did.
+    are_numbers_set_back: bool,
 }
 
 impl Restore {
@@ -26,30 +28,42 @@ impl Restore {
         folder: "/data",
         loads: 1,
         loads_in_ledger: 1,
-        is_clock_set_back: false,
+        are_numbers_set_back: false,
     };
 
+    /// The site once the ledger has chosen between its frames.
     fn after(self, setup: &Setup, feed: Patient) -> Rig {
-        let disk_at = |time| {
+        let (restored, confirmed) = self.before_the_ledger_is_heard(setup, feed);
+        compare(&restored, confirmed);
+        restored
+    }
+
+    /// Also returns what the ledger has.
+    fn before_the_ledger_is_heard(self, setup: &Setup, feed: Patient) -> (Rig, Holding) {
+        let disk_at = |number| {
             let disk = Arc::<MemoryDisk>::default();
-            disk.number_from(time);
+            disk.number_from(number);
             disk
         };
         let old = Rig::on(setup, disk_at(2000), &[]);
         old.load(10..30, 0).unwrap();
         let mut confirmed = None;
         for load in 0..self.loads {
-            let holding = old.load([2], load).unwrap().holdings[0].1;
+            let holding = old.load([2], load).unwrap().holdings.remove(0).1;
             if load < self.loads_in_ledger {
                 confirmed = Some(holding);
             }
         }
         old.settle();
 
-        let time = if self.is_clock_set_back { 1000 } else { 3000 };
-        let new = Rig::on(setup, disk_at(time), &[]);
+        let number = if self.are_numbers_set_back {
+            1000
+        } else {
+            3000
+        };
+        let new = Rig::on(setup, disk_at(number), &[]);
         let loaded = new.engine.load(vec![Patient { confirmed, ..feed }]);
-        let confirmed = loaded.unwrap().holdings[0].1;
+        let confirmed = loaded.unwrap().holdings.remove(0).1;
         new.settle();
 
         let disk = new.disk.after_kill();
@@ -60,13 +74,8 @@ impl Restore {
             let bytes = old.disk.read_all(&path).unwrap();
             disk.write(&path, 0, &bytes).unwrap();
         }
-        let restored = Rig::on(setup, disk, &[]);
-        let held = restored.engine.holding(pseudonym(2)).unwrap();
-        assert!(
-            held == confirmed || held.supersedes(&confirmed),
-            "the backup has won"
-        );
-        restored
+        let in_ledger = confirmed.seal(&[7; 32]).open(&[7; 32]);
+        (Rig::on(setup, disk, &[]), in_ledger)
     }
 
     fn keeps_the_newer_values(self) {
@@ -77,11 +86,52 @@ impl Restore {
     }
 }
 
+fn compare(rig: &Rig, confirmed: Holding) {
+    let patients = vec![(pseudonym(2), Some(confirmed.clone()))];
+    rig.engine.compare(patients).unwrap();
+    let held = rig.engine.holding(pseudonym(2)).unwrap();
+    assert!(held.follows(&confirmed), "the backup has won");
+    assert!(rig.engine.rivals().is_empty());
+}
+
+const OLD_MIRROR: Restore = Restore {
+    folder: "/mirror",
+    loads: 3,
+    loads_in_ledger: 0,
+    are_numbers_set_back: true,
+};
+
+#[test]
+fn a_rival_frame_outlasts_upkeep_and_power_losses_until_the_ledger_has_chosen() {
+    let setup = Setup::subtracted(1, 1).mirrored();
+    let (mut rig, confirmed) = OLD_MIRROR.before_the_ledger_is_heard(&setup, patient(2, 3));
+    for seed in 0..3 {
+        rig.settle();
+        rig = Rig::on(&setup, rig.disk.after_power_loss(seed), &[]);
+    }
+    rig.settle();
+    compare(&rig, confirmed);
+    let everyone = (10..30).map(|person| (person, 0)).chain([(2, 3)]);
+    assert_eq!(rig.settle(), setup.twin(everyone));
+}
+
+#[test]
+fn an_erasure_wipes_rival_frames_too() {
+    let setup = Setup::subtracted(1, 1).mirrored();
+    let (rig, _) = OLD_MIRROR.before_the_ledger_is_heard(&setup, patient(2, 3));
+    assert_eq!(rig.engine.rivals().len(), 1);
+    rig.erase(&[2]);
+    rig.settle();
+    let contents = rig.disk.contents();
+    let mut on_disk = contents.iter().flat_map(|file| marked(file));
+    assert!(!on_disk.any(|person| person == 2), "a file has them");
+}
+
 #[test]
 fn an_old_backup_does_not_outrank_a_newer_mirror() {
-    for is_clock_set_back in [false, true] {
+    for are_numbers_set_back in [false, true] {
         let restore = Restore {
-            is_clock_set_back,
+            are_numbers_set_back,
             ..Restore::PLAIN
         };
         restore.keeps_the_newer_values();

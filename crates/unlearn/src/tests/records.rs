@@ -56,26 +56,27 @@ fn a_holding_lacks_what_was_confirmed_until_it_is_all_back() {
                 ..all
             }])
             .unwrap()
-            .holdings[0]
+            .holdings
+            .remove(0)
             .1
     };
     let rig = Rig::holding(&setup, []);
     let first = send(&rig, 0, &[0, 1, 2], None);
     let backup = rig.disk.after_kill();
-    let confirmed = send(&rig, 1, &[0], Some(first));
+    let confirmed = send(&rig, 1, &[0], Some(first.clone()));
     assert!(!confirmed.lacks(&first) && first.lacks(&confirmed));
 
     let restored = Rig::on(&setup, backup, &[]);
-    assert!(send(&restored, 0, &[1], Some(confirmed)).lacks(&confirmed));
-    assert!(!send(&restored, 1, &[0], Some(confirmed)).lacks(&confirmed));
+    assert!(send(&restored, 0, &[1], Some(confirmed.clone())).lacks(&confirmed));
+    assert!(!send(&restored, 1, &[0], Some(confirmed.clone())).lacks(&confirmed));
 
     let emptied = Rig::holding(&setup, []);
-    assert!(send(&emptied, 2, &[0], Some(confirmed)).lacks(&confirmed));
+    assert!(send(&emptied, 2, &[0], Some(confirmed.clone())).lacks(&confirmed));
     assert!(
-        send(&emptied, 2, &[0, 1, 2], Some(confirmed)).lacks(&confirmed),
+        send(&emptied, 2, &[0, 1, 2], Some(confirmed.clone())).lacks(&confirmed),
         "one value is not the lost one"
     );
-    assert!(!send(&emptied, 1, &[0], Some(confirmed)).lacks(&confirmed));
+    assert!(!send(&emptied, 1, &[0], Some(confirmed.clone())).lacks(&confirmed));
 }
 
 #[test]
@@ -96,7 +97,8 @@ fn later_records_of_a_patient_do_not_pass_for_those_that_were_lost() {
                 ..all
             }])
             .unwrap()
-            .holdings[0]
+            .holdings
+            .remove(0)
             .1
     };
     let confirmed = send(
@@ -107,13 +109,13 @@ fn later_records_of_a_patient_do_not_pass_for_those_that_were_lost() {
 
     let emptied = Rig::holding(&setup, []);
     for later in [("second", 2..9), ("second", 0..9), ("third", 0..9)] {
-        assert!(send(&emptied, &[later], Some(confirmed)).lacks(&confirmed));
+        assert!(send(&emptied, &[later], Some(confirmed.clone())).lacks(&confirmed));
     }
     assert!(
         !send(
             &emptied,
             &[("first", 0..3), ("second", 0..12)],
-            Some(confirmed)
+            Some(confirmed.clone())
         )
         .lacks(&confirmed)
     );

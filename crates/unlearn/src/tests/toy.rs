@@ -54,7 +54,6 @@ pub fn patient(person: Person, revision: u32) -> Patient {
         pseudonym: pseudonym(person),
         stays: (0..=person % 3).map(stay).collect(),
         confirmed: None,
-        epoch: 0,
     }
 }
 

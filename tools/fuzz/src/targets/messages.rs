@@ -55,7 +55,7 @@ fn first_holding() -> Holding {
     }];
     Load {
         run: 1,
-        epoch: 0,
+        joined: &[],
         confirmed: None,
         last: None,
         before: &[],

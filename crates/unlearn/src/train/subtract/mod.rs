@@ -149,7 +149,10 @@ impl Subtract {
         let edit = |pseudonym| Edit {
             pseudonym,
             old: shard.take_behind(pseudonym),
-            new: index.entries.get(&pseudonym).map(|entry| entry.summary),
+            new: index
+                .entries
+                .get(&pseudonym)
+                .map(|entry| entry.summary.clone()),
         };
         let edits = pseudonyms.into_iter().map(edit).collect();
         let catches_up = shard.behind.is_empty();

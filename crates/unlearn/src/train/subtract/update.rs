@@ -83,13 +83,13 @@ pub(super) fn update(
             new,
         } in edits
         {
-            let read = |wanted: Summary| {
+            let read = |wanted: &Summary| {
                 let frame = resources.store.read(*pseudonym)?;
                 frame
                     .filter(|frame| frame.summary.fingerprint == wanted.fingerprint)
                     .ok_or(Error::RecordsGone)
             };
-            let new = new.map(read).transpose()?;
+            let new = new.as_ref().map(read).transpose()?;
             _ = if new.as_ref().is_some_and(|frame| frame.summary.rows > 0) {
                 seen.insert(*pseudonym)
             } else {

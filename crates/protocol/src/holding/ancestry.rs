@@ -1,0 +1,88 @@
+//! The name of a holding, and the names of those that it was built on.
+//!
+//! Disks, the ledger and clocks can all go back, so any number that counts up can recur in another
+//! history. A run is drawn at random and cannot, so revisions are compared only within one run.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Digest;
+
+/// Names one holding of a patient.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Stamp {
+    /// Greater than that of every ancestor. Zero stands for a patient who was never loaded.
+    revision: u32,
+    /// The 64 random bits of the process that made the holding. A process builds each holding of a
+    /// patient on its previous one. The bits are stored as two numbers, because the first format
+    /// had a run of 32 bits and a counter here, which together still tell its processes apart.
+    run: [u32; 2],
+}
+
+impl Stamp {
+    /// Names a holding that the process `run` builds on `parents`.
+    pub fn after(parents: impl Iterator<Item = Self>, run: u64) -> Self {
+        let latest = parents.map(|parent| parent.revision).max();
+        Self {
+            revision: latest.unwrap_or(0) + 1,
+            run: halves(run),
+        }
+    }
+
+    /// A run for a holding that stands for these two, and that no process continues.
+    pub fn joint_run(self, other: Self) -> u64 {
+        let stamps = [self, other].map(Self::to_bytes);
+        let digest = Digest::of("joint holding", &[stamps.as_flattened().as_flattened()]);
+        u64::from_le_bytes(std::array::from_fn(|index| digest.0[index]))
+    }
+
+    pub fn is_of_run(self, run: u64) -> bool {
+        self.revision > 0 && self.run == halves(run)
+    }
+
+    /// Whether the names alone show that this holding was built on `other`.
+    pub fn is_after(self, other: Self) -> bool {
+        self.revision > other.revision && (self.run == other.run || other.revision == 0)
+    }
+
+    pub fn to_bytes(self) -> [[u8; 4]; 3] {
+        [self.revision, self.run[0], self.run[1]].map(u32::to_le_bytes)
+    }
+
+    pub fn from_bytes(bytes: [[u8; 4]; 3]) -> Self {
+        let [revision, run @ ..] = bytes.map(u32::from_le_bytes);
+        Self { revision, run }
+    }
+}
+
+fn halves(run: u64) -> [u32; 2] {
+    [run as u32, (run >> 32) as u32]
+}
+
+/// The holdings that one was built on, as the last of them in each run. It gains an entry for each
+/// process that changes the patient, and none for further loads by the same process.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Ancestors(Arc<[Stamp]>);
+
+impl Ancestors {
+    /// The ancestors of the holding named `own`, which descends from all of `stamps`.
+    pub(super) fn of(own: Stamp, stamps: impl Iterator<Item = Stamp>) -> Self {
+        let mut last_in_run = BTreeMap::new();
+        for stamp in stamps.filter(|&stamp| !own.is_after(stamp)) {
+            let last = last_in_run.entry(stamp.run).or_insert(stamp);
+            last.revision = last.revision.max(stamp.revision);
+        }
+        Self(last_in_run.into_values().collect())
+    }
+
+    pub(super) fn stamps(&self) -> impl Iterator<Item = Stamp> {
+        self.0.iter().copied()
+    }
+
+    pub(super) fn contains(&self, wanted: Stamp) -> bool {
+        self.stamps()
+            .any(|last| last == wanted || last.is_after(wanted))
+    }
+}

@@ -1,0 +1,105 @@
+"""Folders that earlier releases wrote open whole, mirrors included.
+
+Each archive in `earlier/` is a throwaway federation, with its keys, as that release left it after a kill.
+To add one, run `TAMSIN=THAT_PROGRAM python tests/test_earlier_folders.py COMMIT`.
+"""
+
+import json
+import re
+import shutil
+import sys
+import tarfile
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from federation import Federation, free_ports, tamsin
+
+ARCHIVES = Path(__file__).parent / "earlier"
+HEADER = "patient_id,encounter_id,hour,HR,SepsisLabel\n"
+PLAIN = "".join(f"plain-{n},e,{hour},{70 + n},{n % 2}\n" for n in range(6) for hour in (1, 2))
+CORRECTED = "corrected,e,1,91,0\ncorrected,e,2,92,0\n"
+KEPT, REMOVED = "whole,kept,1,80,0\n", "whole,removed,1,81,0\n"
+RECORDS = 15
+
+
+def send(net: Federation, rows: str, route: str = "/v1/records") -> dict:
+    return net.persist("site-1", route, data=HEADER + rows, headers={"Content-Type": "text/csv"})
+
+
+def write_archive(release: str, folder: Path) -> None:
+    net = Federation(folder, 1, "--shards", 1, "--slices", 1)
+    settings = folder / "site-1/site.toml"
+    settings.write_text(f'mirror = "{folder / "mirror"}"\n' + settings.read_text())
+    try:
+        net.start()
+        send(net, PLAIN + "corrected,e,1,190,0\nerased,e,1,60,0\n")
+        send(net, KEPT + REMOVED, "/v1/stays")
+        net.settle()
+        net.kill("site-1")
+        shutil.copytree(folder / "mirror", folder / "old_mirror")
+        net.start("site-1")
+        send(net, CORRECTED)
+        send(net, "whole,removed,1,withdrawn,0\n", "/v1/stays")
+        net.erase("site-1", ["erased"], "complete")
+        net.settle()
+    finally:
+        net.close()
+    settings.write_text(settings.read_text().split("\n", 1)[1])
+    with tarfile.open(ARCHIVES / f"{release}.tar.xz", "w:xz") as archive:
+        archive.add(folder, ".", filter=lambda entry: None if entry.name.endswith("-1.log") else entry)
+
+
+class Unpacked(Federation):
+    """An archived federation, moved to free ports."""
+
+    def __init__(self, folder: Path, release: str) -> None:
+        with tarfile.open(ARCHIVES / f"{release}.tar.xz") as archive:
+            archive.extractall(folder)
+        first_url = json.loads((folder / "cluster.json").read_text())["nodes"][0]["url"]
+        shift = free_ports(8) - int(first_url.rsplit(":", 1)[1])
+        for name in ["cluster.json", "hub-1/hub.toml", "site-1/site.toml"]:
+            text = (folder / name).read_text()
+            text = re.sub(r"(?<=127\.0\.0\.1:)\d+", lambda port: str(int(port[0]) + shift), text)
+            mirror = f'mirror = "{folder / "mirror"}"\n' if name.startswith("site") else ""
+            (folder / name).write_text(mirror + text)
+        self.adopt(folder)
+
+
+@pytest.fixture(params=["9c4fe45", "6881317d"])
+def net(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Federation]:
+    net = Unpacked(tmp_path / "net", request.param)
+    yield net
+    net.close()
+
+
+def assert_whole(net: Federation, records: int) -> None:
+    net.settle()
+    status = net.persist("site-1", "/v1/status")
+    assert (status["records"], status["records_missing"]) == (records, False)
+    reply = send(net, PLAIN + CORRECTED + KEPT + "erased,e,1,60,0\n")
+    assert (reply["stored"], reply["unchanged"], reply["suppressed"]) == (0, RECORDS, 1)
+    assert send(net, REMOVED, "/v1/stays")["refused"] == [1]
+    tamsin("audit", net.folder / "site-1")
+
+
+def test_a_folder_opens_whole_and_takes_new_records_beside_the_old(net: Federation) -> None:
+    assert_whole(net.start(), RECORDS)
+    assert send(net, "whole,kept,2,82,0\n")["stored"] == 1
+    net.kill("site-1")
+    assert_whole(net.start("site-1"), RECORDS + 1)
+
+
+@pytest.mark.parametrize("folder", ["site-1/data", "mirror"])
+@pytest.mark.parametrize("is_old", [False, True], ids=["emptied", "older"])
+def test_either_copy_of_the_records_is_enough(net: Federation, folder: str, is_old: bool) -> None:
+    shutil.rmtree(net.folder / folder / "records")
+    if is_old:
+        shutil.copytree(net.folder / "old_mirror/records", net.folder / folder / "records")
+    assert_whole(net.start(), RECORDS)
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as scratch:
+        write_archive(sys.argv[1], Path(scratch) / "net")
