@@ -89,6 +89,10 @@ def test_a_frame_that_goes_in_pieces_is_judged_as_one(federation, monkeypatch, c
     rows = {"patient_id": "a", **STAY, "hour": [1, 2, 1]}
     with pytest.raises(tamsin.TamsinError, match="row 3, column HR: differs from row 1"):
         site.load(convert(rows))
+    with pytest.raises(tamsin.TamsinError, match="row 3, column HR: differs from row 1"):
+        site.load(convert({name.upper(): values for name, values in rows.items()}))
+    with pytest.raises(tamsin.TamsinError, match="rewritten the id"):
+        site.load(convert({**STAY, "patient_id": 412345.0}))
     assert site.status()["records"] == 0
 
     for same in [[80.1, 90.0, 80.1000000001], [math.nan, 90.0, None]]:

@@ -40,8 +40,10 @@ pub enum Column {
 pub enum Fault {
     #[error("must not be empty")]
     Empty,
-    #[error("must be UTF-8 text")]
+    #[error("must be UTF-8 text; save the file in UTF-8")]
     NotText,
+    #[error("must be text or an integer")]
+    NotIdType,
     #[error("must be at most {} bytes", crate::PatientId::BYTES_MAX)]
     TooLong,
     #[error("must not begin or end with a space or an invisible character")]
@@ -52,6 +54,18 @@ pub enum Fault {
     NotAnId(NotAnId),
     #[error("must be a number")]
     NotNumber,
+    #[error(
+        "must be a number such as -1234.5, without a unit, a word, < or >, brackets or a mark \
+         between thousands, and with any minus sign in front"
+    )]
+    NotPlainNumber,
+    #[error("must be a number, but is a spreadsheet's error")]
+    SpreadsheetError,
+    #[error(
+        "its point or comma may set off either decimals or thousands; save the file with commas \
+         between cells, decimal points, and no mark between thousands"
+    )]
+    MayBeThousands,
     #[error("must be finite")]
     Infinite,
     #[error("must be a whole number from 0 to {}", u32::MAX)]

@@ -1,114 +1,133 @@
-//! CSV, and PhysioNet's pipe-separated files.
+//! Records as delimited text: CSV in its dialects, and PhysioNet's pipe-separated files.
 
 use std::io::{self, Read, Write};
 
-use csv::{ByteRecord, ReaderBuilder};
+use crate::header::{Field, is_header, resolve};
+use crate::numbers::{Numbers, WITHDRAWN};
+use crate::partition::Given;
+use crate::table::{Cells, Flaw, Problem, Reader};
+use crate::{Column, Columns, Error, Labels, Record, Row, Schema, Stay};
 
-use crate::column::has_line_end;
-use crate::header::{KEY, resolve};
-use crate::{Column, Columns, Error, Fault, Record, Row, Schema, Stay};
-
-/// PhysioNet's files hold one stay each, and do not name it.
-const PSV_ENCOUNTER: &str = "1";
-/// How [`Row::WITHDRAWN`] is written.
-const WITHDRAWN: &[u8] = b"withdrawn";
-
-pub(crate) fn scan_csv<E: From<Error>>(
+/// Hands each row to `sink`. A table can still be refused after its last row, so nothing may be
+/// stored before this returns. `hour_heading` is a further name for the column `hour`.
+pub(crate) fn scan<E: From<Error>>(
     input: impl Read,
+    given: &Given,
+    hour_heading: Option<&str>,
     schema: &Schema,
     sink: &mut impl FnMut(Record) -> Result<(), E>,
 ) -> Result<(), E> {
-    scan(input, None, schema, sink)
-}
-
-pub(crate) fn scan_psv<E: From<Error>>(
-    input: impl Read,
-    patient: &str,
-    schema: &Schema,
-    sink: &mut impl FnMut(Record) -> Result<(), E>,
-) -> Result<(), E> {
-    scan(input, Some(patient), schema, sink)
-}
-
-fn scan<E: From<Error>>(
-    input: impl Read,
-    psv_patient: Option<&str>,
-    schema: &Schema,
-    sink: &mut impl FnMut(Record) -> Result<(), E>,
-) -> Result<(), E> {
-    let psv = psv_patient.is_some();
-    let delimiter = if psv { b'|' } else { b',' };
-    let mut reader = ReaderBuilder::new()
-        .delimiter(delimiter)
-        .has_headers(false)
-        .flexible(true)
-        .from_reader(input);
-    let mut next = |cells: &mut ByteRecord| {
-        reader
-            .read_byte_record(cells)
-            .map_err(|error| Error::Io(error.into()))
-    };
-
-    let mut cells = ByteRecord::new();
-    next(&mut cells)?;
-    let names =
-        cells
-            .iter()
-            .take(schema.columns.all().count() + 1)
-            .map(|name| match str::from_utf8(name) {
-                Ok("ICULOS") if psv => "hour",
-                name => name.unwrap_or("\u{fffd}"),
-            });
-    let columns = resolve(
-        &names.collect::<Vec<_>>(),
-        if psv { &[Column::Hour] } else { &KEY },
+    let reader = Reader::open(input, b",;\t|", |names| is_header(names, schema));
+    let mut reader = reader.map_err(Error::Text)?;
+    let header = reader
+        .next_row()
+        .map_err(Error::Text)?
+        .ok_or(Error::Empty)?
+        .clone();
+    let headings = Vec::from_iter(header.iter().map(String::from_utf8_lossy));
+    let names = headings.iter().map(|heading| match hour_heading {
+        Some(hour) if hour.eq_ignore_ascii_case(heading.trim()) => "hour",
+        _ => heading,
+    });
+    let mut table = Table {
+        fields: resolve(&Vec::from_iter(names), given, schema)?,
+        is_padded: header.iter().any(|heading| heading.trim_ascii() != heading),
+        given,
         schema,
-    )?;
-
-    let mut row = Row::empty(0);
-    let mut number = 0;
-    while next(&mut cells)? {
+        numbers: Numbers::default(),
+        row: given.row,
+    };
+    let mut number = 1;
+    let in_row = |row, flaw: Flaw| match flaw.problem {
+        Problem::Io(error) => Error::Io(error),
+        problem => Error::RowText { row, problem },
+    };
+    while let Some(cells) = reader.next_row().map_err(|flaw| in_row(number, flaw))? {
+        match table.record(number, cells) {
+            Ok(record) => sink(record)?,
+            // Files that were joined end to end repeat their header.
+            Err(_) if cells.iter().eq(header.iter()) && schema.labels == Labels::Required => {
+                continue;
+            }
+            Err(error) => return Err(table.explain(error, number, cells).into()),
+        }
         number += 1;
-        if cells.len() != columns.len() {
+    }
+    Ok(table.numbers.finish(reader.separator())?)
+}
+
+/// Turns the rows below one header into records.
+struct Table<'a> {
+    fields: Vec<Field>,
+    /// Whether the header has spaces around its cells. Those around ids are then no part of them.
+    is_padded: bool,
+    given: &'a Given,
+    schema: &'a Schema,
+    numbers: Numbers,
+    row: Row,
+}
+
+impl Table<'_> {
+    fn record<'a>(&'a mut self, row: u64, cells: &'a Cells) -> Result<Record<'a>, Error> {
+        let (found, expected) = (cells.iter().len(), self.fields.len());
+        let labels = self.schema.labels;
+        if found != expected {
             return Err(Error::Ragged {
-                row: number,
-                found: cells.len(),
-                expected: columns.len(),
-            }
-            .into());
+                row,
+                found,
+                expected,
+            });
+        } else if cells.follows_empty_row && labels == Labels::Optional {
+            // Risks are matched to rows by their places, so no row may be passed over.
+            return Err(Error::NotARecord { row });
         }
-        let (mut patient, mut encounter) = (psv_patient.unwrap_or_default(), PSV_ENCOUNTER);
-        for (&column, cell) in columns.iter().zip(&cells) {
-            match column {
-                Column::Patient => column.id(cell, schema.labels).map(|id| patient = id),
-                Column::Encounter => column.id(cell, schema.labels).map(|id| encounter = id),
-                Column::Measurement(index) | Column::Further(index, _)
-                    if schema.whole_stays && cell == WITHDRAWN =>
-                {
-                    row.values[index] = Row::WITHDRAWN;
-                    Ok(())
+        let (mut patient, mut encounter) = (&*self.given.patient, &*self.given.encounter);
+        let id = |column: Column, cell: &'a [u8]| match self.is_padded {
+            true => column.id(cell.trim_ascii(), labels),
+            false => column.id(cell, labels),
+        };
+        for (place, (field, cell)) in self.fields.iter().zip(cells.iter()).enumerate() {
+            let column = match *field {
+                Field::Column(column) => column,
+                Field::Unnamed if !cell.trim_ascii().is_empty() => {
+                    return Err(Error::Unnamed {
+                        row,
+                        place: place + 1,
+                    });
                 }
-                _ => match parse_number(cell) {
-                    None if has_line_end(cell) => Err(Fault::LineEnd),
-                    number => column.store(number, schema.labels, &mut row),
-                },
+                Field::Unnamed | Field::RowNumbers => continue,
+            };
+            match column {
+                Column::Patient => id(column, cell).map(|id| patient = id),
+                Column::Encounter => id(column, cell).map(|id| encounter = id),
+                _ => self
+                    .numbers
+                    .store(cell, row, column, self.schema, &mut self.row),
             }
-            .map_err(|fault| fault.at(number, column))?;
+            .map_err(|fault| fault.at(row, column))?;
         }
-        sink(Record {
+        Ok(Record {
             patient,
             encounter,
-            row: &row,
-        })?;
+            row: &self.row,
+        })
     }
-    Ok(())
-}
 
-#[inline]
-fn parse_number(cell: &[u8]) -> Option<f64> {
-    match cell.trim_ascii() {
-        [] => Some(f64::NAN),
-        digits => str::from_utf8(digits).ok()?.parse().ok(),
+    /// A row of units or a note is told so, instead of what is wrong with its first cell.
+    fn explain(&self, error: Error, row: u64, cells: &Cells) -> Error {
+        let mut counts = self
+            .fields
+            .iter()
+            .zip(cells.iter())
+            .filter(|(field, _)| matches!(field, Field::Column(Column::Hour | Column::Label)));
+        let has_number = counts.any(|(_, cell)| cell.iter().any(u8::is_ascii_digit));
+        let is_about_hour = error.column() == Some(Column::Hour.name());
+        let is_ragged = matches!(error, Error::Ragged { found: 2.., .. });
+        match has_number || is_about_hour || is_ragged || self.given.columns.contains(&Column::Hour)
+        {
+            true => error,
+            false => Error::NotARecord { row },
+        }
     }
 }
 

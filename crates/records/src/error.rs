@@ -1,6 +1,9 @@
 //! Why records were refused. Errors end up in replies and logs, so they point at a cell and never
 //! quote it.
 
+use std::path::PathBuf;
+
+use crate::table::{Flaw, Problem};
 use crate::{Column, Fault};
 
 /// Why records were refused. Rows are counted from 1, and a header is not a row.
@@ -30,8 +33,22 @@ pub enum Error {
         found: usize,
         expected: usize,
     },
-    #[error("row {row}, column {name:?}: there is no such column; names are case-sensitive")]
+    #[error("row {row}, column {name:?}: there is no such column; rename it, or leave it out")]
     UnknownColumn { row: u64, name: String },
+    #[error("row {row}: column {place} has a value, but no heading")]
+    Unnamed { row: u64, place: usize },
+    #[error(
+        "row {row}: this is no record; remove any empty row, and rows of units, totals or notes"
+    )]
+    NotARecord { row: u64 },
+    #[error("row {row}: {problem}")]
+    RowText { row: u64, problem: Problem },
+    #[error(transparent)]
+    Text(Flaw),
+    #[error("column {column}, as a folder's name gives it: {fault}")]
+    Partition { column: Column, fault: Fault },
+    #[error("the first line must name the columns, but the file is empty")]
+    Empty,
     #[error("column {0} appears twice")]
     RepeatedColumn(Column),
     #[error("row 1, column {0}: this column is required")]
@@ -56,12 +73,27 @@ pub enum Error {
     Json { line: usize, character: usize },
     #[error("\"hours\" must list at least one hour")]
     NoHours,
-    #[error("expected a file named *.csv, *.parquet or *.psv")]
+    #[error(
+        "expected a file named *.csv, *.tsv, *.txt, *.parquet or *.psv; unpack it, or save it as CSV"
+    )]
     UnknownFormat,
     #[error(
-        "{0} is no .csv, .parquet or .psv file; unpack, convert or rename it, or else move it away"
+        "{0} is no .csv, .tsv, .parquet or .psv file; unpack, convert or rename it, or else move it away"
     )]
-    Unread(std::path::PathBuf),
+    Unread(PathBuf),
+    #[error(
+        "{folder} is a table in the {format} format, whose files also hold rows that it has deleted \
+         or replaced; read it with the program that wrote it, and save its rows as plain Parquet"
+    )]
+    TableWithLog {
+        folder: PathBuf,
+        format: &'static str,
+    },
+    #[error(
+        "a .psv file's name is its patient's id, and this one is named like a copy of another; \
+         rename it, or move it away"
+    )]
+    NamedLikeACopy,
     #[error(transparent)]
     Io(#[from] std::io::Error),
 }
@@ -74,6 +106,9 @@ impl Error {
             | Self::Conflict { row, .. }
             | Self::Patient { row, .. }
             | Self::Ragged { row, .. }
+            | Self::Unnamed { row, .. }
+            | Self::NotARecord { row }
+            | Self::RowText { row, .. }
             | Self::UnknownColumn { row, .. } => Some(*row),
             _ => None,
         }

@@ -1,123 +1,89 @@
 //! Records in files and folders.
 
 use std::collections::{HashMap, HashSet};
-use std::ffi::OsStr;
 use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
-use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
+use crate::partition::Given;
 use crate::{
-    Batch, BatchBuilder, Column, Columns, Error, Fault, Labels, Record, Schema, delimited, parquet,
+    Batch, BatchBuilder, Column, Columns, Error, Fault, Labels, Listing, Record, Schema, delimited,
+    parquet,
 };
 
 const PROGRESS_ROWS: u64 = 10_000;
-const HEADER_BYTES_MAX: u64 = 4_096;
+/// PhysioNet's files hold one stay each, and do not name it.
+const PSV_ENCOUNTER: &[u8] = b"1";
 
-enum Kind {
+#[derive(PartialEq)]
+pub(crate) enum Kind {
     Csv,
     Parquet,
     Psv,
 }
 
-fn kind(path: &Path) -> Option<Kind> {
-    match path.extension()?.to_str()?.to_ascii_lowercase().as_str() {
-        "csv" => Some(Kind::Csv),
-        "parquet" | "pq" => Some(Kind::Parquet),
-        "psv" => Some(Kind::Psv),
-        _ => None,
-    }
-}
-
-/// Whether `path` looks like records in a form that is not read, such as `icu.csv.gz` or `icu.txt`.
-fn is_unread_table(path: &Path) -> bool {
-    const UNREAD: &str = "7z arrow avro bz2 dta feather gz jsonl lz4 ndjson ods orc parq rar sas7bdat \
-                          sav snappy tar tgz tsv xls xlsb xlsm xlsx xz zip zst";
-    let is_unread = |found: &OsStr| {
-        UNREAD
-            .split(' ')
-            .any(|name| found.eq_ignore_ascii_case(name))
-    };
-    path.extension().is_some_and(is_unread) || begins_like_a_table(path).unwrap_or(false)
-}
-
-/// Whether a file begins as Parquet, ORC or gzip does, or with a header of records.
-fn begins_like_a_table(path: &Path) -> io::Result<bool> {
-    const SIGNATURES: [&[u8]; 3] = [b"PAR1", b"ORC", b"\x1f\x8b"];
-    // Editors keep hidden copies, and Spark's `_metadata` is Parquet without rows.
-    let name = path.file_name().unwrap_or_default().as_encoded_bytes();
-    if matches!(name.first(), Some(b'.' | b'_')) || !path.metadata()?.is_file() {
-        return Ok(false);
-    }
-    let mut start = Vec::new();
-    let file = File::open(path)?;
-    file.take(HEADER_BYTES_MAX).read_to_end(&mut start)?;
-    let text = String::from_utf8_lossy(&start);
-    let first_line = text.lines().next().unwrap_or_default();
-    Ok(first_line.contains(Column::Label.name())
-        || SIGNATURES.iter().any(|known| start.starts_with(known)))
-}
-
-/// What lies at a path.
-#[derive(Default)]
-pub struct Listing {
-    /// The files of records, in order of name.
-    pub files: Vec<PathBuf>,
-    /// All other files.
-    pub others: Vec<PathBuf>,
-}
-
-impl Listing {
-    /// `path` itself if it is a file; otherwise the files anywhere below it. Links are followed, and
-    /// an archive or a table of another format refuses the folder.
-    pub fn of(path: &Path) -> Result<Self, Error> {
-        let mut listing = Self::default();
-        match path.metadata()?.is_dir() {
-            true => listing.add_folder(path)?,
-            false => listing.files.push(path.to_owned()),
+impl Kind {
+    pub fn of(path: &Path) -> Option<Self> {
+        match path.extension()?.to_str()?.to_ascii_lowercase().as_str() {
+            "csv" | "tsv" => Some(Self::Csv),
+            "parquet" | "pq" => Some(Self::Parquet),
+            "psv" => Some(Self::Psv),
+            _ => None,
         }
-        listing.files.sort();
-        listing.others.sort();
-        Ok(listing)
-    }
-
-    fn add_folder(&mut self, folder: &Path) -> Result<(), Error> {
-        for entry in folder.read_dir()? {
-            let path = entry?.path();
-            // A link that leads nowhere is an error, since it may be to a disk that is not mounted.
-            if path.metadata()?.is_dir() {
-                self.add_folder(&path)?;
-            } else if kind(&path).is_some() {
-                self.files.push(path);
-            } else if is_unread_table(&path) {
-                return Err(Error::Unread(path));
-            } else {
-                self.others.push(path);
-            }
-        }
-        Ok(())
     }
 }
 
-/// Hands each record of a CSV, Parquet or PhysioNet `.psv` file to `sink`, in bounded memory.
+/// Hands each record of a CSV, Parquet or PhysioNet `.psv` file to `sink`, in bounded memory. A file
+/// can be refused after its last record, so call [`check_files`] before storing any.
 pub fn scan<E: From<Error>>(
     path: &Path,
     schema: &Schema,
     mut sink: impl FnMut(Record) -> Result<(), E>,
 ) -> Result<(), E> {
-    let kind = kind(path).ok_or(Error::UnknownFormat)?;
+    // Spreadsheets save a table with tabs as `.txt`. Such a file is read only if the caller names it.
+    let is_text = path
+        .extension()
+        .is_some_and(|ending| ending.eq_ignore_ascii_case("txt"));
+    let kind = Kind::of(path).or(is_text.then_some(Kind::Csv));
+    let kind = kind.ok_or(Error::UnknownFormat)?;
     let file = File::open(path).map_err(Error::Io)?;
+    let mut given = Given::by_folders_of(path, schema)?;
     match kind {
-        Kind::Csv => delimited::scan_csv(file, schema, &mut sink),
-        Kind::Parquet => parquet::scan_file(file, schema, &mut sink),
+        Kind::Csv => delimited::scan(file, &given, None, schema, &mut sink),
+        Kind::Parquet => parquet::scan_file(file, &given, schema, &mut sink),
         Kind::Psv => {
-            let name = path.file_stem().unwrap_or_default().as_encoded_bytes();
-            let patient = Column::Patient
-                .id(name, schema.labels)
-                .map_err(|fault| fault.at(1, Column::Patient))?;
-            delimited::scan_psv(file, patient, schema, &mut sink)
+            name_psv_stay(path, schema, &mut given)?;
+            delimited::scan(file, &given, Some("ICULOS"), schema, &mut sink)
         }
     }
+}
+
+fn name_psv_stay(path: &Path, schema: &Schema, given: &mut Given) -> Result<(), Error> {
+    let name = path.file_stem().unwrap_or_default();
+    if is_named_like_a_copy(&name.to_string_lossy()) {
+        return Err(Error::NamedLikeACopy);
+    }
+    for (column, id) in [
+        (Column::Patient, name.as_encoded_bytes()),
+        (Column::Encounter, PSV_ENCOUNTER),
+    ] {
+        if !given.columns.contains(&column) {
+            given
+                .set(column, id, schema)
+                .map_err(|fault| fault.at(1, column))?;
+        }
+    }
+    Ok(())
+}
+
+/// Such as `p1 (2)`, `p1 - Copy` or `p1-Copy1`. No erasure of `p1` would reach those records.
+fn is_named_like_a_copy(name: &str) -> bool {
+    let name = name.to_lowercase();
+    let without_count = name.trim_end_matches(|c: char| c.is_ascii_digit() || c == ' ');
+    let endings = [" copy", "-copy", "_copy", "-checkpoint"];
+    name.ends_with(')')
+        || name.starts_with("copy of ")
+        || endings.iter().any(|ending| without_count.ends_with(ending))
 }
 
 /// Reads a file, or all the files below a folder, into memory.

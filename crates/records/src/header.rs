@@ -1,38 +1,56 @@
 //! Which columns a table has, from the names in its header.
 
+use crate::headings::is_of_row_numbers;
+use crate::partition::Given;
 use crate::{Column, Error, Labels, Schema};
 
 /// The columns that identify a record.
-pub(crate) const KEY: [Column; 3] = [Column::Patient, Column::Encounter, Column::Hour];
+const KEY: [Column; 3] = [Column::Patient, Column::Encounter, Column::Hour];
 
-/// Resolves a header, which must have the `key` columns.
-pub(crate) fn resolve(
-    names: &[&str],
-    key: &[Column],
-    schema: &Schema,
-) -> Result<Vec<Column>, Error> {
-    // Without a header, the first "unknown column" would be a patient's id.
-    if names
+/// What a file has in one of its columns.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Field {
+    Column(Column),
+    /// A data frame's index, which says nothing of a patient.
+    RowNumbers,
+    /// It has no heading, so it must be empty.
+    Unnamed,
+}
+
+/// Whether a line with these cells is a header. Without one, the first "unknown column" would be a
+/// patient's id.
+pub(crate) fn is_header(names: &[&str], schema: &Schema) -> bool {
+    names
         .iter()
-        .all(|name| schema.columns.named(name).is_none())
-    {
+        .any(|name| schema.columns.headed(name).is_some())
+}
+
+/// Resolves a header, which must have each required column that is not `given`.
+pub(crate) fn resolve(names: &[&str], given: &Given, schema: &Schema) -> Result<Vec<Field>, Error> {
+    if !is_header(names, schema) {
         return Err(Error::NoHeader);
     }
-    let mut columns = Vec::new();
+    let (mut fields, mut columns) = (Vec::new(), Vec::new());
     for name in names {
-        let column = (schema.columns.named(name)).ok_or_else(|| Error::unknown_column(1, name))?;
-        if columns.contains(&column) {
-            return Err(Error::RepeatedColumn(column));
-        }
-        columns.push(column);
+        fields.push(match schema.columns.headed(name) {
+            Some(column) if columns.contains(&column) => return Err(Error::RepeatedColumn(column)),
+            Some(column) => {
+                columns.push(column);
+                Field::Column(column)
+            }
+            None if columns.is_empty() && is_of_row_numbers(name) => Field::RowNumbers,
+            // In Parquet, pandas puts its index last.
+            None if name.starts_with("__index_level_") || *name == "__null_dask_index__" => {
+                Field::RowNumbers
+            }
+            None if name.trim().is_empty() || name.starts_with("Unnamed: ") => Field::Unnamed,
+            None => return Err(Error::unknown_column(1, name)),
+        });
     }
-    let label = (schema.labels == Labels::Required).then_some(&Column::Label);
-    match key
-        .iter()
-        .chain(label)
-        .find(|required| !columns.contains(required))
-    {
-        Some(&missing) => Err(Error::MissingColumn(missing)),
-        None => Ok(columns),
+    let label = (schema.labels == Labels::Required).then_some(Column::Label);
+    let mut required = KEY.into_iter().chain(label);
+    match required.find(|column| !columns.contains(column) && !given.columns.contains(column)) {
+        Some(missing) => Err(Error::MissingColumn(missing)),
+        None => Ok(fields),
     }
 }

@@ -12,6 +12,8 @@ const WORDS_FOR_NOBODY: &str = "na nan nat nil none null missing undefined unk u
     tbd notavailable notapplicable notknown notprovided notrecorded unavailable unassigned \
     redacted masked withheld hivedefaultpartition";
 
+const TOTALS: [&str; 5] = ["Total", "Total:", "Totals", "Grand Total", "Subtotal"];
+
 /// No national or hospital number is longer than this, so a longer run of `x` masks nothing.
 const MASKED_BYTES_MAX: usize = 20;
 
@@ -27,6 +29,8 @@ pub enum NotAnId {
     Rewritten,
     /// Such as `#REF!` or `="0123"`.
     Formula,
+    /// The word that begins a row of totals.
+    Total,
     /// Such as `0`, `-1` or `999-99-9999`. Clerks write these for want of a number, but a numbering
     /// may also begin at zero. So a chart may have one as its own id, and nothing else may.
     Filler,
@@ -38,6 +42,8 @@ impl NotAnId {
         let value = value.trim();
         if is_word_for_nobody(value) {
             Some(Self::NullMarker)
+        } else if TOTALS.iter().any(|word| word.eq_ignore_ascii_case(value)) {
+            Some(Self::Total)
         } else if is_masked(value) {
             Some(Self::Masked)
         } else if is_rewritten(value) {
@@ -66,6 +72,7 @@ impl NotAnId {
                 "a spreadsheet has rewritten the id as a number, or another program has; export the \
                  column as text"
             }
+            Self::Total => "this is a row of totals; remove it",
             Self::Formula => "the id is a spreadsheet's formula or error",
         }
     }
@@ -134,7 +141,8 @@ fn is_rewritten(value: &str) -> bool {
     };
     let is_zeros = |digits: &str| !digits.is_empty() && digits.bytes().all(|byte| byte == b'0');
     let has_zero_fraction = rest.strip_prefix(['.', ',']).is_some_and(is_zeros);
-    is_grouped_by(',') || (has_zero_fraction && !is_grouped_by('.'))
+    let marks = [',', '\u{a0}', '\u{202f}', '\'', '’'];
+    marks.into_iter().any(is_grouped_by) || (has_zero_fraction && !is_grouped_by('.'))
 }
 
 fn is_filler(value: &str) -> bool {
@@ -170,7 +178,7 @@ mod tests {
             Some(NotAnId::Masked),
         );
         check(
-            "412345.0 412345,00 412345.000000 3e+05 1.23E+11 1,23E+11 1.2345678E7 1,234,567",
+            "412345.0 412345,00 412345.000000 3e+05 1.23E+11 1,23E+11 1.2345678E7 1,234,567 12\u{a0}345",
             Some(NotAnId::Rewritten),
         );
         check(r#"#REF! #NAME? ="0123""#, Some(NotAnId::Formula));

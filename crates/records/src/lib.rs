@@ -12,12 +12,16 @@ mod files;
 mod header;
 pub mod headings;
 mod ids;
+mod listing;
+mod numbers;
 mod panics;
 mod parquet;
+mod partition;
 mod question;
 mod record;
 mod schema;
 mod screening;
+pub mod table;
 
 use bytes::Bytes;
 
@@ -25,10 +29,12 @@ pub use self::batch::{Batch, BatchBuilder, Place, ROWS_MAX, STAY_HOURS_MAX};
 pub use self::column::{Column, Fault, Labels};
 pub use self::delimited::{CsvWriter, to_csv};
 pub use self::error::Error;
-pub use self::files::{Listing, check_files, read_file, scan};
+pub use self::files::{check_files, read_file, scan};
 pub use self::ids::{NotAnId, is_null_marker, is_placeholder};
+pub use self::listing::{Listing, unused_partitions};
 pub use self::panics::{contain_panic, contain_panics_of_this_thread, panic_is_contained};
 pub use self::parquet::{ParquetWriter, rehearse_parquet};
+use self::partition::Given;
 pub use self::question::{Question, parse_question, to_question};
 pub use self::record::{
     MEASUREMENT_COUNT, MEASUREMENTS, PatientId, Record, Row, Stay, is_invisible, is_padded,
@@ -40,7 +46,7 @@ pub use self::screening::{Doubt, Doubts, GAP_HOURS, screen};
 /// A format that a site accepts over HTTP.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Format {
-    /// RFC 4180, with a header.
+    /// Delimited text with a header, in any dialect that [`table`] reads.
     Csv,
     /// A flat table.
     Parquet,
@@ -79,7 +85,7 @@ pub fn parse_within(
     let mut batch = BatchBuilder::new(schema, Some(max_rows.min(ROWS_MAX)));
     let sink = &mut |record: Record| batch.push(record);
     match format {
-        Format::Csv => delimited::scan_csv(&body[..], schema, sink)?,
+        Format::Csv => delimited::scan(&body[..], &Given::nothing(), None, schema, sink)?,
         Format::Parquet => parquet::scan_request(body, schema, sink)?,
     }
     let batch = batch.finish()?;

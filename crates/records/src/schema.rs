@@ -88,6 +88,23 @@ impl Columns {
         })
     }
 
+    /// The one column that a table's heading means, whatever its capitals, spaces and underscores.
+    /// Other marks count, since `FiO2 %` is in another unit than `FiO2`.
+    pub(crate) fn headed(&self, heading: &str) -> Option<Column> {
+        fn letters(name: &str) -> impl Iterator<Item = char> {
+            let kept = name
+                .chars()
+                .filter(|&c| !c.is_whitespace() && c != '_' && c != '-');
+            kept.map(|c| c.to_ascii_lowercase())
+        }
+        self.named(heading).or_else(|| {
+            let mut fitting = self
+                .all()
+                .filter(|column| letters(column.name()).eq(letters(heading)));
+            fitting.next().filter(|_| fitting.next().is_none())
+        })
+    }
+
     /// The schema of a table with these columns.
     pub fn schema(&self, labels: Labels) -> Schema {
         let columns = self.clone();

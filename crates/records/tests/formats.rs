@@ -110,8 +110,8 @@ fn no_format_stores_records_under_what_is_no_id() {
 fn a_bad_header_is_refused() {
     for (text, message) in [
         (
-            "patient_id,encounter_id,hour,hr",
-            "row 1, column \"hr\": there is no such column",
+            "patient_id,encounter_id,hour,Pulse",
+            "row 1, column \"Pulse\": there is no such column",
         ),
         (
             "patient_id,encounter_id,hour",

@@ -47,6 +47,12 @@ impl ListFile {
             if !list.unused_columns.is_empty() {
                 eprintln!("Columns not used: {}.", list.unused_columns.join(", "));
             }
+            if let Some(first) = list.repeated_lines.first() {
+                let count = list.repeated_lines.len();
+                eprintln!(
+                    "Lines left out because they repeat an earlier id: {count}, from line {first}."
+                );
+            }
             ids.extend(list.patients.into_iter().map(|patient| patient.patient_id));
         }
         let checked = ids.into_iter().zip(1..).map(|(id, number)| {

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import io
 import json
+import re
 import subprocess
 import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
@@ -447,6 +448,11 @@ def _refuse_conflicts(table: Any) -> None:
     import pyarrow
     import pyarrow.compute
 
+    # A site reads a heading whatever its capitals, spaces and underscores.
+    spellings = {name.replace("_", ""): name for name in _KEY}
+    table = table.rename_columns(
+        [spellings.get(re.sub(r"[\s_-]", "", name.lower()), name) for name in table.column_names]
+    )
     try:
         keys = {name: table[name].cast(pyarrow.large_string()) for name in _KEY}
     except (KeyError, pyarrow.ArrowException):

@@ -1,13 +1,14 @@
 //! What each column of a list is for. A column is used, is known to be harmless, or is one that the
 //! caller has said to ignore. Any other refuses the list.
 
-use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use tamsin_client::shapes::ListFault;
-use tamsin_records::headings::plain;
+use tamsin_records::headings::{is_of_row_numbers, plain};
+use tamsin_records::table::Problem;
 
 use super::names::Names;
+use super::text;
 
 /// Plain headings of ids.
 const VALUES: &str = "value id identifier localid mrn patientid patientids patientidentifier \
@@ -43,12 +44,14 @@ pub enum Purpose {
     Harmless,
     /// A column without a heading, which is harmless while it is empty.
     Blank,
+    /// A data frame's index, which is harmless while it has only numbers.
+    RowNumbers,
     Ignored,
     Unknown,
 }
 
 impl Purpose {
-    fn of(cell: &str, names: &Names) -> Self {
+    pub fn of(cell: &str, names: &Names) -> Self {
         let heading = plain(cell);
         if cell.len() > HEADING_BYTES_MAX {
             Self::Unknown
@@ -64,7 +67,7 @@ impl Purpose {
             Self::Harmless
         } else if cell.is_empty() {
             Self::Blank
-        } else if names.knows(cell) {
+        } else if names.knows(cell) || names.in_any_case(cell).is_some() {
             Self::IdOfHeading
         } else {
             Self::Unknown
@@ -97,6 +100,9 @@ pub enum Source {
 }
 
 pub struct Column {
+    /// As the file has it.
+    pub written: String,
+    /// The same, but a system's name has the capitals that it was declared with.
     pub heading: String,
     /// What faults call the column: its heading, its number if the heading cannot be quoted, or
     /// both if another heading is alike.
@@ -115,7 +121,7 @@ impl Columns {
     /// fits several columns is a fault, since the caller may need one of them.
     pub fn of(
         line: u64,
-        headings: &[Cow<str>],
+        headings: &[String],
         names: &Names,
         ignored: &[&str],
         faults: &mut Vec<ListFault>,
@@ -124,7 +130,7 @@ impl Columns {
         for heading in headings {
             *counts.entry(plain(heading)).or_default() += 1;
         }
-        let column = |(number, cell): (usize, &Cow<str>)| {
+        let column = |(number, cell): (usize, &String)| {
             // A first line may be a patient's row, and so may have an id that must not be quoted.
             let may_be_id = cell.matches(char::is_numeric).count() > 2 && !names.knows(cell);
             let label = if plain(cell).is_empty() || may_be_id || cell.len() > HEADING_BYTES_MAX {
@@ -134,13 +140,24 @@ impl Columns {
             } else {
                 cell.to_string()
             };
+            let purpose = Purpose::of(cell, names);
+            let is_respelt = purpose == Purpose::IdOfHeading && !names.knows(cell);
+            let declared = names.in_any_case(cell).filter(|_| is_respelt);
             Column {
-                heading: cell.to_string(),
+                written: cell.clone(),
+                heading: declared.unwrap_or(cell).clone(),
                 label,
-                purpose: Purpose::of(cell, names),
+                purpose,
             }
         };
         let mut all: Vec<_> = (1..).zip(headings).map(column).collect();
+        let numbers_rows = |column: &&mut Column| {
+            matches!(column.purpose, Purpose::Blank | Purpose::Unknown)
+                && is_of_row_numbers(&column.heading)
+        };
+        for column in all.iter_mut().take_while(numbers_rows) {
+            column.purpose = Purpose::RowNumbers;
+        }
         let mut fitting: BTreeMap<String, BTreeSet<usize>> = ignored
             .iter()
             .map(|name| (plain(name), BTreeSet::new()))
@@ -174,7 +191,11 @@ impl Columns {
     /// Adds a fault for each column that has any of these purposes.
     pub fn refuse(&self, purposes: &[Purpose], problem: &str, faults: &mut Vec<ListFault>) {
         for index in self.find(purposes) {
-            let label = &self.all[index].label;
+            let Column { label, heading, .. } = &self.all[index];
+            let problem = match text::is_garbled(heading) {
+                true => "has a heading that is not UTF-8; save the file as “CSV UTF-8”",
+                false => problem,
+            };
             faults.push(ListFault::of_column(self.line, label, problem));
         }
     }
@@ -221,21 +242,24 @@ impl Columns {
     /// The headings of the columns that were not used.
     pub fn unused(&self) -> Vec<String> {
         let unused = self
-            .find(&[Purpose::Harmless, Purpose::Ignored])
+            .find(&[Purpose::Harmless, Purpose::RowNumbers, Purpose::Ignored])
             .into_iter();
         unused.map(|index| self.all[index].label.clone()).collect()
     }
 
     /// Refuses a row whose cells do not fit the headings.
-    pub fn check(&self, line: u64, cells: &[Cow<str>], names: &Names) -> Result<(), ListFault> {
+    pub fn check(&self, line: u64, cells: &[String], names: &Names) -> Result<(), ListFault> {
         if cells.len() != self.all.len() {
-            let (cells, headings) = (cells.len(), self.all.len());
-            let problem = format!("{cells} cells stand under {headings} headings");
+            let (found, expected) = (cells.len(), self.all.len());
+            let problem = Problem::Ragged { found, expected }.to_string();
             return Err(ListFault::new(line, &problem));
         }
         for (Column { label, purpose, .. }, cell) in self.all.iter().zip(cells) {
             let problem = match purpose {
                 Purpose::Blank if !cell.is_empty() => "has a value, but no heading",
+                Purpose::RowNumbers if !cell.bytes().all(|byte| byte.is_ascii_digit()) => {
+                    "has a value that is no row number, but no heading that says what it is"
+                }
                 Purpose::Harmless if names.resembles(cell) => "names a hospital or a system",
                 _ => continue,
             };
@@ -245,7 +269,7 @@ impl Columns {
     }
 
     /// What the column at `index` says of whose number a row's id is.
-    pub fn source<'a>(&'a self, index: usize, cells: &'a [Cow<str>]) -> (&'a str, Source) {
+    pub fn source<'a>(&'a self, index: usize, cells: &'a [String]) -> (&'a str, Source) {
         match &self.all[index] {
             column if column.purpose == Purpose::IdOfHeading => (&column.heading, Source::Place),
             column if column.purpose == Purpose::Issuer => (cells[index].trim(), Source::Issuer),

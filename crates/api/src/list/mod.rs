@@ -14,17 +14,14 @@ mod tests;
 mod text;
 mod value;
 
-use std::borrow::Cow;
-
 use columns::{Columns, Purpose};
 pub use names::Names;
 use tamsin_client::shapes::ListFault;
 use tamsin_records::PatientId;
+use text::Row;
 
 /// Bounds the memory that a body of very short lines can take.
 const LINES_MAX: usize = 1_000_000;
-/// No spreadsheet that people edit is wider, and each cell of a line takes memory.
-const LINE_BYTES_MAX: usize = 64 << 10;
 
 /// Bounds the reply. A list with more faults than this is not mended line by line.
 pub(crate) const FAULTS_MAX: usize = 10_000;
@@ -42,9 +39,8 @@ pub(crate) struct Reading {
 /// Reads a file, leaving out the columns with the `ignored` headings.
 pub(crate) fn read(bytes: &[u8], names: &Names, ignored: &[&str]) -> Reading {
     let mut reading = Reading::default();
-    let whole = text::decode(bytes).and_then(|text| reading.take(&text, names, ignored));
-    match whole {
-        Err(problem) => reading.faults.push(ListFault::new(1, problem)),
+    match reading.take(bytes, names, ignored) {
+        Err(fault) => reading.faults.push(fault),
         Ok(()) if reading.ids.is_empty() && reading.faults.is_empty() => {
             let fault = ListFault::new(1, "the list names no patient");
             reading.faults.push(fault);
@@ -55,17 +51,31 @@ pub(crate) fn read(bytes: &[u8], names: &Names, ignored: &[&str]) -> Reading {
 }
 
 impl Reading {
-    fn take(&mut self, text: &str, names: &Names, ignored: &[&str]) -> Result<(), &'static str> {
-        let lines: Vec<_> = text::lines(text).take(LINES_MAX + 1).collect();
-        if lines.len() > LINES_MAX || lines.iter().any(|(_, line)| line.len() > LINE_BYTES_MAX) {
-            return Err("a list may have a million lines at most, of 64 KiB each");
-        }
-        let mut rows = text::rows(text).peekable();
-        let is_heading = |cell: &Cow<str>| columns::is_heading(cell, names);
+    fn take(&mut self, bytes: &[u8], names: &Names, ignored: &[&str]) -> Result<(), ListFault> {
+        // If a list begins with an id, a heading further down is a stray, and no sign of a title.
+        let first = text::rows(bytes, |_| true)?.next().and_then(Result::ok);
+        let begins_with_id = first.is_some_and(|row| {
+            lone_cell(&row.cells).is_ok_and(|cell| !value::looks_like_words(cell))
+        });
+        let begins_list = |cells: &[&str]| {
+            let has = |purpose| cells.iter().any(|cell| Purpose::of(cell, names) == purpose);
+            let has_unused = has(Purpose::Harmless)
+                || cells
+                    .iter()
+                    .any(|cell| !cell.is_empty() && ignored.contains(cell));
+            begins_with_id || has(Purpose::Id) || (has(Purpose::IdOfHeading) && has_unused)
+        };
+        let mut rows = text::rows(bytes, begins_list)?.peekable();
         let mut layout = None;
-        if let Some((line, Ok(first))) = rows.peek() {
-            let others = lines.iter().filter(|(number, _)| number > line);
-            if first.iter().any(is_heading) {
+        if let Some(Ok(Row {
+            line, cells: first, ..
+        })) = rows.peek()
+        {
+            let others = text::rows(bytes, begins_list)?
+                .skip(1)
+                .take(LINES_MAX)
+                .flatten();
+            if first.iter().any(|cell| columns::is_heading(cell, names)) {
                 let columns = Columns::of(*line, first, names, ignored, &mut self.faults);
                 let Some((id, source)) = self.id_and_source(&columns, names) else {
                     return Ok(());
@@ -73,7 +83,12 @@ impl Reading {
                 self.unused_columns = columns.unused();
                 layout = Some((columns, id, source));
                 rows.next();
-            } else if value::looks_like_heading(&first.join(","), others.map(|&(_, text)| text)) {
+            } else if first.iter().any(|cell| text::is_garbled(cell)) {
+                return Err(ListFault::new(*line, text::NOT_UTF8));
+            } else if value::looks_like_heading(
+                &first.join(","),
+                others.map(|row| row.cells.join(",")),
+            ) {
                 let problem = "this may be a heading or an id; make the first line patient_id";
                 self.faults.push(ListFault::new(*line, problem));
                 rows.next();
@@ -81,15 +96,29 @@ impl Reading {
         }
         let mut titles = value::Titles::default();
         let column = layout.as_ref().map_or(0, |(_, id, _)| *id);
-        let mut untrimmed = text::untrimmed_rows(text);
         while self.faults.len() <= FAULTS_MAX
-            && let Some((line, cells)) = rows.next()
+            && let Some(row) = rows.next()
         {
+            let Row {
+                line,
+                cells,
+                padded,
+            } = match row {
+                Ok(row) => row,
+                Err(fault) => {
+                    self.faults.push(fault);
+                    continue;
+                }
+            };
+            if self.ids.len() == LINES_MAX {
+                *self = Self::default();
+                return Err(ListFault::new(1, "a list may have a million lines at most"));
+            }
             let below = rows
                 .peek()
-                .and_then(|(_, row)| row.as_ref().ok()?.get(column));
+                .and_then(|row| row.as_ref().ok()?.cells.get(column));
             let fault = |problem| ListFault::new(line, problem);
-            let read = |cells: Vec<Cow<str>>| {
+            let read = |cells: Vec<String>| {
                 let (cell, named) = match &layout {
                     Some((columns, id, source)) => {
                         columns.check(line, &cells, names)?;
@@ -103,11 +132,11 @@ impl Reading {
                 let is_label = below.is_some_and(|below| value::looks_like_label(cell, below));
                 Ok((id, is_alone && (is_label || value::looks_like_words(cell))))
             };
-            match cells.map_err(fault).and_then(read) {
+            match read(cells) {
                 Ok((id, is_words)) => {
                     titles.see(line, is_words, &mut self.faults);
-                    let row = untrimmed.find(|(number, _)| *number == line);
-                    let padded = row.and_then(|(_, row)| id::padded(&id, row.ok()?.get(column)?));
+                    let cell = padded.iter().find(|(index, _)| *index == column);
+                    let padded = cell.and_then(|(_, cell)| id::padded(&id, cell));
                     self.padded.extend(padded.map(|padded| (line, padded)));
                     self.ids.push((line, id));
                 }
@@ -129,6 +158,11 @@ impl Reading {
         if !has(&[Purpose::Id]) && (has(&strays) || !has(&[Purpose::IdOfHeading])) {
             let problem = "no column is headed patient_id; head the ids so, and their hospitals \
                            `hospital`";
+            let is_garbled = columns
+                .all
+                .iter()
+                .any(|column| text::is_garbled(&column.heading));
+            let problem = if is_garbled { text::NOT_UTF8 } else { problem };
             self.faults.push(ListFault::new(columns.line, problem));
             return None;
         }
@@ -138,7 +172,7 @@ impl Reading {
 }
 
 /// The cell of a list that has one id to a line, and no heading.
-fn lone_cell<'a>(cells: &'a [Cow<str>]) -> Result<&'a str, &'static str> {
+fn lone_cell(cells: &[String]) -> Result<&str, &'static str> {
     let (id, others) = cells.split_first().expect("a line has at least one cell");
     if others.iter().any(|cell| !cell.is_empty()) || id.contains(char::is_whitespace) {
         return Err(

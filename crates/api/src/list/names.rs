@@ -7,6 +7,8 @@ use tamsin_protocol::SiteId;
 use tamsin_protocol::systems::SHARED;
 use tamsin_records::headings::plain;
 
+use super::text;
+
 const TWO_MEANINGS: &str = "this name was given two meanings while the ledger was lost; write \
     another name that `tamsin systems list` shows for the system that you mean";
 
@@ -25,6 +27,8 @@ pub struct Names {
     renamed: BTreeMap<String, String>,
     /// The [`plain`] forms of the names in `systems` and `renamed`.
     plain: BTreeSet<String>,
+    /// The names in `systems`, except URIs, by their spelling in lower case.
+    lower_case: BTreeMap<String, BTreeSet<String>>,
 }
 
 impl Names {
@@ -41,6 +45,10 @@ impl Names {
             let systems = names.systems.entry(name.into()).or_default();
             systems.insert(system.into());
             names.plain.insert(plain(name));
+            if !name.contains(':') {
+                let spellings = names.lower_case.entry(name.to_lowercase()).or_default();
+                spellings.insert(name.into());
+            }
             // A hospital that declares a name for its own system says that it has its own numbers.
             // Names that begin with `site-` are built in, and say nothing.
             if name != system && !name.starts_with("site-") {
@@ -76,6 +84,12 @@ impl Names {
             || self.hospitals.contains_key(&plain(name))
     }
 
+    /// The one system's name that `heading` is, if their capitals do not count.
+    pub(super) fn in_any_case(&self, heading: &str) -> Option<&String> {
+        let spellings = self.lower_case.get(&heading.to_lowercase())?;
+        spellings.first().filter(|_| spellings.len() == 1)
+    }
+
     /// Whether `cell` is any hospital's or system's name, whatever its capitals and punctuation. A
     /// file's code of digits alone does not count, since a patient may have the same number. Any
     /// `site-N` counts, since this site may not have heard of that hospital yet.
@@ -106,6 +120,8 @@ impl Names {
     pub(super) fn system(&self, name: &str) -> Result<&str, &'static str> {
         if name.is_empty() {
             return Err("the hospital or system is empty");
+        } else if text::is_garbled(name) {
+            return Err(text::NOT_UTF8);
         }
         let name = self.renaming(name).unwrap_or(name);
         let of_hospitals = self.hospitals.get(&plain(name)).into_iter().flatten();

@@ -219,7 +219,7 @@ fn every_bad_row_is_reported_at_once() {
         ("site-2,#REF!,x", "the id is a spreadsheet's"),
         ("site-2,UNKNOWN,x", "the id is a placeholder"),
         ("site-2,,x", "the id is empty"),
-        ("site-2,\"101200 \",x", "the id begins or ends"),
+        ("site-2,site-2| 101200,x", "the id begins or ends"),
         ("site-2,101200\u{200b},x", "the id has a character"),
         ("site-2,101200,\"Bob", "a quotation mark is not closed"),
         ("site-2,101200,Doe, J", "4 cells stand under 3"),
@@ -317,5 +317,64 @@ fn an_id_with_outer_spaces_is_also_read_as_a_load_once_stored_it() {
             (5, "site-1| 101202"),
             (6, "site-3|101203 ")
         ]
+    );
+}
+
+#[test]
+fn a_list_as_a_spreadsheet_or_a_data_frame_saves_it_is_read() {
+    check(
+        "MRN,\"Full\nname\"\n7,\"Ann\r\nLee\"\n8,Bo\n",
+        &["3: 7", "5: 8"],
+    );
+    check("\"\",\"patient_id\"\n\"1\",\"A-7\"\n", &["2: A-7"]);
+    check("Unnamed: 0,MRN\n0,7\n", &["2: 7"]);
+    check("MRN, Name\n7, \"Doe, J\"\n", &["2: 7"]);
+    check(
+        ",MRN\nsite-2,101200\n",
+        &["line 2: the column “column 1” has a value"],
+    );
+}
+
+#[test]
+fn a_list_that_cannot_be_read_has_its_true_cause_named() {
+    let title = ["line 1: a title or other text stands above the headings, which are on line 3"];
+    check(
+        "Requests, March 2026;\n;\nhospital;patient_id\nsite-2;101200\n",
+        &title,
+    );
+    check(
+        "Hospital:,St Mary's\r\nDate:,2026-03-01\r\nMRN,Name\r\n101200,x\r\n",
+        &title,
+    );
+    check(
+        "MRN,Name\n7,\"Bob\n101200,Ann\"\n",
+        &["line 2: a cell runs over several lines"],
+    );
+    check(
+        "MRN,Name\n\"7\n101200\",x\n",
+        &["line 2: the id runs over several lines"],
+    );
+}
+
+#[test]
+fn a_hospitals_accent_is_read_in_either_form_and_a_legacy_encoding_is_named() {
+    let hospitals = [
+        ("site-1".into(), "Hôpital".into()),
+        ("site-2".into(), "Hpital".into()),
+    ];
+    let names = Names::new(
+        [("site-1", "site-1"), ("site-2", "site-2")],
+        Vec::new(),
+        hospitals,
+    );
+    let check = |file: &[u8], expected| check_with(&names, &[], file, &[expected]);
+    check("hospital,MRN\nHo\u{302}pital,7".as_bytes(), "2: site-1|7");
+    check(
+        b"hospital,MRN\nH\xf4pital,7",
+        "line 2: a name or an id on this line is not UTF-8",
+    );
+    check(
+        b"H\xf4pital\n7",
+        "line 1: a name or an id on this line is not UTF-8",
     );
 }

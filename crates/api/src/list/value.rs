@@ -3,14 +3,20 @@
 use tamsin_client::shapes::ListFault;
 use tamsin_records::{NotAnId, is_invisible, is_padded};
 
+use super::text;
+
 /// Why `value`, which is an id without its system, cannot be trusted to be one.
 pub fn objection(value: &str) -> Option<&'static str> {
     Some(if value.is_empty() {
         "the id is empty"
     } else if value.contains([',', ';', '\t', '|', '"']) {
         "the id has a separator or a quotation mark in it, so it may be several cells"
-    } else if value.contains(|c| is_invisible(c) || c == char::REPLACEMENT_CHARACTER) {
-        "the id has a character that is invisible, or is not UTF-8"
+    } else if text::is_garbled(value) {
+        text::NOT_UTF8
+    } else if value.contains(['\r', '\n']) {
+        "the id runs over several lines; give each id a row of its own"
+    } else if value.contains(is_invisible) {
+        "the id has a character that is invisible"
     } else if is_padded(value) {
         "the id begins or ends with a space"
     } else if let Some(fault) = NotAnId::of(value) {
@@ -24,9 +30,9 @@ pub fn objection(value: &str) -> Option<&'static str> {
 
 /// Whether the first of a column's cells reads like a title, such as `Patientennummer` or
 /// `Column1`, where the `others` read like numbers.
-pub fn looks_like_heading<'a>(first: &str, others: impl Iterator<Item = &'a str>) -> bool {
+pub fn looks_like_heading(first: &str, others: impl Iterator<Item = String>) -> bool {
     let digits = |cell: &str| cell.bytes().filter(u8::is_ascii_digit).count();
-    let mut others = others.map(digits);
+    let mut others = others.map(|cell| digits(&cell));
     match digits(first) {
         0 => others.any(|count| count > 0),
         1 => first.chars().count() > 3 && others.min().is_some_and(|count| count > 2),

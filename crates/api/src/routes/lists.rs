@@ -1,6 +1,6 @@
 //! Reading a registry's list, so that every client takes a file to name the same patients.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use axum::Json;
 use axum::extract::{Request, State};
@@ -88,6 +88,7 @@ async fn add_padded(app: &App, reading: &mut Reading, systems: &Systems) -> Resu
 /// Checks each id against its system's form, and leaves out repeats.
 fn checked(reading: Reading, systems: &Systems) -> PatientList {
     let (mut patients, mut faults, mut seen) = (Vec::new(), reading.faults, HashSet::new());
+    let mut repeated_lines = BTreeSet::new();
     let has_bare_id = reading.ids.iter().any(|(_, id)| id.split().0.is_none());
     for (line, id) in reading.ids {
         match systems.objection(&id) {
@@ -97,7 +98,7 @@ fn checked(reading: Reading, systems: &Systems) -> PatientList {
                 line,
                 patient_id: id.expose().into(),
             }),
-            None => {}
+            None => _ = repeated_lines.insert(line),
         }
     }
     patients.sort_by_key(|patient| patient.line);
@@ -109,11 +110,13 @@ fn checked(reading: Reading, systems: &Systems) -> PatientList {
             faults.push(ListFault::new(line, &problem));
         }
         patients.clear();
+        repeated_lines.clear();
     }
     PatientList {
         patients,
         has_bare_id,
         unused_columns: reading.unused_columns,
+        repeated_lines: Vec::from_iter(repeated_lines),
         faults,
     }
 }

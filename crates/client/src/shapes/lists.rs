@@ -16,6 +16,9 @@ pub struct PatientList {
     pub has_bare_id: bool,
     /// The headings of the columns that played no part.
     pub unused_columns: Vec<String>,
+    /// The lines that were left out because an earlier one names the same patient.
+    #[serde(default)]
+    pub repeated_lines: Vec<u64>,
     /// Every reason why the list is refused, in order of line.
     pub faults: Vec<ListFault>,
 }

@@ -14,7 +14,7 @@ pub(super) enum Meaning {
     Unsigned,
     Half,
     Decimal {
-        divisor: f64,
+        scale: i32,
     },
     /// A date, a time, or something else that is neither an id nor a measurement.
     Other,
@@ -30,7 +30,7 @@ impl Meaning {
         ) {
             (Type::BYTE_ARRAY, C::NONE | C::UTF8 | C::ENUM, _) => Self::Text,
             (_, C::DECIMAL, _) => Self::Decimal {
-                divisor: 10_f64.powi(column.type_scale()),
+                scale: column.type_scale(),
             },
             (_, C::UINT_8 | C::UINT_16 | C::UINT_32 | C::UINT_64, _) => Self::Unsigned,
             (_, C::INT_8 | C::INT_16 | C::INT_32 | C::INT_64, _) => Self::Number,
@@ -50,22 +50,29 @@ pub(super) enum Cell {
     Other,
 }
 
-/// Reads exactly `count` cells.
-pub(super) fn read(reader: &mut ColumnReader, meaning: Meaning, count: usize) -> Result<Vec<Cell>> {
-    let integer = |signed: f64, unsigned: f64| match meaning {
-        Meaning::Number => Cell::Number(signed),
-        Meaning::Unsigned => Cell::Number(unsigned),
-        Meaning::Decimal { divisor } => Cell::Number(signed / divisor),
+/// Reads exactly `count` cells. In a column of ids, an integer becomes its digits.
+pub(super) fn read(
+    reader: &mut ColumnReader,
+    meaning: Meaning,
+    is_id: bool,
+    count: usize,
+) -> Result<Vec<Cell>> {
+    let integer = |signed: i64, unsigned: u64| match meaning {
+        Meaning::Number if is_id => digits(signed.into()),
+        Meaning::Unsigned if is_id => digits(unsigned.into()),
+        Meaning::Number => Cell::Number(signed as f64),
+        Meaning::Unsigned => Cell::Number(unsigned as f64),
+        Meaning::Decimal { scale } => decimal(signed.into(), scale, is_id),
         _ => Cell::Other,
     };
     let bytes = |value: ByteArray| match (meaning, value.data()) {
         (Meaning::Text, _) => Cell::Text(value),
         (Meaning::Half, &[low, high]) => Cell::Number(half::f16::from_le_bytes([low, high]).into()),
-        (Meaning::Decimal { divisor }, [first, rest @ ..]) if rest.len() < size_of::<i128>() => {
+        (Meaning::Decimal { scale }, [first, rest @ ..]) if rest.len() < size_of::<i128>() => {
             let unscaled = rest.iter().fold(i128::from(*first as i8), |sum, &byte| {
                 (sum << 8) | i128::from(byte)
             });
-            Cell::Number(unscaled as f64 / divisor)
+            decimal(unscaled, scale, is_id)
         }
         _ => Cell::Other,
     };
@@ -74,9 +81,7 @@ pub(super) fn read(reader: &mut ColumnReader, meaning: Meaning, count: usize) ->
         ColumnReader::Int32ColumnReader(r) => {
             read_as(r, count, |v| integer(v.into(), (v as u32).into()))
         }
-        ColumnReader::Int64ColumnReader(r) => {
-            read_as(r, count, |v| integer(v as f64, v as u64 as f64))
-        }
+        ColumnReader::Int64ColumnReader(r) => read_as(r, count, |v| integer(v, v as u64)),
         ColumnReader::Int96ColumnReader(r) => read_as(r, count, |_| Cell::Other),
         ColumnReader::FloatColumnReader(r) => read_as(r, count, |value| Cell::Number(value.into())),
         ColumnReader::DoubleColumnReader(r) => read_as(r, count, Cell::Number),
@@ -85,6 +90,21 @@ pub(super) fn read(reader: &mut ColumnReader, meaning: Meaning, count: usize) ->
             read_as(r, count, |value| bytes(value.into()))
         }
     }
+}
+
+fn digits(id: i128) -> Cell {
+    Cell::Text(id.to_string().into_bytes().into())
+}
+
+/// Databases keep whole numbers as decimals too, and unlike a float those have lost no digit.
+fn decimal(unscaled: i128, scale: i32, is_id: bool) -> Cell {
+    if is_id
+        && let Some(divisor) = 10_i128.checked_pow(scale as u32)
+        && unscaled % divisor == 0
+    {
+        return digits(unscaled / divisor);
+    }
+    Cell::Number(unscaled as f64 / 10_f64.powi(scale))
 }
 
 fn read_as<T: DataType>(

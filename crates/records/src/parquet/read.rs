@@ -6,8 +6,11 @@ use bytes::Bytes;
 use parquet::file::reader::{ChunkReader, FileReader, SerializedFileReader};
 
 use super::cells::{self, Cell, Meaning};
-use crate::header::{KEY, resolve};
-use crate::{Column, Columns, Error, Fault, Labels, ROWS_MAX, Record, Row, Schema, contain_panic};
+use crate::header::{Field, resolve};
+use crate::partition::Given;
+use crate::{
+    Column, Columns, Error, Fault, Labels, NotAnId, ROWS_MAX, Record, Row, Schema, contain_panic,
+};
 
 /// Few enough that a run's rows stay in the cache while each column in turn is spread over them.
 const RUN_ROWS: usize = 1024;
@@ -41,7 +44,7 @@ pub(crate) fn scan_request(
     {
         return Err(Error::TooLarge);
     }
-    scan(&file, schema, sink)
+    scan(&file, &Given::nothing(), schema, sink)
 }
 
 /// Makes the library do all that [`parse`](crate::parse) would make it do, and keeps nothing. Some
@@ -56,20 +59,27 @@ pub fn rehearse_parquet(body: Bytes, columns: &Columns) {
 
 pub(crate) fn scan_file<E: From<Error>>(
     file: File,
+    given: &Given,
     schema: &Schema,
     sink: &mut impl FnMut(Record) -> Result<(), E>,
 ) -> Result<(), E> {
-    scan(&decode(|| SerializedFileReader::new(file))?, schema, sink)
+    scan(
+        &decode(|| SerializedFileReader::new(file))?,
+        given,
+        schema,
+        sink,
+    )
 }
 
 fn scan<E: From<Error>>(
     file: &SerializedFileReader<impl ChunkReader + 'static>,
+    given: &Given,
     schema: &Schema,
     sink: &mut impl FnMut(Record) -> Result<(), E>,
 ) -> Result<(), E> {
-    let columns = columns_of(file, schema)?;
+    let columns = columns_of(file, given, schema)?;
     let mut run = Run {
-        rows: vec![Row::empty(0); RUN_ROWS],
+        rows: vec![given.row; RUN_ROWS],
         patients: Vec::new(),
         encounters: Vec::new(),
         first: 1,
@@ -77,50 +87,55 @@ fn scan<E: From<Error>>(
     for index in 0..file.num_row_groups() {
         let group = decode(|| file.get_row_group(index))?;
         let mut readers: Vec<_> = decode(|| {
-            (0..columns.len())
-                .map(|at| group.get_column_reader(at))
+            columns
+                .iter()
+                .map(|&(at, ..)| group.get_column_reader(at))
                 .collect()
         })?;
         let mut left = usize::try_from(group.metadata().num_rows()).map_err(|_| Error::Parquet)?;
         while left > 0 {
             let count = left.min(RUN_ROWS);
-            for (reader, &(column, meaning)) in readers.iter_mut().zip(&columns) {
+            for (reader, &(_, column, meaning)) in readers.iter_mut().zip(&columns) {
                 run.fill(
                     column,
-                    decode(|| cells::read(reader, meaning, count))?,
+                    decode(|| cells::read(reader, meaning, is_id(column), count))?,
                     schema.labels,
                 )?;
             }
-            run.drain(schema.labels, sink)?;
+            run.drain(count, given, schema.labels, sink)?;
             left -= count;
         }
     }
     Ok(())
 }
 
-fn columns_of(file: &impl FileReader, schema: &Schema) -> Result<Vec<(Column, Meaning)>, Error> {
+/// Each column that is read, with its place in the file.
+fn columns_of(
+    file: &impl FileReader,
+    given: &Given,
+    schema: &Schema,
+) -> Result<Vec<(usize, Column, Meaning)>, Error> {
     let stored = file.metadata().file_metadata().schema_descr();
     let fields = stored.root_schema().get_fields();
-    let columns = resolve(
-        &fields.iter().map(|field| field.name()).collect::<Vec<_>>(),
-        &KEY,
-        schema,
-    )?;
-    let flat = |at: usize| fields[at].is_primitive() && stored.column(at).max_rep_level() == 0;
-    (columns.into_iter().enumerate())
-        .map(|(at, column)| match flat(at) {
-            true => Ok((column, Meaning::of(&stored.column(at)))),
-            false => Err(wrong_type(column).at(1, column)),
-        })
-        .collect()
+    let names = Vec::from_iter(fields.iter().map(|field| field.name()));
+    let mut columns = Vec::new();
+    for (at, field) in resolve(&names, given, schema)?.into_iter().enumerate() {
+        let is_flat = fields[at].is_primitive() && stored.column(at).max_rep_level() == 0;
+        match field {
+            Field::Column(column) if is_flat => {
+                columns.push((at, column, Meaning::of(&stored.column(at))))
+            }
+            Field::Column(column) if is_id(column) => return Err(Fault::NotIdType.at(1, column)),
+            Field::Column(column) => return Err(Fault::NotNumber.at(1, column)),
+            Field::RowNumbers if is_flat => {}
+            Field::RowNumbers | Field::Unnamed => return Err(Error::unknown_column(1, names[at])),
+        }
+    }
+    Ok(columns)
 }
 
-fn wrong_type(column: Column) -> Fault {
-    if matches!(column, Column::Patient | Column::Encounter) {
-        Fault::NotText
-    } else {
-        Fault::NotNumber
-    }
+fn is_id(column: Column) -> bool {
+    matches!(column, Column::Patient | Column::Encounter)
 }
 
 /// Consecutive rows, filled column by column.
@@ -153,14 +168,20 @@ impl Run {
 
     fn drain<E: From<Error>>(
         &mut self,
+        count: usize,
+        given: &Given,
         labels: Labels,
         sink: &mut impl FnMut(Record) -> Result<(), E>,
     ) -> Result<(), E> {
-        for ((patient, encounter), row) in
-            self.patients.iter().zip(&self.encounters).zip(&self.rows)
-        {
-            let patient = id(patient, Column::Patient, labels, self.first)?;
-            let encounter = id(encounter, Column::Encounter, labels, self.first)?;
+        for (at, row) in self.rows[..count].iter().enumerate() {
+            let patient = match self.patients.get(at) {
+                Some(cell) => id(cell, Column::Patient, labels, self.first)?,
+                None => &given.patient,
+            };
+            let encounter = match self.encounters.get(at) {
+                Some(cell) => id(cell, Column::Encounter, labels, self.first)?,
+                None => &given.encounter,
+            };
             sink(Record {
                 patient,
                 encounter,
@@ -176,7 +197,8 @@ fn id(cell: &Cell, column: Column, labels: Labels, row: u64) -> Result<&str, Err
     match cell {
         Cell::Text(bytes) => column.id(bytes.data(), labels),
         Cell::Null => Err(Fault::Empty),
-        Cell::Number(_) | Cell::Other => Err(Fault::NotText),
+        Cell::Number(_) => Err(Fault::NotAnId(NotAnId::Rewritten)),
+        Cell::Other => Err(Fault::NotIdType),
     }
     .map_err(|fault| fault.at(row, column))
 }

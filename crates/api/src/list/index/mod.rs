@@ -7,7 +7,6 @@ mod shape;
 #[cfg(test)]
 mod tests;
 
-use std::borrow::Cow;
 use std::collections::{BTreeMap, HashMap};
 
 use shape::{Entry, Shape};
@@ -15,7 +14,7 @@ use tamsin_client::shapes::ListFault;
 use tamsin_protocol::PERSON_IDENTIFIERS_MAX;
 use tamsin_records::{NotAnId, is_placeholder};
 
-use super::columns::Columns;
+use super::columns::{Columns, is_heading};
 use super::{Names, id, text, value};
 
 /// What the caller knows that the file does not say.
@@ -58,8 +57,13 @@ pub struct Index {
 
 /// Reads a file, or gives all its faults in order of line.
 pub fn read(bytes: &[u8], names: &Names, options: &Options) -> Result<Index, Vec<ListFault>> {
-    let text = text::decode(bytes).map_err(|problem| vec![ListFault::new(1, problem)])?;
-    let mut rows = text::rows(&text).peekable();
+    // A row may name one hospital, so it takes two headings to make a line of them.
+    let begins_index = |cells: &[&str]| {
+        cells.iter().any(|cell| cell.contains('|'))
+            || cells.iter().filter(|cell| is_heading(cell, names)).count() > 1
+    };
+    let rows = text::rows(bytes, begins_index).map_err(|fault| vec![fault])?;
+    let mut rows = rows.peekable();
     let mut reader = Reader {
         names,
         options,
@@ -70,12 +74,12 @@ pub fn read(bytes: &[u8], names: &Names, options: &Options) -> Result<Index, Vec
     };
     let shape = match rows.peek() {
         None => return Err(vec![ListFault::new(1, "the file is empty")]),
-        Some((line, Err(problem))) => return Err(vec![ListFault::new(*line, problem)]),
-        Some((_, Ok(first))) if first.iter().any(|cell| cell.contains('|')) => None,
-        Some((line, Ok(first))) => {
+        Some(Err(fault)) => return Err(vec![fault.clone()]),
+        Some(Ok(first)) if first.cells.iter().any(|cell| cell.contains('|')) => None,
+        Some(Ok(first)) => {
             let columns = Columns::of(
-                *line,
-                first,
+                first.line,
+                &first.cells,
                 names,
                 &options.ignored_columns,
                 &mut reader.faults,
@@ -89,9 +93,8 @@ pub fn read(bytes: &[u8], names: &Names, options: &Options) -> Result<Index, Vec
             Some(shape)
         }
     };
-    for (line, cells) in rows {
-        let cells = cells.map_err(|problem| ListFault::new(line, problem));
-        if let Err(fault) = cells.and_then(|cells| reader.take(line, &cells, shape.as_ref())) {
+    for row in rows {
+        if let Err(fault) = row.and_then(|row| reader.take(row.line, &row.cells, shape.as_ref())) {
             reader.faults.push(fault);
         }
     }
@@ -119,7 +122,7 @@ impl Reader<'_> {
     fn take(
         &mut self,
         line: u64,
-        cells: &[Cow<str>],
+        cells: &[String],
         shape: Option<&Shape>,
     ) -> Result<(), ListFault> {
         let entries = match shape {

@@ -1,7 +1,5 @@
 //! The three shapes of an index, and where each has a row's ids.
 
-use std::borrow::Cow;
-
 use tamsin_client::shapes::ListFault;
 
 use crate::list::columns::{Columns, Purpose, Source};
@@ -81,7 +79,7 @@ impl Shape {
         self.ids.iter().any(|(_, source)| source.is_some())
     }
 
-    pub fn entries<'a>(&'a self, cells: &'a [Cow<str>]) -> Vec<Entry<'a>> {
+    pub fn entries<'a>(&'a self, cells: &'a [String]) -> Vec<Entry<'a>> {
         let entry = |&(id, source): &(usize, Option<usize>)| {
             let named = match source {
                 Some(source) => self.columns.source(source, cells),
@@ -104,7 +102,9 @@ fn columns_of_systems(
     for column in &mut columns.all {
         if column.purpose == Purpose::Person || column.purpose == Purpose::Ignored {
             continue;
-        } else if ignored_systems.contains(&&*column.heading) {
+        } else if ignored_systems.contains(&&*column.heading)
+            || ignored_systems.contains(&&*column.written)
+        {
             column.purpose = Purpose::Ignored;
         } else if names.knows(&column.heading) {
             column.purpose = Purpose::IdOfHeading;

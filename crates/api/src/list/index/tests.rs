@@ -205,7 +205,11 @@ fn enterprise_ids_headed_by_a_systems_name_are_linked_or_left_out_only_as_told()
 
 #[test]
 fn neither_a_name_nor_a_mark_makes_one_person_of_two_lines() {
-    for cell in ["John Smith", "UNMATCHED", "-1"] {
+    check(
+        "Person,Site,MRN\n-1,site-1,1",
+        &["line 2: in the column of enterprise ids, the id is a placeholder"],
+    );
+    for cell in ["John Smith", "UNMATCHED", "-2"] {
         check(
             &format!("Person,site-1,site-2\n{cell},1,2\n{cell},3,4"),
             &["line 3: this person and that of line 2 share an enterprise id"],
@@ -236,4 +240,33 @@ fn a_null_marker_or_a_masked_number_links_nobody_but_can_be_withdrawn() {
             &[&expected],
         );
     }
+}
+
+#[test]
+fn a_systems_heading_may_be_in_another_case_unless_it_is_a_common_heading() {
+    let file = ",SITE-1,Site-2,NHS\n0,1,2,943";
+    check(file, &["2: nhs|943 site-1|1 site-2|2"]);
+    for ignored in ["nhs", "NHS"] {
+        let options = Options {
+            ignored_systems: vec![ignored],
+            ..options()
+        };
+        check_with(&local(), &options, file, &["2: site-1|1 site-2|2"]);
+    }
+    let names = federation(&[("mrn", "mrn")], &[]);
+    check_with(
+        &names,
+        &options(),
+        "MRN,nhs\n1,2",
+        &["line 1: the column “MRN”"],
+    );
+}
+
+#[test]
+fn a_title_and_a_row_of_totals_are_named() {
+    check("Index of March\nsite-1;nhs\n1;943", &["line 1: a title"]);
+    check(
+        "Name,site-1,nhs\nAnn,1,943\nTotal,2,944",
+        &["line 3: this is a row of totals"],
+    );
 }

@@ -92,6 +92,9 @@ pub fn run(args: Args) -> Result<()> {
     let first = shares.iter().take_while(|files| files.is_empty()).count();
     let site = informed(&sites[first])?;
     let columns = site.columns();
+    for name in tamsin_records::unused_partitions(shares.iter().flatten(), columns) {
+        eprintln!("Not using {name}= in the folders' names, since records have no such column.");
+    }
     let known = runtime.block_on(retry(PATIENCE, || site.systems()));
     let known = known.context("nothing was loaded")?;
     let rules = IdRules::new(&known);
@@ -179,7 +182,7 @@ fn share_out(
             Listing::of(path).with_context(|| format!("cannot read {}", path.display()))?;
         ensure!(
             !files.is_empty(),
-            "{} has no .csv, .parquet or .psv file; FHIR needs --fhir-labels",
+            "{} has no .csv, .tsv, .parquet or .psv file; FHIR needs --fhir-labels",
             path.display()
         );
         for other in others {
