@@ -4,20 +4,15 @@ use std::collections::HashMap;
 use std::path::Path;
 
 use jiff::Timestamp;
-use serde::Deserialize;
-use tamsin_records::PatientId;
+use tamsin_records::table::read_columns;
+use tamsin_records::{NotAnId, PatientId, is_null_marker};
 
 use crate::bulk::{ExportError, bad_line};
 use crate::download::open_text;
 use crate::resources::is_resource_id;
 
-#[derive(Deserialize)]
-struct Label {
-    patient_id: String,
-    encounter_id: String,
-    /// Not an `Option`, lest a misspelt heading make everyone healthy.
-    sepsis_onset: String,
-}
+/// Each is required, lest a misspelt heading make everyone healthy.
+const HEADINGS: [&str; 3] = ["patient_id", "encounter_id", "sepsis_onset"];
 
 pub(crate) struct LabelledStay {
     pub line: usize,
@@ -47,31 +42,29 @@ impl Labels {
 pub(crate) fn read_labels(path: &Path) -> Result<Labels, ExportError> {
     let mut labels = Labels::default();
     let text = open_text(path).map_err(|error| ExportError::Read(path.into(), error))?;
-    for (label, line) in csv::Reader::from_reader(text)
-        .into_deserialize::<Label>()
-        .zip(2..)
-    {
+    let rows = read_columns(text, HEADINGS)
+        .map_err(|flaw| bad_line(path, flaw.line as usize, flaw.problem.to_string()))?;
+    for (line, [patient, encounter, onset]) in rows {
+        let line = line as usize;
         let bad = |reason| bad_line(path, line, reason);
-        let label =
-            label.map_err(|_| bad("expected the columns patient_id,encounter_id,sepsis_onset"))?;
-        let patient = PatientId::new(label.patient_id)
-            .ok_or_else(|| bad("patient_id must have 1 to 128 bytes"))?;
+        let patient =
+            PatientId::new(patient).ok_or_else(|| bad("patient_id must have 1 to 128 bytes"))?;
         if !is_resource_id(patient.expose()) {
             return Err(bad(
                 "patient_id must be a Patient's id, without `|` or outer spaces",
             ));
         }
-        let ids = [patient.expose(), &label.encounter_id];
-        if let Some(fault) = ids.into_iter().find_map(tamsin_records::NotAnId::of_chart) {
+        let ids = [patient.expose(), &encounter];
+        if let Some(fault) = ids.into_iter().find_map(NotAnId::of_chart) {
             return Err(bad(fault.message()));
         }
-        let onset = Some(label.sepsis_onset)
-            .filter(|text| !text.is_empty())
+        let onset = Some(onset)
+            .filter(|text| !(text.is_empty() || is_null_marker(text)))
             .map(|text| text.parse())
             .transpose();
         let onset = onset
-            .map_err(|_| bad("sepsis_onset must be empty, or a time like 2026-03-01T14:00:00Z"))?;
-        let (encounter, index) = (label.encounter_id, labels.stays.len());
+            .map_err(|_| bad("sepsis_onset must be empty, or a time like 2026-03-01T14:00:00Z, with its time zone"))?;
+        let index = labels.stays.len();
         if labels
             .by_encounter
             .insert(encounter.clone(), index)

@@ -382,7 +382,7 @@ fn only_the_newest_version_of_an_observation_counts() {
 fn the_label_turns_six_hours_before_onset() {
     let pulses =
         ["09:59", "10:00", "18:00"].map(|clock| observation(clock, &["8867-4"], 80.0, "/min"));
-    let labels = "patient_id,encounter_id,sepsis_onset\np1,e1,2026-03-01T16:30:00+01:00\n";
+    let labels = ";Patient ID;ENCOUNTER_ID;sepsis_onset\r\n0;p1;e1;2026-03-01 16:30:00+01\r\n";
     check(
         labels,
         &pulses,
@@ -440,7 +440,7 @@ fn nothing_is_guessed() {
     check(
         misspelt,
         &[],
-        Err("labels.csv, line 2: expected the columns patient_id,encounter_id,sepsis_onset"),
+        Err("labels.csv, line 1: exactly one column must be headed sepsis_onset"),
     );
 }
 

@@ -4,7 +4,7 @@
 /// What programs write for a cell that has no value. Capitals do not count.
 const NULL_MARKERS: [&str; 14] = [
     "NA", "NULL", "NaN", "\\N", ".", "N/A", "#N/A", "<NA>", "None", "(null)", "<null>", "[null]",
-    "nil", "missing",
+    "nil", "NaT",
 ];
 
 /// What is put into a field of ids that may not stay empty, by its letters alone.

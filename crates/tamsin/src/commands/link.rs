@@ -133,12 +133,16 @@ async fn read(args: &Args, site: &Client) -> Result<Vec<Person>> {
         broken_rule: &|system, value| Checker::broken_rules(forms.get(system)?, value),
     };
     let index = index::read(&bytes, &names, &options).map_err(|faults| {
-        anyhow!(
-            "nothing was sent: {} is refused:{}\nFor a system that `tamsin systems list` does not \
-             show, declare it, or pass --system THEIRS=OURS or --ignore-system THEIRS.",
-            path.display(),
-            account(&faults)
-        )
+        let mut message = format!("nothing was sent: {} is refused:{}", path.display(), account(&faults));
+        let has_column = faults.iter().any(|fault| fault.column.is_some());
+        if has_column {
+            message += "\nIf a column says nothing of whose number an id is, pass --ignore-column HEADING.";
+        }
+        if has_column || faults.iter().any(|fault| fault.problem.contains("system")) {
+            message += "\nFor a system that `tamsin systems list` does not show, declare it, or pass \
+                        --system THEIRS=OURS or --ignore-system THEIRS.";
+        }
+        anyhow!(message)
     })?;
     args.target.check_bare_ids(index.has_bare_id)?;
     if !index.unused_columns.is_empty() {
