@@ -20,6 +20,7 @@ Two retired codes that servers still send, 2710-2 and 55284-4, were added to tho
 
 Corrected calcium comes with every chemistry panel, and would have made every card doubtful. So a related code does not warn if its measurement has a reading of the same time.
 The related codes are not in the file that hospitals copy, and include all that the shipped mapping reads. Otherwise a hospital with an older copy would have kept the bug.
+Our first version still had a hole. Some servers put the code 8716-3, "vital signs", beside their own code on each result, and that passed for a LOINC code that the model does not take. Such headings now count as no code.
 
 ## Units
 

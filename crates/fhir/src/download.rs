@@ -139,8 +139,8 @@ impl Download {
         let text = open_text(path).map_err(unreadable)?;
         if is_manifest(path) {
             let manifest = serde_json::from_reader(text).map_err(|error| {
-                let reason = "not the manifest of a bulk export, which is JSON with an `output` \
-                              that lists each file's `url`; download it again";
+                let reason =
+                    format!("not the manifest of a bulk export ({error}); download it again");
                 bad_line(path, error.line().max(1), reason)
             })?;
             self.manifests.push((path.into(), manifest));
@@ -248,7 +248,8 @@ impl Download {
             };
             let nothing = Found::default();
             let found = self.found.get(kind).unwrap_or(&nothing);
-            let counted: u64 = files.values().flatten().sum();
+            let counts = files.values().flatten().copied();
+            let counted = counts.fold(0, u64::saturating_add);
             // Files may have been joined, which only exact counts can show.
             let is_exact = files.values().all(Option::is_some) && counted == found.resources;
             if found.files < files.len() && !is_exact {

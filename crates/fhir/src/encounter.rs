@@ -4,7 +4,7 @@ use serde::Deserialize;
 use serde::de::IgnoredAny;
 
 use crate::moment::Moment;
-use crate::resources::{Coding, Concept, Lenient, Reference, Resource, is_withdrawn};
+use crate::resources::{Coding, Concept, Lenient, Reference, is_withdrawn};
 
 /// A FHIR Encounter.
 #[derive(Default, Deserialize)]
@@ -21,8 +21,14 @@ pub struct Encounter {
     pub(crate) service_type: Option<Lenient<Concept>>,
     pub(crate) part_of: Reference,
     pub(crate) location: Vec<Whereabouts>,
-    contained: Vec<Lenient<Resource>>,
+    contained: Vec<Lenient<Contained>>,
     pub(crate) modifier_extension: Vec<IgnoredAny>,
+}
+
+#[derive(Deserialize)]
+#[serde(tag = "resourceType")]
+enum Contained {
+    Location(Location),
 }
 
 /// Where the patient was during a part of an Encounter.
@@ -91,15 +97,9 @@ impl Encounter {
         self.period.as_ref()?.end()
     }
 
-    pub(crate) fn contained_location(&self, id: &str) -> Option<&Location> {
-        self.contained
-            .iter()
-            .find_map(|resource| match resource.read()? {
-                Resource::Location(location) if location.id.as_deref() == Some(id) => {
-                    Some(location)
-                }
-                _ => None,
-            })
+    pub(crate) fn contained_locations(&self) -> impl Iterator<Item = &Location> {
+        let readable = self.contained.iter().filter_map(Lenient::read);
+        readable.map(|Contained::Location(location)| location)
     }
 }
 

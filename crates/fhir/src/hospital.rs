@@ -4,12 +4,15 @@
 use std::collections::{HashMap, HashSet};
 use std::iter::successors;
 
-use crate::encounter::{Encounter, Location, Place};
+use crate::encounter::{Encounter, Location, Place, Whereabouts};
 use crate::mapping::Mapping;
 use crate::resources::{Concept, Lenient, referenced_id};
 
 /// How many times `partOf` is followed, which also ends a circle.
 const DEPTH_MAX: usize = 8;
+/// `partOf` is not followed to a longer id, which would be costly to look up for each observation.
+/// FHIR allows 64 bytes.
+const ID_BYTES_MAX: usize = 256;
 
 /// HL7's roles of a location, in the system that has had two addresses which end so.
 const ROLE_SYSTEM: &str = "RoleCode";
@@ -34,14 +37,21 @@ const OTHER_WORDS: [&str; 11] = [
     "non", "post", "pre", "step", "stepdown", "intermediate", "outreach", "follow", "followup", "waiting", "office",
 ];
 
-/// What kind of care a place gives.
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// What kind of care a place gives. Of two things that are said of one place, the greater counts.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Care {
-    Intensive,
-    /// It has a name or a type, and neither speaks of intensive care.
-    Other,
     /// Only a reference to it is known.
     Unknown,
+    /// It has a name or a type, and neither speaks of intensive care.
+    Other,
+    Intensive,
+}
+
+/// What is kept of a Location.
+struct KnownLocation {
+    care: Care,
+    /// The reference to the Location that it lies in.
+    part_of: Option<String>,
 }
 
 /// The Encounter under which an observation is filed, as seen from one stay.
@@ -55,7 +65,7 @@ pub(crate) enum Filing {
 
 pub(crate) struct Hospital<'a> {
     mapping: &'a Mapping,
-    locations: HashMap<String, Location>,
+    locations: HashMap<String, KnownLocation>,
     /// For the id of each Encounter that is a part of another, the id of that one.
     parents: HashMap<String, String>,
     withdrawn_encounters: HashSet<String>,
@@ -73,13 +83,14 @@ impl<'a> Hospital<'a> {
 
     /// Takes a Location, in place of any with the same id.
     pub fn add_location(&mut self, location: Location) {
-        self.locations
-            .extend(location.id.clone().map(|id| (id, location)));
+        let known = self.examine(&location);
+        self.locations.extend(location.id.map(|id| (id, known)));
     }
 
     /// Takes what an Encounter says of itself, in place of what was known under its id.
     pub fn add_encounter(&mut self, id: &str, encounter: &Encounter, is_withdrawn: bool) {
-        match encounter.part_of.encounter() {
+        let parent = encounter.part_of.encounter();
+        match parent.filter(|parent| parent.len() <= ID_BYTES_MAX) {
             Some(parent) => self.parents.insert(id.into(), parent.into()),
             None => self.parents.remove(id),
         };
@@ -106,44 +117,75 @@ impl<'a> Hospital<'a> {
     }
 
     fn is_part_of(&self, part: &str, whole: &str) -> bool {
+        if part.len() > ID_BYTES_MAX {
+            return false;
+        }
         let ancestors = successors(self.parents.get(part), |id| self.parents.get(*id));
         ancestors.take(DEPTH_MAX).any(|id| id == whole)
     }
 
-    /// A place gives intensive care if it, or a Location that it lies in, is known to.
-    pub fn care_at(&self, place: &Place, encounter: &Encounter) -> Care {
-        let (mut care, mut next) = (Care::Unknown, Some(place));
-        for _ in 0..DEPTH_MAX {
-            let Some(place) = next else { break };
-            let reference = place.reference.as_deref().unwrap_or_default();
-            let id = referenced_id(reference, "Location");
-            let location = match reference.strip_prefix('#') {
-                Some(contained) => encounter.contained_location(contained),
-                None => id.and_then(|id| self.locations.get(id)),
-            };
-            let own_name = location.and_then(|location| location.name.as_deref());
-            let mut names = place
-                .display
-                .as_deref()
-                .into_iter()
-                .chain(own_name)
-                .peekable();
-            let kinds = location.map_or(&[][..], |location| listed(&location.kinds));
-            if names.peek().is_some() || !kinds.is_empty() {
-                care = Care::Other;
+    /// Each place where the patient has been during `encounter`, with its care. A place gives
+    /// intensive care if it, or a Location that it lies in, is known to.
+    pub fn visited<'e>(&self, encounter: &'e Encounter) -> Vec<(&'e Whereabouts, Care)> {
+        let contained = encounter.contained_locations();
+        let contained = contained
+            .filter_map(|location| Some((location.id.as_deref()?, self.examine(location))));
+        let contained: HashMap<_, _> = contained.collect();
+        let find = |reference: &Option<String>| {
+            let reference = reference.as_deref()?;
+            match reference.strip_prefix('#') {
+                Some(id) => contained.get(id),
+                None => self.locations.get(referenced_id(reference, "Location")?),
             }
-            let declared = || self.mapping.intensive_care.iter();
-            let is_declared =
-                |name: &str| declared().any(|unit| unit.eq_ignore_ascii_case(name.trim()));
-            if (id.is_some() && declared().any(|unit| referenced_id(unit, "Location") == id))
-                || names.any(|name| is_declared(name) || names_intensive_care(name))
-                || kinds.iter().any(is_intensive_care)
-            {
-                return Care::Intensive;
-            }
-            next = location.and_then(|location| location.part_of.as_ref());
+        };
+        let care_at = |place: &Place| {
+            let enclosing = successors(find(&place.reference), |inner| find(&inner.part_of));
+            let cares = enclosing.take(DEPTH_MAX).map(|location| location.care);
+            cares.fold(self.care_by_reference(place), Care::max)
+        };
+        let begun = encounter.location.iter().filter(|entry| entry.has_begun());
+        begun
+            .map(|entry| (entry, care_at(&entry.location)))
+            .collect()
+    }
+
+    fn examine(&self, location: &Location) -> KnownLocation {
+        let by_types = listed(&location.kinds)
+            .iter()
+            .map(|kind| match is_intensive_care(kind) {
+                true => Care::Intensive,
+                false => Care::Other,
+            });
+        let whole = location.part_of.as_ref();
+        let cares = by_types.chain(whole.map(|whole| self.care_by_reference(whole)));
+        let part_of = whole.and_then(|whole| whole.reference.clone());
+        KnownLocation {
+            care: cares.fold(self.care_by_name(location.name.as_deref()), Care::max),
+            part_of: part_of.filter(|reference| reference.len() <= ID_BYTES_MAX),
         }
-        care
+    }
+
+    fn care_by_reference(&self, place: &Place) -> Care {
+        let id = place
+            .reference
+            .as_deref()
+            .and_then(|reference| referenced_id(reference, "Location"));
+        let mut declared = self.mapping.intensive_care.iter();
+        match id.is_some() && declared.any(|unit| referenced_id(unit, "Location") == id) {
+            true => Care::Intensive,
+            false => self.care_by_name(place.display.as_deref()),
+        }
+    }
+
+    fn care_by_name(&self, name: Option<&str>) -> Care {
+        let Some(name) = name.map(str::trim) else {
+            return Care::Unknown;
+        };
+        let mut declared = self.mapping.intensive_care.iter();
+        match declared.any(|unit| unit.eq_ignore_ascii_case(name)) || names_intensive_care(name) {
+            true => Care::Intensive,
+            false => Care::Other,
+        }
     }
 }
 

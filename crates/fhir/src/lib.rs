@@ -11,6 +11,7 @@ mod error;
 mod hospital;
 mod identity;
 mod labels;
+mod malformed;
 mod mapping;
 mod moment;
 mod naming;

@@ -56,7 +56,9 @@ pub enum MappingError {
     #[error("the FHIR mapping has format {0}, and this release reads only format {FORMAT}")]
     Format(u32),
     /// It names something that this federation does not measure.
-    #[error("the FHIR mapping names the unknown column `{0}`")]
+    #[error(
+        "the FHIR mapping names the unknown column `{0}`; write it exactly as `GET /v1/columns` lists it, such as `HR`"
+    )]
     Column(String),
     /// An entry for a code could never match, because an earlier one always does.
     #[error(
@@ -236,7 +238,7 @@ impl Mapping {
 
     /// For a code without a rule: the measurement that it may be, and the LOINC code that says so.
     pub(crate) fn suspects<'a>(&self, code: &'a Concept) -> Option<(Column, &'a str)> {
-        let mut codes = code.codes_in(LOINC).filter(|_| !self.ignores(code));
+        let mut codes = code.loinc_codes().filter(|_| !self.ignores(code));
         codes.find_map(|code| Some((*RELATED_CODES.get(code)?, code)))
     }
 

@@ -15,6 +15,8 @@ const LOSSES: [&str; 6] = [
     "timeout",
     "throttled",
 ];
+/// Types of warning that lose nothing: a notice, a parameter that was ignored, and no match.
+const HARMLESS_WARNINGS: [&str; 3] = ["informational", "not-supported", "not-found"];
 /// Each installation of Epic has its own system of codes below this one.
 const EPIC_SYSTEMS: &str = "urn:oid:1.2.840.114350.";
 /// Epic's notices that a search found nothing, and that it shows only what the user may see.
@@ -56,7 +58,9 @@ impl Issue {
         match (self.severity.as_str(), self.code.as_str()) {
             ("information" | "success", code) if !LOSSES.contains(&code) => true,
             ("information" | "warning", code) => {
-                code == "informational" || self.is_standing_notice() || self.withholds_other_data()
+                HARMLESS_WARNINGS.contains(&code)
+                    || self.is_standing_notice()
+                    || self.withholds_other_data()
             }
             _ => false,
         }

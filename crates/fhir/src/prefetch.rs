@@ -18,8 +18,7 @@ use crate::naming::Naming;
 use crate::observation::Observation;
 use crate::origin::Origin;
 use crate::resources::{
-    Bundle, Entry, Identifier, LOINC, Lenient, Patient, Reference, Resource, Target,
-    refuse_modifiers,
+    Bundle, Entry, Identifier, Lenient, Patient, Reference, Resource, Target, refuse_modifiers,
 };
 use crate::stay::{LEAD_UP, Placement, StayPeriod};
 use crate::subject::has_number;
@@ -460,7 +459,7 @@ impl ChartedStay {
                 self.ignored += 1;
             } else if let Some(suspect) = mapping.suspects(value.code) {
                 suspected.extend((value.quantity.is_some() || !value.is_absent).then_some(suspect));
-            } else if let Some(code) = value.code.codes_in(LOINC).find(|code| is_loinc(code)) {
+            } else if let Some(code) = value.code.loinc_codes().find(|code| is_loinc(code)) {
                 self.unlisted.insert(code.into());
             } else {
                 self.caveats.insert(Caveat::Unrecognised);

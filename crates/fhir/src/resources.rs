@@ -18,6 +18,9 @@ const LOINC_ALIASES: [&str; 5] = [
     "urn:oid:2.16.840.1.113883.6.1",
     "LN",
 ];
+/// LOINC codes that say only "vital signs" or "laboratory results". Some servers put one beside
+/// their own code on every result.
+const LOINC_HEADINGS: [&str; 4] = ["8716-3", "85353-1", "26436-6", "30954-2"];
 const NAME_CHARS_MAX: usize = 160;
 
 /// Any resource.
@@ -350,6 +353,12 @@ impl Concept {
         codes.map(|(_, code)| code)
     }
 
+    /// Its LOINC codes that say what was measured.
+    pub(crate) fn loinc_codes(&self) -> impl Iterator<Item = &str> {
+        self.codes_in(LOINC)
+            .filter(|code| !LOINC_HEADINGS.contains(code))
+    }
+
     /// What it says in words. These may name a person, so they are never shown.
     pub(crate) fn texts(&self) -> impl Iterator<Item = &str> {
         let displays = self
@@ -361,7 +370,8 @@ impl Concept {
 
     /// For a report: its LOINC code, or else `system|code`, as a mapping would list it.
     pub(crate) fn name(&self) -> String {
-        let name = match (self.codes_in(LOINC).next(), self.codes().next()) {
+        let other = self.codes().min_by_key(|(system, _)| *system == LOINC);
+        let name = match (self.loinc_codes().next(), other) {
             (Some(code), _) => code.into(),
             (None, Some((system, code))) => format!("{system}|{code}"),
             (None, None) => "(uncoded)".into(),

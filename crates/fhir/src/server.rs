@@ -4,8 +4,6 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use serde_json::error::Category;
-
 use crate::bulk::{Skip, Skipped};
 use crate::chart::Readings;
 use crate::download::Taken;
@@ -13,6 +11,7 @@ use crate::encounter::Encounter;
 use crate::hospital::Hospital;
 use crate::identity::Located;
 use crate::labels::Labels;
+use crate::malformed::malformed;
 use crate::mapping::Mapping;
 use crate::moment::Moment;
 use crate::observation::Observation;
@@ -105,7 +104,8 @@ impl<'a> Server<'a> {
 
     /// Takes one line of an export, or says why it cannot be used.
     pub fn take(&mut self, text: &str, version: Version) -> Result<Taken, String> {
-        let resource: Resource = serde_json::from_str(text).map_err(malformed)?;
+        let resource: Resource =
+            serde_json::from_str(text).map_err(|error| malformed(&error, text))?;
         let taken = Taken {
             kind: resource.kind(),
             reports_loss: matches!(&resource, Resource::OperationOutcome(outcome) if outcome.reports_loss()),
@@ -123,7 +123,8 @@ impl<'a> Server<'a> {
         if let Resource::Observation(observation) = resource {
             return self.observe(*observation, version);
         }
-        let envelope: Envelope = serde_json::from_str(text).map_err(malformed)?;
+        let envelope: Envelope =
+            serde_json::from_str(text).map_err(|error| malformed(&error, text))?;
         (version.updated, version.is_withdrawn) = (envelope.updated(), envelope.is_withdrawn());
         match resource {
             Resource::Patient(patient) => {
@@ -295,19 +296,5 @@ impl<'a> Server<'a> {
             }
         }
         Ok(())
-    }
-}
-
-/// Why a line is no resource. The parser's own message is not used, since it may quote a value.
-fn malformed(error: serde_json::Error) -> &'static str {
-    match error.classify() {
-        Category::Eof => {
-            "not a well-formed FHIR resource, since the line ends in the middle of it; either the \
-             download broke off, or the file is not NDJSON, which has each resource on one line"
-        }
-        Category::Syntax => {
-            "not a well-formed FHIR resource, since the line is not one JSON object"
-        }
-        Category::Data | Category::Io => "not a well-formed FHIR resource",
     }
 }

@@ -74,10 +74,7 @@ impl StayPeriod {
         choose: impl Fn(&[Spell]) -> Option<&Spell>,
     ) -> Self {
         let (start, end) = (encounter.start(), encounter.end());
-        let visited = encounter.location.iter().filter(|entry| entry.has_begun());
-        let visited = Vec::from_iter(
-            visited.map(|entry| (entry, hospital.care_at(&entry.location, encounter))),
-        );
+        let visited = hospital.visited(encounter);
         let mut stay = Self {
             start,
             end,

@@ -125,6 +125,23 @@ fn a_local_code_can_be_mapped_or_ignored_as_a_load_lists_it() {
 }
 
 #[test]
+fn a_loinc_code_that_says_only_vital_signs_does_not_hide_a_local_one() {
+    let mut local = reading(1.5, "8716-3", 60.0, "mm[Hg]");
+    let codings = local["code"]["coding"].as_array_mut().unwrap();
+    codings.push(json!({"system": "urn:flowsheet", "code": "301360"}));
+    let (card, export) = check(
+        &encounter(json!({})),
+        &[pulse(0.5, 80.0), local],
+        "1: HR=80",
+    );
+    assert_eq!(card.caveats, [Caveat::Unrecognised].into());
+    assert_eq!(
+        Vec::from_iter(export.skipped_codes.into_keys()),
+        ["urn:flowsheet|301360"]
+    );
+}
+
+#[test]
 fn every_unknown_unit_is_quoted_as_it_was_sent() {
     let units = ["10*3/mL", "\u{b5}g/24h", "10*3/mL", "[a](//b)<\u{1b}"];
     let others = units.map(|unit| reading(0.5, "6690-2", 9.0, unit));

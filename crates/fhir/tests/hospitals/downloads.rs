@@ -65,7 +65,14 @@ fn packed_and_marked_files_give_the_same_hours() {
 fn a_damaged_file_is_refused_with_the_cause() {
     let plain = ndjson(&pulses());
     let cut = |bytes: &[u8]| bytes[..bytes.len() - 5].to_vec();
+    let changed = |changes| ("o.ndjson", ndjson(&[with(pulse(0.5, 80.0), changes)]));
     for (file, cause) in [
+        (changed(json!({"subject": "p"})), "its `subject` has"),
+        (changed(json!({"code": null})), "it has no `code`"),
+        (
+            ("o.ndjson", ndjson(&[json!(pulses())])),
+            "a line of its own",
+        ),
         (("o.ndjson", cut(&plain)), "the download broke off"),
         (
             ("o.ndjson.gz", cut(&packed(&plain))),
@@ -78,7 +85,7 @@ fn a_damaged_file_is_refused_with_the_cause() {
         ),
         (
             ("log.ndjson", b"{\"level\": 1}".to_vec()),
-            "not a well-formed FHIR resource",
+            "it has no resourceType",
         ),
     ] {
         let error = read(&[file]).err().unwrap();

@@ -71,7 +71,8 @@ fn an_operation_outcome_is_a_loss_unless_it_is_known_to_be_harmless() {
     };
     let notice = epic("processing", "4119", "");
     let withheld = |diagnostics| epic("suppressed", "59204", diagnostics);
-    let cases: [(&[Value], bool); 11] = [
+    let cases: [(&[Value], bool); 12] = [
+        (&[issue("warning", "not-supported")], false),
         (
             &[notice.clone(), issue("information", "informational")],
             false,
