@@ -3,6 +3,8 @@
 import pytest
 from federation import Federation
 
+pytest_plugins = ["browsing", "identity_provider"]
+
 
 @pytest.fixture
 def federation(tmp_path):

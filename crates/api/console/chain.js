@@ -21,11 +21,8 @@ export function showChain(shard) {
 }
 
 /** What a certificate says one hospital did. */
-export function beforeAndAfter({ site, retirements: last, unlisted, purge }) {
-  // A hospital that lost its disk after the purge names what it deleted only in its first attestation.
-  const forgotten = !last.some(({ retired }) => retired.length > 0);
-  const retirements = forgotten && purge?.retirements.length ? purge.retirements : last;
-  const name = hospitalName(`site-${site}`);
+export function beforeAndAfter({ site, retirements, unlisted }) {
+  const name = hospitalName(site);
   if (unlisted) return h("p", h("strong", `${name} `), "signed a list of replaced checkpoints that the ledger had no room for.");
   if (!retirements.length) return h("p", h("strong", `${name} `), "deleted its records. No checkpoint had seen them.");
   // A base, the members over it and a candidate each have shards of their own.

@@ -92,7 +92,7 @@ export function openDialog(title, ...content) {
   closed = new AbortController();
   const opener = document.activeElement.dataset.key;
   const close = h("button", { onclick: () => dialog.close() }, "Close");
-  dialog.replaceChildren(h("div.stack", h("div.heading", h("h2", { id: "dialog-title" }, title), close), content));
+  dialog.replaceChildren(h("div.stack", h("div.heading", h("h2", { id: "dialog-title" }, title), close), h("p.notice", { role: "alert", hidden: true }), content));
   dialog.onclose = () => {
     closed.abort();
     // The list may have been drawn afresh meanwhile.

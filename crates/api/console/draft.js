@@ -4,11 +4,12 @@
 import { callout, count, facts, fold, h, moment, openDialog, paged, plural, show, table } from "./dom.js";
 import { caseOf, link, person } from "./erasure.js";
 import { listFields, owner, preview } from "./list.js";
+import { receiptsButton } from "./receipts.js";
 import { hasRole } from "./sign-in.js";
 import { ask, attempt, hospitalName, session } from "./site.js";
 
 export const isList = (draft) => draft.kind === "list";
-export const titleOf = (draft) => (isList(draft) ? `A list of ${plural(draft.patients, "patient")}` : "Another identifier of an erased patient");
+export const titleOf = (draft) => (isList(draft) ? `A list of ${plural(draft.named, "patient")}` : "Another identifier of an erased patient");
 
 export const draftLink = (id) => h("button.quiet", { "data-key": id, onclick: () => openDraft(id) }, "Open the draft");
 
@@ -25,6 +26,7 @@ export function particulars(draft) {
   const systems = new Set((draft.linked ?? []).map(({ system }) => systemName(system)));
   return facts({
     "Case reference": isList(draft) && caseOf(draft),
+    "Links add": isList(draft) && draft.patients > draft.named && plural(draft.patients - draft.named, "identifier"),
     "Earlier request": draft.linked_to && link(draft.linked_to),
     "Whose number": !isList(draft) && [...systems].join(", "),
     [isList(draft) ? "Asked by" : "Linked by"]: draft.requested_by ? person(draft.requested_by) : h("span.note", "not known here"),
@@ -37,12 +39,16 @@ export function particulars(draft) {
 export function openDraft(id, approved) {
   const [body, message] = [h("div.stack"), h("p.error", { role: "alert" })];
   approved ??= (...news) => body.replaceChildren(callout(...news));
+  /** The patient ids that the approver has compared with the draft, by the ids of their requests. */
+  const patientIds = new Map();
   async function draw(earlier) {
     const draft = await ask(`/v1/drafts/${id}`);
     const onclick = attempt(message, async () => {
       try {
         const { erasures } = await ask(`/v1/drafts/${id}/approve?review=${draft.review}`, {});
-        approved("good", `Approved: ${plural(erasures.length, "request")} accepted`, h("p", "Follow them under ", h("a", { href: "#requests" }, "Requests"), "."));
+        approved("good", `Approved: ${plural(erasures.length, "request")} accepted`, h("p", "Follow them under ", h("a", { href: "#requests" }, "Requests"), "."),
+          erasures.some(({ id }) => !patientIds.has(id)) && h("p.note", "Tamsin keeps no patient ids. For receipts that have them all, review the list under Erase."),
+          h("div.actions", receiptsButton(erasures.map(({ id }) => ({ id, patient_id: patientIds.get(id) })), draft.reference)));
       } catch (error) {
         if (error.kind !== "draft-changed") throw error;
         await draw(draft);
@@ -54,7 +60,7 @@ export function openDraft(id, approved) {
       earlier && change(earlier, draft),
       h("h3", titleOf(draft)), particulars(draft), linkedIdentifiers(draft, earlier),
       mayApprove && [
-        fold(isList(draft) ? "Check it against your copy of the list" : "Check it against an id that you have", comparison(draft)),
+        fold(isList(draft) ? "Check it against your copy of the list" : "Check it against an id that you have", comparison(draft, patientIds)),
         h("div.confirm",
           h("p", h("strong", "This cannot be undone. "), "Every hospital deletes the records under these identifiers. If a link is wrong, they are somebody else's."),
           h("button.danger", { onclick }, `Approve and erase ${plural(draft.patients, "identifier")}`)),
@@ -91,14 +97,16 @@ function linkedIdentifiers({ linked = [] }, earlier) {
 }
 
 /** The site keeps no patient ids, so the only way to see whom a draft names is to name them again. */
-function comparison(draft) {
+function comparison(draft, patientIds) {
   const fields = listFields();
   const [message, verdict] = [h("p.error", { role: "alert" }), h("div", { role: "status" })];
   const onsubmit = attempt(message, async () => {
     show(verdict);
-    show(verdict, (isList(draft) ? compareList : compareIds)(draft, await preview(await fields.read())));
+    const copy = await preview(await fields.read());
+    for (const { id, patient_id } of copy.patients) patientIds.set(id, patient_id);
+    show(verdict, (isList(draft) ? compareList : compareIds)(draft, copy));
   });
-  return h("form.stack", { onsubmit }, h("div", fields.elements, message, h("button", "Compare")), verdict);
+  return h("form.stack", { onsubmit, oninput: () => show(verdict) }, h("div", fields.elements, message, h("button", "Compare")), verdict);
 }
 
 function compareList({ erasures, linked = [] }, copy) {

@@ -34,7 +34,7 @@ export function draftsPage(signal, caller) {
   }
   function decided(tone, title, ...more) {
     document.querySelector("dialog").close();
-    show(news, callout(tone, title, more));
+    news.replaceChildren(callout(tone, title, more));
     turnTo(offset);
   }
   keepFresh(signal, refresh);

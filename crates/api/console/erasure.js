@@ -3,7 +3,7 @@
 import { beforeAndAfter } from "./chain.js";
 import { callout, download, duration, facts, fold, h, meter, moment, openDialog, plural, show } from "./dom.js";
 import { draftLink } from "./draft.js";
-import { ask, attempt, hospitalName, keepFresh, personName, request } from "./site.js";
+import { HOSPITALS_SHOWN, ask, attempt, hospitalName, keepFresh, personName, request } from "./site.js";
 
 const AT_RISK_MS = 24 * 3_600_000;
 
@@ -22,6 +22,16 @@ export function standing({ state, outcome, drafts, unfinished }) {
   return rest ? h("span.chip.warn", `${name}, but ${rest}`) : h(`span.chip.${tone}`, name);
 }
 
+/** The standing, and the hospitals that the request waits for. The `network`, if given, says which of them are away. */
+export function standingAndDelay(erasure, network) {
+  const holder = (site) => {
+    const state = network?.sites.find((each) => each.site === site)?.state ?? "online";
+    return h(state === "online" ? "span.chip" : "span.chip.warn", `Waiting for ${hospitalName(site)}`, state !== "online" && ` · ${state}`);
+  };
+  const more = erasure.waiting_for.length - HOSPITALS_SHOWN;
+  return h("div.chips", standing(erasure), erasure.waiting_for.slice(0, HOSPITALS_SHOWN).map(holder), more > 0 && h("span.chip", `and ${more} more`));
+}
+
 export const isWhole = (erasure) => erasure?.state === "complete" && !erasure.drafts?.length && !erasure.unfinished?.length;
 
 export const link = (id) =>
@@ -35,7 +45,8 @@ export const person = (who) => h("span.person", { title: `Recorded as ${who}` },
 
 export function caseOf({ reference, requested_by, later_requests = [] }) {
   const references = new Set([reference, ...later_requests.map((later) => later.reference)].filter(Boolean));
-  return [...references].join(", ") || h("span.note", requested_by === null ? "not known" : "none");
+  if (references.size) return h("span.reference", [...references].join(", "));
+  return h("span.note", requested_by === null ? "not known" : "none");
 }
 
 /** Why an identifier may be unknown, and what to try. */
@@ -63,10 +74,10 @@ function showErasure(id) {
   keepFresh(signal, async () => {
     const erasure = await ask(`/v1/erasures/${id}`);
     show(summary, h("p", standing(erasure)), remainder(erasure), erasure.outcome === "not_found" ? nobodyHeld() : steps(erasure), delay(erasure), particulars(erasure));
-    // A recovery or a later link can change what the certificate shows, so it is fetched again.
+    // A recovery or a later link can change who held the patient, so that is fetched again.
     const standsOn = JSON.stringify([erasure.state, erasure.drafts, erasure.unfinished]);
     if (erasure.state !== "complete" || standsOn === certified) return;
-    const { holders } = (await ask(`/v1/erasures/${id}/certificate`)).content.evidence;
+    const { holders } = await ask(`/v1/erasures/${id}/holders`);
     show(proof, heldAt(holders), certificateButtons(id));
     show(checkpoints, holders.map(beforeAndAfter));
     certified = standsOn;
@@ -117,7 +128,7 @@ function particulars(erasure) {
 }
 
 function heldAt(holders) {
-  const names = new Set(holders.map(({ site }) => hospitalName(`site-${site}`)));
+  const names = new Set(holders.map(({ site }) => hospitalName(site)));
   return names.size > 0 && facts({ "Was held by": [...names].join(", ") });
 }
 

@@ -1,6 +1,6 @@
 // The live picture: the hospitals, the backlog, and how long erasures have taken. Shards and hubs are under a fold.
 
-import { count, duration, facts, fold, h, meter, moment, plural, show, table, tile } from "./dom.js";
+import { callout, count, duration, facts, fold, h, meter, moment, plural, show, table, tile } from "./dom.js";
 import { showChain } from "./chain.js";
 import { ask, hospitalName, keepFresh } from "./site.js";
 
@@ -9,10 +9,12 @@ const SHARD_STATES = { serving: "good", "rolled-back": "warn", retraining: "busy
 export function networkPage(signal, caller) {
   const [tiles, chart, hospitals, shards, machinery] = [h("div.tiles"), h("div"), h("ul.hospitals"), h("div.shards"), h("div.stack")];
   const proposals = h("section.card.stack", { hidden: true, "aria-label": "Proposed changes" });
+  const warnings = h("div.stack");
   const section = (title, kinds, content) => h("section.card", h("div.toolbar", h("h2", title), legend(kinds)), content);
   const states = (...names) => names.map((name) => [SHARD_STATES[name], name.replace("-", " ")]);
   keepFresh(signal, async () => {
-    // A site can show its own shards even when no hub answers.
+    // A site can speak of its own records and shards even when no hub answers.
+    show(warnings, ownRecords(await ask("/v1/status")));
     show(shards, (await ask("/v1/shards")).shards.map(shardButton));
     const network = await ask("/v1/network");
     show(tiles, summary(network));
@@ -26,6 +28,7 @@ export function networkPage(signal, caller) {
   });
   return [
     h("div.heading", h("h1", "Network"), h("p.note", "The hospitals that train the model together, live.")),
+    warnings,
     tiles,
     proposals,
     section("Hospitals", [["good", "in the model"], ["empty", "out of use"]], hospitals),
@@ -33,6 +36,13 @@ export function networkPage(signal, caller) {
     fold("Technical details", section("This hospital's shards", states("serving", "rolled-back", "retraining"), shards), h("section.card", machinery)),
   ];
 }
+
+const ownRecords = ({ implausible_records, records_missing }) => [
+  implausible_records?.length > 0 && callout("bad", "This hospital's records look wrong",
+    h("ul.points", implausible_records.map(({ detail }) => h("li", `${detail[0].toUpperCase()}${detail.slice(1)}.`))),
+    h("p", "The model learns from them as they are. Ask your operator to load corrected records; this warning then goes by itself. Erasures are not affected.")),
+  records_missing && callout("warn", "This hospital has lost some of its records", h("p", "Ask your operator to load them again. Erased patients stay out.")),
+];
 
 const legend = (kinds) => h("ul.legend", kinds.map(([tone, name]) => h("li", h(`i.${tone}`), name)));
 
@@ -53,7 +63,7 @@ function summary({ sites, backlog, hubs, hubs_voting }) {
   const trouble = backlog.overdue ? "bad" : backlog.blocked ? "warn" : "plain";
   return [
     tile("Hospitals online", `${online} of ${members.length}`,
-      hubs_voting < hubs ? "a coordinating server is down" : online < members.length ? "requests may have to wait" : "all is well",
+      hubs_voting < hubs ? "a coordinating server is down" : online < members.length ? "requests may have to wait" : "all are connected",
       online < members.length || hubs_voting < hubs ? "warn" : "plain"),
     tile("In the model", `${Math.floor(share * 1000) / 10}%`, `of ${plural(sum("patients"), "patient")}, counted at each hospital that holds them`),
     tile("Open requests", count(backlog.open), `${count(backlog.blocked)} blocked, ${count(backlog.overdue)} overdue`, trouble),

@@ -1,44 +1,76 @@
 // Every request in the network, the most pressing first. The hub does the sorting and paging.
 
 import { PAGE_SIZE, count, duration, h, minute, pager, show, table, tile } from "./dom.js";
-import { askedBy, caseOf, link, progress, standing } from "./erasure.js";
+import { askedBy, caseOf, link, progress, standingAndDelay } from "./erasure.js";
 import { exporter } from "./exporter.js";
-import { ask, attempt, hospitalName, keepFresh } from "./site.js";
+import { MATCHED_BY, isInDoubt, nothingFound, preamble, search } from "./search.js";
+import { ask, keepFresh } from "./site.js";
 
 const SEARCH_HINT = "Patient, case or request id";
-const MATCHED_BY = { patient: "The patient's id", reference: "The case reference", request_id: "The request's own id" };
 
 export function requestsPage(signal) {
   const tiles = h("div.tiles");
-  const list = h("div");
+  const list = h("div.stack");
   const message = h("p.error", { role: "alert" });
   const words = h("input", { type: "search", "aria-label": SEARCH_HINT, placeholder: SEARCH_HINT, autocomplete: "off", spellcheck: "false" });
-  let offset = 0;
-  let found = null;
-  let latest = 0;
+  // What the list answers: no `text` for all the requests, or else a search, which has `found` once the site has answered it.
+  // Any change replaces it, so an answer to an earlier one is never drawn.
+  let view = { offset: 0 };
 
   async function refresh() {
-    const turn = ++latest;
-    const page = found ? ask("/v1/erasures/lookup", { ids: found.erasures.slice(offset, offset + PAGE_SIZE) }) : ask(`/v1/erasures?offset=${offset}&limit=${PAGE_SIZE}`);
-    const [network, { erasures, total = found?.erasures.length }] = await Promise.all([ask("/v1/network"), page]);
-    if (turn !== latest) return;
-    const known = found && isInDoubt(found) ? [] : erasures.filter(Boolean);
-    const nothing = found ? nothingFound(found) : "No erasure has been requested yet.";
+    const asked = view;
+    const { text, found, offset } = asked;
+    const page = found ? ask("/v1/erasures/lookup", { ids: found.erasures.slice(offset, offset + PAGE_SIZE) })
+      : !text && ask(`/v1/erasures?offset=${offset}&limit=${PAGE_SIZE}`);
+    const [network, answer] = await Promise.all([ask("/v1/network"), page]);
     show(tiles, backlogTiles(network));
-    show(list, known.length ? rows(known, network, found) : h("p.empty-list", nothing), pager(offset, total, turnTo));
+    if (asked !== view || !answer) return;
+    const known = found && isInDoubt(found) ? [] : answer.erasures.filter(Boolean);
+    const nothing = found ? nothingFound(found) : "No erasure has been requested yet.";
+    show(list, found && preamble(found), known.length ? rows(known, network, found) : h("p.empty-list", nothing),
+      pager(offset, answer.total ?? found.erasures.length, (offset) => turnTo({ ...view, offset })));
+    if (found?.drafts.length) await noticeDecision(asked);
   }
 
-  function turnTo(page) {
-    offset = page;
+  /** Each search is in the audit trail, so one is repeated only when a draft has come or gone. */
+  async function noticeDecision(asked) {
+    const waiting = (await ask("/v1/drafts")).drafts.map(({ id }) => id).join();
+    if (waiting === (asked.waiting ??= waiting) || asked !== view) return;
+    const found = await search(asked.text);
+    if (asked === view) turnTo({ ...asked, found, waiting, offset: 0 });
+  }
+
+  function turnTo(next) {
+    view = next;
     refresh().catch(() => {}); // The next round reports it.
   }
 
-  const onsubmit = attempt(message, async () => {
+  /** A result goes as soon as the words above it change, or it would be read as the status of another patient. */
+  function startOver(placeholder) {
     const text = words.value.trim();
-    found = text ? await search(text) : null;
-    turnTo(0);
-  });
-  words.oninput = (event) => words.value || onsubmit(event);
+    message.textContent = "";
+    show(list, h("p.empty-list", text ? placeholder : "Fetching the requests…"));
+    view = { text, offset: 0 };
+    if (!text) turnTo(view);
+    return view;
+  }
+
+  words.oninput = () => void startOver("Press Search to look for this.");
+  async function onsubmit(event) {
+    event.preventDefault();
+    if (view.isSearching) return;
+    const asked = startOver("Searching…");
+    if (!asked.text) return;
+    asked.isSearching = true;
+    try {
+      const found = await search(asked.text);
+      if (asked === view) turnTo({ text: asked.text, found, offset: 0 });
+    } catch (error) {
+      if (asked !== view) return;
+      startOver("The search did not finish, so nothing is known of this.");
+      message.textContent = `That did not work: ${error.message}.`;
+    }
+  }
 
   keepFresh(signal, refresh);
   return [
@@ -59,31 +91,11 @@ function backlogTiles({ backlog, as_of }) {
   ];
 }
 
-/** A case may have no erasure yet because its list still waits for a second person. */
-async function search(text) {
-  const [matches, { drafts }] = await Promise.all([ask("/v1/erasures/search", { text }), ask("/v1/drafts")]);
-  return { ...matches, text, isDrafted: drafts.some(({ reference }) => reference?.toLowerCase() === text.toLowerCase()) };
-}
-
-/** A patient's number, or a short id, may equal the beginning of a stranger's request id, whose status must not pass for the patient's. */
-const isInDoubt = ({ text, matched_by, not_a_patient_id }) =>
-  matched_by.includes("request_id") && !not_a_patient_id && (text.length < 12 || /^\d+$/.test(text));
-
-const nothingFound = (found) => [noErasure(found), isInDoubt(found) && [" If you meant a request's own id, open ", found.erasures.map((id) => [link(id), " "])]];
-
-const noErasure = ({ isDrafted, not_a_patient_id, erasures }) => isDrafted
-  ? ["Nothing is requested under that reference yet: its list waits under ", h("a", { href: "#drafts" }, "Drafts"), "."]
-  : erasures.length ? ["No erasure has been requested for a patient with that id, or under that reference."]
-  : ["No erasure has been requested under that id or reference. A reference is known only at the hospital that took the request.",
-    not_a_patient_id && ` It cannot be a patient's id: ${not_a_patient_id}.`];
-
 function rows(erasures, network, found) {
   const foundBy = ({ id }) => found ? [MATCHED_BY[found.matched_by[found.erasures.indexOf(id)]]] : [];
   const now = Date.parse(network.as_of);
-  const away = new Map(network.sites.filter((site) => site.state !== "online").map((site) => [site.site, site.state]));
-  const holder = (site) => h(away.has(site) ? "span.chip.warn" : "span.chip", `Waiting for ${hospitalName(site)}`, away.has(site) && ` · ${away.get(site)}`);
   return table(["Request", ...found ? ["Found by"] : [], "Case reference", "Asked by", "Status", "Accepted", "Records deleted", "Deadline"], erasures.map((erasure) => [
-    link(erasure.id), ...foundBy(erasure), caseOf(erasure), askedBy(erasure), h("div.chips", standing(erasure), erasure.waiting_for.map(holder)),
+    link(erasure.id), ...foundBy(erasure), caseOf(erasure), askedBy(erasure), standingAndDelay(erasure, network),
     minute(erasure.accepted_at), erasure.purged_at && erasure.outcome !== "not_found" && minute(erasure.purged_at), progress(erasure, now),
   ]));
 }

@@ -3,36 +3,52 @@
 
 const TOKEN = "tamsin.token";
 const REFRESH_MS = 1000;
+/** After this long without an answer, the page says so. */
+const SLOW_MS = 4000;
+/** After this long without the beginning of an answer, the page gives up. */
+const PATIENCE_MS = 60_000;
 
 export const session = {
   /** Who is signed in, and with which roles. */
   caller: null,
   get token() { return sessionStorage.getItem(TOKEN); },
   begin(token) { sessionStorage.setItem(TOKEN, token); },
-  /** Reloading also wipes any patient ids from the page. */
-  end() {
+  forget() {
     sessionStorage.removeItem(TOKEN);
-    location.reload();
+    session.caller = null;
   },
+  /** Is given the site's refusal, when the site no longer takes the token or the session. */
+  onlost() {},
+  /** Reloading also wipes any patient ids from the page. */
   async signOut() {
-    if (!session.token) await request("/console/sign-out", {});
-    session.end();
+    // A session that has ended already needs no signing out.
+    if (!session.token) await request("/console/sign-out", {}).catch((error) => error.status === 401 || Promise.reject(error));
+    session.forget();
+    location.reload();
   },
 };
 
-/** Resolves to the response, or rejects with the site's explanation. A file is sent as it is, and any other body as JSON. */
+/** Resolves to the response, or rejects with the site's explanation. A file's bytes are sent as they are, and any other body as JSON. */
 export async function request(path, body, token = session.token) {
-  const [type, content] = body instanceof Blob ? ["text/csv", await body.arrayBuffer()] : ["application/json", body && JSON.stringify(body)];
+  const [type, content] = body instanceof ArrayBuffer ? ["text/csv", body] : ["application/json", body && JSON.stringify(body)];
+  const { caller } = session;
+  const patience = new AbortController();
+  const timer = setTimeout(() => patience.abort(), PATIENCE_MS);
   const response = await fetch(path, {
     method: body ? "POST" : "GET",
     headers: { ...(token !== null && { Authorization: `Bearer ${token}` }), "Tamsin-Console": "1", "Content-Type": type },
     body: content,
     cache: "no-store",
-  }).catch(() => Promise.reject(new Error("the site does not answer")));
-  if (response.status === 401 && token === session.token) session.end();
+    signal: patience.signal,
+  }).catch(() => Promise.reject(new Error("the site does not answer"))).finally(() => clearTimeout(timer));
   if (response.ok) return response;
-  const problem = await response.json();
-  throw Object.assign(new Error(problem.detail), { kind: problem.type.split(":").pop(), problem });
+  const { status } = response;
+  // A proxy in front of the site answers with a page of its own.
+  const problem = await response.json().catch(() => null);
+  const reason = problem?.detail ?? `the site does not answer, and something in front of it gave the error ${status}`;
+  const error = Object.assign(new Error(reason), { status, kind: problem?.type?.split(":").pop(), problem });
+  if (status === 401 && caller && caller === session.caller) session.onlost(error);
+  throw error;
 }
 
 export const ask = async (...what) => (await request(...what)).json();
@@ -41,6 +57,11 @@ let [hospitals, people] = [new Map(), new Map()];
 
 /** A hospital that was given no name goes by its code, such as `site-2`. */
 export const hospitalName = (site) => hospitals.get(site) ?? site;
+
+export const HOSPITALS_SHOWN = 5;
+
+export const hospitalNames = (sites) =>
+  sites.slice(0, HOSPITALS_SHOWN).map(hospitalName).join(", ") + (sites.length > HOSPITALS_SHOWN ? ` and ${sites.length - HOSPITALS_SHOWN} more` : "");
 
 /** A person is recorded under their account's id, and an access token under its own name. */
 export const personName = (who) => people.get(who) ?? who;
@@ -52,32 +73,48 @@ export async function learnNames() {
   return status;
 }
 
+/** An open dialog covers the page's notice, and so has one of its own. */
 export function notify(text) {
-  const notice = document.getElementById("notice");
-  notice.hidden = !text;
-  if (notice.textContent !== text) notice.textContent = text;
+  for (const notice of document.querySelectorAll("#notice, dialog .notice")) {
+    notice.hidden = !text;
+    if (notice.textContent !== text) notice.textContent = text;
+  }
 }
 
-/** Calls `refresh` until `signal` ends the page. While it fails, the page says that what it shows is old. */
+/** Calls `refresh` until `signal` ends the page. While it fails or hangs, the page says that what it shows is old. */
 export async function keepFresh(signal, refresh, report = notify) {
+  const say = (cause) => signal.aborted || report(cause && `This page may be out of date: ${cause}.`);
+  let cause = "";
   while (!signal.aborted) {
     if (!document.hidden) {
-      const trouble = await refresh().then(() => "", (error) => `This page may be out of date: ${error.message}.`);
-      if (!signal.aborted) report(trouble);
+      const timer = setTimeout(() => say(cause || "the site has not answered yet"), SLOW_MS);
+      cause = await refresh().then(() => "", (error) => error.message);
+      clearTimeout(timer);
+      say(cause);
     }
     await new Promise((resolve) => setTimeout(resolve, REFRESH_MS));
   }
 }
 
-/** An event handler that runs `work`, and writes a failure into `message`. */
+/** An event handler that runs `work`, and writes a failure into `message`. It ignores further presses until the work has ended. */
 export function attempt(message, work) {
+  let isBusy = false;
   return async (event) => {
     event.preventDefault();
+    if (isBusy) return;
+    isBusy = true;
+    const button = event.submitter ?? event.currentTarget;
+    button?.setAttribute("aria-busy", "true");
     message.textContent = "";
+    const timer = setTimeout(() => (message.textContent = "Still waiting for the site to answer…"), SLOW_MS);
     try {
       await work(event);
+      message.textContent = "";
     } catch (error) {
       message.textContent = `That did not work: ${error.message}.`;
     }
+    clearTimeout(timer);
+    button?.removeAttribute("aria-busy");
+    isBusy = false;
   };
 }

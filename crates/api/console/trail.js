@@ -1,6 +1,6 @@
 // This hospital's audit trail, the newest first.
 
-import { callout, count, h, moment, show, table } from "./dom.js";
+import { callout, count, h, moment, plural, show, table } from "./dom.js";
 import { link, person } from "./erasure.js";
 import { exporter } from "./exporter.js";
 import { ask, attempt, hospitalName } from "./site.js";
@@ -24,7 +24,9 @@ const ACTIONS = {
   unwitnessed: ["The trail could not be checked for gaps, because the ledger had been lost"],
   approval_overtaken: ["An approval did nothing, because another decision came first"],
   cancellation_overtaken: ["A cancellation did nothing, because another decision came first"],
-  certificate_issued: ["Opened or took a certificate", true],
+  certificate_issued: ["Took a certificate", true],
+  request_opened: ["Opened a closed request", true],
+  requests_searched: ["Searched the requests"],
   exported: ["Exported"],
   workers_written_off: ["Wrote off a machine's workers"],
   written_off: ["Gave up missing records"],
@@ -44,7 +46,9 @@ const ACTIONS = {
 };
 
 /** After these, a patient's pseudonym is also the id of a request. */
-const NAME_REQUESTS = new Set(["erasure_requested", "draft_approved", "certificate_issued", "patients_erased", "linked_identifiers_erased", "request_recovered"]);
+const NAME_REQUESTS = new Set(["erasure_requested", "draft_approved", "certificate_issued", "request_opened", "patients_erased", "linked_identifiers_erased", "request_recovered"]);
+/** One patient may have several of what these count. */
+const COUNT_IDENTIFIERS = new Set(["linked", "links_restored", "unlinked", "late_link_held", "linked_identifiers_erased", "draft_submitted", "draft_cancelled"]);
 const OF_THE_SITE = new Set(["started", "gap", "events_dropped"]);
 const ALARMING = new Set(["refused", "events_dropped", "gap", "request_recovered"]);
 
@@ -86,13 +90,13 @@ function row(event) {
   const [words, countsPatients] = ACTIONS[action] ?? [action];
   const notes = action === "gap" ? gapWords(event)
     : since ? ["accepted ", moment(since)]
-    : [detail, linked && `${count(linked)} of them brought in by links`, !countsPatients && number > 1 && `${count(number)} times`].filter(Boolean).join(", ");
+    : [detail, linked && `with ${plural(linked, "linked identifier")}`, !countsPatients && number > 1 && `${count(number)} times`].filter(Boolean).join(", ");
   return [
     moment(at),
     who ? person(who) : asked_at_site ? hospitalName(asked_at_site) : h("span.note", OF_THE_SITE.has(action) ? "this site" : "unknown"),
     [ALARMING.has(action) ? h("strong.bad", words) : words, notes.length > 0 && h("span.note", " ", notes)],
-    countsPatients && count(number),
-    reference,
+    COUNT_IDENTIFIERS.has(action) ? plural(number, "identifier") : countsPatients && count(number - (linked ?? 0)),
+    reference && h("span.reference", reference),
     NAME_REQUESTS.has(action) && pseudonyms.map(link),
   ];
 }

@@ -62,7 +62,8 @@ pub fn lanes() -> Vec<(Lane, OpenApiRouter<App>)> {
         lane!(&[Erase, Audit], 16 => lists::read, search::search),
         lane!(&[Admin], 16 => members::invite, members::remove, systems::declare),
         lane!(&[Erase, Audit], 256 =>
-            proof::certificate, proof::printable, proof::head, proof::entry, proof::keys
+            proof::certificate, proof::printable, proof::holders,
+            proof::head, proof::entry, proof::keys
         ),
         lane!(&[Admin], 16 => recovery::consent, records::write_off, workers::write_off),
         lane!(&[Admin], 4 => model::propose, model::abandon, model::switch),

@@ -4,7 +4,9 @@
 use axum::Json;
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
-use tamsin_client::shapes::{Erasures, Forecast, PatientIds, PatientPreview, Preview};
+use tamsin_client::shapes::{
+    Erasures, Forecast, PatientIds, PatientPreview, Preview, PreviewRequest,
+};
 use tamsin_office::{Action, Event};
 
 use super::erasures::shown;
@@ -12,24 +14,29 @@ use super::links::reach_spellings;
 use super::{lists, records};
 use crate::admission::Pass;
 use crate::app::App;
-use crate::extract::Patients;
+use crate::extract::{Object, Patients, check_ids};
 use crate::lane::ITEM_BYTES;
 use crate::pools;
 use crate::problem::Result;
+use crate::reference;
 use crate::review::{LINKED_MAX, Names, Review, link_draft_id};
 
 /// See who would be found, without requesting anything
 ///
 /// It says how many hospitals hold each person, but not which.
 #[utoipa::path(
-    post, path = "/v1/erasures/preview", tag = "erasures", request_body = PatientIds,
+    post, path = "/v1/erasures/preview", tag = "erasures", request_body = PreviewRequest,
     responses((status = 200, description = "What erasing each would do, across the network.", body = Preview))
 )]
 pub async fn preview(
     State(app): State<App>,
     pass: Pass,
-    Patients(ids, room): Patients,
+    Object(request, room): Object<PreviewRequest>,
 ) -> Result<Response> {
+    let ids = check_ids(request.patient_ids)?;
+    if let Some(text) = &request.reference {
+        reference::check(text, &ids)?;
+    }
     let caller = pass.caller.clone();
     let pseudonyms = app.site.identify_for_lookup(&ids).await?;
     let event = Event::new(Action::Previewed, &caller.name).about(pseudonyms.clone());

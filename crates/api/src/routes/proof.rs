@@ -5,6 +5,7 @@ use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{Html, IntoResponse, Response};
 use serde::Deserialize;
+use serde_json::json;
 use tamsin_office::{Action, Event};
 use tamsin_proof::audit::Challenge;
 use tamsin_proof::{Certificate, Explanation, Signed};
@@ -34,9 +35,13 @@ pub async fn certificate(
 ) -> Result<impl IntoResponse> {
     Ok((
         [(CONTENT_TYPE, "application/json")],
-        issue(app, &caller.name, id, |certificate, _| {
-            certificate.to_json()
-        })
+        issue(
+            app,
+            Action::CertificateIssued,
+            &caller.name,
+            id,
+            |certificate, _| certificate.to_json(),
+        )
         .await?,
     ))
 }
@@ -56,21 +61,56 @@ pub async fn printable(
     Named(id): Named<Pseudonym>,
 ) -> Result<Html<String>> {
     app.deposits.ensure_fetched().await?;
+    let (people, hospitals) = (app.office.people(), app.site.names().await?);
+    let name_of = |who: String| people.get(&who).cloned().unwrap_or(who);
     let mut notes = Vec::new();
     for request in app.office.requests(id) {
         notes.extend(request.reference.map(|text| ("Case reference", text)));
-        notes.push(("Requested by", request.requested_by));
-        notes.extend(request.approved_by.map(|name| ("Approved by", name)));
+        notes.push(("Requested by", name_of(request.requested_by)));
+        notes.extend(request.approved_by.map(|who| ("Approved by", name_of(who))));
     }
     let write = move |certificate: &Signed<Certificate>, explanation: &Explanation| {
-        certificate.printable(explanation, &notes)
+        certificate.printable(explanation, &notes, &hospitals)
     };
-    issue(app, &caller.name, id, write).await.map(Html)
+    issue(app, Action::CertificateIssued, &caller.name, id, write)
+        .await
+        .map(Html)
+}
+
+/// See which hospitals held an erased patient, and what each deleted
+///
+/// These are a certificate's facts without its proof, and the audit trail tells the two apart.
+#[utoipa::path(
+    get, path = "/v1/erasures/{id}/holders", tag = "proof", params(("id" = String, Path)),
+    responses(
+        (status = 200, description = "`holders`, each with its `site` and its `retirements`, or `unlisted` if the ledger had no room for those.", body = Object),
+        (status = 404, description = "No erasure has that id."),
+        (status = 409, description = "The erasure is not complete yet."),
+    )
+)]
+pub async fn holders(
+    State(app): State<App>,
+    Who(caller): Who,
+    Named(id): Named<Pseudonym>,
+) -> Result<impl IntoResponse> {
+    let write = |certificate: &Signed<Certificate>, _: &Explanation| {
+        let holders = certificate.content.evidence.holders.iter().map(|holder| {
+            json!({
+                "site": holder.site.to_string(),
+                "retirements": holder.all_retirements(),
+                "unlisted": holder.is_unlisted(),
+            })
+        });
+        json!({ "holders": Vec::from_iter(holders) }).to_string()
+    };
+    let body = issue(app, Action::RequestOpened, &caller.name, id, write).await?;
+    Ok(([(CONTENT_TYPE, "application/json")], body))
 }
 
 /// Clients fetch certificates by the thousand, so the work gives way to predictions.
 async fn issue(
     app: App,
+    action: Action,
     who: &str,
     id: Pseudonym,
     write: impl FnOnce(&Signed<Certificate>, &Explanation) -> String + Send + 'static,
@@ -86,7 +126,7 @@ async fn issue(
             .map(|(certificate, explanation)| write(&certificate, &explanation))
     };
     let text = pools::bulk(work).await?;
-    let event = Event::new(Action::CertificateIssued, who).about(vec![id]);
+    let event = Event::new(action, who).about(vec![id]);
     app.office.note(event);
     Ok(text)
 }

@@ -1,19 +1,20 @@
 //! Finding erasures by whatever a privacy office has to hand.
 
-use std::collections::HashSet;
 use std::ops::RangeInclusive;
 
 use axum::Json;
 use axum::extract::State;
-use tamsin_client::shapes::{MatchedBy, Matches, Search};
-use tamsin_office::{Action, Event};
-use tamsin_protocol::{Answer, Pseudonym, Query};
+use itertools::Itertools;
+use tamsin_client::shapes::{MatchedBy, MatchedDraft, Matches, Search};
+use tamsin_office::{Action, Event, List};
+use tamsin_protocol::{Answer, ErasureStatus, Pseudonym, Query, Stage};
 use tamsin_records::PatientId;
 use tamsin_site::Error;
 
 use crate::app::App;
 use crate::extract::{Object, Who};
 use crate::problem::Result;
+use crate::review::link_draft_id;
 
 /// Fewer digits would match other people's erasures by chance.
 const ID_DIGITS_MIN: usize = 8;
@@ -23,7 +24,8 @@ const ID_DIGITS: usize = 2 * size_of::<Pseudonym>();
 ///
 /// A reference is known only at the site that took the request, and is matched whole, whatever its
 /// capitals. An erasure's id may be cut short, as the console shows it. It is looked for only if
-/// the text names no erased patient and no case. The reply says how each erasure was found.
+/// the text finds nothing else. The reply says how each erasure was found, and names the drafts in
+/// which the patient or a part of the case waits.
 #[utoipa::path(
     post, path = "/v1/erasures/search", tag = "erasures", request_body = Search,
     responses((status = 200, description = "The erasures that the text names in any of these ways.", body = Matches))
@@ -33,40 +35,135 @@ pub async fn search(
     Who(caller): Who,
     Object(Search { text }, _room): Object<Search>,
 ) -> Result<Json<Matches>> {
-    let (text, mut candidates, mut not_a_patient_id) = (text.trim(), Vec::new(), None);
-    let patient = Vec::from_iter(PatientId::new(text));
-    match app.site.identify_for_lookup(&patient).await {
-        Ok(pseudonyms) if pseudonyms.is_empty() => {}
-        Ok(pseudonyms) => {
-            candidates.extend(pseudonyms.iter().map(|&id| (id, MatchedBy::Patient)));
-            let event = Event::new(Action::LookedUp, &caller.name).about(pseudonyms);
-            app.office.record(event.detail("erasures")).await?;
-        }
-        Err(Error::Identifier { rule, .. }) => not_a_patient_id = Some(rule),
+    let text = text.trim();
+    let ids = Vec::from_iter(PatientId::new(text));
+    let (patient, not_a_patient_id) = match app.site.identify_for_lookup(&ids).await {
+        Ok(pseudonyms) => (pseudonyms.first().copied(), None),
+        Err(Error::Identifier { rule, .. }) => (None, Some(rule)),
         Err(error) => return Err(error.into()),
-    }
+    };
     app.deposits.ensure_fetched().await?;
-    let case = app.office.case(text).into_iter();
-    candidates.extend(case.map(|id| (id, MatchedBy::Reference)));
-    let mut seen = HashSet::new();
-    candidates.retain(|&(id, _)| seen.insert(id));
-    // The trail also has requests that never reached the ledger.
-    let ids = candidates.iter().map(|&(id, _)| id).collect();
-    let statuses = app.site.lookup(ids).await?;
-    let known = candidates.into_iter().zip(statuses);
-    let mut found = Vec::from_iter(known.filter_map(|(each, status)| status.map(|_| each)));
+    let (mut found, is_known_patient) = match patient {
+        Some(patient) => of_patient(&app, patient).await?,
+        None => (Found::default(), false),
+    };
+    let case = of_case(&app, text).await?;
+    let is_case = !case.is_empty();
+    found.erasures.extend(case.erasures);
+    found.drafts.extend(case.drafts);
+    let mut is_request_id = false;
     if let Some(range) = ids_beginning_with(text).filter(|_| found.is_empty()) {
         match app.site.ask(Query::Within(range)).await? {
-            Answer::Within(ids) => found.extend(ids.iter().map(|&id| (id, MatchedBy::RequestId))),
+            Answer::Within(ids) => found = Found::by(MatchedBy::RequestId, ids, Vec::new()),
             other => return Err(other.into()),
         }
+        is_request_id = !found.is_empty();
     }
-    let (erasures, matched_by) = found.into_iter().unzip();
+
+    let searched = Event::new(Action::RequestsSearched, &caller.name);
+    if is_case {
+        // Any other text may be a patient's id, and must stay out of the trail.
+        let reference = Some(text.to_owned()).filter(|_| !is_known_patient);
+        let event = Event {
+            reference,
+            ..searched
+        };
+        app.office.record(event.detail("by case reference")).await?;
+    } else if is_request_id {
+        app.office.record(searched.detail("by request id")).await?;
+    }
+    // Nearly any text has the form of a patient's id. One that turns out to be something else, and
+    // that no patient has, was no look-up of a patient.
+    if let Some(patient) = patient.filter(|_| is_known_patient || !(is_case || is_request_id)) {
+        let event = Event::new(Action::LookedUp, &caller.name).about(vec![patient]);
+        app.office.record(event.detail("erasures")).await?;
+    }
+
+    let (erasures, matched_by) = found.erasures.into_iter().unique_by(|&(id, _)| id).unzip();
+    let drafts = found.drafts.into_iter().unique_by(|draft| draft.id.clone());
     Ok(Json(Matches {
         erasures,
         matched_by,
         not_a_patient_id,
+        drafts: drafts.collect(),
     }))
+}
+
+#[derive(Default)]
+struct Found {
+    erasures: Vec<(Pseudonym, MatchedBy)>,
+    drafts: Vec<MatchedDraft>,
+}
+
+impl Found {
+    fn by(matched_by: MatchedBy, erasures: Vec<Pseudonym>, drafts: Vec<String>) -> Self {
+        Self {
+            erasures: erasures.into_iter().map(|id| (id, matched_by)).collect(),
+            drafts: drafts
+                .into_iter()
+                .map(|id| MatchedDraft { id, matched_by })
+                .collect(),
+        }
+    }
+
+    fn is_empty(&self) -> bool {
+        self.erasures.is_empty() && self.drafts.is_empty()
+    }
+}
+
+/// The patient's erasure and drafts, and whether anything at all is known of the patient.
+async fn of_patient(app: &App, patient: Pseudonym) -> Result<(Found, bool)> {
+    // The drafts are read first, so that one which is approved meanwhile is found one way or the other.
+    let mut drafts = open_lists(app, |list| list.patients.all().contains(&patient));
+    let (persons, _) = app.site.preview(&[patient]).await?;
+    drafts.extend(
+        persons
+            .iter()
+            .flat_map(|person| &person.drafts)
+            .copied()
+            .map(link_draft_id),
+    );
+    let statuses = app.site.lookup(vec![patient]).await?;
+    let erasures = statuses.iter().flatten().map(|_| patient).collect();
+    let found = Found::by(MatchedBy::Patient, erasures, drafts);
+    let is_known = !found.is_empty()
+        || persons
+            .iter()
+            .any(|person| person.holders > 0 || person.identifiers > 1);
+    Ok((found, is_known))
+}
+
+async fn of_case(app: &App, reference: &str) -> Result<Found> {
+    let lowercase = Some(reference.to_lowercase());
+    let mut drafts = open_lists(app, |list| {
+        list.request.reference.as_deref().map(str::to_lowercase) == lowercase
+    });
+    // The trail also has requests that never reached the ledger.
+    let statuses = app.site.lookup(app.office.case(reference)).await?;
+    let mut statuses = Vec::from_iter(statuses.into_iter().flatten());
+    // Otherwise the first page of a long case could look finished while a later one is not.
+    statuses.sort_by_key(is_finished);
+    drafts.extend(
+        statuses
+            .iter()
+            .flat_map(|status| &status.drafts)
+            .copied()
+            .map(link_draft_id),
+    );
+    let erasures = statuses.iter().map(|status| status.pseudonym).collect();
+    Ok(Found::by(MatchedBy::Reference, erasures, drafts))
+}
+
+/// The ids of those lists that wait here and are `wanted`.
+fn open_lists(app: &App, wanted: impl Fn(&List) -> bool) -> Vec<String> {
+    let lists = app.office.open_lists().into_iter();
+    lists
+        .filter_map(|(id, list)| wanted(&list).then_some(id))
+        .collect()
+}
+
+fn is_finished(status: &ErasureStatus) -> bool {
+    status.stage == Stage::Complete && status.drafts.is_empty() && status.unfinished.is_empty()
 }
 
 fn ids_beginning_with(text: &str) -> Option<RangeInclusive<Pseudonym>> {

@@ -20,6 +20,23 @@ pub enum Failure {
 }
 
 impl Failure {
+    /// What the provider means by sending the browser back with this `error` (RFC 6749, 4.1.2.1).
+    /// Anybody can make such a link, so only the standard's own words reach the log.
+    pub fn of_error_code(error: Option<&str>) -> Self {
+        match error {
+            Some(code @ ("server_error" | "temporarily_unavailable")) => {
+                Self::Unreachable(format!("it answered {code}"))
+            }
+            Some(
+                code @ ("invalid_request"
+                | "invalid_scope"
+                | "unauthorized_client"
+                | "unsupported_response_type"),
+            ) => Self::Unconfirmed(format!("it answered {code}")),
+            _ => Self::Declined,
+        }
+    }
+
     pub fn code(&self) -> &'static str {
         match self {
             Self::Unreachable(_) => "unreachable",

@@ -77,9 +77,9 @@ impl SignIn {
     }
 
     async fn identify(&self, headers: &HeaderMap, uri: &Uri) -> Result<Caller, Failure> {
-        let Query(Callback { state, code }) =
+        let Query(Callback { state, code, error }) =
             Query::try_from_uri(uri).or(Err(Failure::NotBegun))?;
-        let code = code.ok_or(Failure::Declined)?;
+        let code = code.ok_or_else(|| Failure::of_error_code(error.as_deref()))?;
         let attempt = (self.attempt_cookie.read(headers))
             .and_then(|seed| Attempt::resume(&self.key, seed, &state, clock::wall_ms()))
             .ok_or(Failure::NotBegun)?;
@@ -117,6 +117,7 @@ struct Callback {
     #[serde(default)]
     state: String,
     code: Option<String>,
+    error: Option<String>,
 }
 
 /// These are for browsers, and so are not in the OpenAPI document.

@@ -1,5 +1,5 @@
-//! The site's side of the authorization code flow. The `openidconnect` crate makes every check on
-//! the ID token: signature, issuer, audience, expiry and nonce.
+//! The site's side of the authorization code flow. The `openidconnect` crate checks the ID
+//! token's signature, issuer, audience, expiry and nonce. It leaves the authorized party to us.
 //!
 //! The provider's metadata and keys are fetched for each sign-in, and at no other time. People sign
 //! in seldom, and so a key that is rotated or withdrawn takes effect at once, with no cache to go
@@ -14,7 +14,8 @@ use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use futures_util::future::BoxFuture;
 use http_body_util::{BodyExt, Limited};
 use openidconnect::core::{
-    CoreAuthenticationFlow, CoreClient, CoreClientAuthMethod, CoreProviderMetadata,
+    CoreAuthenticationFlow, CoreClient, CoreClientAuthMethod, CoreIdTokenClaims,
+    CoreProviderMetadata,
 };
 use openidconnect::{
     AsyncHttpClient, AuthType, AuthorizationCode, ClientId, ClientSecret, CsrfToken,
@@ -115,9 +116,17 @@ impl Provider {
             })?;
         let id_token = (tokens.id_token())
             .ok_or_else(|| Failure::Unconfirmed("it sent no ID token".into()))?;
-        id_token
-            .claims(&client.id_token_verifier(), &Nonce::new(attempt.nonce()))
+        let verifier = client
+            .id_token_verifier()
+            .set_other_audience_verifier_fn(|_| true);
+        let claims = id_token
+            .claims(&verifier, &Nonce::new(attempt.nonce()))
             .map_err(|error| Failure::Unconfirmed(causes(&error)))?;
+        if !is_issued_to(claims, &self.settings.client_id) {
+            let cause = "its ID token may have been issued to another client: `azp` must be this \
+                         site's client_id, and must be present if there are further audiences";
+            return Err(Failure::Unconfirmed(cause.into()));
+        }
         // The library keeps only the claims that it was compiled to know, and the settings may name
         // any.
         payload(&id_token.to_string())
@@ -148,6 +157,10 @@ impl Provider {
         }
         let _turn = timeout(TURN_PATIENCE, self.calls.acquire()).await?;
         let response = self.http.execute(request).await.map_err(io::Error::other)?;
+        if response.status().is_server_error() {
+            let (url, status) = (response.url(), response.status());
+            return Err(io::Error::other(format!("{url} answered {status}")));
+        }
         let (head, body) = http::Response::from(response).into_parts();
         let body = Limited::new(body, REPLY_BYTES_MAX).collect().await;
         let body = body.map_err(io::Error::other)?.to_bytes();
@@ -161,6 +174,18 @@ impl<'a> AsyncHttpClient<'a> for Provider {
 
     fn call(&'a self, request: HttpRequest) -> Self::Future {
         Box::pin(self.send(request))
+    }
+}
+
+/// A token may name further audiences, such as the client's project. Any of those might have asked
+/// for it, so it must then say that this client did.
+fn is_issued_to(claims: &CoreIdTokenClaims, client_id: &str) -> bool {
+    match claims.authorized_party() {
+        Some(party) => party.as_str() == client_id,
+        None => claims
+            .audiences()
+            .iter()
+            .all(|audience| audience.as_str() == client_id),
     }
 }
 

@@ -82,7 +82,7 @@ pub struct Search {
 /// What a search found.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Matches {
-    /// The ids of the erasures.
+    /// The ids of the erasures. Of a case, those that are not finished come first.
     #[schema(value_type = Vec<String>)]
     pub erasures: Vec<Pseudonym>,
     /// How the text names each of `erasures`. Only `patient` means that the erasure is of a
@@ -90,6 +90,18 @@ pub struct Matches {
     pub matched_by: Vec<MatchedBy>,
     /// Why the text cannot be a patient's id, if it cannot.
     pub not_a_patient_id: Option<String>,
+    /// The drafts in which the patient, or a part of the case, still waits.
+    #[serde(default)]
+    pub drafts: Vec<MatchedDraft>,
+}
+
+/// A draft that a search found.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct MatchedDraft {
+    /// Its name at this site.
+    pub id: String,
+    /// How the text names it.
+    pub matched_by: MatchedBy,
 }
 
 /// What the text of a search was taken for.

@@ -32,6 +32,19 @@ pub struct EraseRequest {
     pub reviewed: Option<Vec<Pseudonym>>,
 }
 
+/// A request to see what erasing would do.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[schema(examples(json!({"patient_ids": ["MRN-0012345"]})))]
+pub struct PreviewRequest {
+    /// The patients, by any one identifier each.
+    #[schema(max_items = 50_000)]
+    pub patient_ids: Vec<String>,
+    /// The case reference that the erasure would have. It is checked as for an erasure, and not kept.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(min_length = 1, max_length = 128)]
+    pub reference: Option<String>,
+}
+
 /// An identifier that a link brings into an erasure.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct LinkedIdentifier {
@@ -83,6 +96,9 @@ pub struct Draft {
     /// How many identifiers it would erase, linked ones included. In a list of drafts, a long
     /// list has the number that it had when it was sent.
     pub patients: u64,
+    /// How many of those it names itself, before links are followed. For a list, that is its patients.
+    #[serde(default)]
+    pub named: u64,
     /// The case reference, if one was given.
     pub reference: Option<String>,
     /// Its author; null for a link that another hospital sent.
@@ -188,6 +204,10 @@ pub enum Action {
     RequestRecovered,
     /// Someone vouched that a machine is gone, whose workers had not confirmed that they are clean.
     WorkersWrittenOff,
+    /// Someone searched by a case reference or by a request's own id, and so named no patient.
+    RequestsSearched,
+    /// Someone saw which hospitals held an erased patient, without taking the certificate.
+    RequestOpened,
 }
 
 impl fmt::Display for Action {

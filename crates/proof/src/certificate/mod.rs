@@ -330,6 +330,11 @@ impl Holder {
         }
         all
     }
+
+    /// Whether the ledger had no room for its list of checkpoints.
+    pub fn is_unlisted(&self) -> bool {
+        self.unlisted.is_some()
+    }
 }
 
 impl Word {

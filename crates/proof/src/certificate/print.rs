@@ -1,7 +1,9 @@
 //! A certificate as a page for the patient's file. It needs no other file, and runs no script.
 
+use std::collections::BTreeMap;
+
 use maud::{DOCTYPE, Markup, PreEscaped, html};
-use tamsin_protocol::ShardHead;
+use tamsin_protocol::{HospitalName, ShardHead, SiteId};
 
 use super::explain::RECOVERED;
 use super::{Certificate, Holder};
@@ -10,10 +12,19 @@ use crate::{Explanation, Signed};
 /// The text of the page's one `<style>` element, for a content security policy to name by its hash.
 pub const PRINT_STYLE: &str = include_str!("print.css");
 
+/// What people call those hospitals that have a name.
+type Hospitals = BTreeMap<SiteId, HospitalName>;
+
 impl Signed<Certificate> {
     /// The page, given the explanation that verifying this certificate gave. `notes` are labelled
     /// facts from the issuer's own files, which the page sets apart since nothing proves them.
-    pub fn printable(&self, explanation: &Explanation, notes: &[(&str, String)]) -> String {
+    pub fn printable(
+        &self,
+        explanation: &Explanation,
+        notes: &[(&str, String)],
+        hospitals: &Hospitals,
+    ) -> String {
+        let named = |text: &str| with_names(text, hospitals);
         let Certificate { summary, evidence } = &self.content;
         let not_found = summary.not_found();
         let title = match not_found {
@@ -35,7 +46,7 @@ impl Signed<Certificate> {
                     header {
                         h1 { (title) }
                         p {
-                            "Issued by " (self.issuer) " of the federation "
+                            "Issued by " (named(&self.issuer.to_string())) " of the federation "
                             code { (self.origin) }
                         }
                     }
@@ -50,7 +61,7 @@ impl Signed<Certificate> {
                         }
                         "The hospitals' own medical records are not affected."
                     }
-                    @if let Some(remainder) = self.content.remainder() { p { strong { (remainder) } } }
+                    @if let Some(remainder) = self.content.remainder() { p { strong { (named(&remainder)) } } }
                     @if summary.recovered { p { (RECOVERED) } }
                     dl {
                         dt { "Patient (to be filled in by hand)" } dd.blank {}
@@ -65,17 +76,17 @@ impl Signed<Certificate> {
                         dt { "Held by" @if summary.recovered { ", as far as is still known" } }
                         dd {
                             @if summary.holders.is_empty() { "no hospital" }
-                            @else { (summary.holders.join(", ")) }
+                            @else { (named(&summary.holders.join(", "))) }
                         }
                     }
                     @if !notes.is_empty() {
                         h2 { "From the issuer's files, and not part of the proof" }
                         dl { @for (label, text) in notes { dt { (label) } dd { (text) } } }
                     }
-                    (checkpoints(&evidence.holders))
+                    (checkpoints(&evidence.holders, hospitals))
                     @for (heading, points) in explanation.sections() {
                         h2 { (heading) }
-                        ul { @for point in points { li { (point) } } }
+                        ul { @for point in points { li { (named(point)) } } }
                     }
                     footer {
                         "Paper proves nothing by itself. Keep the certificate's JSON file, which \
@@ -90,7 +101,7 @@ impl Signed<Certificate> {
 }
 
 /// Nothing if no holder listed any.
-fn checkpoints(holders: &[Holder]) -> Markup {
+fn checkpoints(holders: &[Holder], hospitals: &Hospitals) -> Markup {
     let mut retirements: Vec<_> = holders
         .iter()
         .flat_map(|holder| {
@@ -113,7 +124,7 @@ fn checkpoints(holders: &[Holder]) -> Markup {
                 }
                 @for (site, retirement) in retirements {
                     tr {
-                        td { (site) }
+                        td { (with_names(&site.to_string(), hospitals)) }
                         td { (format!("{:?}", retirement.spec)) }
                         td { (retirement.shard) }
                         td { (chain(&retirement.retired)) }
@@ -123,6 +134,23 @@ fn checkpoints(holders: &[Holder]) -> Markup {
             }
         }
     }
+}
+
+/// Writes each `site-2` in `text` as `St Mary's (site-2)`. The code stays, since the proof has only that.
+fn with_names(text: &str, hospitals: &Hospitals) -> String {
+    let is_separator = |c: char| !c.is_alphanumeric() && c != '-';
+    let named = |piece: &str| {
+        let word = piece.trim_end_matches(is_separator);
+        let site = word
+            .parse()
+            .ok()
+            .filter(|site: &SiteId| site.to_string() == word);
+        match site.and_then(|site| hospitals.get(&site)) {
+            Some(name) => format!("{name} ({word}){}", &piece[word.len()..]),
+            None => piece.to_owned(),
+        }
+    };
+    text.split_inclusive(is_separator).map(named).collect()
 }
 
 fn moment(rfc3339: &str) -> Markup {

@@ -214,7 +214,7 @@ fn an_identifier_that_nobody_held_does_not_pass_for_an_erasure() {
         assert_eq!(certificate.content.summary.outcome, outcome);
         for text in [
             &explanation.verdict,
-            &certificate.printable(&explanation, &[]),
+            &certificate.printable(&explanation, &[], &Default::default()),
         ] {
             assert_eq!(
                 text.contains("Nobody held this identifier"),

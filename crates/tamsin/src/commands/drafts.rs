@@ -133,7 +133,11 @@ fn line(draft: &Draft) -> String {
             "{} more of the identifiers of the person erased as {erasure}",
             draft.patients
         ),
-        None => format!("a list of {}", draft.patients),
+        None if draft.patients > draft.named => format!(
+            "a list of {}, with {} identifiers in all",
+            draft.named, draft.patients
+        ),
+        None => format!("a list of {}", draft.named),
     };
     let labelled = |label, text: Option<&String>| text.map(|text| format!(", {label} {text}"));
     let author = (draft.requested_by.as_ref()).or(draft.linked_at_site.as_ref());

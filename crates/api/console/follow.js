@@ -1,0 +1,74 @@
+// The last step of erasing: following a list's requests, or its draft until somebody has decided it.
+
+import { callout, count, facts, h, meter, paged, plural, show } from "./dom.js";
+import { draftMark } from "./drafts.js";
+import { askedBy, caseOf, isWhole, link, notFoundHint, progress, standing, standingAndDelay } from "./erasure.js";
+import { IDS_PER_LOOKUP, receiptsButton } from "./receipts.js";
+import { ask, hospitalNames, keepFresh } from "./site.js";
+
+export const rowAndId = ({ line, patient_id }) => [count(line), h("code", patient_id)];
+
+export const requestCells = (erasure, network) => [link(erasure.id), standingAndDelay(erasure, network), caseOf(erasure), askedBy(erasure)];
+
+export function followDraft(page, patients, draftId) {
+  page.step(1, h("section.card.draft.stack.narrow",
+    h("div.heading", h("h2", "Waiting for a second person"), draftMark()),
+    h("p", "Nothing has been erased, and no deadline runs. Ask a colleague who may erase to approve the list under Drafts. " +
+      "Give them your copy of it to check, since Tamsin keeps no patient ids."),
+    facts({ "Patients": count(patients.length), "Case reference": caseOf(page) }),
+    h("p.note", "Once the list is approved, this page follows its requests. If you have closed it by then, review the same list again to see them."),
+    h("div.actions", h("a.button", { href: "#drafts" }, "See the drafts"))));
+  const decided = new AbortController();
+  keepFresh(AbortSignal.any([page.signal, decided.signal]), async () => {
+    const { drafts } = await ask("/v1/drafts");
+    if (drafts.some(({ id }) => id === draftId)) return;
+    const { erasures } = await ask("/v1/erasures/lookup", { ids: patients.map(({ id }) => id) });
+    if (page.signal.aborted) return;
+    decided.abort();
+    if (erasures.every(Boolean)) return follow(page, patients);
+    page.step(1, callout("warn", "The draft is gone, and the list was not requested",
+      h("p", "The audit trail says who cancelled it. You can send the list again.")));
+  });
+}
+
+export function follow(page, patients) {
+  const summary = h("div", { role: "status" });
+  const advice = h("div");
+  const isOpen = (patient) => !isWhole(patient.erasure);
+  let network;
+  const list = paged(patients, ["Row", "Patient", "Request", "Status", "Case reference", "Asked by", "Deadline"], (patient) => [
+    ...rowAndId(patient),
+    ...(patient.erasure
+      ? [...requestCells(patient.erasure, network), network && progress(patient.erasure, Date.parse(network.as_of))]
+      : [link(patient.id), standing({ state: "accepted" }), caseOf(page), "", ""]),
+  ]);
+  page.step(2,
+    h("section.card", summary, h("p.note", "The requests are safely stored, and go on if you close this page."),
+      h("div.actions", receiptsButton(patients, page.reference), h("a.button", { href: "#requests" }, "All requests"))),
+    advice, h("section.card", list.element));
+
+  // Open requests take turns, so that a blocked few do not hide the progress of the rest.
+  let queue = patients;
+  keepFresh(page.signal, async () => {
+    const turn = queue.slice(0, IDS_PER_LOOKUP);
+    // A closed request on the screen is asked about too, since a later link can give it a draft.
+    const asked = [...new Set([...turn, ...list.visible()])];
+    const [{ erasures }, fresh] = await Promise.all([ask("/v1/erasures/lookup", { ids: asked.map(({ id }) => id) }), ask("/v1/network")]);
+    asked.forEach((patient, index) => (patient.erasure = erasures[index]));
+    network = fresh;
+    queue = [...new Set([...queue.slice(turn.length), ...asked])].filter(isOpen);
+    const [erased, missing] = ["erased", "not_found"].map((outcome) => patients.filter((patient) => !isOpen(patient) && patient.erasure.outcome === outcome).length);
+    const drafted = queue.filter((patient) => patient.erasure?.drafts?.length).length;
+    const awaited = [...new Set(queue.flatMap((patient) => patient.erasure?.waiting_for ?? []))];
+    const words = [
+      `${count(erased)} of ${count(patients.length)} erased`,
+      missing && `${count(missing)} held by nobody`,
+      queue.length - drafted && `${count(queue.length - drafted)} in progress`,
+      awaited.length && `waiting for ${hospitalNames(awaited)}`,
+      drafted && `${count(drafted)} with a linked id in a draft`,
+    ].filter(Boolean).join(", ");
+    show(summary, h("h2", words), meter(words, [["good", erased], ["warn", missing], ["empty", queue.length]]));
+    show(advice, missing > 0 && callout("warn", `Nothing was erased for ${plural(missing, "identifier")} that nobody held`, notFoundHint()));
+    list.draw();
+  });
+}
