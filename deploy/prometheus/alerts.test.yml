@@ -73,6 +73,7 @@ tests:
       - {series: 'tamsin_trouble{instance="a"}', values: 0x9 1x9}
       - {series: 'tamsin_disk_size_bytes{instance="a"}', values: 100x20}
       - {series: 'tamsin_disk_free_bytes{instance="a"}', values: 10x9 9x9}
+      - {series: 'tamsin_records_implausible{instance="a"}', values: 0x9 1x9 0x9}
       - {series: 'tamsin_webhook_failing{instance="a"}', values: 0x9 1x40}
       - {series: 'up{job="tamsin-site", instance="a"}', values: 1x9 0x9}
     alert_rule_test:
@@ -82,6 +83,13 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations: {summary: "a lacks records that it once confirmed."}
+      - {alertname: TamsinRecordsImplausible, eval_time: 14m, exp_alerts: []}
+      - alertname: TamsinRecordsImplausible
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: "a holds records with wrong labels or units; `tamsin status` says which."}
+      - {alertname: TamsinRecordsImplausible, eval_time: 20m, exp_alerts: []}
       - {alertname: TamsinSiteInTrouble, eval_time: 14m, exp_alerts: []}
       - alertname: TamsinSiteInTrouble
         eval_time: 15m

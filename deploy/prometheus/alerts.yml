@@ -55,6 +55,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} lacks records that it once confirmed."
 
+      - alert: TamsinRecordsImplausible
+        expr: tamsin_records_implausible == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} holds records with wrong labels or units; `tamsin status` says which."
+
       - alert: TamsinSiteInTrouble
         expr: tamsin_trouble == 1
         for: 5m

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
+use tamsin_client::shapes::Implausibility;
 use tamsin_fhir::Mapping;
 use tamsin_office::Office;
 use tamsin_protocol::WaitingLink;
@@ -24,6 +25,8 @@ pub struct AppState {
     pub deposits: Deposits,
     /// The links in the drafts that the ledger keeps for this site, as last heard.
     pub waiting_links: watch::Sender<Vec<WaitingLink>>,
+    /// What is implausible about the records as a whole, once they have been looked at.
+    pub implausible_records: watch::Sender<Option<Vec<Implausibility>>>,
     /// How far this process has copied the ledger's erasures into the audit trail.
     pub trail_place: Mutex<Option<TrailPlace>>,
     /// The columns that the federation's records have.

@@ -21,6 +21,7 @@ mod outbound;
 mod pace;
 mod parquet_sandbox;
 mod period;
+mod plausibility;
 mod pools;
 mod problem;
 mod reference;
@@ -71,6 +72,7 @@ pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
         deposits: deposits::Deposits::new(site.clone(), office.clone()),
         office,
         waiting_links: Default::default(),
+        implausible_records: Default::default(),
         trail_place: Default::default(),
         site,
         columns,
@@ -83,6 +85,7 @@ pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
         tokio::spawn(webhook::Notifier::new(&app, settings)?.run(app.webhook_failing.clone()));
     }
     tokio::spawn(routes::drafts::watch_links(app.clone()));
+    tokio::spawn(plausibility::watch(app.clone()));
     tokio::spawn(routes::follower::run(app.clone()));
 
     let mut router = Router::from(routes::public());

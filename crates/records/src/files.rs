@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 
 use crate::partition::Given;
 use crate::{
-    Batch, BatchBuilder, Column, Columns, Error, Fault, Labels, Listing, Record, Schema, delimited,
-    parquet,
+    Batch, BatchBuilder, Census, CensusTaker, Column, Columns, Error, Fault, Labels, Listing,
+    Record, Schema, delimited, parquet,
 };
 
 const PROGRESS_ROWS: u64 = 10_000;
@@ -96,8 +96,8 @@ pub fn read_file(path: &Path, schema: impl Into<Schema>) -> Result<Batch, Error>
     batch.finish()
 }
 
-/// Finds whatever a site would refuse in `files`, were they one request, and otherwise counts their
-/// rows. `identify` gives the one spelling of a patient's id, or the rule that the id breaks.
+/// Finds whatever a site would refuse in `files`, were they one request, and otherwise takes their
+/// census. `identify` gives the one spelling of a patient's id, or the rule that the id breaks.
 ///
 /// It keeps a few bytes for each stay, and for each row only of those stays whose hours are out of
 /// order.
@@ -106,7 +106,7 @@ pub fn check_files<'a>(
     columns: &Columns,
     identify: impl Fn(&str) -> Result<String, String>,
     progress: impl Fn(u64),
-) -> Result<u64, (&'a Path, Error)> {
+) -> Result<Census, (&'a Path, Error)> {
     let schema = columns.schema(Labels::Required);
     let hasher = RandomState::new();
     let (mut last_id, mut patient) = (String::new(), String::new());
@@ -118,7 +118,9 @@ pub fn check_files<'a>(
         Ok::<_, Error>(hasher.hash_one((&patient, record.encounter)))
     };
     let (mut last_hours, mut disordered, mut rows) = (HashMap::new(), HashSet::new(), 0);
+    let mut census = CensusTaker::default();
     scan_each(files, &schema, |row, record| {
+        census.push(record);
         let stay = stay_of(row, record)?;
         if last_hours
             .insert(stay, record.row.hour)
@@ -148,7 +150,7 @@ pub fn check_files<'a>(
             }
         })?;
     }
-    Ok(rows)
+    Ok(census.finish())
 }
 
 /// Hands `sink` each record with its row number in its file.

@@ -5,6 +5,7 @@
 //! [`Error`] quotes an id or a value. What was read for a prediction goes through [`screen`] next.
 
 mod batch;
+mod census;
 mod column;
 mod delimited;
 mod error;
@@ -26,6 +27,7 @@ pub mod table;
 use bytes::Bytes;
 
 pub use self::batch::{Batch, BatchBuilder, Place, ROWS_MAX, STAY_HOURS_MAX};
+pub use self::census::{Census, CensusTaker, ColumnCensus, Finding};
 pub use self::column::{Column, Fault, Labels};
 pub use self::delimited::{CsvWriter, to_csv};
 pub use self::error::Error;

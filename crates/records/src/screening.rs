@@ -208,7 +208,7 @@ pub fn screen(stay: &mut [Row]) -> Vec<Doubts> {
 
 /// A further column's unit is unknown, so any finite value passes.
 #[inline]
-fn possible(index: usize) -> (f32, f32) {
+pub(crate) fn possible(index: usize) -> (f32, f32) {
     POSSIBLE
         .get(index)
         .map_or((f32::MIN, f32::MAX), |&(_, least, most)| (least, most))

@@ -95,6 +95,7 @@ async fn status_of(app: &App) -> Result<Status> {
         patients: engine.patients,
         records: engine.records,
         records_missing: status.records_missing,
+        implausible_records: app.implausible_records.borrow().clone(),
         contributing: app.site.config().contribute,
         places_for_erasures: engine.places_for_erasures,
         too_small_to_hide: engine.too_small_to_hide,
@@ -156,6 +157,13 @@ pub async fn scrape(State(app): State<App>) -> Result<Scrape> {
         "Whether records that were once confirmed are lacking",
         status.records_missing,
     );
+    if let Some(findings) = &status.implausible_records {
+        scrape.gauge(
+            "records_implausible",
+            "Whether the records held are grossly implausible as a whole",
+            !findings.is_empty(),
+        );
+    }
     scrape.gauge(
         "trouble",
         "Whether the site's status names a trouble",

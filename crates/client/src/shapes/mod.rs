@@ -470,6 +470,10 @@ pub struct Status {
     pub records: u64,
     /// True while the site lacks records that it once confirmed.
     pub records_missing: bool,
+    /// The ways in which the records that it holds are grossly implausible as a whole. This follows a
+    /// change within seconds, and is null until the site has first looked at them after its start.
+    #[serde(default)]
+    pub implausible_records: Option<Vec<Implausibility>>,
     /// Whether it shares what it learns. `contribute = false` in its settings turns that off.
     pub contributing: bool,
     /// True while it contributes with too few records to hide a patient from the other hospitals.
@@ -500,6 +504,18 @@ pub struct Status {
     pub workers_away: Vec<WorkersAway>,
     /// Drafts that wait for a person's approval here.
     pub drafts: u64,
+}
+
+/// One way in which a site's records, taken together, cannot be right.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Implausibility {
+    /// `too_few_septic`, `too_many_septic`, `label_goes_back`, `label_without_onset`,
+    /// `no_measurements`, `impossible_values` or `unusual_values`.
+    pub code: String,
+    /// The column at fault, if it is one.
+    pub column: Option<String>,
+    /// What is wrong, and what to check.
+    pub detail: String,
 }
 
 /// A machine with workers that may still have patients.

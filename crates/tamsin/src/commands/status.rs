@@ -194,7 +194,18 @@ fn site_concerns(status: &Status) -> Vec<String> {
         let owner = hospital_label(owner, status.names.get(owner));
         format!("{site} leaves out members of {owner}: {reason}.")
     });
-    concerns.into_iter().flatten().chain(left_out).collect()
+    let implausible = status.implausible_records.iter().flatten().map(|finding| {
+        format!(
+            "{site} holds implausible records: {}. Load corrected ones.",
+            finding.detail
+        )
+    });
+    concerns
+        .into_iter()
+        .flatten()
+        .chain(implausible)
+        .chain(left_out)
+        .collect()
 }
 
 fn print(concerns: &[String], network: Option<&Network>, statuses: &[Status]) {

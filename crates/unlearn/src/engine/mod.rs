@@ -2,6 +2,7 @@
 
 mod inbox;
 mod runner;
+mod sample;
 
 use std::collections::BTreeSet;
 use std::fs::File;

@@ -18,6 +18,7 @@ use super::dropped_ids::{
     Carriers, Dropped, DroppedIds, links_to_withdraw, standing_ids, withdraw,
 };
 use super::exports::{ensure_whole, list_exports};
+use super::overview::{self, census_of_whole_stays};
 use super::shared_numbers::given_to_others;
 use crate::linking::{Id, Links, Person, Systems, forms};
 use crate::target::PATIENCE;
@@ -91,6 +92,7 @@ impl Args {
         folder: &Path,
         paths: &[PathBuf],
         labels: &Path,
+        overview: &overview::Args,
     ) -> Result<(Export, LinkReply, BTreeSet<String>)> {
         let mapping = match &self.fhir_mapping {
             Some(file) => Mapping::read(file, site.columns())?,
@@ -102,6 +104,8 @@ impl Args {
         report_what_is_skipped(&export);
         ensure_whole(&export, self.fhir_partial, self.fhir_replace)?;
         ensure_usable(&export)?;
+        let census = census_of_whole_stays(&export.stays);
+        overview.examine(&[(site.name(), census)], site.columns())?;
         if let (true, Some(line)) = (self.fhir_replace, export.unobserved_lines.first()) {
             bail!(
                 "{}, line {line}: --fhir-replace would empty this stay, for which the export has \

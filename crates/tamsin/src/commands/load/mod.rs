@@ -4,6 +4,7 @@ mod dropped_ids;
 mod exports;
 mod fhir;
 mod ids;
+mod overview;
 mod shared_numbers;
 mod stays;
 
@@ -40,6 +41,9 @@ const UNFINISHED: &str = "the load is unfinished; it is safe to run again";
 /// erases the patient; with an admin's token, their systems are declared if they are new. The
 /// command exits with 4 if one of those links is a draft or stays withdrawn.
 ///
+/// It first shows what it has read: records, septic stays, and what is missing or out of range. It
+/// refuses a large load whose labels or units are grossly implausible.
+///
 /// FHIR exports must add up to whole stays, so name the full export and then every increment since,
 /// oldest first. A stay that would change a stored value without the exports that gave that value
 /// is left as it was, and the command fails.
@@ -58,6 +62,8 @@ pub struct Args {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
+    overview: overview::Args,
+    #[command(flatten)]
     fhir: fhir::Args,
 }
 
@@ -72,9 +78,13 @@ pub fn run(args: Args) -> Result<()> {
             "an export belongs to one hospital; name its folder, such as DIR/site-1"
         );
         let site = informed(&sites[0])?;
-        let import = args
-            .fhir
-            .import(&site, args.target.folder(), &args.paths, labels);
+        let import = args.fhir.import(
+            &site,
+            args.target.folder(),
+            &args.paths,
+            labels,
+            &args.overview,
+        );
         let (export, linked, unparted) =
             runtime.block_on(import).context("no record was loaded")?;
         let upload = stays::upload(&site, export, args.fhir.fhir_replace);
@@ -107,15 +117,21 @@ pub fn run(args: Args) -> Result<()> {
         };
         let identify = |id: &str| rules.identify(id, bare);
         check_files(files, columns, identify, |rows| bar.inc(rows))
+            .map(|census| (names[place], census))
             .map_err(|(file, error)| anyhow!("{}: {error}", file.display()))
     };
-    let rows = shares
+    let parts = shares
         .par_iter()
         .enumerate()
         .map(check)
-        .sum::<Result<u64>>();
+        .collect::<Result<Vec<_>>>();
     bar.finish_and_clear();
-    let bar = progress::bar("records loaded", Some(rows.context("nothing was loaded")?));
+    let parts = parts.context("nothing was loaded")?;
+    args.overview
+        .examine(&parts, columns)
+        .context("nothing was loaded")?;
+    let rows = parts.iter().map(|(_, census)| census.rows).sum();
+    let bar = progress::bar("records loaded", Some(rows));
     let upload = |(site, files): (&Client, &Vec<PathBuf>)| {
         let mut upload = Upload::new(site, columns, &runtime, &bar)?;
         for file in files {
