@@ -175,7 +175,7 @@ def test_a_list_outlasts_a_token_but_not_a_sign_out(page, local):
     created = tamsin("token", "create", local.folder / "site-1", "ann", "--role=erase", "--expires=30s")
     sign_in(page, local, created.split()[0])
     review(page, ["100201"], "DSR-1")
-    expect(page.get_by_text("the token ann expired")).to_be_visible()
+    expect(page.get_by_text("Your access token has expired")).to_be_visible()
     expect(page.get_by_text("Your list is kept")).to_be_visible()
     assert "100201" not in page.content() + page.evaluate("JSON.stringify([sessionStorage, localStorage])")
     shoot(page, "expired")

@@ -56,7 +56,11 @@ function newForm() {
     keepReview({ reference: text, notes: fields.notes }, found);
     location.hash = REVIEW;
   });
-  const element = h("form.card.narrow", { onsubmit, oninput: () => void edits++ },
+  function oninput() {
+    edits += 1;
+    message.textContent = "";
+  }
+  const element = h("form.card.narrow", { onsubmit, oninput },
     h("label", { for: "reference" }, "Case reference"),
     h("p.note", { id: "reference-help" }, "Optional, such as DSR-42. It is kept for good, so it must not name a patient."),
     reference, fields.elements, message,

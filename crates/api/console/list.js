@@ -6,6 +6,7 @@ import { ask } from "./site.js";
 
 /** The most that the site takes at once. A list is never sent in parts, since each part would be a draft of its own. */
 const PATIENTS_MAX = 50_000;
+const ROWS_SHOWN = 10;
 
 /** `read` resolves to the `{patient_id, line}` of what was typed or chosen. If that is refused, the fields show why. */
 export function listFields() {
@@ -68,7 +69,9 @@ export function listFields() {
 }
 
 /** What the site left out of a list that it has read. */
-const notesOn = ({ unused_columns }) => [
+const notesOn = ({ unused_columns, repeated_lines = [] }) => [
+  repeated_lines.length > 0 && `Left out ${plural(repeated_lines.length, "row")} that repeated an earlier patient: ` +
+    `${repeated_lines.slice(0, ROWS_SHOWN).join(", ")}${repeated_lines.length > ROWS_SHOWN ? " and others" : ""}.`,
   unused_columns.length > 0 && `Columns not used: ${unused_columns.join(", ")}.`,
 ].filter(Boolean);
 

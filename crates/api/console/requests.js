@@ -22,8 +22,8 @@ export function requestsPage(signal) {
     const { text, found, offset } = asked;
     const page = found ? ask("/v1/erasures/lookup", { ids: found.erasures.slice(offset, offset + PAGE_SIZE) })
       : !text && ask(`/v1/erasures?offset=${offset}&limit=${PAGE_SIZE}`);
-    const [network, answer] = await Promise.all([ask("/v1/network"), page]);
-    show(tiles, backlogTiles(network));
+    const [network, status, answer] = await Promise.all([ask("/v1/network"), ask("/v1/status"), page]);
+    show(tiles, backlogTiles(network, status));
     if (asked !== view || !answer) return;
     const known = found && isInDoubt(found) ? [] : answer.erasures.filter(Boolean);
     const nothing = found ? nothingFound(found) : "No erasure has been requested yet.";
@@ -80,13 +80,14 @@ export function requestsPage(signal) {
   ];
 }
 
-function backlogTiles({ backlog, as_of }) {
+function backlogTiles({ backlog, as_of }, { drafts }) {
   const { overdue, blocked, open, complete, oldest_accepted_at } = backlog;
   const oldest = open && duration(Math.max(0, Date.parse(as_of) - Date.parse(oldest_accepted_at)));
+  const waiting = [open && `the oldest for ${oldest}`, drafts && `besides ${plural(drafts, "draft")} to decide`].filter(Boolean);
   return [
     tile("Overdue", count(overdue), overdue ? "past their 72 hours" : "nothing is late", overdue ? "bad" : "plain"),
     tile("Blocked", count(blocked), blocked ? "waiting for a hospital that is away" : "nothing is held up", blocked ? "warn" : "plain"),
-    tile("Open", count(open), open ? `the oldest for ${oldest}` : "nothing is waiting"),
+    tile("Open", count(open), waiting.join(", ") || "nothing is waiting"),
     tile("Closed", count(complete), "erased, or held by nobody"),
   ];
 }

@@ -15,8 +15,9 @@ const REFUSALS = new Map([
 export const hasRole = (caller, ...roles) => caller.roles.some((role) => role === "admin" || roles.includes(role));
 
 /** Why the site no longer takes a token or a session that it took before. */
-const lapse = ({ kind, message }) =>
-  kind === "expired" ? `Please sign in again: ${message}.` : "Your session has ended, or your token was revoked. Please sign in again.";
+const lapse = ({ kind }) => kind === "expired"
+  ? "Your access token has expired. Ask your operator for a new one."
+  : "Your session has ended, or your token was revoked. Please sign in again.";
 
 /** Resolves to the first true value of `look`, and meanwhile says why it fails. */
 function waitFor(look, signal = new AbortController().signal) {

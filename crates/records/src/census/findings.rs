@@ -81,7 +81,8 @@ impl Census {
 
     fn of_measurements(&self) -> Option<Finding> {
         let percent = percent_above(self.unmeasured_stays, self.stays, UNMEASURED_PERCENT_MAX)?;
-        (self.stays >= STAYS_MIN).then(|| Finding {
+        // Little is charted in a stay's first hour, and a load may have only that.
+        (self.stays >= STAYS_MIN && self.rows >= 2 * self.stays).then(|| Finding {
             code: "no_measurements",
             column: None,
             detail: format!("{percent}% of the stays have no vital sign and no laboratory result"),
