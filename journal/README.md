@@ -51,6 +51,8 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [Predictions in a storm](predictions-in-a-storm.md): five ways to share the processor, and the one that stayed.
 - [The console and webhooks](console-and-webhooks.md): paged at the hub, with a bookmark for an outbox.
 - [The privacy officer's console](the-officers-console.md): outcomes instead of "Complete", and drafts that can be checked.
+- [How does the console avoid misleading an officer?](the-console-never-misleads.md) Five causes, and a rule for each.
+- [How is a load with wrong labels or units noticed?](a-load-as-a-whole.md) One census, for the command and for the site.
 - [The audit trail is the only thing stored](the-audit-trail.md): references, who asked and drafts all follow from it.
 
 ## The protocol and the ledger

@@ -110,6 +110,16 @@ fn a_small_load_is_not_judged() {
 }
 
 #[test]
+fn first_hours_alone_need_no_measurement() {
+    let stays = hospital(5_000, |stay, row| {
+        row.values.fill(f32::NAN);
+        row.label = Some(stay < 50);
+    });
+    let first_hours = Vec::from_iter(stays.iter().map(|rows| rows[..1].to_vec()));
+    assert_eq!(census_of(&first_hours).findings(), []);
+}
+
+#[test]
 fn the_order_of_the_rows_and_their_division_change_no_count() {
     let stays = hospital(40, |stay, row| row.values[TEMP] += stay as f32);
     let mut taker = CensusTaker::default();

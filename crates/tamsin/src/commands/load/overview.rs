@@ -22,7 +22,10 @@ impl Args {
         for (site, census) in parts {
             total.add(census);
             for finding in census.findings() {
-                findings += &format!("\n  {site}: {}", finding.detail);
+                findings += &match parts.len() {
+                    1 => format!("\n  {}", finding.detail),
+                    _ => format!("\n  {site}: {}", finding.detail),
+                };
             }
         }
         eprint!("{}", describe(&total, columns));
