@@ -198,6 +198,10 @@ pub struct Standing {
 /// A request and its reply.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
+#[allow(
+    clippy::large_enum_variant,
+    reason = "the judges match on a status in place"
+)]
 pub enum Exchange {
     /// One of a fixed list of stays, asked about singly or as a batch.
     Predict(usize, Reply<Answer>),
