@@ -259,6 +259,9 @@ pub enum Event {
     /// Remarks on pairs. They come ahead of the links that they qualify, and may by themselves change
     /// which links stand, or which a request follows.
     Remarks(Vec<PairRemark>),
+    /// From here on, the identifiers that wait in drafts are left out of the model, and fences wait
+    /// for that. Entries that an earlier release wrote must still fence what they did then.
+    BeginSettingAside,
 }
 
 /// The terms on which a federation starts.

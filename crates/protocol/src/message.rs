@@ -272,6 +272,9 @@ pub enum ToSite {
     /// The parts of a large version that is about to be published. The site does nothing with them,
     /// but its link need not carry them again. A link sends these apart from the rest.
     Coming(#[serde(skip)] Arc<[Part]>),
+    /// Patients whom the site must leave out of the model while a draft waits (true), or take back
+    /// (false). The [`Self::Erase`] that follows, even an empty one, calls for the new offer.
+    SetAside(Vec<(Pseudonym, bool)>),
 }
 
 impl ToSite {
@@ -309,6 +312,8 @@ pub struct Welcome {
     pub last_erasure: LogIndex,
     /// Every pseudonym that the site has ever enrolled.
     pub roster: Vec<(Pseudonym, RosterStatus)>,
+    /// Those of them that wait in drafts, and that the site must not train on.
+    pub set_aside: Vec<Pseudonym>,
     /// If the ledger lacks the site's head: the site's endorsement of a later epoch, and a proof
     /// that the ledger extends that.
     pub endorsement: Option<(Endorsement, Vec<Hash>)>,

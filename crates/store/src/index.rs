@@ -1,6 +1,7 @@
 //! Which patients the store holds, and where. It lives in memory only, and is rebuilt by a scan.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::ops::RangeBounds;
 
 use tamsin_protocol::{Holding, Pseudonym};
 
@@ -30,6 +31,8 @@ pub struct Index {
     pub patients: u64,
     /// Patients who are erased or being erased. Loads leave them out.
     pub suppressed: HashSet<Pseudonym>,
+    /// Patients whose records are kept like any others, but whom training leaves out.
+    pub set_aside: HashSet<Pseudonym>,
     /// Entries of which no copy is intact.
     pub damaged: BTreeSet<Pseudonym>,
     /// Frames that could not be read, and may be sound. They count as damaged and leave the
@@ -53,6 +56,21 @@ impl Index {
             .get(&pseudonym)
             .filter(|_| !self.damaged.contains(&pseudonym))
             .cloned()
+    }
+
+    /// A patient's entry, unless they are set aside.
+    pub fn trainable(&self, pseudonym: Pseudonym) -> Option<&Entry> {
+        let entry = self.entries.get(&pseudonym);
+        entry.filter(|_| !self.set_aside.contains(&pseudonym))
+    }
+
+    /// The entries in a range that are not set aside, in order of pseudonym.
+    pub fn trainable_in(
+        &self,
+        pseudonyms: impl RangeBounds<Pseudonym>,
+    ) -> impl Iterator<Item = (&Pseudonym, &Entry)> {
+        let entries = self.entries.range(pseudonyms);
+        entries.filter(|(pseudonym, _)| !self.set_aside.contains(pseudonym))
     }
 
     /// Returns the entry that this one replaces, whose frame is then dead.

@@ -92,13 +92,12 @@ impl Store {
         }
     }
 
-    /// The present records of a range of patients, in order of pseudonym.
+    /// The present records of a range of patients, but for those set aside, in order of pseudonym.
     pub fn read_range(&self, pseudonyms: RangeInclusive<Pseudonym>) -> Result<Vec<Frame>, Error> {
         let pseudonyms: Vec<Pseudonym> = self
             .index
             .read()
-            .entries
-            .range(pseudonyms)
+            .trainable_in(pseudonyms)
             .map(|(&pseudonym, _)| pseudonym)
             .collect();
         pseudonyms

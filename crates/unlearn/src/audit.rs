@@ -155,6 +155,14 @@ impl Inspection {
         })
     }
 
+    /// Leaves these patients out of all retraining, as a site does that has set them aside.
+    pub fn without(mut self, set_aside: impl IntoIterator<Item = Pseudonym>) -> Self {
+        for pseudonym in set_aside {
+            self.frames.remove(&pseudonym);
+        }
+        self
+    }
+
     /// The length of each frame that is not its patient's newest. Retraining never reads such a
     /// frame, which may have a stay that has since moved to another patient.
     pub fn superseded(&self) -> BTreeMap<(Pseudonym, u64, u128), u32> {

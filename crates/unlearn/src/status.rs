@@ -12,6 +12,8 @@ pub struct Status {
     pub patients: u64,
     /// Their records.
     pub records: u64,
+    /// Those of the patients who are set aside, and so add nothing to the model.
+    pub patients_set_aside: u64,
     /// It shares members, and has too few records for their noise to hide a patient.
     pub too_small_to_hide: bool,
     /// Rows fed to a learner since the engine opened, whether to add them or to subtract them.

@@ -296,8 +296,7 @@ impl TrainingPlan {
             let pseudonyms = Placement { shard, slice }.pseudonyms(self.layout);
             Content::of(
                 index
-                    .entries
-                    .range(pseudonyms)
+                    .trainable_in(pseudonyms)
                     .map(|(_, entry)| &entry.summary),
             )
         };

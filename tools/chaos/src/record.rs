@@ -42,6 +42,7 @@ pub enum Patient {
 /// appended.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
+#[allow(clippy::large_enum_variant, reason = "nearly every one is a call")]
 pub enum Event {
     /// The version of this file's format.
     Format(u32),

@@ -11,6 +11,7 @@ use tamsin_unlearn::{
     Finished, Job, Keep, Patient, Report, Scheduler, Scrub, Settings, Timestamp, TrainingPlan,
 };
 
+use crate::Patients;
 use crate::disk::Disk;
 use crate::env::{Env, Event, Process};
 use crate::inspector::Inspector;
@@ -110,6 +111,16 @@ impl Engine {
     pub fn erase(&mut self, disk: &Disk, batch: u64, pseudonyms: Vec<Pseudonym>) {
         self.inspector.erasing(&pseudonyms, disk);
         self.wake().erase(batch, pseudonyms);
+    }
+
+    pub fn set_aside(&mut self, changes: Vec<(Pseudonym, bool)>) {
+        for &(pseudonym, is_aside) in &changes {
+            match is_aside {
+                true => self.inspector.set_aside |= Patients::from_iter([pseudonym]),
+                false => self.inspector.set_aside -= Patients::from_iter([pseudonym]),
+            }
+        }
+        self.wake().set_aside(changes);
     }
 
     pub fn attested(&mut self, pseudonyms: &[Pseudonym]) {

@@ -22,6 +22,8 @@ pub(crate) struct Inspector {
     /// Being erased, and not yet reported retrained.
     pub pending: Patients,
     purged: Patients,
+    /// Whom the engine has been told to leave out of the model.
+    pub set_aside: Patients,
 }
 
 impl Inspector {
@@ -35,6 +37,7 @@ impl Inspector {
             due,
             pending,
             purged,
+            set_aside: Patients::default(),
         }
     }
 
@@ -117,6 +120,7 @@ impl Inspector {
             plan.clone(),
             &shards,
         )
+        .map(|inspection| inspection.without(self.set_aside.pseudonyms()))
         .and_then(|inspection| inspection.contribution(|_| ()));
         self.take_made();
         let is_exact = retrained.ok().as_ref() == self.contribution.as_deref();

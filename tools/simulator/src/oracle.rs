@@ -3,9 +3,12 @@
 //! An erasure counts as fenced, purged or complete from the instant that the ledger says so, since
 //! a client could be told from then on.
 
+use std::collections::BTreeMap;
+
 use tamsin_protocol::governance::{Change, Record, Unsound};
 use tamsin_protocol::{
-    Configuration, Entry, ErasureStatus, Event, Genesis, Pseudonym, SiteId, Stage, State,
+    Configuration, Entry, ErasureRequest, ErasureStatus, Event, Genesis, Pseudonym, SiteId, Stage,
+    State,
 };
 
 use crate::disk::Disk;
@@ -18,6 +21,8 @@ use crate::{Counts, Patients, Scenario};
 pub enum Violation {
     #[error("{0} can answer from a model of {1:?}, who are fenced")]
     ServesFenced(SiteId, Patients),
+    #[error("{0} can answer from a model of {1:?}, who wait in the draft of a fenced erasure")]
+    ServesWaiting(SiteId, Patients),
     #[error("{0} has records or checkpoints of {1:?}, who are said to be purged")]
     KeepsErased(SiteId, Patients),
     #[error("{0} serves or contributes before purging {1:?}, who came back with a backup")]
@@ -129,6 +134,8 @@ pub(crate) struct Oracle {
     pub promised: Told,
     /// What it has said in any history.
     pub ever: Told,
+    /// Those who have waited in a draft ever since the erasure that caused it was fenced.
+    waiting: Patients,
     /// What clients have been told.
     pub told: Told,
     /// Requests that were acknowledged, and so must complete.
@@ -177,6 +184,7 @@ impl Oracle {
             in_ledger: Told::default(),
             promised: Told::default(),
             ever: Told::default(),
+            waiting: Patients::default(),
             told: Told::default(),
             acknowledged: Patients::default(),
             confirmed: vec![Patients::default(); scenario.sites],
@@ -223,6 +231,7 @@ impl Oracle {
         self.persons.roll_back();
         (self.ledger, self.rolled_back, self.heard) = (State::new(genesis), true, false);
         self.in_ledger = Told::default();
+        self.waiting = Patients::default();
         for entry in entries {
             for event in &entry.events {
                 let verdict = self.persons.follow(event);
@@ -236,6 +245,11 @@ impl Oracle {
     pub fn committed(&mut self, entry: &Entry, counts: &mut Counts) {
         let (was_halted, before) = (self.ledger.is_halted(), self.in_ledger());
         let order = self.persons.order();
+        // A link that shares an entry with a fence comes after that fence.
+        let is_fence = |event: &Event| matches!(event, Event::Fence { .. });
+        let unfenced = (before.accepted - self.ever.fenced).pseudonyms();
+        let unfenced = unfenced.filter(|_| entry.events.iter().any(is_fence));
+        let mut waited = BTreeMap::from_iter(unfenced.map(|id| (id, self.waiting_on(id))));
         entry
             .events
             .iter()
@@ -246,6 +260,12 @@ impl Oracle {
             let verdict = self.persons.follow(event);
             self.require(verdict);
             if let Event::Erase { requests, .. } = event {
+                // One that nobody holds may be fenced at once, ahead of the entry's later links.
+                for &ErasureRequest { pseudonym, .. } in requests {
+                    waited
+                        .entry(pseudonym)
+                        .or_insert_with(|| self.waiting_on(pseudonym));
+                }
                 counts.linked += requests.iter().filter(|request| !request.asked).count() as u64;
             } else if let Event::Link(_) | Event::Remarks(_) = event {
                 // Another site may bring the link's withdrawal in the same entry.
@@ -256,6 +276,15 @@ impl Oracle {
         self.apply(entry);
         let after = self.in_ledger();
         self.require(self.persons.check_together(after));
+        // A fence that a lost history had promised already says nothing of later links.
+        let newly_fenced = after.fenced - self.ever.fenced;
+        if !(newly_fenced | self.waiting).is_empty() {
+            self.waiting &= self.persons.waiting_on(after.accepted);
+        }
+        for id in newly_fenced.pseudonyms() {
+            let waiting = self.waiting_on(id);
+            self.waiting |= waiting & waited.get(&id).copied().unwrap_or(waiting);
+        }
         let bears_on_drafts = |event: &Event| {
             matches!(
                 event,
@@ -330,6 +359,10 @@ impl Oracle {
         }) {
             self.hub_acts();
         }
+    }
+
+    fn waiting_on(&self, erased: Pseudonym) -> Patients {
+        self.persons.waiting_on(Patients::from_iter([erased]))
     }
 
     /// Judges an event by the ledger before it.
@@ -471,6 +504,9 @@ impl Oracle {
     pub fn watch(&mut self, site: usize, exposed: Patients, disk: &Disk) {
         self.forbid(exposed & self.promised.fenced, |patients| {
             Violation::ServesFenced(site_id(site), patients)
+        });
+        self.forbid(exposed & self.waiting, |patients| {
+            Violation::ServesWaiting(site_id(site), patients)
         });
         let kept = (disk.traces() & self.gone_from(site, self.promised)) - self.restored[site];
         self.forbid(kept, |patients| {

@@ -400,6 +400,18 @@ impl Persons {
         forbid(silent.collect(), LinkViolation::NoDraft)
     }
 
+    /// The identifiers that must be out of the model while the drafts of these `erased` ones wait:
+    /// those that are linked to any of them, and those that approving would erase too.
+    pub fn waiting_on(&self, erased: Patients) -> Patients {
+        let all_erased = self.all_erased();
+        let leads_on = |([from, to], standing): &(Ends, Standing)| {
+            let is_late = standing.word.late || self.links.is_contested(standing);
+            !all_erased.has(*to) && (all_erased.has(*from) || !is_late)
+        };
+        let ways = self.links.ways().filter(leads_on).map(|(way, _)| way);
+        closure(erased, &Vec::from_iter(ways)) - erased
+    }
+
     /// What happened, and which allowances the run needed.
     pub fn counts(&self) -> Counts {
         Counts {

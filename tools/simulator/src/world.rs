@@ -206,6 +206,7 @@ impl<'t> World<'t> {
         let everyone = members.fold(Patients::default(), |everyone, site| {
             everyone | self.disks[site].held
         });
+        let everyone = everyone - oracle.persons.waiting_on(erasures.accepted);
         (0..self.admitted).find_map(|site| {
             let (id, kept) = (site_id(site), self.disks[site].traces() & erasures.accepted);
             let Some(process) = &self.sites[site] else {

@@ -93,6 +93,7 @@ async fn status_of(app: &App) -> Result<Status> {
         settled: status.settled,
         model_version: status.version,
         patients: engine.patients,
+        patients_set_aside: engine.patients_set_aside,
         records: engine.records,
         records_missing: status.records_missing,
         implausible_records: app.implausible_records.borrow().clone(),
@@ -152,6 +153,11 @@ pub async fn scrape(State(app): State<App>) -> Result<Scrape> {
     );
     scrape.gauge("patients", "Patients held", status.patients);
     scrape.gauge("records", "Records held", status.records);
+    scrape.gauge(
+        "patients_set_aside",
+        "Patients who are left out of the model while a draft waits",
+        status.patients_set_aside,
+    );
     scrape.gauge(
         "records_missing",
         "Whether records that were once confirmed are lacking",

@@ -504,6 +504,10 @@ pub struct Status {
     pub workers_away: Vec<WorkersAway>,
     /// Drafts that wait for a person's approval here.
     pub drafts: u64,
+    /// Those of `patients` whose records are kept but add nothing to the model, because approving a
+    /// link's draft would erase them. The draft may be listed at other hospitals only.
+    #[serde(default)]
+    pub patients_set_aside: u64,
 }
 
 /// One way in which a site's records, taken together, cannot be right.

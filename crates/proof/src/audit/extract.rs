@@ -56,6 +56,8 @@ pub struct Annex {
     pub membership: Vec<Record>,
     /// The patients that the site may hold, or has yet to attest for, in order.
     pub held: Vec<Pseudonym>,
+    /// Those of them that wait in drafts, and that it must not train on, in order.
+    pub set_aside: Vec<Pseudonym>,
     /// The patients that it has attested are gone from its files, retrained or not, in order.
     pub erased: Vec<Pseudonym>,
 }
@@ -131,6 +133,7 @@ impl UnsignedExtract {
             has_candidate: state.plans().candidate.is_some(),
             membership: state.governance().membership_records(),
             held,
+            set_aside: state.set_aside_at(site),
             erased,
         };
         let (head, time_ms) = (state.head(), state.time_ms(state.last_index())?);

@@ -184,7 +184,10 @@ impl Certificate {
         trusted: &mut Vec<String>,
     ) {
         let mut fenced_at = self.summary.fenced_at.clone();
-        if self.evidence.first_fence.is_some() {
+        let first_fence = self.evidence.first_fence.as_ref();
+        if first_fence
+            .is_some_and(|entry| entry.header.log_index < clearing.fence_place.log_index())
+        {
             trusted.push(format!(
                 "The hub signed that no prediction owed anything to the patient from {fenced_at}, \
                  before the last holder turned up."

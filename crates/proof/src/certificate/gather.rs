@@ -23,7 +23,8 @@ pub(crate) struct ErasureEntries {
     holdings: Vec<Holding>,
     /// The last version and the last fence that any identifier waited for, if any was held.
     clearing: Option<(Stub, Stub)>,
-    /// The fence that the status shows, if that is an earlier one.
+    /// The fence that the status shows, if that is another one. It is later if an identifier that
+    /// nobody held had to wait for a chart to be set aside.
     first_fence: Option<Stub>,
     completed: Stub,
     /// What is left of the person, and the log index at which that was so.
@@ -59,10 +60,13 @@ impl ErasureEntries {
         let others = listed.copied().filter(|&other| other != pseudonym);
 
         let (mut accepted, mut holdings, mut cleared, mut fenced) = (Vec::new(), Vec::new(), 0, 0);
-        let mut first_fenced = 0;
+        let (mut first_fenced, mut delayed) = (0, 0);
         for identifier in [pseudonym].into_iter().chain(others) {
             let erasure = erasures.get(identifier)?;
             first_fenced = erasure.first_fenced.max(first_fenced);
+            if erasure.first_fenced > erasure.cleared {
+                delayed = erasure.first_fenced.max(delayed);
+            }
             let entry = stub(erasure.accepted);
             accepted.push(Accepted { identifier, entry });
             for (site, attested) in erasures.attestations(identifier) {
@@ -85,7 +89,7 @@ impl ErasureEntries {
             others: accepted,
             clearing: (!holdings.is_empty()).then(|| (stub(cleared), stub(fenced))),
             holdings,
-            first_fence: (first_fenced < fenced).then(|| stub(first_fenced)),
+            first_fence: (first_fenced < fenced || delayed > fenced).then(|| stub(first_fenced)),
             completed: stub(own.completed),
             remainder: (state.last_index(), state.remainder(pseudonym)),
         })

@@ -100,7 +100,8 @@ pub struct Evidence {
     /// For the size of each other head that a site signed, the proof that `head` extends it.
     pub history: BTreeMap<u64, Vec<Hash>>,
     /// The entry that first fenced it, if a holder turned up later and `clearing` had to be written
-    /// again. It stays last and is left out if absent, so that earlier certificates keep their bytes.
+    /// again, or if the fence waited for a chart in a draft to be set aside.
+    /// It stays last and is left out if absent, so that earlier certificates keep their bytes.
     #[serde(
         default,
         skip_serializing_if = "Option::is_none",

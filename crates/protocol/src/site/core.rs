@@ -44,6 +44,8 @@ pub(super) struct Core {
     pub(super) requests: BTreeMap<CallId, Pending>,
     pub(super) last_call: CallId,
     pub(super) last_batch: u64,
+    /// Whom training has been told to [set aside](Output::SetAside).
+    pub(super) set_aside: BTreeSet<Pseudonym>,
     /// Set while an operator's consent to a recovery stands, with the sites not to wait for.
     pub(super) recovery: Option<Vec<SiteId>>,
     /// Patients whom the ledger would not put back on the roster, because they are erased.
@@ -122,6 +124,29 @@ impl Core {
     pub(super) fn withdraw(&mut self) {
         self.serving.withdraw(&mut self.outputs);
         self.exchange = Exchange::default();
+    }
+
+    /// Passes changes to whom the site sets aside on to training.
+    pub(super) fn change_set_aside(&mut self, changes: Vec<(Pseudonym, bool)>) {
+        for &(pseudonym, is_aside) in &changes {
+            match is_aside {
+                true => self.set_aside.insert(pseudonym),
+                false => self.set_aside.remove(&pseudonym),
+            };
+        }
+        if !changes.is_empty() {
+            self.outputs.push(Output::SetAside(changes));
+        }
+    }
+
+    /// Has training set aside whom a welcome lists, and take back the others, unless they are erased.
+    pub(super) fn reset_set_aside(&mut self, listed: Vec<Pseudonym>, erased: &[Pseudonym]) {
+        for pseudonym in erased {
+            self.set_aside.remove(pseudonym);
+        }
+        let listed = BTreeSet::from_iter(listed);
+        let changed = listed.symmetric_difference(&self.set_aside);
+        self.change_set_aside(changed.map(|id| (*id, listed.contains(id))).collect());
     }
 
     /// Adds to the roster, and returns what must be saved of that.

@@ -146,6 +146,9 @@ pub enum Output {
     /// Reads these patients' frames, and sets their rows against what was confirmed.
     /// [`Site::compared`] hears the result, even if the link has changed.
     Compare(Vec<(Pseudonym, Option<Holding>)>),
+    /// Leaves patients out of the model (true), or takes them back (false). Their records stay. The
+    /// contribution that answers the next [`Output::Erase`] must show that.
+    SetAside(Vec<(Pseudonym, bool)>),
     /// The purges of these patients need not be remembered any more.
     Attested(Vec<Pseudonym>),
     /// Serves new predictions from this version, leased until then. Once nothing can answer from it

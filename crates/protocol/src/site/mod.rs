@@ -94,6 +94,7 @@ impl Site {
             requests: BTreeMap::new(),
             last_call: 0,
             last_batch: 0,
+            set_aside: BTreeSet::new(),
             recovery: None,
             erased_strays: BTreeSet::new(),
             has_unnoted_records: None,

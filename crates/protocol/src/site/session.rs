@@ -83,6 +83,7 @@ impl Session {
             lease_ms,
             configuration,
             last_erasure,
+            set_aside,
             ..
         } = welcome;
         let (plans, removed) = (configuration.configuration.plans.clone(), core.is_removed());
@@ -113,6 +114,7 @@ impl Session {
         core.exchange.begin_session();
         core.outputs
             .extend([Output::Follow(plans), Output::Attested(catch_up.attested)]);
+        core.reset_set_aside(set_aside, &catch_up.to_erase);
         session.batch(core, last_erasure, catch_up.to_erase);
         if removed {
             session.leave(core);
@@ -185,6 +187,7 @@ impl Session {
                 log_index,
                 requests,
             } => self.erase(core, log_index, requests),
+            ToSite::SetAside(changes) => core.change_set_aside(changes),
             ToSite::Receipts(requests) => core.save_receipts(requests),
             ToSite::Page(_) if !self.awaits_page => return Err(None),
             ToSite::Page(page) => {

@@ -79,6 +79,13 @@ impl State {
         }
     }
 
+    /// The ends of every link that waits. A pair may come more than once.
+    pub(super) fn waiting_pairs(&self) -> Vec<[Pseudonym; 2]> {
+        let first = (SiteId(0), Position::default(), Default::default());
+        let filed = self.drafts.starting_at(first);
+        filed.map(|((.., ends), ())| ends).collect()
+    }
+
     /// Not only members: a recovery can bring back a link of a hospital whose admission is lost.
     fn sites_with_drafts(&self) -> impl Iterator<Item = SiteId> {
         let first_from = |number| {

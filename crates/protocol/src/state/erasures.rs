@@ -129,6 +129,9 @@ pub struct Erasures {
     lacks_links_since: Option<LogIndex>,
     /// For each erasure that has holders and awaits a fence, how many slots stand in its way.
     tainted_slots: BTreeMap<usize, u16>,
+    /// For each erasure whose fence waits for charts to be [set aside](super::set_aside), for how
+    /// many orders to their holders it waits.
+    fence_delays: BTreeMap<usize, u32>,
     /// Cleared but not fenced, oldest first.
     unfenced: VecDeque<usize>,
     /// Those that have taken a step, and wait for an [`Event::Judge`](crate::Event::Judge).
@@ -367,7 +370,7 @@ impl Erasures {
                 .for_each(|&site| self.add_pending(log_index, site, index));
             if holders.is_empty() {
                 self.all[index].1.cleared = log_index;
-                self.all[index].1.fence(log_index);
+                self.fence_unless_delayed(log_index, index);
             }
         }
         self.complete_if_done(log_index, indexes.clone());
@@ -409,11 +412,50 @@ impl Erasures {
             // One that has gained a holder since it was cleared comes by again.
             if self.tainted_slots.get(&index) == Some(&0) {
                 self.tainted_slots.remove(&index);
-                self.all[index].1.fence(log_index);
+                self.fence_unless_delayed(log_index, index);
                 fenced.push(index);
             }
         }
         self.complete_if_done(log_index, fenced);
+    }
+
+    fn fence_unless_delayed(&mut self, log_index: LogIndex, index: usize) {
+        if !self.fence_delays.contains_key(&index) {
+            self.all[index].1.fence(log_index);
+        }
+    }
+
+    /// The slot of `site` is not clean until the site has acted on the entry at `log_index`.
+    pub(super) fn ask_for_new_offer(&mut self, log_index: LogIndex, site: SiteId) {
+        self.pending.entry(site).or_default().last = log_index;
+    }
+
+    /// An erasure that has never been fenced, and that the erasure of `pseudonym` is or waits for.
+    pub(super) fn unfenced_member(&self, pseudonym: Pseudonym) -> Option<Pseudonym> {
+        let members = self.members(pseudonym);
+        let unfenced = members.filter(|(_, erasure)| erasure.first_fenced == 0);
+        let unfenced = unfenced.map(|&(member, _)| member);
+        unfenced.max_by_key(|&member| member == pseudonym)
+    }
+
+    /// Keeps an erasure from being fenced until [`Self::end_fence_delays`] has named it as often.
+    pub(super) fn delay_fence(&mut self, pseudonym: Pseudonym) {
+        let index = self.index_of(pseudonym);
+        *self.fence_delays.entry(index).or_default() += 1;
+    }
+
+    pub(super) fn end_fence_delays(&mut self, log_index: LogIndex, pseudonyms: Vec<Pseudonym>) {
+        let mut stepped = Vec::new();
+        for pseudonym in pseudonyms {
+            let index = self.index_of(pseudonym);
+            if let Some(delays @ 2..) = self.fence_delays.remove(&index) {
+                self.fence_delays.insert(index, delays - 1);
+            } else if index < self.assigned && !self.tainted_slots.contains_key(&index) {
+                self.all[index].1.fence(log_index);
+                stepped.push(index);
+            }
+        }
+        self.complete_if_done(log_index, stepped);
     }
 
     pub(super) fn attest(&mut self, log_index: LogIndex, site: SiteId, attestation: &Attestation) {
@@ -787,7 +829,7 @@ impl Erasures {
     }
 
     /// For each site that the entry just applied at `log_index` named, the patients that it must
-    /// erase.
+    /// erase. There are none if the entry only changed whom the site sets aside.
     pub(crate) fn pending_at(
         &self,
         log_index: LogIndex,

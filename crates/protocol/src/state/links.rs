@@ -219,7 +219,7 @@ impl Links {
     }
 
     /// How often a link has been made, withdrawn or restored.
-    pub(super) fn changes_counted(&self) -> usize {
+    pub(crate) fn changes_counted(&self) -> usize {
         self.changes.len()
     }
 

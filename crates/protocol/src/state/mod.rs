@@ -17,6 +17,7 @@ mod receipts;
 mod recovery;
 mod reports;
 mod retractions;
+mod set_aside;
 mod timeline;
 mod trail;
 mod versions;
@@ -35,6 +36,7 @@ pub use member::Member;
 use paged::Map;
 pub(crate) use pair::Pair;
 use serde::{Deserialize, Serialize};
+use set_aside::SetAside;
 use tamsin_transparency::{Branch, Hash, Head, Shelf, Spool, Tree};
 use timeline::as_of;
 use versions::Versions;
@@ -93,6 +95,7 @@ pub struct State {
     has_removed_unheard: bool,
     /// The links that wait in drafts, by site, position and ends.
     drafts: Map<(SiteId, Position, [Pseudonym; 2]), ()>,
+    set_aside: SetAside,
     /// No link or request is ahead of this.
     last_position: Position,
     versions: Versions,
@@ -143,6 +146,7 @@ impl State {
             leaders_before_start: Vec::new(),
             has_removed_unheard: false,
             drafts: Map::default(),
+            set_aside: SetAside::default(),
             last_position: Position::default(),
             versions: Versions::default(),
             watermark: 0,
@@ -171,6 +175,7 @@ impl State {
         let log_index = self.last_index() + 1;
         // The root of all rosters is recomputed only when an event may have changed one.
         let mut rosters = self.header.map(|header| header.rosters);
+        self.set_aside.begin_entry();
         for event in &entry.events {
             if matches!(
                 event,
@@ -180,6 +185,7 @@ impl State {
             }
             self.apply_event(log_index, event);
         }
+        self.settle_set_aside(log_index);
         self.expire_invitations(entry.time_ms);
         let facts = entry.facts();
         let fact_tree: Tree = facts.iter().map(Fact::leaf).collect();
@@ -241,6 +247,7 @@ impl State {
                 );
                 member.commitment = Some(*commitment);
                 self.erasures.enrol(log_index, *site, pseudonyms);
+                self.reconsider_enrolled(pseudonyms);
             }
             Event::Confirm { site, seals } => {
                 seals
@@ -253,6 +260,8 @@ impl State {
                 restored,
             } => {
                 self.accept(log_index, *site, requests, *restored);
+                // An erasure that has no holder would be fenced as soon as it is assigned.
+                self.settle_set_aside(log_index);
                 // In a halt, versions from the lost history may still be leased, so nothing can be
                 // fenced.
                 if !self.is_halted() {
@@ -282,6 +291,7 @@ impl State {
             Event::Fence { watermark, .. } => {
                 self.fenced_watermark = *watermark;
                 self.erasures.fence(log_index, *watermark);
+                self.fence_set_aside(log_index, *watermark);
             }
             Event::Attest { site, attestation } => {
                 self.erasures.attest(log_index, *site, attestation);
@@ -303,6 +313,7 @@ impl State {
             }
             Event::Judge(count) => self.erasures.judge(log_index, *count),
             Event::Resume => self.resume(log_index),
+            Event::BeginSettingAside => self.begin_setting_aside(),
             Event::MarkTrail { site, mark } => self.member_mut(*site).trail = *mark,
             Event::NoteRuns { site, news } => news.apply(&mut self.member_mut(*site).runs),
             Event::Deposit { site, deposit } => {
@@ -342,6 +353,7 @@ impl State {
         }
         for pair in pairs {
             for link in pair.lists() {
+                self.reconsider(&link.ends);
                 match self.as_waiting(link) {
                     Some(_) => self.file_draft(&pair, link),
                     None => self.unfile_draft(link),
@@ -370,6 +382,7 @@ impl State {
             let after = self.links.pair(ends);
             overtaken.extend(self.overtaken(ends, &before, &after));
             if !before.lists().eq(after.lists()) {
+                self.reconsider(&ends);
                 self.refile_drafts(&before, &after);
                 self.links.set(log_index, &after);
             }
@@ -410,6 +423,7 @@ impl State {
             self.refile_drafts(&before, &after);
             self.links.set(log_index, &after);
             self.note_retraction(link);
+            self.reconsider(&link.ends);
             self.last_position = self.last_position.join(link.position);
         }
         self.erasures
@@ -425,6 +439,7 @@ impl State {
             if slot.clean_through > before.clean_through {
                 self.watermark = log_index;
                 self.erasures.clear(log_index, site, slot.clean_through);
+                self.set_aside.clear(log_index, site, slot.clean_through);
             }
         }
     }

@@ -241,7 +241,13 @@ fn while_two_members_are_away_a_linked_identifier_stops_serving_and_is_not_purge
             linked(lost.call(3, withdraw(&PERSON)));
         }
         let mut script = with_two_away(&lost);
+        // Site 1 answers each change to whom it sets aside, so only the hub keeps it out of the model.
+        let answer = |script: &mut Script| {
+            let applied = script.hub.state().erasures().last_erasure(SiteId(1));
+            script.offer(1, applied, "as told");
+        };
         script.erase();
+        answer(&mut script);
         script.pass(3 * LEASE_MS, &[1, 2]);
         assert_eq!(
             (script.stage(), script.status(ALIAS)),
@@ -252,6 +258,7 @@ fn while_two_members_are_away_a_linked_identifier_stops_serving_and_is_not_purge
         script.show(lost.memory(4));
         script.call(4, Call::RestoreCopies(lost.copies(4)));
         vouch(&mut script, 4, &[]);
+        answer(&mut script);
         script.pass(1_000, &[1, 2]);
         assert_eq!(script.status(ALIAS).is_none(), was_withdrawn);
         if was_withdrawn {

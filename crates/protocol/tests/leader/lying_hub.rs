@@ -77,6 +77,7 @@ fn welcome(script: &Script, shown: Configuration) -> Welcome {
         lease_ms: LEASE_MS,
         configuration: signed(shown),
         last_erasure: 0,
+        set_aside: Vec::new(),
         roster: Vec::new(),
         endorsement: None,
     }

@@ -27,4 +27,5 @@ mod real_site;
 mod recovery;
 mod relay;
 mod script;
+mod set_aside;
 mod taking_back;

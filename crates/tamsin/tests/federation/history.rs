@@ -151,6 +151,7 @@ impl Liar {
             unheard: false,
             configuration,
             last_erasure: 0,
+            set_aside: Vec::new(),
             roster: Vec::new(),
             endorsement: None,
         };

@@ -39,6 +39,7 @@ mod resharding;
 mod scoring;
 mod sealing;
 mod secrecy;
+mod set_aside;
 mod sharing;
 mod slow_clients;
 mod succession;

@@ -97,7 +97,7 @@ impl Recovered {
     }
 
     /// The newest checkpoint after this many slices of the chain from `origin`, whatever records it
-    /// was trained on, provided that it saw only patients who are in `index`.
+    /// was trained on, provided that it saw only patients whom `index` has and has not set aside.
     pub fn claim_outdated(
         &mut self,
         origin: Ancestry,
@@ -107,7 +107,7 @@ impl Recovered {
         let place = (origin.name, slices, 0)..=(origin.name, slices, u64::MAX);
         let (_, &(name, rows)) = self.by_place.range(place).next_back()?;
         let checkpoint = self.claim(origin.outdated(name, slices, rows))?;
-        let is_held = |pseudonym: &Pseudonym| index.entries.contains_key(pseudonym);
+        let is_held = |pseudonym: &Pseudonym| index.trainable(*pseudonym).is_some();
         let is_clean = checkpoint.label.seen.iter().all(is_held);
         is_clean.then_some(checkpoint)
     }

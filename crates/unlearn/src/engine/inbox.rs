@@ -33,6 +33,7 @@ pub(crate) struct Commit {
 pub(crate) struct Requests {
     pub plans: Option<TrainingPlans>,
     pub queued: Option<ErasureBatch>,
+    pub set_aside: Vec<(Pseudonym, bool)>,
     pub attested: Vec<Pseudonym>,
     /// The store lets one load commit at a time.
     pub commit: Option<Commit>,

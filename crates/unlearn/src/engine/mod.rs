@@ -108,6 +108,16 @@ impl Engine {
         });
     }
 
+    /// Leaves patients out of the model (true), or takes them back (false). Their records are kept,
+    /// and loads still change them. The patients may be not held, or not held yet.
+    ///
+    /// Nobody who is set aside has any part in the contribution that answers the next
+    /// [`Self::erase`]. The engine does not save who they are, so each process must be told.
+    pub fn set_aside(&self, changes: Vec<(Pseudonym, bool)>) {
+        self.inbox
+            .post(|requests| requests.set_aside.extend(changes));
+    }
+
     /// The ledger has these patients' purges. Until then, erasing them again reports the same
     /// retired checkpoints, even after a crash.
     ///
@@ -229,10 +239,13 @@ impl Engine {
         let plan = self.inbox.plan().filter(|_| self.resources.contribute);
         let index = self.resources.store.index.read();
         let (patients, records) = (index.patients, index.rows);
+        let set_aside = index.set_aside.iter();
+        let set_aside = set_aside.filter(|pseudonym| index.entries.contains_key(pseudonym));
         Status {
             too_small_to_hide: status.too_small_to_hide
                 || plan.is_some_and(|plan| plan.is_too_small(records)),
             patients,
+            patients_set_aside: set_aside.count() as u64,
             records,
             rows_trained,
             checkpoints,

@@ -23,6 +23,7 @@ pub(crate) fn run(scheduler: Scheduler, inbox: &Inbox, report: &dyn Fn(Report)) 
             let Requests {
                 plans,
                 queued,
+                set_aside,
                 attested,
                 commit,
                 finished,
@@ -40,6 +41,8 @@ pub(crate) fn run(scheduler: Scheduler, inbox: &Inbox, report: &dyn Fn(Report)) 
                 .into_iter()
                 .for_each(|plans| scheduler.follow(plans.serving, plans.candidate));
             scheduler.attested(&attested);
+            // Before the commit, which may have the first records of one of these patients.
+            scheduler.set_aside(set_aside);
             let committed = commit.map(|Commit { entries, done }| {
                 scheduler.commit(entries);
                 done

@@ -3,7 +3,7 @@
 //! A pending erasure is retrained in the lineages that contribute and forgotten in all others, then
 //! covered by a contribution. It is reported retrained once the next purge job has ended.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::mem::take;
 use std::sync::Arc;
 
@@ -72,12 +72,18 @@ impl PendingErasures {
     }
 
     /// Opens pending erasures for patients who have just left the store, and takes them out of
-    /// every lineage.
-    pub fn open(&mut self, changes: Vec<Change>, lineages: &mut Lineages) {
+    /// every lineage. The store held those who `were_set_aside`, though the lineages did not.
+    pub fn open(
+        &mut self,
+        changes: Vec<Change>,
+        were_set_aside: &HashSet<Pseudonym>,
+        lineages: &mut Lineages,
+    ) {
         let mut groups = BTreeMap::<_, Vec<Change>>::new();
         for change in changes {
             self.progress.insert(change.pseudonym, Progress::Pending);
             let is_known = !matches!(change.before, Before::Nothing)
+                || were_set_aside.contains(&change.pseudonym)
                 || self.tracker.has_retired(change.pseudonym);
             let shards = Vec::from_iter(lineages.leading().plan.shards_of(change.pseudonym));
             groups.entry((shards, is_known)).or_default().push(change);

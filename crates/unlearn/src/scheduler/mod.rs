@@ -9,8 +9,9 @@ pub(crate) mod batch;
 mod cluster;
 pub(crate) mod jobs;
 mod pacing;
+mod set_aside;
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::mem::take;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -85,6 +86,8 @@ pub struct Scheduler {
     batch: u64,
     /// The erasures that have come since.
     queued: Option<ErasureBatch>,
+    /// Whom the next batch sets aside (true), and whom it takes back.
+    set_aside_changes: BTreeMap<Pseudonym, bool>,
     /// Patients dropped for damage. Checkpoints may have seen them although the store has nothing.
     lost: HashSet<Pseudonym>,
     /// Patients long gone of whom the store has a frame after all. They join the next batch.
@@ -130,6 +133,7 @@ impl Scheduler {
             finished: Vec::new(),
             batch: 0,
             queued: None,
+            set_aside_changes: BTreeMap::new(),
             lost: HashSet::new(),
             strays: Vec::new(),
             turn: 0,
@@ -250,6 +254,7 @@ impl Scheduler {
         let owes_nothing =
             self.queued.is_none() && !self.pacing.owes_batch() && self.erasures.is_empty();
         owes_nothing
+            && self.set_aside_changes.is_empty()
             && self.purger.is_idle()
             && self.lineages.as_ref().is_some_and(Lineages::is_idle)
     }
@@ -357,6 +362,7 @@ impl Scheduler {
         batch.pseudonyms.sort_unstable();
         batch.pseudonyms.dedup();
         self.purger.purge(&batch.pseudonyms);
+        let mut were_set_aside = HashSet::new();
         let remove = |pseudonym| {
             // Records that cannot be read cannot be subtracted, and the shard is then trained
             // afresh.
@@ -366,7 +372,11 @@ impl Scheduler {
                 .erased
                 .extend(entry.as_ref().map(|entry| entry.extent));
             let was_held = self.lost.remove(&pseudonym) || entry.is_some();
+            let was_set_aside = store.index.write().set_aside.remove(&pseudonym);
+            were_set_aside.extend((was_set_aside && was_held).then_some(pseudonym));
             let before = match records.flatten() {
+                // The lineages have been told to take the patient out, and must not do so twice.
+                _ if was_set_aside => Before::Nothing,
                 Some(records) => Before::Records(records),
                 None if was_held => Before::Unknown,
                 None => Before::Nothing,
@@ -374,8 +384,9 @@ impl Scheduler {
             Change { pseudonym, before }
         };
         let new = self.erasures.keep_new(batch.pseudonyms);
-        self.erasures
-            .open(new.into_iter().map(remove).collect(), lineages);
+        let changes = new.into_iter().map(remove).collect();
+        self.erasures.open(changes, &were_set_aside, lineages);
+        self.take_set_aside_changes(lineages, wants_records);
         self.batch = self.batch.max(batch.number);
         self.pacing.take_batch(now);
     }
@@ -409,7 +420,9 @@ impl Scheduler {
 
     /// Trains again on the records that were dropped as unreadable, and have been read since.
     fn take_back_readable(&mut self, lineages: &mut Lineages) {
-        let patients = self.resources.store.index.write().take_back();
+        let index = &self.resources.store.index;
+        let mut patients = index.write().take_back();
+        patients.retain(|pseudonym| !index.read().set_aside.contains(pseudonym));
         for pseudonym in patients {
             let before = Before::Nothing;
             let change = Change { pseudonym, before };
@@ -471,6 +484,7 @@ impl Intake for Scheduler {
             let old = index
                 .insert(change.pseudonym, entry.clone())
                 .map(|old| old.summary.fingerprint);
+            let is_set_aside = index.set_aside.contains(&change.pseudonym);
             drop(index);
             if was_damaged {
                 self.next
@@ -478,6 +492,7 @@ impl Intake for Scheduler {
                     .push(Report::Damaged(vec![change.pseudonym]));
             }
             change.before = match (old, change.before) {
+                _ if is_set_aside => continue,
                 (None, _) => Before::Nothing,
                 // Training may have gone on without them, even if the very same records are back.
                 _ if was_damaged => Before::Unknown,

@@ -19,6 +19,7 @@ mod replay;
 mod restart;
 mod retirement;
 mod rig;
+mod set_aside;
 mod stepped;
 mod toy;
 mod unblocked;

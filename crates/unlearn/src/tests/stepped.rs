@@ -35,6 +35,8 @@ pub struct Stepped {
     pub erased: BTreeSet<Person>,
     /// The first batch of this process that had each of them.
     batches: BTreeMap<Person, u64>,
+    /// Those who are set aside, each with the first batch that must be without them.
+    set_aside: BTreeMap<Person, u64>,
     /// Whom each checkpoint saw that there has ever been.
     saw: BTreeMap<Digest, BTreeSet<Person>>,
     /// What each erasure has to name.
@@ -67,6 +69,7 @@ impl Stepped {
             purges: BTreeMap::new(),
             erased: BTreeSet::new(),
             batches: BTreeMap::new(),
+            set_aside: BTreeMap::new(),
             saw: BTreeMap::new(),
             due: BTreeMap::new(),
             due_after_kill: BTreeMap::new(),
@@ -101,6 +104,11 @@ impl Stepped {
         (self.jobs, self.contribution, self.purged, self.purges) = Default::default();
         self.scheduler
             .follow(self.plans.0.clone(), self.plans.1.clone());
+        let set_aside = self
+            .set_aside
+            .keys()
+            .map(|&person| (pseudonym(person), true));
+        self.scheduler.set_aside(set_aside);
         let erased = std::mem::take(&mut self.erased);
         self.erase(erased);
     }
@@ -120,6 +128,17 @@ impl Stepped {
         );
         self.step();
         loaded.is_ok()
+    }
+
+    pub fn set_aside(&mut self, people: impl IntoIterator<Item = Person>, is_aside: bool) {
+        for person in people {
+            match is_aside {
+                true => _ = self.set_aside.entry(person).or_insert(self.batch + 1),
+                false => _ = self.set_aside.remove(&person),
+            }
+            self.scheduler.set_aside([(pseudonym(person), is_aside)]);
+        }
+        self.erase([]);
     }
 
     pub fn erase(&mut self, people: impl IntoIterator<Item = Person>) {
@@ -225,6 +244,7 @@ impl Stepped {
         let (disk, plan) = (self.disk.after_kill(), self.plans.0.clone());
         let shards = plan.shards();
         let audit = Inspection::read_on(disk, &self.setup.settings, plan, &shards).unwrap();
+        let audit = audit.without(self.set_aside.keys().copied().map(pseudonym));
         let retrained = audit.contribution(|_| ()).unwrap();
         assert_eq!(self.contribution.as_deref(), Some(&retrained));
     }
@@ -259,8 +279,10 @@ impl Stepped {
                 } => {
                     let Parts { shared, home } = &contribution.parts;
                     let mut seen = shared.iter().chain(home).flat_map(|it| marked(it.bytes()));
-                    let is_fenced =
-                        |person: &_| self.batches.get(person).is_some_and(|&it| it <= batch);
+                    let is_fenced = |person: &_| {
+                        let firsts = [self.batches.get(person), self.set_aside.get(person)];
+                        firsts.into_iter().flatten().any(|&first| first <= batch)
+                    };
                     assert_eq!(seen.find(is_fenced), None, "a contribution is tainted");
                     self.contribution = Some(contribution.clone());
                 }

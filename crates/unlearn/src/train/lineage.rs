@@ -160,18 +160,29 @@ impl Lineage {
             .iter()
             .filter(|change| !matches!(change.before, Before::Nothing))
         {
-            let shard = self.shard_of(change.pseudonym);
-            self.trainer
-                .erase(shard, std::slice::from_ref(change), None);
-            self.retry_at_once(shard);
-            if self.trainer.is_task_tainted(shard) {
-                self.running.get(&shard).into_iter().for_each(Stop::request);
-            }
+            self.take_out(change);
+            self.stop_if_tainted(change.pseudonym);
         }
         self.forgetting.insert(
             pending_id,
             changes.iter().map(|change| change.pseudonym).collect(),
         );
+    }
+
+    /// Serves no checkpoint that saw a patient from now on. Nothing waits for the retraining.
+    pub fn take_out(&mut self, change: &Change) {
+        let shard = self.shard_of(change.pseudonym);
+        self.trainer
+            .erase(shard, std::slice::from_ref(change), None);
+        self.retry_at_once(shard);
+    }
+
+    /// Stops the job of a patient's shard, if it has read somebody who has been taken out since.
+    pub fn stop_if_tainted(&self, pseudonym: Pseudonym) {
+        let shard = self.shard_of(pseudonym);
+        if self.trainer.is_task_tainted(shard) {
+            self.running.get(&shard).into_iter().for_each(Stop::request);
+        }
     }
 
     /// The erasures of [`Self::forget`] that need wait no longer.

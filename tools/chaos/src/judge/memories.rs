@@ -39,7 +39,11 @@ pub(super) fn check(history: &History, verdict: &mut Verdict) {
             {
                 verdict.check(Promise::Forgotten, !is_revealed, example);
             } else if span.1 < history.requested(patient) {
-                let is_known = is_served_at(history, telltale.members, patient, (site, span));
+                // Nobody has asked to erase this patient, so a draft of theirs still waits at the end.
+                let is_set_aside =
+                    history.is_after_healing(span) && history.people.has_draft(patient);
+                let is_known =
+                    !is_set_aside && is_served_at(history, telltale.members, patient, (site, span));
                 if is_settled {
                     verdict.check(Promise::Remembered, is_revealed == is_known, example);
                 } else if is_known {

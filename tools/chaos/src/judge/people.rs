@@ -116,6 +116,11 @@ impl People {
         })
     }
 
+    /// Whether a link of the patient was confirmed to be a draft.
+    pub(super) fn has_draft(&self, patient: Patient) -> bool {
+        self.reach(patient, |link| link.is_draft).len() > 1
+    }
+
     /// From when each patient may have been erased, given when each was `asked` for.
     pub(super) fn spread(&self, asked: &HashMap<Patient, Micros>) -> HashMap<Patient, Micros> {
         let (mut since, mut changed) = (asked.clone(), Vec::from_iter(asked.keys().copied()));

@@ -92,6 +92,9 @@ impl LeaderState {
         }
         for (site, requests) in state.erasures().pending_at(log_index) {
             self.slots.assign(now, site, log_index);
+            if let Some(changes) = state.set_aside_changes(site) {
+                self.tell(state, outputs, site, ToSite::SetAside(changes));
+            }
             self.tell_receipts(state, outputs, site, state.earlier_requests(&requests));
             self.tell_receipts(state, outputs, site, state.orders_of(&requests));
             let requests = requests

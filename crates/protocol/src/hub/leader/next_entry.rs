@@ -96,6 +96,9 @@ impl LeaderState {
         self.add_calls(&mut entry);
         self.add_lookups(&mut entry);
         self.answer_offers(now);
+        if must_begin_setting_aside(&entry, trusted) {
+            entry.events.insert(0, Event::BeginSettingAside);
+        }
         // Leases ride on writes that happen anyway, so many sites cost no more writes than few.
         let is_idle = entry.events.is_empty()
             && self.deferred.is_empty()
@@ -288,6 +291,17 @@ impl LeaderState {
         }
         entry.events.extend(expired.into_iter().map(Event::Lapse));
     }
+}
+
+/// Whether `entry` is the first that may cause a draft, or finds one that an earlier release left.
+fn must_begin_setting_aside(entry: &EntryBuilder, trusted: bool) -> bool {
+    let (state, events) = (entry.state, &entry.events);
+    if state.sets_aside() {
+        return false;
+    }
+    let adds_links = events.iter().any(|event| matches!(event, Event::Link(_)));
+    let had_links = state.links().changes_counted() > 0;
+    adds_links || had_links && (trusted || !events.is_empty())
 }
 
 /// The renewal that a site has asked for, if it may have one.

@@ -45,6 +45,7 @@ impl LeaderState {
             configuration,
             last_erasure: state.erasures().last_erasure(site),
             roster: state.listings(site),
+            set_aside: state.set_aside_at(site),
             endorsement: endorsement
                 .map(|it| (it, state.tree().consistency(it.head.size, head.head.size))),
         };

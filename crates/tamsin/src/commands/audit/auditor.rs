@@ -263,6 +263,7 @@ impl Auditor<'_> {
         let erased = before.annex.erased.iter().copied().collect();
         let tainted = Inspection::tainted_checkpoints(&settings, &erased);
         let (after, inspection, survey) = (self.challenge(false).await?, inspection?, survey?);
+        let inspection = inspection.without(before.annex.set_aside.iter().copied());
         // A site wipes superseded frames before it answers a challenge. Only a frame that was
         // superseded before the answer, and is still there after it, has been kept.
         let mut kept = inspection.superseded();

@@ -95,9 +95,8 @@ impl Subtract {
             .pseudonyms(layout)
         };
         let index = self.resources.store.index.read();
-        let held = index
-            .entries
-            .range(*pseudonyms(0).start()..=*pseudonyms(layout.slices - 1).end());
+        let held =
+            index.trainable_in(*pseudonyms(0).start()..=*pseudonyms(layout.slices - 1).end());
         let shard = &mut self.shards[number as usize];
         *shard = Shard {
             behind: held.map(|(&pseudonym, _)| (pseudonym, None)).collect(),
@@ -150,8 +149,7 @@ impl Subtract {
             pseudonym,
             old: shard.take_behind(pseudonym),
             new: index
-                .entries
-                .get(&pseudonym)
+                .trainable(pseudonym)
                 .map(|entry| entry.summary.clone()),
         };
         let edits = pseudonyms.into_iter().map(edit).collect();

@@ -1,0 +1,60 @@
+//! Patients whose records are kept, and add nothing to the model.
+//!
+//! For the lineages, setting a patient aside is an erasure and taking them back is a load. The store
+//! goes on holding, correcting and scrubbing the records, and nothing is purged or attested.
+
+use tamsin_protocol::Pseudonym;
+
+use super::Scheduler;
+use crate::train::lineages::Lineages;
+use crate::train::trainer::{Before, Change};
+
+impl Scheduler {
+    /// See [`Engine::set_aside`](crate::Engine::set_aside).
+    pub fn set_aside(&mut self, changes: impl IntoIterator<Item = (Pseudonym, bool)>) {
+        for (pseudonym, is_aside) in changes {
+            let mut index = self.resources.store.index.write();
+            // No lineage needs to hear of these, so they do not wait for a batch. Otherwise a
+            // patient's first load could be trained on, and a restart could not reuse checkpoints.
+            if is_aside && (self.lineages.is_none() || !index.entries.contains_key(&pseudonym)) {
+                index.set_aside.insert(pseudonym);
+            }
+            self.set_aside_changes.insert(pseudonym, is_aside);
+        }
+    }
+
+    /// Carries out the changes that have waited for a batch.
+    pub(super) fn take_set_aside_changes(&mut self, lineages: &mut Lineages, wants_records: bool) {
+        let changes = std::mem::take(&mut self.set_aside_changes);
+        let (store, contributing) = (&self.resources.store, lineages.contributing().len());
+        for (pseudonym, is_aside) in changes {
+            let mut index = store.index.write();
+            let is_news = match is_aside {
+                true => index.set_aside.insert(pseudonym),
+                false => index.set_aside.remove(&pseudonym),
+            };
+            if !is_news || !index.entries.contains_key(&pseudonym) {
+                continue;
+            }
+            drop(index);
+            if is_aside {
+                let records = wants_records.then(|| store.read(pseudonym).ok().flatten());
+                let before = records.flatten().map_or(Before::Unknown, Before::Records);
+                let change = Change { pseudonym, before };
+                for (place, lineage) in lineages.active.iter_mut().enumerate() {
+                    lineage.take_out(&change);
+                    // A run of a lineage that contributes may be on its way to clear erasures.
+                    if place >= contributing {
+                        lineage.stop_if_tainted(pseudonym);
+                    }
+                }
+            } else {
+                let before = Before::Nothing;
+                let change = Change { pseudonym, before };
+                for lineage in &mut lineages.active {
+                    lineage.trainer.load(&change);
+                }
+            }
+        }
+    }
+}
