@@ -34,6 +34,8 @@ A result that does not name the stay must name its patient: FHIR also uses `part
 
 Placing by time opened a hole that had not existed: an Encounter without an end would take the patient's results for ever. So a finished one ends at its own last result, and in a load any ends when the patient's next labelled stay begins.
 A load now keeps the readings of a labelled patient's other visits in memory too, since the Encounters may come after the Observations.
+On an export of 160 MiB, with 2,000 stays and a fifth of its 500,000 results under no Encounter, a load's peak memory went from 303 to 351 MiB, and it now stores that fifth. It took 3.3 to 3.4 s before, in a release build,
+and 3.9 to 4.9 s after, in a debug build, so the times only show that nothing grew out of bounds. A card of 1,000 observations took 19 and 22 ms in those builds.
 
 ## Whose Patient is it?
 

@@ -58,8 +58,9 @@ pub(crate) fn read_labels(path: &Path) -> Result<Labels, ExportError> {
         if let Some(fault) = ids.into_iter().find_map(NotAnId::of_chart) {
             return Err(bad(fault.message()));
         }
+        // NaT is pandas' word for a missing time.
         let onset = Some(onset)
-            .filter(|text| !(text.is_empty() || is_null_marker(text)))
+            .filter(|text| !(text.is_empty() || is_null_marker(text) || text == "NaT"))
             .map(|text| text.parse())
             .transpose();
         let onset = onset

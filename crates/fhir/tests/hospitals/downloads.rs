@@ -176,3 +176,26 @@ fn a_download_programs_log_is_read_for_the_files_that_failed() {
         );
     }
 }
+
+#[test]
+fn labels_are_read_as_statistical_programs_write_them() {
+    let files = [(
+        "all.ndjson",
+        ndjson(&[patient(), encounter(json!({})), pulse(0.5, 80.0)]),
+    )];
+    let label = |onset| {
+        let labels =
+            format!("\"\";\"Patient_ID\";\"encounter_id\";\"sepsis_onset\"\r\n1;p;e;{onset}\r\n");
+        read_files(&Mapping::default(), labels, &[&files])
+            .map(|export| export.stays[0].rows[0].label)
+    };
+    for healthy in ["", "NA", "NaT"] {
+        assert_eq!(label(healthy), Ok(Some(false)));
+    }
+    assert_eq!(label("2026-03-10 03:00:00+00:00"), Ok(Some(true)));
+    assert!(
+        label("2026-03-10 03:00:00")
+            .unwrap_err()
+            .contains("time zone")
+    );
+}
