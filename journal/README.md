@@ -46,6 +46,7 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [Which hours has a FHIR stay?](which-hours-has-a-fhir-stay.md) Those of intensive care, by one rule for cards and loads.
 - [Which codes and units are the model's?](which-codes-are-the-models.md) Those that are read, those that warn, and spellings.
 - [Is a FHIR export whole?](is-an-export-whole.md) Count what the files hold against the manifest.
+- [How does a site tell an old record from a correction?](old-record-or-correction.md) By the time as of which its source knew it.
 - [How does a trail know what it lacks?](how-does-a-trail-know-what-it-lacks.md) The ledger fills it in, and witnesses its length.
 - [HTTP lanes](http-lanes.md): quick predictions beside 64 MiB tables.
 - [Predictions in a storm](predictions-in-a-storm.md): five ways to share the processor, and the one that stayed.
@@ -130,7 +131,6 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [Two moved numbers stayed joined without a word once the series had started afresh](moved_numbers_stay_joined_after_fresh_export.md)
 - [A load token can still learn which other hospital has a patient](load_token_still_learns_who_is_where.md)
 - [A backup that turned up gave a complete erasure new times](found_backup_moves_erasure_times.md)
-- [An older FHIR export brought back a stay that was entered in error](older_export_revives_retracted_stay.md)
 - [A storm cost eleven points, in silence](storm_loses_accuracy_silently.md)
 - [A load with a bad id was applied in part, and some tables were passed over](load_applies_part_of_bad_input.md)
 - [A hub's memory grew with every load](hub_growth.md)
@@ -334,6 +334,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [A disk that was lost in the middle of a recovery was not missed](halt_hides_lost_records.md)
 - [An emptied site that a recovery left out named too few patients](left_out_empty_site_names_too_few.md)
 - [An old mirror passed for current](old_mirror_passes_for_current.md)
+- [An older FHIR export brought back a stay that was entered in error](older_export_revives_retracted_stay.md)
 - [Records that were sent again before the halt kept revisions that recur](resend_before_halt_recurs.md)
 - [A mirror from a lost history passed for newer than the ledger](old_mirror_from_lost_history.md)
 - [A mirror from a higher epoch passed for newer than everything](mirror_from_higher_epoch.md)

@@ -13,5 +13,4 @@ Had the patient been loaded before the retraction, it would have been refused.
 It also compares the model with that of a twin which never heard of the patient, with a learner that subtracts and one that replays.
 
 **Cost.** Such a patient is on the roster, their erasure waits for this site, and its outcome is `erased`. No format changes.
-A stay that has no value in any version still enrols nobody, even if it says `withdrawn`, so an increment that is loaded without its full export leaves no history of a new patient.
-That is a known issue, and `fhir_increments::a_retraction_that_is_loaded_without_its_full_export_is_remembered` is expected to fail.
+An increment that was loaded without its full export still left no history of a new patient, since it had no value to enrol them by. [That was fixed later](old-record-or-correction.md): a removal enrols too.

@@ -23,9 +23,13 @@ This is a version vector whose replicas are processes. It grows by about 11 byte
   After the welcome a load without rows joins them. That reuses the load's locks, its writing and its word to training, and gives the joined frame this process's run. The old join continued the dead process's run, so two frames could have one name.
 - *The ledger and the site's memory disagree,* and neither has room for ancestors. The Merkle log already is an ancestry: a ledger that continues the site's head has all that the site remembers. Otherwise the site expects both (`site/expected.rs`).
 - *A descendant can have less than its ancestor.* A load on an emptied disk builds on the ledger's holding and notes its rows as lost. So a frame with a loss does not displace its ancestor, which is joined.
+  At first that join only added hours. A restored backup that had taken one more hour then beat the returning mirror's corrections, which were reported as missing, and wiped.
+  So a frame with a loss now lists the hours that were sent since, and the frame that it missed wins everywhere else (`store/src/join.rs`).
 
 **Wrong turns.** We first meant to let the comparison write a holding for every stale frame. That is the fix that was taken back before: a restored backup then descends from the current mirror. A comparison now writes nothing unless it joins frames or finds everything.
 We also meant to trust the site's memory whenever no frame accounted for it. But that file comes back with every backup, and would have taken the ledger back with it.
+
+We took the order of writing out of the store altogether, and a random test of the engine failed: with two unrelated frames in one folder and no ledger, the engine and the audit chose differently. It is back as the last tie-break, until the ledger is heard.
 
 **Old folders.** The old run of 32 bits and the counter beside it are read as one run of 64, so seals and the file of confirmations keep their bytes. An old frame has no ancestors, and is compared by content. `tests/test_earlier_folders.py` opens folders that both releases wrote.
 We did not let an old frame's counter stand for an ancestor, since that is the very claim that was false.

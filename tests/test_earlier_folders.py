@@ -81,6 +81,7 @@ def assert_whole(net: Federation, records: int) -> None:
     reply = send(net, PLAIN + CORRECTED + KEPT + "erased,e,1,60,0\n")
     assert (reply["stored"], reply["unchanged"], reply["suppressed"]) == (0, RECORDS, 1)
     assert send(net, REMOVED, "/v1/stays")["refused"] == [1]
+    assert send(net, REMOVED)["left_out"] == 1
     tamsin("audit", net.folder / "site-1")
 
 

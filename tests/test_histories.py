@@ -80,3 +80,39 @@ def test_records_of_another_history_that_include_all_that_was_confirmed_are_not_
     shutil.rmtree(net.folder / "site-1/data")
     assert not is_missing(net.start("site-1"))
     assert send(net, range(9), 70) == 0
+
+
+@pytest.mark.parametrize("is_emptied", [False, True], ids=["restored", "emptied"])
+def test_a_mirror_that_returns_after_further_loads_gives_back_its_corrections_and_undoes_none(
+    net: Federation, tmp_path: Path, is_emptied: bool
+) -> None:
+    def post(route: str, rows: str) -> dict:
+        table = "patient_id,encounter_id,hour,HR,SepsisLabel\n" + rows
+        return net.persist("site-1", route, data=table, headers={"Content-Type": "text/csv"})
+
+    records = net.folder / "site-1/data/records"
+    wrong_stays = "p0,early,1,60,0\np0,early,2,60,0\np0,late,1,60,0\np0,late,2,60,0\n"
+    send(net, range(3), 70)
+    post("/v1/records", wrong_stays)
+    net.kill("site-1")
+    copy(records, tmp_path / "backup")
+    send(net.start("site-1"), range(4), 99)
+    post("/v1/stays?replace=true", "p0,early,1,,0\n")
+
+    net.kill("site-1")
+    (tmp_path / "mirror").rename(tmp_path / "away")
+    shutil.rmtree(records)
+    if not is_emptied:
+        copy(tmp_path / "backup", records)
+    send(net.start("site-1"), range(2, 6), 55)
+    post("/v1/records", wrong_stays)
+    post("/v1/stays?replace=true", "p0,late,1,,0\n")
+    assert is_missing(net)
+
+    net.kill("site-1")
+    copy(tmp_path / "away", tmp_path / "mirror")
+    assert not is_missing(net.start("site-1"))
+    assert send(net, range(2), 99) == send(net, range(2, 6), 55) == 0
+    assert net.persist("site-1", "/v1/status")["records"] == 6 * PATIENTS
+    assert post("/v1/records", wrong_stays)["left_out"] == 4
+    tamsin("audit", net.folder / "site-1")

@@ -167,22 +167,38 @@ impl Client {
             .await
     }
 
+    /// As [`Self::load`], for a table that may state its time. The reply names what was left out.
+    pub async fn load_as_of(
+        &self,
+        format: Format,
+        body: Bytes,
+        as_of: Option<Timestamp>,
+    ) -> Result<RecordsReply, Error> {
+        let query = as_of.map(|time| format!("?as_of={time}"));
+        let path = format!("/v1/records{}", query.unwrap_or_default());
+        self.post_bytes(&path, format.media_type(), body).await
+    }
+
     /// Stores stays that fit in one request.
     pub async fn load_stays(&self, stays: &[Stay]) -> Result<LoadReply, Error> {
         self.load(Format::Csv, self.columns.to_csv(stays)).await
     }
 
-    /// Has each of these stays take the place of the stored one. Unless `replace`, the site refuses
-    /// a stay that would change a stored value whose past it does not show.
+    /// Has each of these stays take the place of the stored one. The reply names those that the
+    /// site refused.
     pub async fn load_whole_stays(
         &self,
         stays: &[Stay],
-        replace: bool,
+        options: StaysOptions,
     ) -> Result<StaysReply, Error> {
-        let (path, body) = (
-            format!("/v1/stays?replace={replace}"),
-            self.columns.to_csv(stays),
+        let mut path = format!("/v1/stays?replace={}", options.replace);
+        path.extend(options.as_of.map(|time| format!("&as_of={time}")));
+        path.extend(
+            options
+                .values_as_of
+                .map(|time| format!("&values_as_of={time}")),
         );
+        let body = self.columns.to_csv(stays);
         self.post_bytes(&path, Format::Csv.media_type(), body.into())
             .await
     }

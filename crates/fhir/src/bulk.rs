@@ -5,6 +5,7 @@ use std::fmt;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use jiff::Timestamp;
 use tamsin_records::{Row, Stay};
@@ -21,7 +22,7 @@ use crate::server::Server;
 use crate::sorting::Sorting;
 use crate::stay::{Placement, StayPeriod};
 use crate::subject::{Judge, Subject};
-use crate::version::Version;
+use crate::version::{Retraction, Version};
 
 /// Records filed under the wrong patient would outlive that patient's erasure.
 pub(crate) const MISFILED: &str = "the labels give this encounter to another patient";
@@ -52,6 +53,8 @@ pub struct Export {
     /// it, oldest first, so that a site can check the stay against what it holds. A stay that never
     /// had a value has one empty row.
     pub stays: Vec<Stay>,
+    /// The time as of which the last export has the server's resources, if its manifest says.
+    pub as_of: Option<SystemTime>,
     /// For each stay, its line in the file of labels.
     pub label_lines: Vec<usize>,
     /// The lines of those stays for which the exports have neither a value nor a retraction.
@@ -158,6 +161,7 @@ pub fn read_export(
     let (mut linked, mut newest) = (Linked::new(), (Vec::new(), LeftOut::default()));
     let (mut gaps, mut begins_with_increment) = (Vec::new(), false);
     let mut admitted = vec![None; labels.stays.len()];
+    let mut as_of = None;
     for (number, files) in exports.iter().enumerate() {
         let mut download = Download::default();
         for path in files {
@@ -167,6 +171,7 @@ pub fn read_export(
             })?;
         }
         gaps.extend(download.gaps());
+        as_of = download.as_of().map(SystemTime::from);
         begins_with_increment |= number == 0 && download.is_increment();
         newest = identities(&server.patients, naming, &mut linked);
         let sorting = Sorting::new(&server, &labels, judge(&server, &newest.0, naming));
@@ -179,6 +184,7 @@ pub fn read_export(
     let (identities, left_out) = newest;
     let mut export = Export {
         stays: Vec::new(),
+        as_of,
         label_lines: Vec::new(),
         unobserved_lines: Vec::new(),
         skipped: std::mem::take(&mut server.skipped),
@@ -207,11 +213,6 @@ pub fn read_export(
                 .chain(sorting.stays_of(observed)),
         );
     }
-    let admissions = server
-        .admissions
-        .iter()
-        .filter(|(_, admission)| admission.version.is_withdrawn);
-    retracted.extend(admissions.map(|(&stay, _)| stay));
     for (index, (stay, past)) in labels.stays.iter().zip(pasts).enumerate() {
         if let Some(period) = &sorting.periods[index] {
             export.presumed_intensive +=
@@ -222,11 +223,14 @@ pub fn read_export(
             })?;
         }
         let mut rows = Vec::from_iter(past.into_values().flatten());
-        if rows.is_empty() {
+        let admission = server.admissions.get(&index);
+        if admission.is_some_and(|admission| admission.version.is_withdrawn) {
+            Retraction::OfEncounter.mark(&mut rows);
+        } else if retracted.contains(&index) {
+            Retraction::OfObservation.mark(&mut rows);
+        } else if rows.is_empty() {
             rows.push(Row::empty(1));
-            export
-                .unobserved_lines
-                .extend((!retracted.contains(&index)).then_some(stay.line));
+            export.unobserved_lines.push(stay.line);
         }
         // Without a time of admission, no hour has a value left to label.
         label(

@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use flate2::read::MultiGzDecoder;
+use jiff::Timestamp;
 use serde::Deserialize;
 
 use crate::bulk::{ExportError, bad_line};
@@ -54,6 +55,8 @@ pub(crate) fn open_text(path: &Path) -> io::Result<impl BufRead + use<>> {
 
 #[derive(Deserialize)]
 struct Manifest {
+    #[serde(rename = "transactionTime")]
+    transaction_time: Option<String>,
     request: Option<String>,
     output: Vec<Listed>,
     deleted: Option<Vec<Listed>>,
@@ -192,6 +195,15 @@ impl Download {
             .iter()
             .filter_map(|(_, manifest)| manifest.request.as_ref());
         requests.any(|request| request.contains("_since="))
+    }
+
+    /// The time up to which the manifests say that the export has every change.
+    pub fn as_of(&self) -> Option<Timestamp> {
+        let time_of = |manifest: &Manifest| manifest.transaction_time.as_ref()?.parse().ok();
+        self.manifests
+            .iter()
+            .filter_map(|(_, manifest)| time_of(manifest))
+            .min()
     }
 
     /// Each sign that the export is not whole.

@@ -8,7 +8,7 @@ use tamsin_protocol::Pseudonym;
 use tamsin_protocol::hub::CALL_PATIENTS_MAX;
 use tamsin_protocol::site::{ClientRequest, Outcome};
 use tamsin_records::{Batch, PatientId, Row, Stay};
-use tamsin_unlearn::{Engine, LoadMode, Patient, Scrub, StoredLoad};
+use tamsin_unlearn::{AsOf, Engine, LoadMode, Patient, Scrub, StayRefusal, StoredLoad};
 use tokio::task::spawn_blocking;
 
 use crate::arriving::Arrival;
@@ -31,12 +31,18 @@ pub struct LoadCounts {
     pub unchanged: u64,
     /// Of erased patients.
     pub suppressed: u64,
+    /// Older than what the site has.
+    pub left_out: u64,
+    /// The first row, counted from 1, of each stay that has such a row.
+    pub stays_left_out: Vec<u64>,
     /// Stored values that a load of whole stays took out.
     pub values_removed: u64,
     /// The first row, counted from 1, of each whole stay that was refused.
     pub refused: Vec<u64>,
     /// Those of `refused` whose encounter is or was stored under another patient.
     pub under_another_patient: Vec<u64>,
+    /// Those of `refused` whose values or labels are older than the stored ones.
+    pub outdated: Vec<u64>,
 }
 
 impl LoadCounts {
@@ -48,7 +54,8 @@ impl LoadCounts {
             .sum();
         Self {
             stored: loaded.stored,
-            unchanged: held - loaded.stored,
+            unchanged: held - loaded.stored - loaded.rows_left_out(),
+            left_out: loaded.rows_left_out(),
             suppressed: sent.values().sum(),
             values_removed: loaded.values_removed,
             ..Self::default()
@@ -63,16 +70,26 @@ impl Site {
         &self,
         batch: Batch,
         pseudonyms: Vec<Pseudonym>,
+        as_of: AsOf,
     ) -> Result<LoadCounts, Error> {
         let mut patients: BTreeMap<Pseudonym, Vec<Stay>> = BTreeMap::new();
         let mut sent: BTreeMap<Pseudonym, u64> = BTreeMap::new();
-        let rows_sent = batch.rows_sent();
-        for ((pseudonym, rows), stay) in pseudonyms.into_iter().zip(rows_sent).zip(batch.stays) {
+        // For each of a patient's stays, its first row in the request.
+        let mut first_rows: BTreeMap<Pseudonym, Vec<u64>> = BTreeMap::new();
+        let places = std::iter::zip(batch.first_rows(), batch.rows_sent());
+        let stays = std::iter::zip(pseudonyms, batch.stays);
+        for ((pseudonym, stay), (first_row, rows)) in stays.zip(places) {
             *sent.entry(pseudonym).or_default() += rows;
+            first_rows.entry(pseudonym).or_default().push(first_row);
             patients.entry(pseudonym).or_default().push(stay);
         }
-        let loaded = self.store(patients, LoadMode::Rows).await?;
-        Ok(LoadCounts::of(&loaded, sent))
+        let loaded = self.store(patients, LoadMode::Rows, as_of).await?;
+        let mut counts = LoadCounts::of(&loaded, sent);
+        for (pseudonym, stay, _) in loaded.left_out {
+            counts.stays_left_out.push(first_rows[&pseudonym][stay]);
+        }
+        counts.stays_left_out.sort_unstable();
+        Ok(counts)
     }
 
     /// As [`Self::load`], but each stay takes the place of the stored one, or is refused.
@@ -81,6 +98,7 @@ impl Site {
         mut batch: Batch,
         pseudonyms: Vec<Pseudonym>,
         mode: LoadMode,
+        as_of: AsOf,
     ) -> Result<LoadCounts, Error> {
         // Encounters are compared within a system, however its name was spelt.
         let systems = self.known_systems();
@@ -113,21 +131,28 @@ impl Site {
             patients.entry(pseudonym).or_default().push(stay);
         }
         // Enrolling says that the site may hold something of a patient, so it takes a value, sent or
-        // stored. One that a later version retracts counts too: the site must remember that removal.
+        // stored, or a removal. The site must remember a removal even if it never had the values.
         patients.retain(|&patient, stays| {
-            let mut versions = stays.iter().flat_map(|stay| &stay.rows);
-            versions.any(Row::has_values) || self.engine.holding(patient).is_some()
+            let says_something =
+                |stay: &Stay| stay.rows.iter().any(Row::has_values) || stay.takes_values_back();
+            mode == LoadMode::ReplaceStays
+                || stays.iter().any(says_something)
+                || self.engine.holding(patient).is_some()
         });
 
-        let loaded = self.store(patients, mode).await?;
+        let loaded = self.store(patients, mode, as_of).await?;
         let mut counts = LoadCounts::of(&loaded, sent);
-        for (pseudonym, stay) in loaded.refused {
+        for (pseudonym, stay, refusal) in loaded.refused {
             let (row, records) = places[&pseudonym][stay];
             counts.refused.push(row);
             counts.unchanged -= records;
+            if refusal == StayRefusal::Outdated {
+                counts.outdated.push(row);
+            }
         }
         counts.refused.extend(&under_another_patient);
         counts.refused.sort_unstable();
+        counts.outdated.sort_unstable();
         counts.under_another_patient = under_another_patient;
         Ok(counts)
     }
@@ -161,7 +186,7 @@ impl Site {
             .map(|pseudonym| (pseudonym, Vec::new()))
             .collect();
         Ok(self
-            .store(patients, LoadMode::WriteOff)
+            .store(patients, LoadMode::WriteOff, AsOf::default())
             .await?
             .holdings
             .len())
@@ -205,12 +230,13 @@ impl Site {
         Ok(arrival)
     }
 
-    /// Enrols, writes and confirms. The result has a holding for each patient who is not erased,
-    /// and counts neither unchanged nor suppressed rows.
+    /// Enrols, writes and confirms. The result has a holding for each patient who is not erased.
+    /// It does not count the rows of those whom the ledger would not enrol.
     async fn store(
         &self,
         mut patients: BTreeMap<Pseudonym, Vec<Stay>>,
         mode: LoadMode,
+        as_of: AsOf,
     ) -> Result<StoredLoad, Error> {
         let _arrival = self.limit_patients(&patients).await?;
         let mut total = StoredLoad::default();
@@ -245,15 +271,13 @@ impl Site {
             let (engine, entered) = (Arc::clone(&self.engine), self.loads.enter().await);
             let loaded = spawn_blocking(move || {
                 let _entered = entered;
-                engine.load_as(mode, enrolled)
+                engine.load_as(mode, as_of, enrolled)
             })
             .await
             .map_err(|_| Error::stopping())??;
-            total.stored += loaded.stored;
-            total.values_removed += loaded.values_removed;
-            total.refused.extend(loaded.refused);
-            total.holdings.extend_from_slice(&loaded.holdings);
-            self.done(ClientRequest::Confirm(loaded.holdings)).await?;
+            let confirmation = ClientRequest::Confirm(loaded.holdings.clone());
+            self.done(confirmation).await?;
+            total.add(loaded);
         }
         Ok(total)
     }

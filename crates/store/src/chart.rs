@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use tamsin_protocol::holding::RowHash;
 use tamsin_records::{MEASUREMENT_COUNT, Row};
 
-use crate::history::History;
+use crate::history::{History, of_hour};
 use crate::keys::Secret;
 
 /// A row's mask has a bit for each measurement that is present, and then this one for its label.
@@ -25,6 +25,15 @@ impl Chart {
     /// How many rows all the stays have.
     pub fn rows(&self) -> u64 {
         self.stays.values().map(|rows| rows.len() as u64).sum()
+    }
+
+    /// A stay's rows, which may be none.
+    pub(crate) fn stay(&self, encounter: u128) -> &[Row] {
+        self.stays.get(&encounter).map_or(&[], Vec::as_slice)
+    }
+
+    pub(crate) fn row(&self, encounter: u128, hour: u32) -> Option<&Row> {
+        of_hour(self.stay(encounter), hour).first()
     }
 
     /// Adds or corrects rows of one stay, and says how many were not there already.

@@ -9,13 +9,15 @@ use serde::{Deserialize, Serialize};
 use tamsin_records::{MEASUREMENT_COUNT, Row};
 
 use crate::chart::Chart;
+use crate::join::SinceLoss;
+use crate::times::StayTimes;
 
 /// The count of a cell that was changed on the sender's word alone. Counts from before and after such
 /// a change are of different series of exports and cannot be compared, so no series outnumbers this.
 const OVERRULED: u32 = u32::MAX;
 
-/// What loads of whole stays have done to a patient's records. It has no measurement's value. It
-/// depends on the order of past loads, so training must never read it.
+/// What loads have done to a patient's records. It has no measurement's value. It depends on the
+/// order of past loads, so training must never read it.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct History {
     /// For each stay and hour that was corrected or removed, how many versions each corrected
@@ -23,19 +25,23 @@ pub struct History {
     pub(crate) versions: BTreeMap<(u128, u32), BTreeMap<u8, u32>>,
     /// The [`Secret::visit`](crate::Secret::visit) of each stay that has ever had a record.
     pub visits: BTreeMap<u128, u128>,
+    /// The stays of whose age anything is known.
+    times: BTreeMap<u128, StayTimes>,
+    /// Kept only while confirmed records are missing.
+    pub since_loss: Option<SinceLoss>,
 }
 
 /// What a whole stay would do to a chart. [`Chart::apply`] does it.
 #[derive(Default)]
-pub struct Revision {
+pub(crate) struct Revision {
     /// The stay changes a cell without showing that it knows what the cell has been through. It may
     /// be only a part of the stay, or older than what is stored.
     pub is_blind: bool,
     /// How many stored values it removes.
     pub values_removed: u64,
     encounter: u128,
-    rows: Vec<Row>,
-    versions: BTreeMap<(u128, u32), BTreeMap<u8, u32>>,
+    pub rows: Vec<Row>,
+    pub versions: BTreeMap<(u128, u32), BTreeMap<u8, u32>>,
 }
 
 impl Chart {
@@ -45,8 +51,8 @@ impl Chart {
     /// A cell may change if one of its versions is the stored value, and it has had more versions
     /// than the site has seen. The count tells a newer export from an older one that has the same
     /// values. [`Row::WITHDRAWN`] is the sender's word that the cell may change whatever it holds.
-    pub fn revise(&self, encounter: u128, sent: &[Row]) -> Revision {
-        let stored = self.stays.get(&encounter).map_or(&[][..], Vec::as_slice);
+    pub(crate) fn revise(&self, encounter: u128, sent: &[Row]) -> Revision {
+        let stored = self.stay(encounter);
         let mut revision = Revision {
             encounter,
             ..Revision::default()
@@ -91,7 +97,7 @@ impl Chart {
     }
 
     /// Makes the revision's rows the whole of its stay, and says how many were not there already.
-    pub fn apply(&mut self, revision: Revision) -> u64 {
+    pub(crate) fn apply(&mut self, revision: Revision) -> u64 {
         self.history.versions.extend(revision.versions);
         if let Some(mut stay) = self.stays.remove(&revision.encounter) {
             stay.retain(|held| !of_hour(&revision.rows, held.hour).is_empty());
@@ -102,49 +108,45 @@ impl Chart {
         self.merge(revision.encounter, &revision.rows)
     }
 
-    /// Adds the hours of an `older` chart that this one has never heard of. A stay that was sent
-    /// whole needs none.
-    pub fn fill_from(&mut self, older: Self) {
-        let is_news = |&(encounter, hour): &(u128, u32)| {
-            let rows = self.stays.get(&encounter);
-            !self.history.visits.contains_key(&encounter)
-                && !self.history.versions.contains_key(&(encounter, hour))
-                && rows.is_none_or(|rows| of_hour(rows, hour).is_empty())
-        };
-        let Self {
-            mut stays,
-            mut history,
-        } = older;
-        for (&encounter, rows) in &mut stays {
-            rows.retain(|row| is_news(&(encounter, row.hour)));
-        }
-        history.versions.retain(|hour, _| is_news(hour));
-        for (encounter, rows) in stays {
-            self.merge(encounter, &rows);
-        }
-        self.history.versions.extend(history.versions);
-        for (encounter, visit) in history.visits {
-            self.history.visits.entry(encounter).or_insert(visit);
-        }
-    }
-
     /// Each stay and hour that once had a record, and has none now.
     pub(crate) fn removed_hours(&self) -> impl Iterator<Item = (u128, u32)> {
-        let is_removed = |(encounter, hour): &(u128, u32)| {
-            let rows = self.stays.get(encounter);
-            rows.is_none_or(|rows| of_hour(rows, *hour).is_empty())
-        };
-        self.history.versions.keys().copied().filter(is_removed)
+        let revised = self.history.versions.keys().copied();
+        revised.filter(|&(encounter, hour)| self.row(encounter, hour).is_none())
+    }
+
+    /// The hours of a stay that a whole stay has corrected or removed.
+    pub(crate) fn revised_hours(&self, encounter: u128) -> impl Iterator<Item = u32> {
+        let whole_stay = (encounter, 0)..=(encounter, u32::MAX);
+        let revised = self.history.versions.range(whole_stay);
+        revised.map(|(&(_, hour), _)| hour)
+    }
+
+    /// Whether a stay has no record, because a whole stay has removed them all.
+    pub(crate) fn is_removed(&self, encounter: u128) -> bool {
+        self.stay(encounter).is_empty() && self.revised_hours(encounter).next().is_some()
+    }
+
+    pub(crate) fn times(&self, encounter: u128) -> StayTimes {
+        let times = self.history.times.get(&encounter);
+        times.cloned().unwrap_or_default()
+    }
+
+    pub(crate) fn set_times(&mut self, encounter: u128, times: StayTimes) {
+        if times == StayTimes::default() {
+            self.history.times.remove(&encounter);
+        } else {
+            self.history.times.insert(encounter, times);
+        }
     }
 }
 
-fn of_hour(rows: &[Row], hour: u32) -> &[Row] {
+pub(crate) fn of_hour(rows: &[Row], hour: u32) -> &[Row] {
     let start = rows.partition_point(|row| row.hour < hour);
     &rows[start..rows.partition_point(|row| row.hour <= hour)]
 }
 
 /// The bits of a value, if there is one.
-fn cell(row: Option<&Row>, column: usize) -> Option<u32> {
+pub(crate) fn cell(row: Option<&Row>, column: usize) -> Option<u32> {
     let value = row?.values[column];
     value.is_finite().then(|| value.to_bits())
 }

@@ -13,7 +13,8 @@
 //! - [`Index`] says in memory where each patient's frame is, and `writer` changes the segments.
 //! - [`Folders`] names and scans the segment files, on the site's disk and on its mirror.
 //! - [`Frame`] is a patient's [`Chart`] as bytes, checked by hashes keyed with the [`Secret`].
-//! - [`History`] lies beside the records, and remembers which of them were corrected or removed.
+//! - [`History`] lies beside the records, and remembers which of them were corrected or removed, and
+//!   as of when. By that, `intake` decides what a load may change, and `join` unites rival charts.
 //! - [`Disk`] is every file call, and [`salvage`] works around blocks that cannot be read.
 //!
 //! Invariant: a frame leaves the index before it is wiped, so a reader that finds a bad frame under
@@ -26,6 +27,8 @@ mod folders;
 mod frame;
 mod history;
 mod index;
+mod intake;
+mod join;
 mod keys;
 mod notes;
 mod open;
@@ -33,6 +36,7 @@ mod rivals;
 pub mod salvage;
 mod scrub;
 mod store;
+mod times;
 mod unreadable;
 mod writer;
 
@@ -41,9 +45,12 @@ pub use disk::{Disk, SystemDisk};
 pub use error::Error;
 pub use folders::{Extent, Folders, SegmentId};
 pub use frame::{Frame, Summary};
-pub use history::{History, Revision};
+pub use history::History;
 pub use index::{Entry, Index};
+pub use intake::{StayRefusal, Taken};
+pub use join::SinceLoss;
 pub use keys::Secret;
 pub use scrub::Scrub;
 pub use store::Store;
+pub use times::AsOf;
 pub use unreadable::Held;

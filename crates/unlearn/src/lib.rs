@@ -58,7 +58,7 @@ pub use scheduler::{Scheduler, Step};
 pub use settings::Settings;
 pub use status::{ChainEntry, ShardState, ShardStatus, Status};
 pub use tamsin_protocol::Keep;
-pub use tamsin_store::Scrub;
+pub use tamsin_store::{AsOf, Scrub, StayRefusal};
 pub use training_plan::TrainingPlan;
 
 /// The time since some origin, on a clock that never goes back.

@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use tamsin_protocol::holding::{Corrections, Load};
 use tamsin_protocol::{Holding, Pseudonym};
 use tamsin_records::Stay;
-use tamsin_store::{Entry, Frame};
+use tamsin_store::{AsOf, Chart, Entry, Frame, Secret, StayRefusal};
 
 use crate::error::Error;
 use crate::resources::Resources;
@@ -51,6 +51,45 @@ impl Patient {
         }
     }
 
+    /// Gives the chart the patient's stays, and says what became of them.
+    fn enter_into(
+        &self,
+        chart: &mut Chart,
+        secret: &Secret,
+        mode: LoadMode,
+        as_of: AsOf,
+    ) -> StoredLoad {
+        let mut outcome = StoredLoad::default();
+        for (index, stay) in self.stays.iter().enumerate() {
+            let encounter = secret.encounter(self.pseudonym, &stay.encounter);
+            let (taken, rows_sent) = if mode.is_whole() {
+                let is_vouched_for = mode == LoadMode::ReplaceStays;
+                match chart.take_stay(encounter, &stay.rows, as_of, is_vouched_for) {
+                    Ok(taken) => (taken, stay.records_that_count()),
+                    Err(refusal) => {
+                        outcome.refused.push((self.pseudonym, index, refusal));
+                        continue;
+                    }
+                }
+            } else {
+                let taken = chart.take_rows(encounter, &stay.rows, as_of);
+                (taken, stay.rows.len() as u64)
+            };
+            if mode.is_whole() && chart.stays.contains_key(&encounter) {
+                chart.history.visits.insert(encounter, secret.visit(stay));
+            }
+            outcome.stored += taken.rows_changed;
+            outcome.unchanged += rows_sent - taken.rows_changed - taken.rows_left_out;
+            outcome.values_removed += taken.values_removed;
+            if taken.rows_left_out > 0 {
+                outcome
+                    .left_out
+                    .push((self.pseudonym, index, taken.rows_left_out));
+            }
+        }
+        outcome
+    }
+
     fn rows(&self) -> usize {
         self.stays.iter().map(|stay| stay.rows.len()).sum()
     }
@@ -67,34 +106,52 @@ pub struct StoredLoad {
     pub suppressed: u64,
     /// Stored values that a load of whole stays took out.
     pub values_removed: u64,
-    /// The stays that [`LoadMode::WholeStays`] refused, each as an index into its patient's stays.
-    pub refused: Vec<(Pseudonym, usize)>,
+    /// The whole stays that were refused, each as an index into its patient's stays.
+    pub refused: Vec<(Pseudonym, usize, StayRefusal)>,
+    /// Likewise the stays of which single rows were left out as outdated, and how many.
+    pub left_out: Vec<(Pseudonym, usize, u64)>,
     /// What the disk now has of each patient who was not suppressed.
     pub holdings: Vec<(Pseudonym, Holding)>,
+}
+
+impl StoredLoad {
+    /// Counts another part of the same load in.
+    pub fn add(&mut self, part: Self) {
+        self.stored += part.stored;
+        self.unchanged += part.unchanged;
+        self.suppressed += part.suppressed;
+        self.values_removed += part.values_removed;
+        self.refused.extend(part.refused);
+        self.left_out.extend(part.left_out);
+        self.holdings.extend(part.holdings);
+    }
+
+    /// How many rows were left out as outdated.
+    pub fn rows_left_out(&self) -> u64 {
+        self.left_out.iter().map(|&(_, _, rows)| rows).sum()
+    }
 }
 
 /// A patient's records merged with those on disk.
 struct Merged {
     frame: Frame,
     before: Before,
-    rows_sent: u64,
-    rows_changed: u64,
-    values_removed: u64,
-    refused: Vec<(Pseudonym, usize)>,
+    outcome: StoredLoad,
     needs_writing: bool,
 }
 
 /// What a load does to the records that are held.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum LoadMode {
-    /// Each row takes the place of the stored row of its hour, and other hours stay.
+    /// Each row takes the place of the stored row of its hour, and other hours stay. See
+    /// [`Chart::take_rows`] for the rows that are left out.
     Rows,
     /// As [`Self::Rows`], and whatever is then still missing of the patients is given up for good.
     WriteOff,
     /// Each stay takes the place of the stored stay. One that would change a value without showing
-    /// that it knows that value's past is refused; see [`tamsin_store::Chart::revise`].
+    /// that it knows that value's past is refused; see [`Chart::take_stay`].
     WholeStays,
-    /// As [`Self::WholeStays`], but no stay is refused.
+    /// As [`Self::WholeStays`], but a stay is refused only if it states too early a time.
     ReplaceStays,
     /// The patients bring no stays. Their rival frames are joined, as by any load, and their rows are
     /// set against what was confirmed.
@@ -132,6 +189,7 @@ impl Loader {
         scheduler: &mut dyn Intake,
         patients: Vec<Patient>,
         mode: LoadMode,
+        as_of: AsOf,
     ) -> Result<StoredLoad, Error> {
         let mut distinct = BTreeMap::<Pseudonym, Patient>::new();
         for patient in patients {
@@ -152,10 +210,10 @@ impl Loader {
                 let _turn = self.turn.lock();
                 let merged = portion
                     .iter()
-                    .filter_map(|patient| self.merge(resources, patient, mode).transpose());
+                    .filter_map(|patient| self.merge(resources, patient, mode, as_of).transpose());
                 let written = merged
                     .collect::<Result<Vec<_>, _>>()
-                    .and_then(|merged| write(resources, scheduler, &merged, &mut loaded));
+                    .and_then(|merged| write(resources, scheduler, merged, &mut loaded));
                 // Even a portion that fails may have found damage, or left bytes to clear away.
                 written.inspect_err(|_| scheduler.wake())?;
                 (portion, rows) = (Vec::new(), 0);
@@ -170,61 +228,42 @@ impl Loader {
         resources: &Resources,
         patient: &Patient,
         mode: LoadMode,
+        as_of: AsOf,
     ) -> Result<Option<Merged>, Error> {
         let Resources { store, secret, .. } = resources;
         let pseudonym = patient.pseudonym;
+        let confirmed = patient.confirmed.as_ref();
+        let mut stored = Stored::read(resources, pseudonym, confirmed)?;
+        let history = stored.chart.history.clone();
+        let last = stored.notes.clone().or_else(|| {
+            let frameless = store.index.read().frameless.get(&pseudonym).cloned();
+            Some((frameless?, Corrections::default()))
+        });
+        stored.note_loss(last.as_ref().map(|(holding, _)| holding), confirmed);
         let Stored {
             in_use: old,
             unreadable,
             has_rivals,
             mut chart,
-            notes,
-            before,
-            joined,
-        } = Stored::read(resources, pseudonym, patient.confirmed.as_ref())?;
-        let history = chart.history.clone();
-        let (mut rows_sent, mut rows_changed, mut values_removed) = (0, 0, 0);
-        let mut refused = Vec::new();
-        for (index, stay) in patient.stays.iter().enumerate() {
-            let encounter = secret.encounter(pseudonym, &stay.encounter);
-            if !mode.is_whole() {
-                rows_changed += chart.merge(encounter, &stay.rows);
-                rows_sent += stay.rows.len() as u64;
-                continue;
-            }
-            let revision = chart.revise(encounter, &stay.rows);
-            if revision.is_blind && mode == LoadMode::WholeStays {
-                refused.push((pseudonym, index));
-                continue;
-            }
-            values_removed += revision.values_removed;
-            rows_changed += chart.apply(revision);
-            rows_sent += stay.records_that_count();
-            if chart.stays.contains_key(&encounter) {
-                chart.history.visits.insert(encounter, secret.visit(stay));
-            }
-        }
+            ..
+        } = stored;
+        let outcome = patient.enter_into(&mut chart, secret, mode, as_of);
 
-        let frameless = || {
-            store
-                .index
-                .read()
-                .frameless
-                .get(&pseudonym)
-                .map(|last| (last.clone(), Corrections::default()))
-        };
-        let last = notes.or_else(frameless);
         let (after, write_off) = (chart.hashes(secret), mode == LoadMode::WriteOff);
         let notes = Load {
             run: self.run,
-            confirmed: patient.confirmed.clone(),
-            joined: &joined,
+            confirmed: confirmed.cloned(),
             last,
-            before: &before,
+            joined: &stored.joined,
+            found: stored.found.as_ref(),
+            before: &stored.before,
             after: &after,
             write_off,
         }
         .holding();
+        if !notes.0.has_lost() {
+            chart.history.since_loss = None;
+        }
         // A frame that is only old stays as it is, so that a newer one which turns up later still
         // descends from it.
         let may_join = has_rivals && unreadable.is_none();
@@ -254,10 +293,7 @@ impl Loader {
         Ok(Some(Merged {
             frame,
             before: old.map_or(Before::Nothing, Before::Records),
-            rows_sent,
-            rows_changed,
-            values_removed,
-            refused,
+            outcome,
             needs_writing: !is_held && !after.is_empty(),
         }))
     }
@@ -266,7 +302,7 @@ impl Loader {
 fn write(
     resources: &Resources,
     scheduler: &mut dyn Intake,
-    merged: &[Merged],
+    merged: Vec<Merged>,
     loaded: &mut StoredLoad,
 ) -> Result<(), Error> {
     resources.store.clear_leftovers()?;
@@ -292,25 +328,14 @@ fn write(
         )?;
     }
     let index = resources.store.index.read();
-    for Merged {
-        frame,
-        rows_sent,
-        rows_changed,
-        values_removed,
-        refused,
-        ..
-    } in merged
-    {
+    for Merged { frame, outcome, .. } in merged {
         if index.suppressed.contains(&frame.pseudonym) {
-            loaded.suppressed += rows_sent;
+            loaded.suppressed += outcome.stored + outcome.unchanged + outcome.rows_left_out();
         } else {
-            loaded.stored += rows_changed;
-            loaded.values_removed += values_removed;
-            loaded.refused.extend(refused);
-            loaded.unchanged += rows_sent - rows_changed;
+            loaded.add(outcome);
             loaded
                 .holdings
-                .push((frame.pseudonym, frame.summary.holding.clone()));
+                .push((frame.pseudonym, frame.summary.holding));
         }
     }
     Ok(())

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use tamsin_protocol::holding::{Corrections, RowHash};
 use tamsin_protocol::{Holding, Pseudonym};
-use tamsin_store::{Chart, Frame, Held};
+use tamsin_store::{Chart, Frame, Held, SinceLoss};
 
 use crate::error::Error;
 use crate::resources::Resources;
@@ -25,6 +25,8 @@ pub(crate) struct Stored {
     pub before: Vec<RowHash>,
     /// The holdings of the other frames.
     pub joined: Vec<Holding>,
+    /// What the leading frame had missed, if one of those has it.
+    pub found: Option<Holding>,
 }
 
 impl Stored {
@@ -60,10 +62,37 @@ impl Stored {
         stored.notes = Some(leading.notes());
         stored.before = stored.chart.hashes(&resources.secret);
         for other in frames {
-            stored.chart.fill_from(other.chart_with_history());
-            stored.joined.push(other.summary.holding);
+            stored.join(other);
         }
         Ok(stored)
+    }
+
+    fn join(&mut self, other: Frame) {
+        let (chart, holding) = (other.chart_with_history(), other.summary.holding);
+        let since_loss = &mut self.chart.history.since_loss;
+        let has_what_is_missed = |SinceLoss { missed, .. }: &mut SinceLoss| {
+            holding.has_rows_of(missed) || !holding.lacks(missed)
+        };
+        match since_loss.take_if(has_what_is_missed) {
+            Some(since) => {
+                self.chart.restore_from(&chart, &since);
+                self.found = Some(since.missed);
+            }
+            None => self.chart.fill_from(&chart),
+        }
+        self.joined.push(holding);
+    }
+
+    /// Has the chart note what is loaded from now on, if its rows are not the newest known ones.
+    /// `last` is the holding of the leading frame, or of one that was found damaged.
+    pub fn note_loss(&mut self, last: Option<&Holding>, confirmed: Option<&Holding>) {
+        let is_current = |last: &&Holding| confirmed.is_none_or(|known| last.follows(known));
+        let own = self.notes.as_ref().map(|(holding, _)| holding);
+        if let Some(newest) = last.filter(is_current).or(confirmed)
+            && own.is_none_or(|own| !own.has_rows_of(newest))
+        {
+            self.chart.history.since_loss = Some(SinceLoss::new(newest.clone()));
+        }
     }
 }
 

@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 from datetime import datetime
 from pathlib import Path
 from typing import Any, Literal, Protocol
+from urllib.parse import urlencode
 
 import requests
 
@@ -57,11 +58,17 @@ class ApprovalRequired(TamsinError):
 
 @dataclass(frozen=True)
 class Loaded:
-    """What became of the rows. Those of erased patients are suppressed."""
+    """What became of the rows. Those of erased patients are suppressed.
+
+    Rows are left out if the site has newer ones, or if a load of whole stays has removed or corrected them.
+    `stays_left_out` has the first row of each such stay, counted from 1.
+    """
 
     stored: int
     unchanged: int
     suppressed: int
+    left_out: int = 0
+    stays_left_out: list[int] = field(default_factory=list, repr=False, hash=False)
 
 
 @dataclass(frozen=True)
@@ -163,21 +170,36 @@ class Client:
             node["url"], token=(folder / node["token_file"]).read_text().strip(), ca=folder / cluster["ca"]
         )
 
-    def load(self, records: Frame) -> Loaded:
-        """Stores labelled records. A large frame goes in pieces; if one is refused, those before it stay."""
+    def load(self, records: Frame, *, as_of: datetime | None = None) -> Loaded:
+        """Stores labelled records. A large frame goes in pieces; if one is refused, those before it stay.
+
+        `as_of` is the time, with its zone, as of which the source knew the records. They then replace nothing
+        that is newer, and nothing older replaces them.
+        """
+        if as_of is not None and as_of.utcoffset() is None:
+            raise ValueError("as_of needs a time zone")
+        route = "/v1/records" + (f"?{urlencode({'as_of': as_of.isoformat()})}" if as_of else "")
         table = _table(records)
         if len(table) > _LOAD_ROWS:
             _refuse_conflicts(table)
         replies = []
         for start in range(0, len(table), _LOAD_ROWS):
             try:
-                replies.append(self._send_table("/v1/records", table.slice(start, _LOAD_ROWS)))
+                replies.append(self._send_table(route, table.slice(start, _LOAD_ROWS)))
             except (TamsinError, requests.RequestException) as error:
                 if start:
                     error.add_note(f"Row 1 of that request was row {start + 1}. Those before it are loaded.")
                 raise
         return Loaded(
-            *(sum(reply[count] for reply in replies) for count in ("stored", "unchanged", "suppressed"))
+            stored=sum(reply["stored"] for reply in replies),
+            unchanged=sum(reply["unchanged"] for reply in replies),
+            suppressed=sum(reply["suppressed"] for reply in replies),
+            left_out=sum(reply.get("left_out", 0) for reply in replies),
+            stays_left_out=[
+                piece * _LOAD_ROWS + row
+                for piece, reply in enumerate(replies)
+                for row in reply.get("stays_left_out", [])
+            ],
         )
 
     def predict(self, hours: Iterable[Mapping[str, float | None]]) -> Prediction:

@@ -4,18 +4,16 @@ use std::collections::BTreeSet;
 
 use axum::Json;
 use axum::extract::{Request, State};
-use serde::Deserialize;
 use tamsin_client::shapes::{
-    FurtherColumns, LoadReply, Missing, PatientIds, Placement, Placements, StaysReply, WriteOff,
-    WrittenOff,
+    FurtherColumns, LoadReply, Missing, PatientIds, Placement, Placements, RecordsOptions,
+    RecordsReply, StaysOptions, StaysReply, Timestamp, WriteOff, WrittenOff,
 };
 use tamsin_node::access::{Caller, Role};
 use tamsin_office::{Action, Event};
 use tamsin_protocol::Pseudonym;
 use tamsin_records::{Batch, Labels, PatientId, Schema};
 use tamsin_site::LoadCounts;
-use tamsin_unlearn::LoadMode;
-use utoipa::IntoParams;
+use tamsin_unlearn::{AsOf, LoadMode};
 
 use super::links::link_spellings;
 use crate::app::App;
@@ -24,6 +22,9 @@ use crate::extract::{Object, Params, Patients, Who, check_ids, table};
 use crate::pools;
 use crate::problem::{Refusal, Result};
 use crate::schemas::Table;
+
+/// How far a source's clock may be ahead of the site's.
+const CLOCK_SLACK_MS: u64 = 5 * 60 * 1000;
 
 /// List the federation's further columns
 #[utoipa::path(
@@ -38,30 +39,47 @@ pub async fn columns(State(app): State<App>) -> Json<FurtherColumns> {
 /// Load records
 ///
 /// Sending a record again changes nothing, and the same key with other values replaces it. Records
-/// of erased patients are dropped. One bad cell refuses the whole request.
+/// of erased patients are dropped. So is a record that is older than the stored one, or that would
+/// undo a whole stay's removal or correction and has no later `as_of`. One bad cell refuses the whole
+/// request.
 #[utoipa::path(
-    post, path = "/v1/records", tag = "records",
+    post, path = "/v1/records", tag = "records", params(RecordsOptions),
     request_body(content((Table = "text/csv"), (Table = "application/vnd.apache.parquet"))),
-    responses((status = 200, description = "The records are durable.", body = LoadReply))
+    responses((status = 200, description = "The records are durable.", body = RecordsReply))
 )]
 pub async fn load(
     State(app): State<App>,
     Who(caller): Who,
+    Params(options): Params<RecordsOptions>,
     request: Request,
-) -> Result<Json<LoadReply>> {
+) -> Result<Json<RecordsReply>> {
     let schema = app.columns.schema(Labels::Required);
     let (batch, pseudonyms) = read(&app, &caller, request, schema).await?;
-    let loaded = pools::finish(async move { app.site.load(batch, pseudonyms).await }).await?;
-    Ok(Json(counted(&loaded)))
+    let as_of = times(options.as_of, options.as_of)?;
+    let loaded =
+        pools::finish(async move { app.site.load(batch, pseudonyms, as_of).await }).await?;
+    Ok(Json(RecordsReply {
+        counts: counted(&loaded),
+        stays_left_out: loaded.stays_left_out,
+    }))
 }
 
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-pub struct StaysOptions {
-    /// Vouch that these stays are whole and up to date, so that they may change or remove any stored
-    /// value. The audit trail notes it.
-    #[serde(default)]
-    replace: bool,
+/// The times of a load. One from the future would keep every later load out, so it is refused.
+fn times(values: Option<Timestamp>, labels: Option<Timestamp>) -> Result<AsOf> {
+    let now = Timestamp::now();
+    if let Some(stated) = values.max(labels)
+        && stated.0 > now.0 + CLOCK_SLACK_MS
+    {
+        return Err(Refusal::Invalid(format!(
+            "the records are said to be as of {stated}, but this site's clock shows {now}; check \
+             the time and its zone"
+        )));
+    }
+    Ok(AsOf {
+        values_ms: values.map(|time| time.0),
+        labels_ms: labels.map(|time| time.0),
+        received_ms: now.0,
+    })
 }
 
 /// Load whole stays
@@ -69,9 +87,9 @@ pub struct StaysOptions {
 /// Each stay takes the place of the stored one. Several rows of one hour are its versions, oldest
 /// first, and the last counts unless it has no value. A stored value is changed or removed only if
 /// the stay has all its versions since the first, or in CSV the word `withdrawn` in that cell. Any
-/// other stay is left as it was and listed in `refused`, as is one whose encounter this route has stored
-/// under another patient. The other stays are loaded. A load that can remove values is in the audit
-/// trail before it acts.
+/// other stay is left as it was and listed in `refused`, as is one that is older than the stored
+/// one, or whose encounter this route has stored under another patient. The other stays are loaded. A
+/// load that can remove values is in the audit trail before it acts.
 #[utoipa::path(
     post, path = "/v1/stays", tag = "records", params(StaysOptions),
     request_body(content((Table = "text/csv"), (Table = "application/vnd.apache.parquet"))),
@@ -88,6 +106,7 @@ pub async fn load_stays(
         ..app.columns.schema(Labels::Required)
     };
     let (batch, pseudonyms) = read(&app, &caller, request, schema).await?;
+    let as_of = times(options.values_as_of.or(options.as_of), options.as_of)?;
     let mode = match options.replace {
         true => LoadMode::ReplaceStays,
         false => LoadMode::WholeStays,
@@ -97,7 +116,8 @@ pub async fn load_stays(
         .filter(|(stay, _)| options.replace || stay.takes_values_back());
     let removing = BTreeSet::from_iter(removing.map(|(_, &pseudonym)| pseudonym));
     let site = app.site.clone();
-    let write = || pools::finish(async move { site.load_whole(batch, pseudonyms, mode).await });
+    let write =
+        || pools::finish(async move { site.load_whole(batch, pseudonyms, mode, as_of).await });
     let loaded = if removing.is_empty() {
         write().await?
     } else {
@@ -109,6 +129,7 @@ pub async fn load_stays(
         values_removed: loaded.values_removed,
         refused: loaded.refused,
         under_another_patient: loaded.under_another_patient,
+        outdated: loaded.outdated,
     }))
 }
 
@@ -136,6 +157,7 @@ fn counted(loaded: &LoadCounts) -> LoadReply {
         stored: loaded.stored,
         unchanged: loaded.unchanged,
         suppressed: loaded.suppressed,
+        left_out: loaded.left_out,
     }
 }
 

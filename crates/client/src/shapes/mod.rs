@@ -68,6 +68,14 @@ pub struct LoadReply {
     pub unchanged: u64,
     /// Rows of erased patients, which were dropped.
     pub suppressed: u64,
+    /// Rows that were dropped because the site has newer ones, or because a load of whole stays has
+    /// removed or corrected them. It is absent if there are none.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub left_out: u64,
+}
+
+fn is_zero(count: &u64) -> bool {
+    *count == 0
 }
 
 /// The risk at a stay's last hour.

@@ -1,9 +1,50 @@
-//! Loading whole stays.
+//! What loads say about themselves, and what became of their stays.
 
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
-use super::LoadReply;
+use super::{LoadReply, Timestamp};
+
+/// What a load of records may say about itself.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct RecordsOptions {
+    /// The time as of which the source knew these records, such as when the table was extracted.
+    /// They then replace nothing that is newer, and nothing older replaces them.
+    /// It needs its zone, in which `+` is written `%2B`.
+    #[param(inline, nullable = false)]
+    pub as_of: Option<Timestamp>,
+}
+
+/// What a load of whole stays may say about itself.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct StaysOptions {
+    /// Vouch that these stays are whole and, unless you state their time, up to date. They may then
+    /// change or remove any stored value that is not newer. The audit trail notes it.
+    #[serde(default)]
+    pub replace: bool,
+    /// The time as of which the source knew these stays and their labels. They then replace nothing
+    /// that is newer, and nothing older replaces them.
+    /// It needs its zone, in which `+` is written `%2B`.
+    #[param(inline, nullable = false)]
+    pub as_of: Option<Timestamp>,
+    /// The time of the measurements alone, if the labels have another or none.
+    #[param(inline, nullable = false)]
+    pub values_as_of: Option<Timestamp>,
+}
+
+/// What became of a load of records, now durable.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RecordsReply {
+    /// How many rows met each fate.
+    #[serde(flatten)]
+    pub counts: LoadReply,
+    /// The first row, counted from 1, of each stay of which a row was left out. It is absent if there
+    /// are none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stays_left_out: Vec<u64>,
+}
 
 /// What became of a load of whole stays, now durable.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -13,9 +54,13 @@ pub struct StaysReply {
     /// How many stored values were removed.
     pub values_removed: u64,
     /// The first row, counted from 1, of each stay that was refused. Unless it is in
-    /// `under_another_patient`, it would change a stored value whose past it does not show. The site
-    /// left those stays as they were.
+    /// `under_another_patient` or `outdated`, it would change a stored value, or undo a removal, whose
+    /// past it does not show. The site left those stays as they were.
     pub refused: Vec<u64>,
     /// Those of `refused` whose encounter is or was stored under another patient, who is not erased.
     pub under_another_patient: Vec<u64>,
+    /// Those of `refused` whose values or labels are older than the stored ones. It is absent if
+    /// there are none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub outdated: Vec<u64>,
 }

@@ -70,6 +70,8 @@ pub struct Load<'a> {
     pub last: Option<(Holding, Corrections)>,
     /// The holdings of frames from other histories, whose rows the load merges in.
     pub joined: &'a [Holding],
+    /// A holding whose rows were missed, until one of those frames brought them back.
+    pub found: Option<&'a Holding>,
     /// The rows on the disk, in order of stay and hour.
     pub before: &'a [RowHash],
     /// The same, with the load's rows merged in.
@@ -92,7 +94,9 @@ impl Load<'_> {
         corrections.drain(..corrections.len().saturating_sub(CORRECTIONS_MAX));
 
         let is_back = |sum: &Checksum| {
-            sum.is_among(self.before, &[]) || sum.is_among(self.after, &corrections)
+            self.found.is_some_and(|found| found.held == *sum)
+                || sum.is_among(self.before, &[])
+                || sum.is_among(self.after, &corrections)
         };
         let is_lost = |sum: &Checksum| !self.write_off && !is_back(sum);
         let mut next = Holding {

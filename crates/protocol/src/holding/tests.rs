@@ -163,6 +163,7 @@ impl World {
                 Load {
                     run,
                     joined: &[],
+                    found: None,
                     confirmed,
                     last,
                     before: &before,

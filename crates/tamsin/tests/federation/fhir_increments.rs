@@ -203,6 +203,8 @@ async fn a_retraction_counts_however_it_comes_or_the_load_is_refused() -> Result
         json!({"resourceType": "Condition"}),
         deletion("Observation/unknown"),
     ];
+    load(&cluster, &[&unused], "").fails(1, "NOT loaded");
+    load(&cluster, &[&unused], " --fhir-replace").succeeds();
     for count in [
         "1  readings from before their encounter began",
         "1  resources of the type Condition",
@@ -456,32 +458,29 @@ async fn two_moved_numbers_are_parted_after_the_series_starts_afresh() {
     drop_moved_numbers(&hospital().await.unwrap()).succeeds();
 }
 
-/// A known issue: see `journal/older_export_revives_retracted_stay.md`.
 #[tokio::test]
-#[should_panic(expected = "an older export stored a retracted value")]
-async fn a_retraction_that_is_loaded_without_its_full_export_is_remembered() {
-    let is_held = async || -> Result<bool> {
-        let cluster = hospital().await?;
-        let pulse = observation("pulse", "08:10", PULSE, 90.0);
-        let mut other = observation("other", "08:10", PULSE, 70.0);
-        other["encounter"]["reference"] = json!("Encounter/f");
-        let context = [
-            patient("p", None),
-            encounter("e", "p"),
-            patient("q", None),
-            encounter("f", "q"),
-            other,
-        ];
-        let labels = "p,e,\nq,f,\n";
-        let increment = [&context[..], &[in_error(pulse.clone())]].concat();
-        import(&cluster, &[&increment], labels, "").succeeds();
-        import(&cluster, &[&[&context[..], &[pulse]].concat()], labels, "");
-        Ok(holds(cluster.site(1), &["p"]).await?[0])
-    };
-    assert!(
-        !is_held().await.unwrap(),
-        "an older export stored a retracted value"
-    );
+async fn a_retraction_that_is_loaded_without_its_full_export_is_remembered() -> Result<()> {
+    let cluster = hospital().await?;
+    let pulse = observation("pulse", "08:10", PULSE, 90.0);
+    let mut other = observation("other", "08:10", PULSE, 70.0);
+    other["encounter"]["reference"] = json!("Encounter/f");
+    let context = [
+        patient("p", None),
+        encounter("e", "p"),
+        patient("q", None),
+        encounter("f", "q"),
+        other,
+    ];
+    let labels = "p,e,\nq,f,\n";
+    let increment = [&context[..], &[in_error(pulse.clone())]].concat();
+    import(&cluster, &[&increment], labels, "").succeeds();
+    let lactate = observation("lactate", "09:10", LACTATE, 2.0);
+    let full = [&context[..], &[pulse, lactate]].concat();
+    import(&cluster, &[&full], labels, "").fails(1, "NOT loaded (../labels.csv, line 2)");
+    assert_eq!(holds(cluster.site(1), &["p"]).await?, [false]);
+    let whole_series = import(&cluster, &[&full, &increment], labels, "").json();
+    assert_eq!(whole_series["stored"], 1);
+    Ok(())
 }
 
 #[tokio::test]

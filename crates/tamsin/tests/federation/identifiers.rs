@@ -417,7 +417,8 @@ async fn holding_padded(cluster: &Cluster, padded: &[&str]) -> Result<Site> {
             let mut batch = parse(Format::Csv, table(&["x,1,80"]).into(), Labels::Required)?;
             batch.stays[0].patient = id.clone();
             let pseudonyms = site.identify_for_lookup(std::slice::from_ref(&id)).await?;
-            site.load(batch, pseudonyms.clone()).await?;
+            site.load(batch, pseudonyms.clone(), Default::default())
+                .await?;
             ensure!(site.are_known(&pseudonyms).await? == [true]);
             Ok(())
         };

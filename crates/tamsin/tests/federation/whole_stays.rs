@@ -1,7 +1,7 @@
 //! Removing values keeps the promises that were made of a store which only grows.
 
 use anyhow::Result;
-use tamsin_client::shapes::{Action, Outcome, StaysReply, Timestamp};
+use tamsin_client::shapes::{Action, Outcome, StaysOptions, StaysReply, Timestamp};
 use tamsin_client::{Client, retry};
 use tamsin_records::{Columns, Format, Labels, Schema, parse};
 use tamsin_testbed::{Cluster, PATIENCE, Spec, complete};
@@ -27,7 +27,11 @@ async fn offer(site: &Client, rows: &str, replace: bool) -> Result<StaysReply> {
     };
     let table = format!("patient_id,encounter_id,hour,HR,SepsisLabel\n{rows}");
     let stays = parse(Format::Csv, table.into(), schema)?.stays;
-    Ok(retry(PATIENCE, || site.load_whole_stays(&stays, replace)).await?)
+    let options = StaysOptions {
+        replace,
+        ..StaysOptions::default()
+    };
+    Ok(retry(PATIENCE, || site.load_whole_stays(&stays, options)).await?)
 }
 
 #[tokio::test]
@@ -88,7 +92,7 @@ async fn check_twin(flags: &[&str]) -> Result<()> {
 async fn a_stay_without_values_does_not_make_the_site_a_holder() -> Result<()> {
     let cluster = hospital(&[]).await?;
     let site = cluster.site(1);
-    send(site, "p,e1,1,,0\np,e2,1,withdrawn,0\n").await?;
+    send(site, "p,e1,1,,0\n").await?;
     let id = forget(&cluster, "p").await?;
     let erasure = complete(site, &[id]).await?.remove(0);
     assert_eq!(erasure.outcome, Some(Outcome::NotFound));

@@ -12,7 +12,7 @@ use std::thread::{self, JoinHandle};
 
 use tamsin_protocol::{Holding, Layout, Pseudonym};
 use tamsin_records::Stay;
-use tamsin_store::{Disk, Scrub, SystemDisk};
+use tamsin_store::{AsOf, Disk, Scrub, SystemDisk};
 
 use self::inbox::Inbox;
 use crate::error::Error;
@@ -131,7 +131,7 @@ impl Engine {
     /// Stores records, and returns once they are durable. After an error some may be stored;
     /// sending them all again is safe.
     pub fn load(&self, patients: Vec<Patient>) -> Result<StoredLoad, Error> {
-        self.load_as(LoadMode::Rows, patients)
+        self.load_as(LoadMode::Rows, AsOf::default(), patients)
     }
 
     /// Refuses now if a load of any new records would be refused for lack of room.
@@ -139,10 +139,15 @@ impl Engine {
         Ok(self.resources.store.ensure_room()?)
     }
 
-    /// As [`Self::load`], in any mode.
-    pub fn load_as(&self, mode: LoadMode, patients: Vec<Patient>) -> Result<StoredLoad, Error> {
+    /// As [`Self::load`], in any mode and with any times.
+    pub fn load_as(
+        &self,
+        mode: LoadMode,
+        as_of: AsOf,
+        patients: Vec<Patient>,
+    ) -> Result<StoredLoad, Error> {
         self.loader
-            .load(&self.resources, &mut &*self.inbox, patients, mode)
+            .load(&self.resources, &mut &*self.inbox, patients, mode, as_of)
     }
 
     /// For each of these whole stays, whether another patient has that encounter. The answers hold
@@ -188,7 +193,9 @@ impl Engine {
         patients: Vec<(Pseudonym, Option<Holding>)>,
     ) -> Result<Vec<(Pseudonym, Holding)>, Error> {
         let patients = patients.into_iter().map(Patient::without_stays).collect();
-        Ok(self.load_as(LoadMode::Compare, patients)?.holdings)
+        Ok(self
+            .load_as(LoadMode::Compare, AsOf::default(), patients)?
+            .holdings)
     }
 
     /// How many intact records of a patient are held.

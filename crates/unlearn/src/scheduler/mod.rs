@@ -18,7 +18,7 @@ use std::sync::atomic::AtomicU64;
 
 use tamsin_learn::Learner;
 use tamsin_protocol::{Contribution, Holding, Keep, Pseudonym};
-use tamsin_store::{Disk, Entry, Scrub, Secret, Store};
+use tamsin_store::{AsOf, Disk, Entry, Scrub, Secret, Store};
 
 use self::batch::ErasureBatch;
 use self::jobs::{Finished, Job, Outcome};
@@ -173,9 +173,13 @@ impl Scheduler {
     /// As [`Engine::load`](crate::Engine::load), for a caller that has no other thread to wait for
     /// the disk.
     pub fn load(&mut self, patients: Vec<Patient>) -> Result<StoredLoad, Error> {
-        self.loader
-            .clone()
-            .load(&self.resources.clone(), self, patients, LoadMode::Rows)
+        self.loader.clone().load(
+            &self.resources.clone(),
+            self,
+            patients,
+            LoadMode::Rows,
+            AsOf::default(),
+        )
     }
 
     /// See [`Engine::compare`](crate::Engine::compare).
@@ -186,7 +190,13 @@ impl Scheduler {
         let patients = patients.into_iter().map(Patient::without_stays).collect();
         let (loader, resources) = (self.loader.clone(), self.resources.clone());
         Ok(loader
-            .load(&resources, self, patients, LoadMode::Compare)?
+            .load(
+                &resources,
+                self,
+                patients,
+                LoadMode::Compare,
+                AsOf::default(),
+            )?
             .holdings)
     }
 

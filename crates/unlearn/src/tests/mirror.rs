@@ -90,7 +90,10 @@ fn compare(rig: &Rig, confirmed: Holding) {
     let patients = vec![(pseudonym(2), Some(confirmed.clone()))];
     rig.engine.compare(patients).unwrap();
     let held = rig.engine.holding(pseudonym(2)).unwrap();
-    assert!(held.follows(&confirmed), "the backup has won");
+    assert!(
+        held.follows(&confirmed) && !held.has_lost(),
+        "the backup has won"
+    );
     assert!(rig.engine.rivals().is_empty());
 }
 

@@ -55,12 +55,8 @@ fn first_holding() -> Holding {
     }];
     Load {
         run: 1,
-        joined: &[],
-        confirmed: None,
-        last: None,
-        before: &[],
         after,
-        write_off: false,
+        ..Load::default()
     }
     .holding()
     .0

@@ -4,6 +4,7 @@ mod dropped_ids;
 mod exports;
 mod fhir;
 mod ids;
+mod left_out;
 mod overview;
 mod shared_numbers;
 mod stays;
@@ -14,7 +15,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use indicatif::ProgressBar;
 use rayon::prelude::*;
-use tamsin_client::shapes::{BODY_BYTES_MAX, LoadReply};
+use tamsin_client::shapes::{BODY_BYTES_MAX, LoadReply, StaysOptions, Timestamp};
 use tamsin_client::{Client, retry};
 use tamsin_protocol::SiteId;
 use tamsin_protocol::systems::SHARED;
@@ -22,6 +23,7 @@ use tamsin_records::{Columns, CsvWriter, Format, Labels, Listing, Record, check_
 use tokio::runtime::Runtime;
 
 use self::ids::IdRules;
+use self::left_out::LeftOut;
 use crate::exit::Exit;
 use crate::linking::require_in_force;
 use crate::progress;
@@ -58,6 +60,11 @@ pub struct Args {
     /// Files, or folders of them, of any size
     #[arg(required = true)]
     paths: Vec<PathBuf>,
+    /// The time as of which the source knew these records, such as 2026-03-01T02:00:00Z. They then
+    /// replace nothing that is newer, and nothing older replaces them. With FHIR it is the time of
+    /// the labels, and of an export that has no manifest
+    #[arg(long, value_name = "TIME")]
+    as_of: Option<Timestamp>,
     /// Print the result as JSON
     #[arg(long)]
     json: bool,
@@ -87,7 +94,12 @@ pub fn run(args: Args) -> Result<()> {
         );
         let (export, linked, unparted) =
             runtime.block_on(import).context("no record was loaded")?;
-        let upload = stays::upload(&site, export, args.fhir.fhir_replace);
+        let options = StaysOptions {
+            replace: args.fhir.fhir_replace,
+            as_of: args.as_of,
+            values_as_of: export.as_of.map(Timestamp::from),
+        };
+        let upload = stays::upload(&site, export, options);
         let (total, refused) = runtime.block_on(upload).context(UNFINISHED)?;
         report(total, args.json)?;
         refused.ensure_none(labels)?;
@@ -133,8 +145,9 @@ pub fn run(args: Args) -> Result<()> {
     let rows = parts.iter().map(|(_, census)| census.rows).sum();
     let bar = progress::bar("records loaded", Some(rows));
     let upload = |(site, files): (&Client, &Vec<PathBuf>)| {
-        let mut upload = Upload::new(site, columns, &runtime, &bar)?;
+        let mut upload = Upload::new(site, columns, &runtime, &bar, args.as_of)?;
         for file in files {
+            upload.left_out.begin_file(file);
             scan(file, &columns.schema(Labels::Required), |record| {
                 upload.push(record)
             })?;
@@ -169,12 +182,20 @@ fn report(total: LoadReply, json: bool) -> Result<()> {
             stored,
             unchanged,
             suppressed,
+            left_out,
         } = total;
         println!(
             "{stored} records stored, {unchanged} unchanged, {suppressed} suppressed because the patient was erased."
         );
+        if left_out > 0 {
+            println!("{left_out} records left out because they were removed or are outdated.");
+        }
     }
     Ok(())
+}
+
+fn rows_in(reply: LoadReply) -> u64 {
+    reply.stored + reply.unchanged + reply.suppressed + reply.left_out
 }
 
 fn add(a: LoadReply, b: LoadReply) -> LoadReply {
@@ -182,6 +203,7 @@ fn add(a: LoadReply, b: LoadReply) -> LoadReply {
         stored: a.stored + b.stored,
         unchanged: a.unchanged + b.unchanged,
         suppressed: a.suppressed + b.suppressed,
+        left_out: a.left_out + b.left_out,
     }
 }
 
@@ -238,7 +260,9 @@ struct Upload<'a> {
     bar: &'a ProgressBar,
     body: CsvWriter<Vec<u8>>,
     last_patient: String,
+    as_of: Option<Timestamp>,
     total: LoadReply,
+    left_out: LeftOut,
 }
 
 impl<'a> Upload<'a> {
@@ -247,6 +271,7 @@ impl<'a> Upload<'a> {
         columns: &'a Columns,
         runtime: &'a Runtime,
         bar: &'a ProgressBar,
+        as_of: Option<Timestamp>,
     ) -> Result<Self> {
         let body = CsvWriter::new(Vec::new(), columns)?;
         Ok(Self {
@@ -256,7 +281,9 @@ impl<'a> Upload<'a> {
             bar,
             body,
             last_patient: String::new(),
+            as_of,
             total: LoadReply::default(),
+            left_out: LeftOut::default(),
         })
     }
 
@@ -275,6 +302,7 @@ impl<'a> Upload<'a> {
         if !same_patient {
             record.patient.clone_into(&mut self.last_patient);
         }
+        self.left_out.count_record();
         Ok(self.body.write(record)?)
     }
 
@@ -284,10 +312,10 @@ impl<'a> Upload<'a> {
                 .finish()?,
         );
         let loaded = self.runtime.block_on(retry(PATIENCE, || {
-            self.site.load(Format::Csv, body.clone())
+            self.site.load_as_of(Format::Csv, body.clone(), self.as_of)
         }));
         // The site counts rows from the start of the request, which the user never sees.
-        let sent = self.total.stored + self.total.unchanged + self.total.suppressed;
+        let sent = rows_in(self.total);
         let loaded = match loaded {
             Err(error) if sent > 0 && error.status() == Some(422) => {
                 bail!(
@@ -297,15 +325,18 @@ impl<'a> Upload<'a> {
             }
             other => other?,
         };
-        self.bar
-            .inc(loaded.stored + loaded.unchanged + loaded.suppressed);
-        self.total = add(self.total, loaded);
+        self.bar.inc(rows_in(loaded.counts));
+        self.total = add(self.total, loaded.counts);
+        self.left_out.end_request(&loaded.stays_left_out);
         Ok(())
     }
 
     fn finish(mut self) -> Result<LoadReply> {
         if !self.last_patient.is_empty() {
             self.send()?;
+        }
+        if let Some(message) = self.left_out.message() {
+            self.bar.suspend(|| eprintln!("{message}"));
         }
         Ok(self.total)
     }

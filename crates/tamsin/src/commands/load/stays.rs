@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use tamsin_client::shapes::LoadReply;
+use tamsin_client::shapes::{LoadReply, StaysOptions};
 use tamsin_client::{Client, retry};
 use tamsin_fhir::Export;
 use tamsin_records::Stay;
@@ -26,21 +26,29 @@ const LINES_SHOWN: usize = 20;
 #[derive(Default)]
 pub struct Refused {
     blind: BTreeSet<usize>,
+    outdated: BTreeSet<usize>,
     under_another_patient: BTreeSet<usize>,
 }
 
-pub async fn upload(site: &Client, export: Export, replace: bool) -> Result<(LoadReply, Refused)> {
+pub async fn upload(
+    site: &Client,
+    export: Export,
+    options: StaysOptions,
+) -> Result<(LoadReply, Refused)> {
     let (mut total, mut values_removed, mut refused) =
         (LoadReply::default(), 0, Refused::default());
     let bar = progress::bar("stays loaded", Some(export.stays.len() as u64));
     for (stays, lines) in requests(export) {
-        let reply = retry(PATIENCE, || site.load_whole_stays(&stays, replace)).await?;
+        let reply = retry(PATIENCE, || site.load_whole_stays(&stays, options)).await?;
         total = add(total, reply.records);
         values_removed += reply.values_removed;
         for row in &reply.refused {
-            let kind = match reply.under_another_patient.contains(row) {
-                true => &mut refused.under_another_patient,
-                false => &mut refused.blind,
+            let kind = if reply.under_another_patient.binary_search(row).is_ok() {
+                &mut refused.under_another_patient
+            } else if reply.outdated.binary_search(row).is_ok() {
+                &mut refused.outdated
+            } else {
+                &mut refused.blind
             };
             kind.insert(*lines.get(row).context("the site refused an unknown stay")?);
         }
@@ -81,8 +89,16 @@ impl Refused {
         let moved = "the site has had these encounters under other patients, and never moves a \
             stay, since erasing the new patient would not reach what the former one's copy left. \
             Take them out of the labels, and see \"Later exports\" in the guide to EHR integration";
+        let outdated = "the site has newer values or labels for them, or has had these labels before \
+            and replaced them. Name the newest export and the newest labels. If a label has truly \
+            gone back to an earlier value, give the time of the labels with --as-of";
+        let reasons = [
+            (&self.blind, blind),
+            (&self.outdated, outdated),
+            (&self.under_another_patient, moved),
+        ];
         let mut text = String::new();
-        for (lines, reason) in [(&self.blind, blind), (&self.under_another_patient, moved)] {
+        for (lines, reason) in reasons {
             if !lines.is_empty() {
                 let shown = Vec::from_iter(lines.iter().take(LINES_SHOWN).map(usize::to_string));
                 let more = if lines.len() > LINES_SHOWN {

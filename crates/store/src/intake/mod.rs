@@ -1,0 +1,242 @@
+//! Which of a load's rows and stays a chart takes. Older ones never take the place of newer ones.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeSet;
+
+use tamsin_records::{MEASUREMENT_COUNT, Row};
+
+use crate::chart::Chart;
+use crate::history::{cell, of_hour};
+use crate::times::{AsOf, StayTimes};
+
+/// What a load has done to one stay.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Taken {
+    /// How many rows were new, or corrections.
+    pub rows_changed: u64,
+    /// How many rows were not stored, because the chart has something newer.
+    pub rows_left_out: u64,
+    /// How many stored values were removed.
+    pub values_removed: u64,
+}
+
+/// Why a whole stay was left as it was.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StayRefusal {
+    /// It would change a value, or undo a removal, whose past it does not show.
+    Blind,
+    /// It would change a value or a label of which the chart has a newer version.
+    Outdated,
+}
+
+impl Chart {
+    /// Adds or corrects single hours of a stay, except those that are older than what is stored.
+    pub fn take_rows(&mut self, encounter: u128, sent: &[Row], as_of: AsOf) -> Taken {
+        let guard = self.guard(encounter);
+        let (mut times, stored) = (guard.times.clone(), self.stay(encounter));
+        let (mut changes, mut rows_left_out, mut is_relabelled) = (Vec::new(), 0, false);
+        for row in sent {
+            let held = of_hour(stored, row.hour).first();
+            let is_change = values_differ(held, Some(row)) || labels_differ(held, Some(row));
+            if is_change && !guard.admits(row.hour, Some(row), as_of.values_ms) {
+                rows_left_out += 1;
+                continue;
+            }
+            let corrected_ms = (is_change && held.is_some()).then_some(as_of.received_ms);
+            if let Some(time_ms) = as_of.values_ms.or(corrected_ms) {
+                times.note_hour(row.hour, time_ms);
+            }
+            is_relabelled |= labels_differ(held, Some(row));
+            changes.extend(is_change.then_some(*row));
+        }
+        if is_relabelled {
+            times.former_onsets.insert(onset(stored));
+        }
+        self.set_times(encounter, times);
+        self.note_sent(encounter, sent, false);
+        Taken {
+            rows_changed: self.merge(encounter, &changes),
+            rows_left_out,
+            values_removed: 0,
+        }
+    }
+
+    /// Has `sent` take the place of a stay. It is in order of hour, and has each hour's versions
+    /// oldest first. `is_vouched_for` is the sender's word that it is whole and, where it states no
+    /// time, up to date.
+    pub fn take_stay(
+        &mut self,
+        encounter: u128,
+        sent: &[Row],
+        as_of: AsOf,
+        is_vouched_for: bool,
+    ) -> Result<Taken, StayRefusal> {
+        let mut revision = self.revise(encounter, sent);
+        let (stored, mut times) = (self.stay(encounter), self.times(encounter));
+        let changes = Changes::between(stored, &revision.rows);
+        if changes.are_older(&times, as_of)
+            || (!is_vouched_for && changes.bring_old_labels_back(&times, as_of))
+        {
+            return Err(StayRefusal::Outdated);
+        }
+        let ignores_removal = !revision.rows.is_empty()
+            && !is_later(as_of.values_ms, times.latest())
+            && self.is_removed_unknown_to(encounter, sent);
+        if !is_vouched_for && (revision.is_blind || ignores_removal) {
+            return Err(StayRefusal::Blind);
+        }
+
+        if revision.rows.is_empty() {
+            times.former_onsets.clear();
+            // The removal may have come before the stay's first load.
+            for row in sent.iter().filter(|_| is_vouched_for) {
+                revision.versions.entry((encounter, row.hour)).or_default();
+            }
+        } else if !stored.is_empty() && changes.new_onset.is_some() {
+            times.former_onsets.insert(onset(stored));
+        }
+        let is_relabelled = !changes.of_labels.is_empty();
+        let received_if = |applies: bool| applies.then_some(as_of.received_ms);
+        times.is_relabelled |= is_relabelled;
+        times.note_whole(
+            as_of.values_ms.or(received_if(is_vouched_for)),
+            as_of
+                .labels_ms
+                .or(received_if(is_vouched_for || is_relabelled)),
+        );
+        if as_of.values_ms.is_none() {
+            for (key @ (_, hour), counts) in &revision.versions {
+                let is_news = self.history.versions.get(key) != Some(counts);
+                if is_news || changes.of_values.contains(hour) {
+                    times.note_hour(*hour, as_of.received_ms);
+                }
+            }
+        }
+        let is_removal = revision.rows.is_empty() && !revision.versions.is_empty();
+        self.set_times(encounter, times);
+        self.note_sent(encounter, sent, is_vouched_for || is_removal);
+        Ok(Taken {
+            values_removed: revision.values_removed,
+            rows_changed: self.apply(revision),
+            rows_left_out: 0,
+        })
+    }
+
+    /// Whether the whole stay was removed, and `sent` does not show that of each of its hours.
+    fn is_removed_unknown_to(&self, encounter: u128, sent: &[Row]) -> bool {
+        let is_unknown = |hour| of_hour(sent, hour).iter().all(Row::has_values);
+        self.is_removed(encounter) && self.revised_hours(encounter).any(is_unknown)
+    }
+
+    pub(crate) fn guard(&self, encounter: u128) -> Guard<'_> {
+        let times = self.times(encounter);
+        Guard {
+            chart: self,
+            encounter,
+            latest_ms: times.latest(),
+            times,
+        }
+    }
+}
+
+/// Decides which single hours may change a stay.
+pub(crate) struct Guard<'a> {
+    chart: &'a Chart,
+    encounter: u128,
+    times: StayTimes,
+    latest_ms: Option<u64>,
+}
+
+impl Guard<'_> {
+    /// Whether `hour` may become `new`, which its source knew as of `time_ms`.
+    ///
+    /// A row without a time is an ordinary correction. But a single row cannot show a value's past,
+    /// so only a later time lets it undo what a whole stay has corrected or removed.
+    pub fn admits(&self, hour: u32, new: Option<&Row>, time_ms: Option<u64>) -> bool {
+        if self.chart.is_removed(self.encounter) {
+            return is_later(time_ms, self.latest_ms);
+        }
+        let held = of_hour(self.chart.stay(self.encounter), hour).first();
+        let revised = self.chart.history.versions.get(&(self.encounter, hour));
+        let is_changed = |&column: &u8| cell(held, column.into()) != cell(new, column.into());
+        let mut undoes_revision =
+            revised.is_some_and(|columns| held.is_none() || columns.keys().any(is_changed));
+        let mut stored_ms = self.times.of_values(hour);
+        if labels_differ(held, new) {
+            undoes_revision |= self.times.is_relabelled;
+            stored_ms = stored_ms.max(self.times.of_label(hour));
+        }
+        match undoes_revision {
+            true => is_later(time_ms, stored_ms),
+            false => !is_later(stored_ms, time_ms),
+        }
+    }
+}
+
+/// How a whole stay differs from the stored one.
+struct Changes {
+    /// The hours that it adds, corrects or removes.
+    of_values: BTreeSet<u32>,
+    /// The stored hours that it gives another label.
+    of_labels: BTreeSet<u32>,
+    /// Its [`onset`], unless that is the stored one.
+    new_onset: Option<Option<u32>>,
+}
+
+impl Changes {
+    fn between(stored: &[Row], new: &[Row]) -> Self {
+        let hours_where = |differ: fn(Option<&Row>, Option<&Row>) -> bool| {
+            let hours = stored.iter().chain(new).map(|row| row.hour);
+            hours
+                .filter(|&hour| differ(of_hour(stored, hour).first(), of_hour(new, hour).first()))
+                .collect()
+        };
+        Self {
+            of_values: hours_where(values_differ),
+            of_labels: hours_where(labels_differ),
+            new_onset: Some(onset(new)).filter(|&first| first != onset(stored)),
+        }
+    }
+
+    /// Whether the load states an earlier time than that of something which it would change.
+    fn are_older(&self, times: &StayTimes, as_of: AsOf) -> bool {
+        let has_newer_values = |&hour: &u32| is_later(times.of_values(hour), as_of.values_ms);
+        let has_newer_label = |&hour: &u32| is_later(times.of_label(hour), as_of.labels_ms);
+        self.of_values.iter().any(has_newer_values) || self.of_labels.iter().any(has_newer_label)
+    }
+
+    /// Whether labels that state no time were replaced before, or come with outdated measurements.
+    fn bring_old_labels_back(&self, times: &StayTimes, as_of: AsOf) -> bool {
+        let was_replaced = self
+            .new_onset
+            .is_some_and(|first| times.former_onsets.contains(&first));
+        let is_old = |&hour: &u32| was_replaced || is_later(times.of_values(hour), as_of.values_ms);
+        as_of.labels_ms.is_none() && self.of_labels.iter().any(is_old)
+    }
+}
+
+/// Whether both times are known, and the first is the later.
+fn is_later(time_ms: Option<u64>, other_ms: Option<u64>) -> bool {
+    other_ms.is_some() && time_ms > other_ms
+}
+
+/// The first hour that is labelled septic.
+fn onset(rows: &[Row]) -> Option<u32> {
+    rows.iter().find(|row| is_septic(row)).map(|row| row.hour)
+}
+
+fn is_septic(row: &Row) -> bool {
+    row.label == Some(true)
+}
+
+fn values_differ(old: Option<&Row>, new: Option<&Row>) -> bool {
+    old.is_some() != new.is_some()
+        || (0..MEASUREMENT_COUNT).any(|column| cell(old, column) != cell(new, column))
+}
+
+fn labels_differ(old: Option<&Row>, new: Option<&Row>) -> bool {
+    old.zip(new)
+        .is_some_and(|(old, new)| is_septic(old) != is_septic(new))
+}

@@ -1,0 +1,185 @@
+use proptest::collection::{btree_map, vec};
+use proptest::prelude::*;
+
+use super::StayRefusal::{Blind, Outdated};
+use super::*;
+
+const STAY: u128 = 1;
+const NOW_MS: u64 = 100;
+const NONE: f32 = f32::NAN;
+
+/// Rows of an hour and a pulse, which are septic from `onset` on.
+fn labelled(cells: &[(u32, f32)], onset: Option<u32>) -> Vec<Row> {
+    let row = |&(hour, pulse): &(u32, f32)| {
+        let mut row = Row::empty(hour);
+        row.values[0] = pulse;
+        row.label = Some(onset.is_some_and(|first| hour >= first));
+        row
+    };
+    cells.iter().map(row).collect()
+}
+
+fn rows(cells: &[(u32, f32)]) -> Vec<Row> {
+    labelled(cells, None)
+}
+
+fn at(time_ms: impl Into<Option<u64>>) -> AsOf {
+    let time_ms = time_ms.into();
+    AsOf {
+        values_ms: time_ms,
+        labels_ms: time_ms,
+        received_ms: NOW_MS,
+    }
+}
+
+/// Loads a table, and says how many rows were stored and how many left out.
+fn table(chart: &mut Chart, sent: &[Row], as_of: AsOf) -> (u64, u64) {
+    let taken = chart.take_rows(STAY, sent, as_of);
+    (taken.rows_changed, taken.rows_left_out)
+}
+
+fn whole(chart: &mut Chart, sent: &[Row], as_of: AsOf) -> Option<StayRefusal> {
+    chart.take_stay(STAY, sent, as_of, false).err()
+}
+
+fn replace(chart: &mut Chart, sent: &[Row], as_of: AsOf) -> Option<StayRefusal> {
+    chart.take_stay(STAY, sent, as_of, true).err()
+}
+
+#[test]
+fn only_a_later_table_revives_a_removed_stay_even_if_the_removal_came_first() {
+    let stay = rows(&[(1, 80.0), (2, 81.0), (3, 82.0)]);
+    for hours_loaded in [0, 2] {
+        for removal in [NONE, Row::WITHDRAWN] {
+            let chart = &mut Chart::default();
+            table(chart, &stay[..hours_loaded], at(None));
+            let remove = if removal.is_nan() { replace } else { whole };
+            assert_eq!(
+                remove(chart, &rows(&[(1, removal), (2, removal)]), at(None)),
+                None
+            );
+            for time_ms in [None, Some(NOW_MS - 1), Some(NOW_MS)] {
+                assert_eq!(table(chart, &stay, at(time_ms)), (0, 3));
+                assert!(whole(chart, &stay, at(time_ms)).is_some());
+                assert!(whole(chart, &stay[2..], at(time_ms)).is_some());
+            }
+            assert_eq!(table(chart, &stay, at(NOW_MS + 1)), (3, 0));
+        }
+    }
+}
+
+#[test]
+fn a_table_without_a_time_corrects_all_but_what_a_whole_stay_has_revised() {
+    let chart = &mut Chart::default();
+    table(chart, &rows(&[(1, 80.0), (2, 250.0), (3, 9.0)]), at(None));
+    replace(chart, &rows(&[(1, 80.0), (2, 85.0)]), at(None));
+    let next_night = rows(&[(1, 81.0), (2, 250.0), (3, 9.0), (4, 90.0)]);
+    assert_eq!(table(chart, &next_night, at(None)), (2, 2));
+    assert_eq!(chart.stay(STAY), rows(&[(1, 81.0), (2, 85.0), (4, 90.0)]));
+}
+
+#[test]
+fn a_correction_without_a_time_is_newer_than_every_table_from_before_it_arrived() {
+    let chart = &mut Chart::default();
+    table(chart, &rows(&[(1, 250.0)]), at(10));
+    assert_eq!(table(chart, &rows(&[(1, 80.0)]), at(None)), (1, 0));
+    assert_eq!(table(chart, &rows(&[(1, 250.0)]), at(10)), (0, 1));
+}
+
+#[test]
+fn an_older_stay_is_refused_even_on_the_senders_word_unless_it_changes_nothing() {
+    let chart = &mut Chart::default();
+    let stay = rows(&[(1, 80.0), (2, 81.0)]);
+    whole(chart, &stay, at(20));
+    for older in [
+        rows(&[(1, 70.0), (2, 81.0)]),
+        rows(&[(1, 80.0)]),
+        rows(&[(1, NONE)]),
+    ] {
+        assert_eq!(replace(chart, &older, at(10)), Some(Outdated));
+    }
+    assert_eq!(whole(chart, &stay, at(10)), None);
+    assert_eq!(table(chart, &rows(&[(3, 82.0)]), at(15)), (0, 1));
+}
+
+#[test]
+fn a_later_time_does_not_make_a_part_of_a_stay_whole() {
+    let chart = &mut Chart::default();
+    whole(chart, &rows(&[(1, 80.0)]), at(10));
+    assert_eq!(whole(chart, &rows(&[(2, 81.0)]), at(20)), Some(Blind));
+}
+
+#[test]
+fn labels_that_were_replaced_come_back_only_with_a_later_time_or_the_senders_word() {
+    let stay = |onset| labelled(&[(1, 80.0), (2, 81.0), (3, 82.0)], onset);
+    let undated_labels = |time_ms: u64| AsOf {
+        labels_ms: None,
+        ..at(time_ms)
+    };
+    let chart = &mut Chart::default();
+    for onset in [None, Some(2), Some(3)] {
+        assert_eq!(whole(chart, &stay(onset), undated_labels(20)), None);
+    }
+    for onset in [None, Some(2)] {
+        for as_of in [at(None), at(NOW_MS - 1), undated_labels(NOW_MS + 1)] {
+            assert_eq!(whole(chart, &stay(onset), as_of), Some(Outdated));
+        }
+        assert_eq!(table(chart, &stay(onset), at(None)), (0, 1));
+    }
+    assert_eq!(
+        whole(chart, &stay(Some(1)), undated_labels(10)),
+        Some(Outdated)
+    );
+    assert_eq!(whole(chart, &stay(Some(2)), at(NOW_MS + 1)), None);
+    assert_eq!(replace(chart, &stay(None), at(None)), None);
+    assert_eq!(chart.stay(STAY), stay(None));
+}
+
+/// A table or a whole stay, as its time, whether it is whole, and its rows.
+type Sending = (u64, bool, Vec<Row>);
+
+fn sendings() -> impl Strategy<Value = Vec<Sending>> {
+    let stay = (
+        btree_map(1..5_u32, 1..4_u8, 1..5),
+        proptest::option::of(1..5_u32),
+    );
+    (any::<bool>(), vec(stay, 1..6)).prop_map(|(is_whole, stays)| {
+        let mut sendings = Vec::new();
+        for ((cells, onset), time_ms) in stays.into_iter().zip(1..) {
+            let pulse = |value: u8| {
+                if is_whole && value == 1 {
+                    NONE
+                } else {
+                    value.into()
+                }
+            };
+            let cells = Vec::from_iter(cells.into_iter().map(|(hour, value)| (hour, pulse(value))));
+            sendings.push((time_ms, is_whole, labelled(&cells, onset)));
+        }
+        sendings
+    })
+}
+
+fn records_after(sendings: &[Sending]) -> Vec<u8> {
+    let chart = &mut Chart::default();
+    for (time_ms, is_whole, sent) in sendings {
+        match is_whole {
+            true => _ = replace(chart, sent, at(*time_ms)),
+            false => _ = table(chart, sent, at(*time_ms)),
+        }
+        let saved = postcard::to_stdvec(&chart.history).unwrap();
+        chart.history = postcard::from_bytes(&saved).unwrap();
+    }
+    chart.encode()
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(4096))]
+
+    #[test]
+    fn loads_that_state_their_times_give_the_same_records_in_any_order(
+        (in_order, shuffled) in sendings().prop_flat_map(|sent| (Just(sent.clone()), Just(sent).prop_shuffle())),
+    ) {
+        prop_assert_eq!(records_after(&shuffled), records_after(&in_order));
+    }
+}

@@ -1,0 +1,143 @@
+//! Making one chart of two that come from different histories.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tamsin_protocol::Holding;
+use tamsin_records::Row;
+
+use crate::chart::Chart;
+
+/// The loads that a chart has taken since it was found to lack confirmed records. Should those turn
+/// up, as on a mirror that was away, they are newer than all but these hours.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SinceLoss {
+    /// What had been confirmed.
+    pub missed: Holding,
+    /// The hours that were sent, by stay.
+    hours: BTreeMap<u128, BTreeSet<u32>>,
+    /// The stays that were removed, or vouched for as whole. They speak for every hour.
+    replaced: BTreeSet<u128>,
+}
+
+impl SinceLoss {
+    /// No load has come yet.
+    pub fn new(missed: Holding) -> Self {
+        Self {
+            missed,
+            hours: BTreeMap::new(),
+            replaced: BTreeSet::new(),
+        }
+    }
+}
+
+impl Chart {
+    /// Adds a load's hours to the chart's [`SinceLoss`], if it has one.
+    pub(crate) fn note_sent(&mut self, encounter: u128, sent: &[Row], replaces_stay: bool) {
+        if let Some(mut since) = self.history.since_loss.take() {
+            let hours = since.hours.entry(encounter).or_default();
+            hours.extend(sent.iter().map(|row| row.hour));
+            since.replaced.extend(replaces_stay.then_some(encounter));
+            self.history.since_loss = Some(since);
+        }
+    }
+
+    /// Adds the hours of `other` that this chart has never heard of. A stay that was sent whole needs
+    /// none.
+    pub fn fill_from(&mut self, other: &Self) {
+        for encounter in other.encounters() {
+            if !self.history.visits.contains_key(&encounter) && !self.is_removed(encounter) {
+                let news = &other.known_hours(encounter) - &self.known_hours(encounter);
+                self.copy_hours(other, encounter, &news);
+            }
+            if self.stay(encounter) == other.stay(encounter) {
+                self.absorb_history(other, encounter);
+            }
+        }
+        self.absorb_visits(other);
+    }
+
+    /// Becomes what `missed` would have become, had it taken the loads `since` its loss.
+    pub fn restore_from(&mut self, missed: &Self, since: &SinceLoss) {
+        for encounter in missed.encounters() {
+            let (guard, times) = (missed.guard(encounter), self.times(encounter));
+            let sent = since.hours.get(&encounter);
+            let own_hours = self.known_hours(encounter);
+            let was_sent = |hour: &u32| {
+                since.replaced.contains(&encounter)
+                    || (own_hours.contains(hour) && sent.is_some_and(|sent| sent.contains(hour)))
+            };
+            let is_own_newer = |hour: &u32| {
+                was_sent(hour)
+                    && guard.admits(*hour, self.row(encounter, *hour), times.of_values(*hour))
+            };
+            let mut hours = missed.known_hours(encounter);
+            if missed.is_removed(encounter) {
+                hours.extend(&own_hours);
+            }
+            let (kept, restored): (BTreeSet<u32>, _) = hours.into_iter().partition(is_own_newer);
+            for &removed in kept.difference(&own_hours) {
+                self.history
+                    .versions
+                    .entry((encounter, removed))
+                    .or_default();
+            }
+            self.copy_hours(missed, encounter, &restored);
+            self.absorb_history(missed, encounter);
+        }
+        self.absorb_visits(missed);
+    }
+
+    /// Every stay that has, or once had, a record.
+    fn encounters(&self) -> BTreeSet<u128> {
+        let revised = self.history.versions.keys().map(|&(stay, _)| stay);
+        self.stays.keys().copied().chain(revised).collect()
+    }
+
+    /// Every hour of a stay that has, or once had, a record.
+    fn known_hours(&self, encounter: u128) -> BTreeSet<u32> {
+        let present = self.stay(encounter).iter().map(|row| row.hour);
+        present.chain(self.revised_hours(encounter)).collect()
+    }
+
+    /// Makes these hours what they are in `other`. One that `other` lacks counts as removed.
+    fn copy_hours(&mut self, other: &Self, encounter: u128, hours: &BTreeSet<u32>) {
+        let mut rows = self.stays.remove(&encounter).unwrap_or_default();
+        rows.retain(|row| !hours.contains(&row.hour));
+        let (mut times, other_times) = (self.times(encounter), other.times(encounter));
+        for &hour in hours {
+            let (key, row) = ((encounter, hour), other.row(encounter, hour));
+            rows.extend(row);
+            if let Some(counts) = other.history.versions.get(&key) {
+                self.history.versions.insert(key, counts.clone());
+            } else if row.is_none() {
+                self.history.versions.entry(key).or_default();
+            }
+            if let Some(time_ms) = other_times.of_values(hour) {
+                times.note_hour(hour, time_ms);
+            }
+        }
+        self.set_times(encounter, times);
+        self.merge(encounter, &rows);
+    }
+
+    /// Keeps the later of each time, and the greater of each count of versions.
+    fn absorb_history(&mut self, other: &Self, encounter: u128) {
+        let mut times = self.times(encounter);
+        times.absorb(&other.times(encounter));
+        self.set_times(encounter, times);
+        for hour in other.revised_hours(encounter) {
+            let own = self.history.versions.entry((encounter, hour)).or_default();
+            for (&column, &count) in &other.history.versions[&(encounter, hour)] {
+                let greater = own.entry(column).or_default();
+                *greater = count.max(*greater);
+            }
+        }
+    }
+
+    fn absorb_visits(&mut self, other: &Self) {
+        for (&encounter, &visit) in &other.history.visits {
+            self.history.visits.entry(encounter).or_insert(visit);
+        }
+    }
+}
