@@ -11,14 +11,12 @@ def review_file(page, content):
     press(page, "button", "Review")
 
 
-def test_a_refused_list_is_told_its_cause(page, local):
+def test_a_title_row_is_named_and_windows_1252_is_read(page, local):
     sign_in(page, local, token_of(local, "ann"))
-    for content, cause in [
-        ("patient_id,Surname\n100201,Müller\n".encode("cp1252"), "UTF-8"),
-        (b"Opt-outs of January,\npatient_id,Surname\n100201,Doe\n", "title"),
-    ]:
-        review_file(page, content)
-        expect(region(page, "What to mend")).to_contain_text(cause)
+    review_file(page, b"Opt-outs of January,\npatient_id,Surname\n100201,Doe\n")
+    expect(region(page, "What to mend")).to_contain_text("title")
+    review_file(page, "patient_id,Surname\n100201,Müller\n".encode("cp1252"))
+    expect(region(page, "Will be found")).to_contain_text("100201")
 
 
 def test_a_cell_of_two_lines_is_read_and_repeated_rows_are_named(page, local):

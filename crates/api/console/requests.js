@@ -1,6 +1,6 @@
 // Every request in the network, the most pressing first. The hub does the sorting and paging.
 
-import { PAGE_SIZE, count, duration, h, minute, pager, show, table, tile } from "./dom.js";
+import { PAGE_SIZE, count, duration, h, minute, pager, plural, show, table, tile } from "./dom.js";
 import { askedBy, caseOf, link, progress, standingAndDelay } from "./erasure.js";
 import { exporter } from "./exporter.js";
 import { MATCHED_BY, isInDoubt, nothingFound, preamble, search } from "./search.js";
