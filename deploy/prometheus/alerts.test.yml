@@ -114,3 +114,23 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, instance: a, job: tamsin-site}
             exp_annotations: {summary: "a does not answer."}
+
+  - name: keepers that stop saving
+    interval: 1m
+    input_series:
+      - {series: 'tamsin_keepers{instance="a"}', values: 7x30}
+      - {series: 'tamsin_keepers_quorum{instance="a"}', values: 4x30}
+      - {series: 'tamsin_keepers_saving{instance="a"}', values: 7 4x19 3x9}
+    alert_rule_test:
+      - {alertname: TamsinKeeperNotSaving, eval_time: 15m, exp_alerts: []}
+      - alertname: TamsinKeeperNotSaving
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "A keeper of the ledger is down or cannot save, and no hospital has replaced it."}
+      - {alertname: TamsinTooFewKeepers, eval_time: 20m, exp_alerts: []}
+      - alertname: TamsinTooFewKeepers
+        eval_time: 23m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Too few of the ledger's keepers are saving, so no request or load is acknowledged."}

@@ -35,6 +35,20 @@ groups:
         annotations:
           summary: A hub is down or behind.
 
+      - alert: TamsinTooFewKeepers
+        expr: max(tamsin_keepers_saving) < max(tamsin_keepers_quorum)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Too few of the ledger's keepers are saving, so no request or load is acknowledged.
+
+      - alert: TamsinKeeperNotSaving
+        expr: max(tamsin_keepers_saving) < max(tamsin_keepers)
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: A keeper of the ledger is down or cannot save, and no hospital has replaced it.
+
       - alert: TamsinLedgerDamaged
         expr: tamsin_ledger_damaged == 1
         for: 5m

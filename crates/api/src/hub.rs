@@ -81,6 +81,9 @@ async fn scrape(State(watched): Watched) -> Result<Scrape> {
     if health.caught_up {
         scrape.backlog(&health.backlog);
     }
+    if let Some(keepers) = &health.keepers {
+        scrape.keepers(keepers);
+    }
     Ok(scrape)
 }
 

@@ -16,7 +16,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::{Metric, Registry};
 use rustix::fs::StatVfs;
-use tamsin_protocol::overview::Backlog;
+use tamsin_protocol::overview::{Backlog, Keepers};
 
 pub const MEDIA_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -110,6 +110,21 @@ impl Scrape {
             "http_request_seconds",
             "Time from a request's head to its reply",
             requests.0.clone(),
+        );
+    }
+
+    pub fn keepers(&mut self, keepers: &Keepers) {
+        let (named, failing) = (keepers.sites.len() as u64, keepers.failing.len() as u64);
+        self.gauge("keepers", "Hospitals that keep copies of the ledger", named);
+        self.gauge(
+            "keepers_saving",
+            "Keepers that are up and save what they are sent",
+            named - failing,
+        );
+        self.gauge(
+            "keepers_quorum",
+            "Keepers that must save a request before it is acknowledged",
+            keepers.quorum as u64,
         );
     }
 

@@ -137,6 +137,7 @@ impl Question {
                 state.members_with_lost_spellings(),
             ))),
             Query::Backlog => Ok(Some(Answer::Backlog(overview().backlog()))),
+            Query::Keepers => Ok(rules.keepers(clock::now()).map(Answer::Keepers)),
             Query::Network => Ok(Some(Answer::Network(tally.network(&overview())))),
             &Query::Page { offset, limit } => {
                 let (page, total) = overview().page(offset, limit);

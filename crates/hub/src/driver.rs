@@ -96,9 +96,7 @@ impl Driver {
         let restoring =
             ledger_io::restore(Arc::clone(&ledger), snapshot.clone(), Arc::clone(&shelf));
         let mut rules = Hub::new(settings, state, clock::now());
-        if config.waits_for_all_sites {
-            rules.take_cold_starts_for_copies();
-        }
+        rules.take_precautions(config.precautions.clone());
         let driver = Self {
             snapshot_writer: SnapshotWriter::new(snapshot, Arc::clone(&ledger)),
             rules,
@@ -194,7 +192,7 @@ impl Driver {
                 self.rules.overtaken(now);
                 (self.writing, self.caught_up) = (false, false);
             }
-            Input::Proven((link, call), reply) => self.send(link, ToSite::Reply(call, *reply)),
+            Input::Proven((link, call), reply) => self.rules.answer(now, link, call, *reply),
             Input::Inspect(look) => look(&self.rules),
             Input::Failed(error) => return Err(error),
         }
@@ -300,6 +298,12 @@ impl Driver {
     }
 
     fn carry_out(&mut self) {
+        self.carry_out_outputs();
+        self.answer_due_questions();
+        self.carry_out_outputs();
+    }
+
+    fn carry_out_outputs(&mut self) {
         let now = clock::now();
         for output in self.rules.take_outputs() {
             match output {
@@ -320,23 +324,21 @@ impl Driver {
                 }
             }
         }
-        let mut behind = Vec::new();
+    }
+
+    fn answer_due_questions(&mut self) {
+        let now = clock::now();
         for (&link, peer) in &mut self.peers {
-            let keeps_up = peer
-                .take_due(self.rules.state(), now)
-                .into_iter()
-                .all(|question| {
-                    let reply = question.answer(
-                        &self.rules,
-                        &*self.ledger,
-                        &mut self.reports,
-                        &mut self.tally,
-                    );
-                    peer.send(ToSite::Reply(question.call, reply))
-                });
-            behind.extend((!keeps_up).then_some(link));
+            for question in peer.take_due(self.rules.state(), now) {
+                let reply = question.answer(
+                    &self.rules,
+                    &*self.ledger,
+                    &mut self.reports,
+                    &mut self.tally,
+                );
+                self.rules.answer(now, link, question.call, reply);
+            }
         }
-        behind.into_iter().for_each(|link| self.close(link));
     }
 
     fn send(&mut self, link: LinkId, message: ToSite) {

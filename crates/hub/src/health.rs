@@ -7,7 +7,7 @@ use tamsin_ledger::Ledger;
 use tamsin_node::clock;
 use tamsin_protocol::LogIndex;
 use tamsin_protocol::hub::Hub;
-use tamsin_protocol::overview::Backlog;
+use tamsin_protocol::overview::{Backlog, Keepers};
 
 /// Counting the backlog may walk every open erasure, so it is done this often at most.
 const COUNT_EVERY: Duration = Duration::from_millis(100);
@@ -17,7 +17,7 @@ const COUNT_PAUSE_FACTOR: u32 = 50;
 const STALE_AFTER: Duration = Duration::from_secs(5);
 
 /// How a hub is doing.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Health {
     /// Whether it believes that it leads.
     pub leading: bool,
@@ -33,13 +33,15 @@ pub struct Health {
     pub log_index: LogIndex,
     /// Erasures, counted as far as it has read.
     pub backlog: Backlog,
+    /// The hospitals that keep copies of the ledger. Only a leader knows how they are doing.
+    pub keepers: Option<Keepers>,
 }
 
 /// Where the driver posts its health. Anybody may ask for that, so asking costs the driver nothing.
 #[derive(Clone, Default)]
 pub(crate) struct Bulletin(Arc<Mutex<Option<Posted>>>);
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct Posted {
     health: Health,
     at: Instant,
@@ -48,12 +50,12 @@ struct Posted {
 
 impl Bulletin {
     pub(crate) fn read(&self) -> Option<Health> {
-        let posted = (*self.posted())?;
+        let posted = self.posted().clone()?;
         (posted.at.elapsed() < STALE_AFTER).then_some(posted.health)
     }
 
     pub(crate) fn post(&self, rules: &Hub, ledger: &dyn Ledger, caught_up: bool) {
-        let (at, last) = (Instant::now(), *self.posted());
+        let (at, last) = (Instant::now(), self.posted().clone());
         let (backlog, recount_at) = match last {
             // A halt brings back the whole history as open, before it is known what was complete.
             Some(last) if rules.state().is_halted() => (last.health.backlog, last.recount_at),
@@ -74,6 +76,7 @@ impl Bulletin {
             integrity: ledger.integrity(),
             log_index: rules.state().last_index(),
             backlog,
+            keepers: rules.keepers(clock::now()),
         };
         *self.posted() = Some(Posted {
             health,

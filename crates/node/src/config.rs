@@ -246,8 +246,8 @@ pub struct HubConfig {
     pub receipt_key: ReceiptKey,
     /// How much one site may add to the ledger in a day.
     pub quota_bytes: u64,
-    /// Whether every cold start is taken for a start from a copy.
-    pub waits_for_all_sites: bool,
+    /// What the operator has chosen about losses of the ledger.
+    pub precautions: tamsin_protocol::hub::Precautions,
     /// What the federation learns until the ledger says otherwise.
     pub plan: TrainingPlan,
     /// Where it keeps the ledger.
@@ -339,7 +339,10 @@ impl HubConfig {
                 .map_or(tamsin_protocol::hub::QUOTA_BYTES_DEFAULT, |mib| {
                     u64::from(mib.get()) << 20
                 }),
-            waits_for_all_sites: settings.wait_for_all_sites,
+            precautions: tamsin_protocol::hub::Precautions {
+                waits_for_all_sites: settings.wait_for_all_sites,
+                fail_together: settings.fail_together,
+            },
             plan,
             https_listen: settings.https.listen,
             tls: tls::server_config(&folder, &name, &settings.https)?,

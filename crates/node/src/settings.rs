@@ -171,16 +171,29 @@ pub struct Hub {
     pub lease: Duration,
     pub site_quota_mib: Option<NonZero<u32>>,
     // Off by default. After every cold start, hubs then serve nothing until all hospitals are
-    // heard, and do not rely on their witnesses to show that no disk was rolled back. That gain was
+    // heard, and rely on neither keepers nor witnesses to show that no disk was rolled back. That gain was
     // not measured: the check of the promises never ran with it. It is off because one dead
     // hospital would stop all predictions whenever the hubs restart. Turn it on if a hub's /dev/shm
     // might be restored together with its disk. See
     // journal/rollback_in_place_serves_fenced_patient.md.
     #[serde(default)]
     pub wait_for_all_sites: bool,
+    #[serde(default, deserialize_with = "groups_of_sites")]
+    pub fail_together: Vec<Vec<tamsin_protocol::SiteId>>,
     pub founding: Founding,
     pub ledger: Backend,
     pub https: Https,
+}
+
+/// Reads lists of names such as `site-3`.
+fn groups_of_sites<'de, D: serde::Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Vec<Vec<tamsin_protocol::SiteId>>, D::Error> {
+    let parse = |name: String| name.parse().map_err(serde::de::Error::custom);
+    let groups = Vec::<Vec<String>>::deserialize(deserializer)?.into_iter();
+    groups
+        .map(|group| group.into_iter().map(parse).collect())
+        .collect()
 }
 
 #[derive(Deserialize)]

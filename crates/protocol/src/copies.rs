@@ -1,30 +1,44 @@
-//! The sealed copies that every member keeps of every request, link, withdrawal and completion.
+//! The sealed copies that the keepers have of every request, link, withdrawal and completion.
 //!
-//! A copy is a [`Receipt`] that only hubs can read. A site fetches them in pages, one at a time,
-//! and gives them back to a ledger that has lost entries.
+//! A copy stands for a [`Receipt`], and only hubs can read it. A keeper fetches them in pages, one at
+//! a time, and gives them back to a ledger that has lost entries.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::io::Read;
 
+use flate2::Compression;
+use flate2::bufread::{DeflateDecoder, DeflateEncoder};
 use serde::{Deserialize, Serialize};
 use tamsin_transparency::Head;
 
 use crate::encoding::encode;
-use crate::{Receipt, ReceiptKey, Turn};
+use crate::sealing::{Key, decrypt, encrypt};
+use crate::{KeyPrefix, Receipt, ReceiptKey, Subject, Turn};
 
-/// A site gives back about this many receipts or copies in one call.
-pub const RESTORED_MAX: usize = 8_192;
+/// A site gives back about this many bytes of sealed copies in one call.
+pub const RESTORED_BYTES: usize = 128 << 10;
 
-/// Tells copies apart, and nothing else.
+/// Of DEFLATE's nine.
+const COMPRESSION_LEVEL: u32 = 4;
+
+/// Tells batches of copies apart, and nothing else.
 pub type CopyName = [u8; 12];
 
-/// A receipt that the site which keeps it cannot read.
+/// A batch of receipts that the site which keeps it cannot read.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SealedReceipt {
-    /// When to give it back.
+pub struct SealedCopies {
+    /// When to give them back.
     pub turn: Turn,
-    /// The same for the same receipt, in any history.
+    /// The same for the same receipts, in any history.
     pub name: CopyName,
     bytes: Box<[u8]>,
+}
+
+impl SealedCopies {
+    /// About how much room these batches take.
+    pub fn bytes_of(batches: &[Self]) -> usize {
+        batches.iter().map(|batch| batch.bytes.len()).sum()
+    }
 }
 
 /// A place in the ledger's history: how many changes of each kind lie before it.
@@ -64,27 +78,59 @@ pub struct Page {
     pub next: Bookmark,
     /// Whether the history ended there too.
     pub is_last: bool,
-    /// Shared by the sites that are sent the same page.
-    pub copies: Arc<Vec<SealedReceipt>>,
+    /// There are none if the site only has to save the head.
+    pub copies: Vec<SealedCopies>,
 }
 
 impl ReceiptKey {
-    /// Encrypts `receipt` in the SIV construction (Rogaway and Shrimpton, 2006), with BLAKE3 as
-    /// both the MAC and the key stream. Equal receipts give equal copies, so a site can keep each
-    /// once.
-    pub fn seal(&self, receipt: &Receipt) -> SealedReceipt {
-        let mut bytes = encode(receipt);
-        let name = self.name_of(&bytes);
-        self.mask(&name, &mut bytes);
-        SealedReceipt {
-            turn: receipt.turn(),
-            name,
-            bytes: bytes.into(),
+    /// Seals subjects, each with its [`Subject::sender_key`], in one batch for each [`Turn`].
+    pub fn seal(
+        &self,
+        subjects: impl IntoIterator<Item = (Subject, Option<KeyPrefix>)>,
+    ) -> Vec<SealedCopies> {
+        let mut by_turn: BTreeMap<Turn, Vec<_>> = BTreeMap::new();
+        for (subject, sender) in subjects {
+            let batch = by_turn.entry(subject.turn()).or_default();
+            batch.push((subject, sender));
         }
+        let seal = |(turn, batch)| self.seal_batch(turn, &encode(&batch));
+        by_turn.into_iter().map(seal).collect()
     }
 
-    /// The receipt in `copy`, if a hub sealed it.
-    pub fn unseal(&self, copy: &SealedReceipt) -> Option<Receipt> {
+    /// The requests of a storm differ in little but their pseudonyms, so a batch is compressed. Its
+    /// key follows from a keyed hash of its content, so no key encrypts two different batches.
+    fn seal_batch(&self, turn: Turn, plain: &[u8]) -> SealedCopies {
+        let mut packed = Vec::new();
+        DeflateEncoder::new(plain, Compression::new(COMPRESSION_LEVEL))
+            .read_to_end(&mut packed)
+            .expect("compressing in memory cannot fail");
+        let name = self.name_of(&packed);
+        let bytes = encrypt(&self.key_for(&name), &packed).into();
+        SealedCopies { turn, name, bytes }
+    }
+
+    /// The receipts in `sealed`, if a hub sealed it.
+    pub fn unseal(&self, sealed: &SealedCopies) -> Option<Vec<Receipt>> {
+        let Some(packed) = decrypt(&self.key_for(&sealed.name), &sealed.bytes) else {
+            return self.unseal_single(sealed).map(|receipt| vec![receipt]);
+        };
+        let mut plain = Vec::new();
+        let mut unpacker = DeflateDecoder::new(&packed[..]);
+        unpacker.read_to_end(&mut plain).ok()?;
+        let batch: Vec<(Subject, Option<KeyPrefix>)> = postcard::from_bytes(&plain).ok()?;
+        let issue = |(subject, sender)| self.issue(subject, sender);
+        Some(batch.into_iter().map(issue).collect())
+    }
+
+    fn key_for(&self, name: &CopyName) -> Key {
+        let mut key = Key::default();
+        self.stream(b"tamsin copy keys 2", name).fill(&mut key);
+        key
+    }
+
+    /// Opens what earlier releases sealed, which sites may still have: one receipt in the SIV
+    /// construction (Rogaway and Shrimpton, 2006), with BLAKE3 as both the MAC and the key stream.
+    fn unseal_single(&self, copy: &SealedCopies) -> Option<Receipt> {
         let mut bytes = copy.bytes.to_vec();
         self.mask(&copy.name, &mut bytes);
         let pairs = self.name_of(&bytes).into_iter().zip(copy.name);

@@ -229,11 +229,11 @@ pub enum Event {
     /// A hub has started cold, so the log may have lost its end. Nothing is done until the members
     /// have been listened to.
     Survey,
-    /// The same, for a log that was taken from a copy. Nothing is done until every member is heard.
+    /// The same, for a log that was taken from a copy, so that the hubs cannot vouch for it.
     Restored,
     /// The survey is over. These members were not heard, and may hold anyone until they are.
     Surveyed { unheard: Vec<SiteId> },
-    /// One of those has shown that it knows of no loss.
+    /// One of those, or an [absent](Event::Absent) member, has shown that it knows of no loss.
     Heard { site: SiteId },
     /// `site` has accepted this history, whatever it knew of earlier epochs.
     Endorse {
@@ -262,6 +262,14 @@ pub enum Event {
     /// From here on, the identifiers that wait in drafts are left out of the model, and fences wait
     /// for that. Entries that an earlier release wrote must still fence what they did then.
     BeginSettingAside,
+    /// These hospitals are the keepers from now on. They confirm nothing until a quorum of the former
+    /// keepers, or of all the former members, has saved a head that has this event.
+    Keepers(Vec<SiteId>),
+    /// That quorum has saved such a head.
+    HandedOver,
+    /// A survey has not heard these members, and the keepers have shown that nothing which was reported
+    /// is lost. Their rosters are known. Entries that nobody was told of may have granted them leases.
+    Absent(Vec<SiteId>),
 }
 
 /// The terms on which a federation starts.
@@ -293,6 +301,16 @@ pub struct Incarnation {
     pub site: SiteId,
     /// Drawn at random when the process starts.
     pub run: u64,
+}
+
+impl Incarnation {
+    /// Stands for any process of `site` to which lost entries may have granted a lease.
+    pub(crate) fn unknown(site: SiteId) -> Self {
+        Self {
+            site,
+            run: u64::MAX,
+        }
+    }
 }
 
 /// A request to erase one identifier.

@@ -37,7 +37,7 @@ mod version;
 pub use admission::{Admission, Application, Denial, Invitation, Succession, Ticket};
 pub use budget::{Budget, Overrun};
 pub use configuration::{Configuration, SignedConfiguration};
-pub use copies::{Bookmark, CopyName, Page, RESTORED_MAX, Reach, SealedReceipt};
+pub use copies::{Bookmark, CopyName, Page, RESTORED_BYTES, Reach, SealedCopies};
 pub use encoding::encoded_bytes;
 pub use entry::{
     ConfigChange, Departure, Entry, ErasureRequest, Event, Fact, Genesis, Header, Incarnation,

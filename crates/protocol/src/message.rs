@@ -11,10 +11,10 @@ use crate::runs::RunNews;
 use crate::sealing::{KeyCopy, Keyring, SealedContribution};
 use crate::trail::{Deposit, TrailMark};
 use crate::{
-    Admitted, Answer, Application, Attestation, Bookmark, Commitment, ConfigChange, CopyName,
-    Denial, Endorsement, ErasureOrder, ErasureStatus, Incarnation, LinkChange, LinkRefusal, Linked,
+    Admitted, Answer, Application, Attestation, Bookmark, Commitment, ConfigChange, Denial,
+    Endorsement, ErasureOrder, ErasureStatus, Incarnation, LinkChange, LinkRefusal, Linked,
     LogIndex, Millis, Page, Part, Provenance, Pseudonym, Query, Receipt, RosterSignature,
-    RosterStatus, Seal, SealedReceipt, SignedConfiguration, SignedHead, SiteId, Version,
+    RosterStatus, Seal, SealedCopies, SignedConfiguration, SignedHead, SiteId, Version,
 };
 
 /// Matches a reply to its call.
@@ -101,6 +101,8 @@ pub struct Hello {
     pub has_unnoted_records: bool,
     /// See [`Memory::witnessed`](crate::site::Memory). It can show a rollback, and does nothing else.
     pub witnessed: Option<SignedHead>,
+    /// See [`Memory::may_have_forgotten`](crate::site::Memory).
+    pub may_have_forgotten: bool,
 }
 
 impl Hello {
@@ -139,7 +141,7 @@ pub enum Call {
     /// Puts back requests and links that the ledger may have lost.
     RestoreRequests(Vec<Receipt>),
     /// The same, from the site's sealed copies.
-    RestoreCopies(Vec<SealedReceipt>),
+    RestoreCopies(Vec<SealedCopies>),
     /// Like [`Call::Enrol`], for patients whom the site has had already. The erasures among them
     /// wait for it anew. It may name the erased only while the ledger does not know the roster,
     /// or after a recovery if the hello has spoken of unnoted records.
@@ -156,9 +158,10 @@ pub enum Call {
     NoteUnknownLoss(bool),
     /// Says what has become of some runs that the site has on other machines.
     NoteRuns(RunNews),
-    /// Asks which of the site's sealed copies the ledger needs back.
-    OfferCopies(Vec<CopyName>),
-    /// Asks whether records of these patients, who are on the roster, may be loaded.
+    /// Like [`Call::Confirm`], for what the site has confirmed already. It waits for no keeper.
+    RestoreSeals(Vec<(Pseudonym, Seal)>),
+    /// Asks whether records of these patients, who are on the roster, may be loaded. It is answered
+    /// once the keepers have a head that covers every enrolment so far.
     CheckLoad(Vec<Pseudonym>),
     /// Lets a halt end without these sites, as [`Call::Vouch`] does, but vouches for nothing.
     Excuse(Vec<SiteId>),
@@ -186,13 +189,22 @@ pub enum Reply {
     Forbidden(String),
     /// The site has been removed, and may only attest.
     Removed,
-    /// Those of the offered copies that the ledger may lack.
-    Wanted(Vec<CopyName>),
+    /// The call has taken effect, but too few keepers have saved what the reply would report. It is
+    /// safe to try again.
+    Unkept,
     /// Nothing was enrolled, because an erasure may be about to take these patients with it.
     HeldBack(Vec<Pseudonym>),
 }
 
 impl Reply {
+    /// What a client hears of a reply that is [unkept](Self::Unkept).
+    pub(crate) fn unkept() -> Self {
+        let reason = "too few of the hospitals that keep copies of the ledger have saved its latest \
+                      entries, so a restored hub could lose them; `tamsin status` names those \
+                      keepers; send this again once more of their sites are running";
+        Self::Unavailable(reason.into())
+    }
+
     /// What a client hears of an identifier that is [held back](Self::HeldBack).
     pub(crate) fn held_back() -> Self {
         let reason = "an identifier is linked to an erased one, and the hubs cannot tell yet whether \
@@ -237,8 +249,9 @@ pub enum ToSite {
     /// Requests and links for the site to keep: those that it has just sent, or the earlier
     /// erasures in the persons of its patients.
     Receipts(Vec<Receipt>),
-    /// Answers [`ToHub::Kept`], once there is news.
-    Page(Box<Page>),
+    /// Answers [`ToHub::Kept`], once there is news. If the page `replaces_all`, the site is no keeper,
+    /// and drops the copies that it has.
+    Page { page: Box<Page>, replaces_all: bool },
     /// The ledger has the site's word that it has retrained without these.
     Attested(Vec<Pseudonym>),
     /// Other hospitals' sender keys, as far as the next version needs new ones. A hospital that
@@ -258,17 +271,12 @@ pub enum ToSite {
     Reply(CallId, Reply),
     /// The outcome of an application, after which the link closes.
     Decision(Result<Admitted, Denial>),
-    /// The ledger was taken from a copy, and nobody is welcomed until these members are heard.
+    /// The hubs have started cold, and nobody is welcomed until more of these members are heard.
     Awaiting(Vec<SiteId>),
-    /// Every member has been heard, so the welcome had all that the site ever confirmed.
+    /// The ledger has lost nothing that was reported, so the welcome had all that the site ever confirmed.
     Whole,
     /// The site has said [`Call::NoteUnknownLoss`], and no operator has written that off.
     UnknownLoss,
-    /// In place of a grant: too many members have not been heard since a cold start.
-    TooFewHeard {
-        unheard: Vec<SiteId>,
-        hubs_voting: u32,
-    },
     /// The parts of a large version that is about to be published. The site does nothing with them,
     /// but its link need not carry them again. A link sends these apart from the rest.
     Coming(#[serde(skip)] Arc<[Part]>),

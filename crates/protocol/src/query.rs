@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::governance::OpenProposal;
-use crate::overview::{Backlog, Bookmark, Feed, Network, Received};
+use crate::overview::{Backlog, Bookmark, Feed, Keepers, Network, Received};
 use crate::sealing::{Sample, Sampling};
 use crate::trail::{Deposit, Deposited, TrailPage, TrailPlace};
 use crate::{
@@ -53,6 +53,8 @@ pub enum Query {
     Sampling(Sampling),
     /// Erasures, counted.
     Backlog,
+    /// The hospitals that keep copies of the ledger.
+    Keepers,
     /// The whole federation.
     Network,
     /// Part of the list of all erasures, the most pressing first.
@@ -142,6 +144,8 @@ pub enum Answer {
     Whether(bool),
     /// Erasures, counted.
     Backlog(Backlog),
+    /// The hospitals that keep copies of the ledger.
+    Keepers(Keepers),
     /// The whole federation.
     Network(Network),
     /// The page, and the length of the whole list.

@@ -40,6 +40,15 @@ impl Subject {
         key.as_bytes().first_chunk().copied()
     }
 
+    /// When to give it back.
+    pub(crate) fn turn(&self) -> Turn {
+        match self {
+            Subject::Link(link) if link.holds() => Turn::Links,
+            Subject::Link(_) | Subject::Remark(_) => Turn::Withdrawals,
+            _ => Turn::Requests,
+        }
+    }
+
     fn sender_mut(&mut self) -> Option<&mut SiteId> {
         match self {
             Self::Request(request) | Self::Attributed(request, _) => request.asked_at.as_mut(),
@@ -88,11 +97,7 @@ impl Receipt {
 
     /// When to give it back.
     pub fn turn(&self) -> Turn {
-        match self.subject {
-            Subject::Link(link) if link.holds() => Turn::Links,
-            Subject::Link(_) | Subject::Remark(_) => Turn::Withdrawals,
-            _ => Turn::Requests,
-        }
+        self.subject.turn()
     }
 }
 

@@ -1,4 +1,4 @@
-//! The sealed copies that a site keeps of the whole ledger's requests and links.
+//! The sealed copies that a keeper has of the whole ledger's requests and links.
 //!
 //! They have a file of their own, so that a long history or a flood of links never takes the room
 //! that the recovery log has set aside for the site's own requests. Each page is one checksummed
@@ -8,11 +8,11 @@ use std::collections::HashSet;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::Arc;
 
+use rustix::fs::{FallocateFlags, fallocate};
 use serde::{Deserialize, Serialize};
 use tamsin_protocol::site::Recalled;
-use tamsin_protocol::{Bookmark, CopyName, Page, RESTORED_MAX, Turn};
+use tamsin_protocol::{Bookmark, CopyName, Page, RESTORED_BYTES, SealedCopies, Turn};
 
 use crate::paired_file::PairedFile;
 
@@ -22,6 +22,9 @@ const FORMAT: u8 = 1;
 const HEADER_BYTES: usize = 16;
 /// Frames begin at multiples of this, which is how the next is found after damage.
 const ALIGNMENT_BYTES: u64 = 64;
+/// Room that is set aside once there are copies, so that a keeper with a full disk goes on saving them:
+/// a month's worth at 2,000 requests a day, if they come a few at a time.
+const RESERVE_BYTES: u64 = 8 << 20;
 
 #[derive(Serialize, Deserialize)]
 struct Frame {
@@ -34,6 +37,10 @@ struct Frame {
 pub(crate) struct CopyLog {
     file: PairedFile,
     end: u64,
+    /// Where the frames in the file end, without a gap.
+    written: Option<Bookmark>,
+    /// Where the last page ended. One that only brought a newer head has no frame.
+    kept: Option<Bookmark>,
     /// The names of all the copies, while a history is sent again from its start. After a recovery
     /// most of it is here already.
     names: Option<HashSet<CopyName>>,
@@ -45,9 +52,11 @@ impl CopyLog {
         let file = PairedFile::open(&dir.join("copies"))?;
         // What an earlier run wrote and did not sync is about to be relied on.
         file.sync_data()?;
-        let log = Self {
+        let mut log = Self {
             end: file.length()?.next_multiple_of(ALIGNMENT_BYTES),
             file,
+            written: None,
+            kept: None,
             names: None,
         };
         let (mut bookmark, mut offset, mut intact) = (None, 0, 0);
@@ -58,11 +67,27 @@ impl CopyLog {
             }
             intact += page.copies.len();
         }
+        (log.written, log.kept) = (bookmark, bookmark);
         Ok((log, bookmark))
+    }
+
+    /// Drops every copy, and begins again with this page.
+    pub(crate) fn replace_with(&mut self, page: Page) -> io::Result<()> {
+        self.file.clear()?;
+        (self.end, self.written, self.kept, self.names) = (0, None, None, None);
+        self.keep(page)
     }
 
     /// Adds the page, and waits for the disk.
     pub(crate) fn keep(&mut self, mut page: Page) -> io::Result<()> {
+        let next = page.next;
+        if let Some(after) = page.after.filter(|_| page.after == self.kept) {
+            if after.reach == next.reach && page.copies.is_empty() {
+                self.kept = Some(next);
+                return Ok(());
+            }
+            page.after = self.written;
+        }
         let mut relies_on = 0;
         if page.after.is_none() && self.end > 0 {
             let (mut names, mut offset) = (HashSet::new(), 0);
@@ -73,9 +98,9 @@ impl CopyLog {
             self.names = Some(names);
         }
         if let Some(names) = &self.names {
-            Arc::make_mut(&mut page.copies).retain(|copy| !names.contains(&copy.name));
+            page.copies.retain(|copy| !names.contains(&copy.name));
         }
-        let is_last = page.is_last;
+        let (is_last, has_copies) = (page.is_last, !page.copies.is_empty());
         let body =
             postcard::to_stdvec(&(FORMAT, Frame { page, relies_on })).map_err(io::Error::other)?;
         let length = u32::try_from(body.len()).map_err(io::Error::other)?;
@@ -83,18 +108,29 @@ impl CopyLog {
         self.file.write_all_at(&frame, self.end)?;
         self.file.sync_data()?;
         self.end += (frame.len() as u64).next_multiple_of(ALIGNMENT_BYTES);
+        (self.written, self.kept) = (Some(next), Some(next));
         self.names.take_if(|_| is_last);
+        if has_copies {
+            // This fails on a disk that is full already, and on file systems that set no room aside.
+            _ = fallocate(
+                &self.file.own,
+                FallocateFlags::KEEP_SIZE,
+                self.end,
+                RESERVE_BYTES,
+            );
+        }
         Ok(())
     }
 
     /// The copies of one turn in the next few pages.
     pub(crate) fn recall(&self, turn: Turn, mut offset: u64) -> io::Result<Recalled> {
-        let mut copies = Vec::new();
-        while copies.len() < RESTORED_MAX
-            && let Some(Frame { page, .. }) = self.next_frame(&mut offset)?
+        let (mut copies, mut bytes) = (Vec::new(), 0);
+        while bytes < RESTORED_BYTES
+            && let Some(Frame { mut page, .. }) = self.next_frame(&mut offset)?
         {
-            let all = Arc::unwrap_or_clone(page.copies).into_iter();
-            copies.extend(all.filter(|copy| copy.turn == turn));
+            page.copies.retain(|copy| copy.turn == turn);
+            bytes += SealedCopies::bytes_of(&page.copies);
+            copies.append(&mut page.copies);
         }
         let next = (offset < self.end).then_some(offset);
         Ok(Recalled::Copies(copies, next))
@@ -145,14 +181,14 @@ fn header(length: u32, body: &[u8]) -> [u8; HEADER_BYTES] {
 
 #[cfg(test)]
 mod tests {
-    use tamsin_protocol::{ErasureRequest, Pseudonym, Reach, ReceiptKey, SealedReceipt};
+    use tamsin_protocol::{ErasureRequest, Pseudonym, Reach, ReceiptKey};
 
     use super::*;
 
-    fn copy(number: usize) -> SealedReceipt {
+    fn copy(number: usize) -> SealedCopies {
         let request = ErasureRequest::new(Pseudonym::default(), number as u64);
         let key = ReceiptKey([0; 32]);
-        key.seal(&key.issue(request, None))
+        key.seal([(request.into(), None)]).remove(0)
     }
 
     fn bookmark(requests: usize) -> Option<Bookmark> {
@@ -169,11 +205,11 @@ mod tests {
             after: bookmark(start),
             next: bookmark(end).unwrap(),
             is_last: false,
-            copies: Arc::new((start..end).map(copy).collect()),
+            copies: (start..end).map(copy).collect(),
         }
     }
 
-    fn recall_all(log: &CopyLog) -> Vec<Vec<SealedReceipt>> {
+    fn recall_all(log: &CopyLog) -> Vec<Vec<SealedCopies>> {
         let (mut calls, mut from) = (Vec::new(), Some(0));
         while let Some(offset) = from {
             let Ok(Recalled::Copies(copies, next)) = log.recall(Turn::Requests, offset) else {
@@ -208,6 +244,33 @@ mod tests {
     }
 
     #[test]
+    fn a_page_that_only_brings_a_head_takes_no_room_and_leaves_no_gap() {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut log, _) = CopyLog::open(dir.path()).unwrap();
+        log.keep(page(0, 2)).unwrap();
+        let (end, mut only_a_head, mut next) = (log.end, page(2, 2), page(2, 3));
+        only_a_head.next.head.size = 9;
+        next.after = Some(only_a_head.next);
+        log.keep(only_a_head).unwrap();
+        assert_eq!(log.end, end);
+        log.keep(next).unwrap();
+        assert_eq!(CopyLog::open(dir.path()).unwrap().1, bookmark(3));
+    }
+
+    #[test]
+    fn a_site_that_is_relieved_of_its_copies_claims_none_after_a_restart() {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut log, _) = CopyLog::open(dir.path()).unwrap();
+        log.keep(page(0, 200)).unwrap();
+        let mut relief = page(0, 1);
+        (relief.copies, relief.next.reach) = Default::default();
+        log.replace_with(relief.clone()).unwrap();
+        let (log, kept) = CopyLog::open(dir.path()).unwrap();
+        assert_eq!(kept, Some(relief.next));
+        assert_eq!(recall_all(&log).concat(), []);
+    }
+
+    #[test]
     fn damage_to_copies_that_a_later_history_left_out_is_asked_for_again() {
         let dir = tempfile::tempdir().unwrap();
         let (mut log, _) = CopyLog::open(dir.path()).unwrap();
@@ -233,7 +296,13 @@ mod tests {
             }
         }
         let calls = recall_all(&log);
-        assert!(calls.iter().all(|call| call.len() < RESTORED_MAX + 1_000));
+        let bytes_max = RESTORED_BYTES + SealedCopies::bytes_of(&page(10_000, 11_000).copies);
+        assert!(calls.len() > 1);
+        assert!(
+            calls
+                .iter()
+                .all(|call| SealedCopies::bytes_of(call) < bytes_max)
+        );
         assert_eq!(calls.concat(), Vec::from_iter((0..11_000).map(copy)));
     }
 }

@@ -83,6 +83,8 @@ pub(crate) struct Driver {
     unsaved_configuration: Option<Arc<SignedConfiguration>>,
     /// Stamps the data folder, from when a restart need no longer take it for an old one.
     stamping: JoinSet<()>,
+    /// Stamps the recovery log's folder, from when the site is sure of having forgotten no head.
+    stamping_recovery_log: JoinSet<()>,
 }
 
 impl Driver {
@@ -124,6 +126,7 @@ impl Driver {
             logged_trouble: None,
             unsaved_configuration: None,
             stamping: JoinSet::new(),
+            stamping_recovery_log: JoinSet::new(),
         };
         let runtime = tokio::runtime::Handle::current();
         std::thread::Builder::new()
@@ -148,6 +151,11 @@ impl Driver {
             if !self.rules.may_be_old() && self.stamping.is_empty() {
                 let data_dir = self.config.data_dir.clone();
                 self.stamping.spawn(tamsin_ledger::keep_stamping(data_dir));
+            }
+            if !self.rules.may_have_forgotten() && self.stamping_recovery_log.is_empty() {
+                let folder = self.config.data_dir.join(recovery_log::FOLDER);
+                self.stamping_recovery_log
+                    .spawn(tamsin_ledger::keep_stamping(folder));
             }
         }
     }
@@ -262,7 +270,11 @@ impl Driver {
                 }
                 Output::Recall => self.recall(None),
                 Output::RecallCopies(turn, from) => self.recall(Some((turn, from))),
-                Output::Keep { head, page } => self.keep(head, page),
+                Output::Keep {
+                    head,
+                    page,
+                    replaces_all,
+                } => self.keep(head, page, replaces_all),
                 Output::Remember(signed) => {
                     let is_saved = self.remember(recovery_log::CONFIGURATION, &signed);
                     self.unsaved_configuration = (!is_saved).then(|| Arc::clone(&signed));
@@ -336,13 +348,17 @@ impl Driver {
     }
 
     /// A hub takes a page that is kept as this site's word that it has saved every admission too.
-    fn keep(&mut self, head: SignedHead, page: Box<Page>) {
+    fn keep(&mut self, head: SignedHead, page: Box<Page>, replaces_all: bool) {
         let unsaved = self.unsaved_configuration.take();
         self.unsaved_configuration =
             unsaved.filter(|signed| !self.remember(recovery_log::CONFIGURATION, signed));
         match self.unsaved_configuration {
             Some(_) => self.rules.kept(clock::now(), None),
-            None => _ = self.log_tasks.send(LogTask::Keep(Box::new(head), page)),
+            None => {
+                _ = self
+                    .log_tasks
+                    .send(LogTask::Keep(Box::new(head), page, replaces_all))
+            }
         }
     }
 

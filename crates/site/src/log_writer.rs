@@ -19,8 +19,8 @@ pub(crate) enum LogTask {
         /// A client's outcome, which is held back until this is durable.
         then: Option<(Waiter, Outcome)>,
     },
-    /// Saves the head durably, and then the page.
-    Keep(Box<SignedHead>, Box<Page>),
+    /// Saves the head durably, and then the page. The flag says that it replaces all earlier pages.
+    Keep(Box<SignedHead>, Box<Page>, bool),
     /// Reads back every receipt, or some copies of one turn, for the session on this link.
     Recall(LinkId, Option<(Turn, u64)>),
 }
@@ -53,14 +53,16 @@ fn run(mut recovery_log: RecoveryLog, queue: &Receiver<LogTask>, inputs: &Unboun
                     }
                     batch.extend(notes);
                 }
-                LogTask::Keep(head, next) => (newest, page) = (Some(*head), Some(*next)),
+                LogTask::Keep(head, next, replaces_all) => {
+                    (newest, page) = (Some(*head), Some((*next, replaces_all)))
+                }
                 LogTask::Recall(link, copies) => recall = Some((link, copies)),
             }
         }
         let durable = !waiters.is_empty() || !loads.is_empty() || page.is_some();
         let saved = newest.map_or(Ok(()), |head| recovery_log.save(head, &batch, durable));
         let failure = failure_of(saved);
-        if let Some(head) = newest.filter(|_| !waiters.is_empty()) {
+        if let Some(head) = newest.filter(|_| !waiters.is_empty() || page.is_some()) {
             recovery_log.confirmed.witness_head(head);
         }
         answer(waiters, failure.as_ref());
@@ -68,10 +70,14 @@ fn run(mut recovery_log: RecoveryLog, queue: &Receiver<LogTask>, inputs: &Unboun
         let loaded_at = newest.filter(|_| !loads.is_empty());
         let confirmed = recovery_log.confirmed.save(&confirmations, loaded_at);
         answer(loads, failure_of(confirmed).as_ref().or(failure.as_ref()));
-        if let Some(page) = page {
-            let bookmark = page.next;
+        if let Some((page, replaces_all)) = page {
+            let (bookmark, copies) = (page.next, &mut recovery_log.copies);
+            let keep = || match replaces_all {
+                true => copies.replace_with(page),
+                false => copies.keep(page),
+            };
             let is_kept = failure.is_none()
-                && (recovery_log.copies.keep(page))
+                && keep()
                     .inspect_err(|error| tracing::error!(%error, "cannot save a page of copies"))
                     .is_ok();
             _ = inputs.send(Input::Kept(is_kept.then_some(bookmark)));

@@ -79,6 +79,12 @@ impl PairedFile {
         self.repeat_in_spare(File::sync_data)
     }
 
+    /// Empties the file. The next [`Self::sync_data`] makes that durable.
+    pub(crate) fn clear(&self) -> io::Result<()> {
+        self.own.set_len(0)?;
+        self.repeat_in_spare(|spare| spare.set_len(0))
+    }
+
     fn copy_to(&self, out: &mut impl Write) -> io::Result<()> {
         each_chunk(self, |_, chunk| out.write_all(chunk))
     }

@@ -26,7 +26,7 @@ use crate::log_record::{bytes_for, decode, encode};
 use crate::paired_file::{self, PairedFile};
 
 /// Under the site's data folder.
-const FOLDER: &str = "recovery-log";
+pub(crate) const FOLDER: &str = "recovery-log";
 pub(crate) const CONFIGURATION: &str = "configuration";
 pub(crate) const LOSSES: &str = "losses";
 const NOTE_BYTES: usize = 112;
@@ -116,6 +116,11 @@ impl RecoveryLog {
                 recovery_log.confirmed.begin_anew(memory.witnessed)?;
             }
             memory.may_be_old = !tamsin_ledger::is_stamped_current(data_dir);
+            // This stamp outlasts a reboot, or a power cut across a region would need an operator.
+            memory.may_have_forgotten = !tamsin_ledger::is_stamped_current(&dir);
+            if memory.head.is_none() {
+                tamsin_ledger::revoke_stamp(&dir).map_err(io::Error::other)?;
+            }
             Ok((recovery_log, memory))
         };
         open().map_err(|error| StartError::RecoveryLog(dir.clone(), error))

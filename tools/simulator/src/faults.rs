@@ -50,6 +50,13 @@ pub enum Fault {
     /// The ledger goes back to what one site last saw, and those that know better stay down for
     /// longer than the hubs listen.
     RollBackUnseen,
+    /// Up to four keepers die at once, and some of them lose their disks.
+    StrikeKeepers,
+    /// The hubs' machines reboot, so that they cannot vouch for the ledger.
+    RebootHubs,
+    /// Like [`Self::RollBackUnseen`], but more sites know nothing of the loss, and one keeper goes back
+    /// with the ledger and cannot tell.
+    RollBackWithAKeeper,
 }
 
 impl Fault {
@@ -143,6 +150,9 @@ impl World<'_> {
             Fault::Reshard => self.reshard(site),
             Fault::RollBackLedger => self.roll_back_ledger(until),
             Fault::RollBackUnseen => return self.roll_back_unseen(until),
+            Fault::StrikeKeepers => self.strike_keepers(until),
+            Fault::RebootHubs => self.reboot_hubs(until),
+            Fault::RollBackWithAKeeper => return self.roll_back_with_a_keeper(until),
             Fault::JumpWallClock => {
                 let offset_ms = self.env.dice.within(0..=1 << 40);
                 self.env.oracle.persons.clock_went_back |= offset_ms < self.env.wall_offset_ms;

@@ -136,11 +136,19 @@ impl HubProcess {
                 Event::Ledger(self.process, Request::Write { attempt, write }),
             );
         }
+        if let Some(size) = self.hub.kept_size() {
+            env.oracle.may_report(size);
+        }
         if let (Node::Hub(hub), true) = (node, !self.hub.is_unmarked_copy()) {
             env.restored[hub] = false;
         }
-        for output in self.hub.take_outputs() {
-            self.carry_out(env, output);
+        // Answering a query gives further outputs.
+        while let outputs = self.hub.take_outputs()
+            && !outputs.is_empty()
+        {
+            for output in outputs {
+                self.carry_out(env, output);
+            }
         }
     }
 
@@ -201,7 +209,8 @@ impl HubProcess {
                     Query::Drafts(None) => Answer::Drafts(state.waiting_links(site)),
                     _ => unreachable!("clients ask nothing else"),
                 };
-                env.send_to_site(link, ToSite::Reply(id, Reply::Answer(answer)));
+                let now = env.clock(self.process.node);
+                self.hub.answer(now, link, id, Reply::Answer(answer));
             }
         }
     }

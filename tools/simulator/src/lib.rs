@@ -19,6 +19,7 @@ mod faults;
 mod governing;
 mod hub;
 mod inspector;
+mod keepers;
 mod learner;
 mod ledger;
 mod links;
@@ -44,7 +45,7 @@ pub use faults::Fault;
 pub use oracle::Violation;
 pub use patients::Patients;
 pub use persons::LinkViolation;
-pub use scenario::Scenario;
+pub use scenario::{FIRST_KEEPERS_SEED, Scenario};
 use world::World;
 
 /// How much happened, which shows that passing was not trivial.
@@ -62,6 +63,10 @@ pub struct Counts {
     pub recoveries: u64,
     /// Sites that a recovery went on without.
     pub excuses: u64,
+    /// Keepers that were replaced.
+    pub replaced_keepers: u64,
+    /// Cold starts that went on without some hospitals on the keepers' word.
+    pub starts_by_keepers: u64,
     /// Hospitals that joined.
     pub admissions: u64,
     /// Changes that took the approval of several hospitals.
@@ -98,6 +103,8 @@ impl std::ops::AddAssign for Counts {
         self.takeovers += other.takeovers;
         self.recoveries += other.recoveries;
         self.excuses += other.excuses;
+        self.replaced_keepers += other.replaced_keepers;
+        self.starts_by_keepers += other.starts_by_keepers;
         self.admissions += other.admissions;
         self.joint_decisions += other.joint_decisions;
         self.contests += other.contests;

@@ -139,6 +139,7 @@ impl World<'_> {
             recovering: true,
             has_unnoted_records: false,
             witnessed: None,
+            may_have_forgotten: false,
         };
         let pseudonyms: Vec<_> = Patients(dice.bits()).pseudonyms().collect();
         let mut calls = forbidden_calls(site, &pseudonyms, ledger);

@@ -1,7 +1,8 @@
 //! The promises, and the truth to hold them against.
 //!
 //! An erasure counts as fenced, purged or complete from the instant that the ledger says so, since
-//! a client could be told from then on.
+//! a client could be told from then on. The one exception is an entry that the ledger loses before
+//! any leader may report it, if the next survey ends on the keepers' word.
 
 use std::collections::BTreeMap;
 
@@ -12,6 +13,7 @@ use tamsin_protocol::{
 };
 
 use crate::disk::Disk;
+use crate::keepers::Copies;
 use crate::persons::{LinkViolation, Persons};
 use crate::{Counts, Patients, Scenario};
 
@@ -31,6 +33,8 @@ pub enum Violation {
         "the erasure of {0:?} was acknowledged before it was durable in the ledger and at the site"
     )]
     NotDurable(Patients),
+    #[error("a client was told of {0}, and only {1} disks have it")]
+    TooFewCopies(String, usize),
     #[error("a client was told more than is true, or less than was told before, about {0:?}")]
     WrongStatus(Patients),
     #[error(
@@ -104,6 +108,13 @@ impl Told {
         self.complete |= other.complete;
     }
 
+    fn keep_within(&mut self, other: Self) {
+        self.accepted &= other.accepted;
+        self.fenced &= other.fenced;
+        self.purged &= other.purged;
+        self.complete &= other.complete;
+    }
+
     pub fn keep(&mut self, patients: Patients) {
         self.accepted &= patients;
         self.fenced &= patients;
@@ -132,6 +143,11 @@ pub(crate) struct Oracle {
     in_ledger: Told,
     /// What the ledger has said that must still hold.
     pub promised: Told,
+    /// What it said after each entry.
+    said_at: Vec<Told>,
+    /// What any leader has been free to tell clients, in any history.
+    reportable: Told,
+    pub copies: Copies,
     /// What it has said in any history.
     pub ever: Told,
     /// Those who have waited in a draft ever since the erasure that caused it was fenced.
@@ -183,6 +199,9 @@ impl Oracle {
             ledger: State::new(&scenario.genesis()),
             in_ledger: Told::default(),
             promised: Told::default(),
+            said_at: Vec::new(),
+            reportable: Told::default(),
+            copies: Copies::default(),
             ever: Told::default(),
             waiting: Patients::default(),
             told: Told::default(),
@@ -216,6 +235,7 @@ impl Oracle {
         let erasures = self.ledger.erasures().all().iter();
         let statuses = Vec::from_iter(erasures.filter_map(|&(id, _)| self.ledger.status(id)));
         self.in_ledger = Told::of(statuses.iter());
+        self.said_at.push(self.in_ledger);
         let is_wrong = |status: &&ErasureStatus| match (status.purged_ms, status.completed_ms) {
             (Some(purged), completed) => {
                 !status.unknown.is_empty() || completed.is_some_and(|completed| completed < purged)
@@ -226,12 +246,20 @@ impl Oracle {
         self.forbid(wrong.collect(), Violation::WrongStatus);
     }
 
+    /// A leader holds that the keepers guard this many entries.
+    pub fn may_report(&mut self, size: u64) {
+        if let Some(&said) = self.said_at[..size as usize].last() {
+            self.reportable.add(said);
+        }
+    }
+
     /// The ledger has gone back to these entries.
     pub fn roll_back(&mut self, genesis: &Genesis, entries: &[Entry]) {
         self.persons.roll_back();
         (self.ledger, self.rolled_back, self.heard) = (State::new(genesis), true, false);
         self.in_ledger = Told::default();
         self.waiting = Patients::default();
+        self.said_at.clear();
         for entry in entries {
             for event in &entry.events {
                 let verdict = self.persons.follow(event);
@@ -275,6 +303,7 @@ impl Oracle {
         grown |= self.persons.grown_since(order);
         self.apply(entry);
         let after = self.in_ledger();
+        self.copies.follow(&self.ledger, &entry.events, after);
         self.require(self.persons.check_together(after));
         // A fence that a lost history had promised already says nothing of later links.
         let newly_fenced = after.fenced - self.ever.fenced;
@@ -406,6 +435,18 @@ impl Oracle {
                     }
                 }
             }
+            Event::Keepers(keepers) => {
+                let replaced = self.ledger.keepers().iter();
+                let replaced = replaced.filter(|site| !keepers.contains(site));
+                counts.replaced_keepers += replaced.count() as u64;
+            }
+            Event::Absent(_) => {
+                counts.starts_by_keepers += 1;
+                let mut binding = self.reportable;
+                binding.add(self.told);
+                binding.add(self.in_ledger);
+                self.promised.keep_within(binding);
+            }
             Event::Excuse { .. } => counts.excuses += 1,
             Event::Resume if !self.has_configuration() => {
                 self.violation = Some(Violation::ConfigurationLost)
@@ -483,6 +524,7 @@ impl Oracle {
             self.forbid(before.beyond(answer), Violation::WrongStatus);
         }
         self.told.add(answer);
+        self.copies.confirm(answer);
     }
 
     /// A site asks for a lease or offers a contribution.

@@ -1,8 +1,10 @@
 //! What a site has saved of the ledger.
 
+use std::sync::Arc;
+
 use tamsin_protocol::site::{Memory, Note, Recalled};
 use tamsin_protocol::{
-    Configuration, Page, PatientLink, Receipt, ReceiptKey, SignedHead, Subject, Turn,
+    Configuration, Page, PatientLink, Receipt, ReceiptKey, SealedCopies, SignedHead, Subject, Turn,
 };
 
 use crate::Patients;
@@ -15,8 +17,10 @@ const COPIES_RECALLED: usize = 16;
 pub(crate) struct RecoveryLog {
     pub memory: Memory,
     pub requests: Vec<Receipt>,
-    /// What is in the sealed copies of each page.
-    pages: Vec<Vec<Receipt>>,
+    /// Whether the disk has gone back in time without a sign of that, and has saved no page since.
+    pub is_old_unawares: bool,
+    /// Each batch of sealed copies, and what is in it.
+    copies: Vec<Arc<(SealedCopies, Vec<Receipt>)>>,
 }
 
 impl RecoveryLog {
@@ -32,26 +36,44 @@ impl RecoveryLog {
         }
     }
 
-    pub fn keep(&mut self, page: &Page) {
+    pub fn keep(&mut self, page: Page, replaces_all: bool) {
+        if replaces_all {
+            self.copies.clear();
+        }
+        self.is_old_unawares = false;
         self.memory.bookmark = Some(page.next);
-        let unseal = |copy| RECEIPT_KEY.unseal(copy).expect("hubs are honest");
-        let is_new = |copy: &Receipt| !self.pages.iter().any(|page| page.contains(copy));
-        let copies = Vec::from_iter(page.copies.iter().map(unseal).filter(is_new));
-        self.pages.extend((!copies.is_empty()).then_some(copies));
+        for sealed in page.copies {
+            if !self.copies.iter().any(|kept| kept.0.name == sealed.name) {
+                let receipts = RECEIPT_KEY.unseal(&sealed).expect("hubs are honest");
+                self.copies.push(Arc::new((sealed, receipts)));
+            }
+        }
     }
 
     pub fn recall_copies(&self, turn: Turn, from: u64) -> Recalled {
-        let (mut copies, mut next) = (Vec::new(), from as usize);
-        while copies.len() < COPIES_RECALLED && next < self.pages.len() {
-            let due = self.pages[next].iter().filter(|copy| copy.turn() == turn);
-            copies.extend(due.map(|copy| RECEIPT_KEY.seal(copy)));
+        let (mut batches, mut count, mut next) = (Vec::new(), 0, from as usize);
+        while count < COPIES_RECALLED && next < self.copies.len() {
+            let (sealed, receipts) = &*self.copies[next];
+            if sealed.turn == turn {
+                batches.push(sealed.clone());
+                count += receipts.len();
+            }
             next += 1;
         }
-        Recalled::Copies(copies, (next < self.pages.len()).then_some(next as u64))
+        Recalled::Copies(batches, (next < self.copies.len()).then_some(next as u64))
     }
 
     fn receipts(&self) -> impl Iterator<Item = &Receipt> {
-        self.requests.iter().chain(self.pages.iter().flatten())
+        let copies = self.copies.iter().flat_map(|batch| &batch.1);
+        self.requests.iter().chain(copies)
+    }
+
+    pub fn completed(&self) -> Patients {
+        let completed = self.receipts().filter_map(|receipt| match receipt.subject {
+            Subject::Completion(completion) => Some(completion.pseudonym),
+            _ => None,
+        });
+        completed.collect()
     }
 
     pub fn requested(&self) -> Patients {

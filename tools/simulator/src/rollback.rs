@@ -8,6 +8,7 @@ use tamsin_protocol::site::Disk as _;
 use tamsin_protocol::{Millis, RosterStatus, SignedHead, SiteId, State};
 
 use crate::Patients;
+use crate::disk::Disk;
 use crate::env::{Env, Node};
 use crate::oracle::site_id;
 use crate::world::World;
@@ -23,11 +24,18 @@ impl World<'_> {
             return;
         }
         self.crash(Node::Site(site), until);
-        let (backups, oracle) = (&self.backups[site], &mut self.env.oracle);
-        self.disks[site] = backups
-            .get(self.env.dice.index(backups.len() + 1))
-            .cloned()
-            .unwrap_or_default();
+        let backups = &self.backups[site];
+        let backup = backups.get(self.env.dice.index(backups.len() + 1));
+        let mut disk = backup.cloned().unwrap_or_default();
+        disk.recovery_log.memory.may_have_forgotten = true;
+        self.replace_disk(site, disk, until);
+    }
+
+    pub(crate) fn replace_disk(&mut self, site: usize, disk: Disk, until: Millis) {
+        self.crash(Node::Site(site), until);
+        let oracle = &mut self.env.oracle;
+        oracle.copies.lose(&self.disks[site], &disk);
+        self.disks[site] = disk;
         self.disks[site].recovery_log.memory.may_be_old = true;
         oracle.restored[site] = self.disks[site].traces() & oracle.promised.accepted;
         self.env.note(format_args!(
@@ -48,8 +56,8 @@ impl World<'_> {
         self.roll_back_to(length, until);
     }
 
-    /// Returns how long those who know better stay down.
-    pub(crate) fn roll_back_unseen(&mut self, until: Millis) -> Millis {
+    /// By site: the size of the newest head that it has.
+    pub(crate) fn sizes_seen(&self) -> Vec<usize> {
         let seen = |site: usize| {
             let head = match &self.sites[site] {
                 Some(process) => process.site.head(),
@@ -57,7 +65,12 @@ impl World<'_> {
             };
             head.map_or(0, |signed| signed.head.size as usize)
         };
-        let seen: Vec<usize> = (0..self.admitted).map(seen).collect();
+        (0..self.admitted).map(seen).collect()
+    }
+
+    /// Returns how long those who know better stay down.
+    pub(crate) fn roll_back_unseen(&mut self, until: Millis) -> Millis {
+        let seen = self.sizes_seen();
         let length = (seen.iter().copied()).fold(self.ledger.entries().len(), usize::min);
         let back_at = until + 3 * self.env.scenario.lease_ms + 3_000;
         for site in (0..self.admitted).filter(|&site| seen[site] > length) {
@@ -67,7 +80,7 @@ impl World<'_> {
         back_at - self.env.now
     }
 
-    fn roll_back_to(&mut self, length: usize, until: Millis) {
+    pub(crate) fn roll_back_to(&mut self, length: usize, until: Millis) {
         self.ledger.roll_back(&mut self.env, length);
         let genesis = self.env.scenario.genesis();
         self.env.oracle.roll_back(&genesis, self.ledger.entries());

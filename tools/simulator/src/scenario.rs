@@ -11,7 +11,9 @@ use tamsin_protocol::{Genesis, Layout, Millis, ModelSpec, Signer, TrainingPlan};
 use crate::Fault;
 use crate::dice::Dice;
 
-const SITES_MAX: usize = 5;
+const SITES_MAX: usize = 12;
+/// The seeds from this one on aim their faults at the keepers.
+pub const FIRST_KEEPERS_SEED: u64 = 100_000_000;
 pub(crate) const ORIGIN: &str = "simulation";
 
 /// What is simulated. Times are the longest of their kind; each instance is drawn at random.
@@ -67,7 +69,7 @@ impl Scenario {
     /// The scenario that a seed stands for.
     pub fn of(seed: u64) -> Self {
         let mut dice = Dice::new(seed, 0);
-        let sites = dice.pick(&[1, 2, 2, 3, 3, 4, SITES_MAX]);
+        let sites = dice.pick(&[1, 2, 2, 3, 3, 4, 5]);
         let scenario = Self {
             seed,
             hubs: dice.pick(&[1, 3, 3, 3, 5]),
@@ -98,7 +100,9 @@ impl Scenario {
             fault_ms: dice.pick(&[1_000, 6_000, 12_000]),
             always_serving: false,
         };
-        if dice.one_in(16) {
+        if seed >= FIRST_KEEPERS_SEED {
+            scenario.striking_keepers(&mut dice)
+        } else if dice.one_in(16) {
             scenario.losing_a_minority()
         } else if dice.one_in(16) {
             scenario.rolling_back().with_wrong_clocks()
@@ -106,6 +110,28 @@ impl Scenario {
             scenario.recovering_short_handed().with_wrong_clocks()
         } else {
             scenario
+        }
+    }
+
+    /// Mostly more hospitals than keepers, for long enough that keepers are replaced.
+    fn striking_keepers(mut self, dice: &mut Dice) -> Self {
+        let sites = dice.pick(&[3, 4, 5, 7, 8, 8, 9, 10, SITES_MAX]);
+        self.faults.retain(|_| dice.one_in(2));
+        self.faults.extend([Fault::StrikeKeepers; 2]);
+        let others = [
+            Fault::RebootHubs,
+            Fault::RollBackWithAKeeper,
+            Fault::RollBackWithAKeeper,
+            Fault::RollBackLedger,
+        ];
+        self.faults
+            .extend(others.into_iter().filter(|_| dice.one_in(2)));
+        Self {
+            sites,
+            founders: sites.saturating_sub(self.sites - self.founders).max(1),
+            duration_ms: self.duration_ms + 20_000,
+            training_ms: self.training_ms.min(3_000),
+            ..self
         }
     }
 
@@ -204,6 +230,8 @@ impl Scenario {
         // Over a base, there is sometimes room for two members only.
         let tight = if spec.base.is_some() { 200 } else { 650 };
         let relay_bytes = [10_000, tight][(self.seed / 28 + number) as usize % 2];
+        // Each hospital's share stays what it is among five.
+        let relay_bytes = relay_bytes * self.sites.max(5) as u64 / 5;
         TrainingPlan {
             spec,
             layout,

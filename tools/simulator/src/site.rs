@@ -72,7 +72,8 @@ struct Save {
     head: SignedHead,
     notes: Vec<Note>,
     then: Option<(CallId, Outcome)>,
-    page: Option<Box<Page>>,
+    /// With whether it replaces all earlier pages.
+    page: Option<(Box<Page>, bool)>,
 }
 
 /// What a client waits for.
@@ -230,6 +231,7 @@ impl SiteProcess {
         }
         self.site.advance(now, &self.engine);
         disk.recovery_log.memory.may_be_old = self.site.may_be_old();
+        disk.recovery_log.memory.may_have_forgotten = self.site.may_have_forgotten();
         for output in self.site.take_outputs() {
             self.carry_out(env, disk, output);
         }
@@ -294,10 +296,11 @@ impl SiteProcess {
                 return;
             };
             disk.recovery_log.save(head, &notes);
-            if let Some(page) = page {
-                disk.recovery_log.keep(&page);
+            if let Some((page, replaces_all)) = page {
                 let now = env.clock(self.process.node);
                 self.site.kept(now, Some(page.next));
+                disk.recovery_log.keep(*page, replaces_all);
+                env.oracle.copies.are_due |= replaces_all;
             }
             then.into_iter()
                 .for_each(|(id, outcome)| self.finish(env, disk, id, outcome));
@@ -364,6 +367,8 @@ impl SiteProcess {
                 let saved = disk.recovery_log.links();
                 let verdict = env.oracle.persons.confirm(call, &linked, &saved);
                 env.oracle.require(verdict);
+                let sent = saved.iter().filter(|link| link.author.name == call);
+                env.oracle.copies.confirm_links(sent);
                 let opened = linked.erasures.iter().map(|status| status.pseudonym);
                 env.oracle.acknowledged(opened.collect(), disk);
             }
@@ -422,12 +427,16 @@ impl SiteProcess {
                     self.soon(env, brief_work_ms, Input::RecalledCopies(link, turn, from));
                 }
             }
-            Output::Keep { head, page } => {
+            Output::Keep {
+                head,
+                page,
+                replaces_all,
+            } => {
                 self.saves.push_back(Save {
                     head,
                     notes: Vec::new(),
                     then: None,
-                    page: Some(page),
+                    page: Some((page, replaces_all)),
                 });
                 self.soon(env, brief_work_ms, Input::Saved);
             }

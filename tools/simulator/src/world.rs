@@ -184,6 +184,7 @@ impl<'t> World<'t> {
                 return Err(Violation::Refuses(site_id(site)));
             }
         }
+        self.env.oracle.copies.check(&self.disks)?;
         self.env.oracle.violation.take().map_or(Ok(()), Err)
     }
 

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::mem::discriminant;
 use std::ops::Range;
 
-use tamsin_simulator::{Counts, Fault, Scenario, Violation, run, run_seeds};
+use tamsin_simulator::{Counts, FIRST_KEEPERS_SEED, Fault, Scenario, Violation, run, run_seeds};
 
 fn run_all(seeds: Range<u64>) -> Counts {
     let (counts, failures) = run_seeds(seeds, || ());
@@ -60,6 +60,15 @@ fn ten_thousand_seeds_keep_every_promise() {
         "{counts:?}"
     );
     assert!(counts.joint_decisions > 1_000, "{counts:?}");
+}
+
+#[test]
+fn seeds_that_strike_the_keepers_keep_every_promise() {
+    let counts = run_all(FIRST_KEEPERS_SEED + 9_000..FIRST_KEEPERS_SEED + 11_000);
+    assert!(
+        counts.replaced_keepers > 500 && counts.starts_by_keepers > 100 && counts.recoveries > 300,
+        "{counts:?}"
+    );
 }
 
 #[test]

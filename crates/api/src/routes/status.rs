@@ -6,12 +6,12 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use axum::Json;
 use axum::extract::State;
 use tamsin_client::shapes::{
-    Backlog, Identity, Network, Presence, RosterState, ShardCounts, SiteOverview, Status,
+    Backlog, Identity, Keepers, Network, Presence, RosterState, ShardCounts, SiteOverview, Status,
     Timestamp, Waits,
 };
 use tamsin_office::{Action, Event};
 use tamsin_protocol::overview::{Period, Standing};
-use tamsin_protocol::{Answer, HospitalName, Query};
+use tamsin_protocol::{Answer, HospitalName, Query, SiteId};
 
 use super::drafts::by_draft;
 use crate::app::App;
@@ -129,7 +129,8 @@ async fn status_of(app: &App) -> Result<Status> {
     responses((status = 200, description = "OpenMetrics text.", body = String, content_type = metrics::MEDIA_TYPE))
 )]
 pub async fn scrape(State(app): State<App>) -> Result<Scrape> {
-    let answer = tokio::time::timeout(HUB_PATIENCE, app.site.ask(Query::Backlog)).await;
+    let ask = |query| tokio::time::timeout(HUB_PATIENCE, app.site.ask(query));
+    let (answer, keepers) = tokio::join!(ask(Query::Backlog), ask(Query::Keepers));
     let backlog = if let Ok(Ok(Answer::Backlog(backlog))) = answer {
         Some(backlog)
     } else {
@@ -141,6 +142,9 @@ pub async fn scrape(State(app): State<App>) -> Result<Scrape> {
     let folders = [&config.data_dir].into_iter().chain(&config.mirror);
     let mut scrape = Scrape::new(folders, config.hubs.len(), hubs_voting);
     backlog.inspect(|backlog| scrape.backlog(backlog));
+    if let Ok(Ok(Answer::Keepers(keepers))) = keepers {
+        scrape.keepers(&keepers);
+    }
     scrape.gauge(
         "serving",
         "Whether a prediction would be answered",
@@ -198,10 +202,12 @@ pub async fn scrape(State(app): State<App>) -> Result<Scrape> {
     responses((status = 200, description = "As the leading hub sees it.", body = Network))
 )]
 pub async fn network(State(app): State<App>) -> Result<Json<Network>> {
-    let network = match app.site.ask(Query::Network).await? {
-        Answer::Network(network) => network,
-        other => return Err(other.into()),
+    let answers = tokio::try_join!(app.site.ask(Query::Network), app.site.ask(Query::Keepers))?;
+    let (network, keepers) = match answers {
+        (Answer::Network(network), Answer::Keepers(keepers)) => (network, keepers),
+        (Answer::Network(_), other) | (other, _) => return Err(other.into()),
     };
+    let codes = |sites: &[SiteId]| sites.iter().map(SiteId::to_string).collect();
     let (backlog, names) = (network.backlog, app.site.names().await?);
     let waits = |&Period {
                      from_ms,
@@ -218,6 +224,11 @@ pub async fn network(State(app): State<App>) -> Result<Json<Network>> {
         as_of: Timestamp(backlog.as_of_ms),
         hubs: app.site.config().hubs.len() as u32,
         hubs_voting: app.site.status().await?.hubs_voting,
+        keepers: Keepers {
+            sites: codes(&keepers.sites),
+            failing: codes(&keepers.failing),
+            quorum: keepers.quorum,
+        },
         backlog: Backlog {
             open: backlog.open,
             overdue: backlog.overdue,

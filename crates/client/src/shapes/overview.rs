@@ -102,12 +102,34 @@ pub struct Network {
     pub hubs: u32,
     /// How many are up, caught up and voting.
     pub hubs_voting: u32,
+    /// The hospitals that keep copies of the ledger.
+    #[serde(default)]
+    pub keepers: Keepers,
     /// Erasures, counted.
     pub backlog: Backlog,
     /// Every site ever admitted, in order.
     pub sites: Vec<SiteOverview>,
     /// How long recent erasures took, in equal periods that end now.
     pub waits: Vec<Waits>,
+}
+
+/// The hospitals that keep sealed copies of the ledger, in case the hubs lose it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Keepers {
+    /// Up to seven sites, such as `site-3`.
+    pub sites: Vec<String>,
+    /// Those that are silent, or fail to save what they are sent. The hubs replace them if another
+    /// hospital can take over.
+    pub failing: Vec<String>,
+    /// How many must save a request before it is acknowledged.
+    pub quorum: usize,
+}
+
+impl Keepers {
+    /// How many are up, and save what they are sent.
+    pub fn saving(&self) -> usize {
+        self.sites.len().saturating_sub(self.failing.len())
+    }
 }
 
 /// Erasures, counted.

@@ -118,9 +118,13 @@ listen = "{listen}"
 # How long a site may serve without hearing from a hub. Fixed at the founding.
 lease = "{lease}"
 
-# After the hubs have all been down, serve nothing until every hospital is heard or left out, even if the hubs
-# can prove that their disks were not rolled back. After a reboot they cannot, and wait anyway.
+# After the hubs have all been down, serve nothing until every hospital is heard or left out, even if the
+# keepers or the hubs can show that the ledger has lost nothing.
 # wait_for_all_sites = true
+
+# Groups of hospitals that one fault may take down, such as those in one data centre. The leader spreads
+# the ledger's seven keepers over the groups. Give every hub the same list.
+# fail_together = [["site-1", "site-2"], ["site-3", "site-4", "site-5"]]
 
 # How much one site may add to the ledger in a day, which is what keeps any from filling this hub.
 # A patient or a request counts for about 150 bytes. A site without a mirror may add as much again

@@ -6,11 +6,12 @@ use itertools::Itertools;
 
 use super::entry_builder::{DeferredReply, EntryBuilder, Outcome, over_quota};
 use super::quota::{Priority, Quotas};
+use super::recovery::Report;
 use crate::runs::RunNews;
 use crate::trail::Deposit;
 use crate::{
     Call, CallId, Commitment, Endorsement, ErasureOrder, Event, Pseudonym, Query, Receipt, Reply,
-    SiteId, Subject, Wanted,
+    SealedCopies, SiteId, Subject, Wanted,
 };
 
 /// The most patients, or links, in one call.
@@ -27,6 +28,13 @@ impl EntryBuilder<'_> {
         if let Err(refusal) = self.permit(quotas, site, &call) {
             return DeferredReply::Reply(id, refusal);
         }
+        // The reply to an enrolment must keep its place among the erasures that the site is sent. So
+        // it is the `CheckLoad` behind it that waits for the keepers.
+        let report = match call {
+            Call::CheckLoad(_) | Call::Confirm(_) => Some(Report::Decision),
+            Call::Reconfigure(_) => Some(Report::Configuration),
+            _ => None,
+        };
         let outcome = match call {
             Call::Query(Query::Erasures { pseudonyms, .. })
                 if !self.state.held_back(&pseudonyms).is_empty() =>
@@ -49,19 +57,15 @@ impl EntryBuilder<'_> {
                 Err(refusal) => Err(refusal),
             },
             Call::RestoreRequests(receipts) => self.restore(site, receipts),
-            Call::OfferCopies(_) => {
-                unreachable!("the leader queues an offer unless it is too long")
-            }
             Call::RestoreCopies(copies) => {
                 let key = self.receipt_key;
-                let opened = copies
-                    .iter()
-                    .filter_map(|copy| Some((copy.name, key.unseal(copy)?)));
-                let (names, receipts): (Vec<_>, _) = opened.unzip();
+                let distinct = copies.iter().unique_by(|sealed| sealed.name);
+                let opened = distinct.filter_map(|sealed| Some((sealed.name, key.unseal(sealed)?)));
+                let (names, receipts): (Vec<_>, Vec<_>) = opened.unzip();
                 if self.state.is_halted() {
                     self.taken_back = names;
                 }
-                self.restore(site, receipts)
+                self.restore(site, receipts.concat())
             }
             Call::Enrol {
                 pseudonyms,
@@ -88,8 +92,10 @@ impl EntryBuilder<'_> {
             Call::CheckLoad(pseudonyms) => self
                 .require_quota(quotas, site)
                 .and_then(|()| self.refuse_the_held_back(&pseudonyms)),
-            Call::Confirm(seals) if seals.is_empty() => self.require_quota(quotas, site),
-            Call::Confirm(seals) => self.charge(
+            Call::Confirm(seals) | Call::RestoreSeals(seals) if seals.is_empty() => {
+                self.require_quota(quotas, site)
+            }
+            Call::Confirm(seals) | Call::RestoreSeals(seals) => self.charge(
                 quotas,
                 site,
                 Event::Confirm { site, seals },
@@ -101,7 +107,7 @@ impl EntryBuilder<'_> {
                 self.charge(quotas, site, event, Priority::Ordinary)
             }
             Call::Deposit(deposit) => match self.deposit(quotas, site, deposit) {
-                Ok(()) => return DeferredReply::Answer(id, Query::Deposited),
+                Ok(()) => return DeferredReply::Deposited(id),
                 refused => refused,
             },
             Call::NoteUnknownLoss(stands) if stands == self.state.has_unknown_loss(site) => Ok(()),
@@ -117,7 +123,11 @@ impl EntryBuilder<'_> {
             }
             Call::Endorse(endorsement) => self.endorse(quotas, site, endorsement),
         };
-        DeferredReply::Reply(id, outcome.err().unwrap_or(Reply::Done))
+        match (outcome, report) {
+            (Ok(()), Some(report)) => DeferredReply::OnceKept(id, report),
+            (Ok(()), None) => DeferredReply::Reply(id, Reply::Done),
+            (Err(refusal), _) => DeferredReply::Reply(id, refusal),
+        }
     }
 
     /// The first of `orders`, as many as have no more identifiers than a call may name. The leader
@@ -167,24 +177,12 @@ impl EntryBuilder<'_> {
             };
             return allowed.then_some(()).ok_or(Reply::Removed);
         }
-        let confirms = matches!(call, Call::Enrol { .. } | Call::Erase(_) | Call::Link(_));
-        if confirms && self.unwitnessed.contains(&site) {
-            let reason = "no other hospital has saved this one's admission yet, so a restored hub \
-                          could lose it; try again once another hospital's site is running";
-            return Err(Reply::Unavailable(reason.into()));
-        }
-        let begins_load = matches!(call, Call::Enrol { .. } | Call::CheckLoad(_));
-        if begins_load && state.too_many_unheard().is_some() {
-            let reason = "too few hospitals have been heard since the hubs restarted, so the ledger \
-                          may lack erasures; try again once most sites are running";
-            return Err(Reply::Unavailable(reason.into()));
-        }
         let restores = matches!(
             call,
             Call::RestoreRequests(_)
                 | Call::RestoreCopies(_)
                 | Call::RestoreRoster { .. }
-                | Call::Confirm(_)
+                | Call::RestoreSeals(_)
                 | Call::Vouch { .. }
                 | Call::Excuse(_)
                 | Call::Endorse(_)
@@ -381,10 +379,10 @@ impl Call {
             Self::Query(Query::Withdrawn(pairs)) => 2 * pairs.len(),
             Self::Query(Query::Anothers(pairs)) => 2 * pairs.len(),
             Self::Link(change) => change.links(),
-            Self::Confirm(seals) => seals.len(),
+            Self::Confirm(seals) | Self::RestoreSeals(seals) => seals.len(),
             Self::RestoreRequests(requests) => requests.len(),
-            Self::RestoreCopies(copies) => copies.len(),
-            Self::OfferCopies(names) => names.len(),
+            // Only opening them would tell. This allows for several of the largest pages.
+            Self::RestoreCopies(copies) => copies.len().max(SealedCopies::bytes_of(copies) / 32),
             Self::Vouch { excused } => excused.len(),
             Self::NoteRuns(news) => news.names().len(),
             Self::Query(_)

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::quota::{OVERHEAD_BYTES, Priority, Quotas};
+use super::recovery::Report;
 use crate::state::Graph;
 use crate::{
     Admission, CallId, CopyName, Denial, ErasureRequest, Event, Hello, Incarnation, Millis, Origin,
@@ -40,6 +41,9 @@ pub(super) enum DeferredReply {
     Grant(Incarnation, Millis),
     Renewal(Incarnation, Millis),
     Reply(CallId, Reply),
+    /// [`Reply::Done`], once the keepers have saved what that reports.
+    OnceKept(CallId, Report),
+    Deposited(CallId),
     Statuses(CallId, Vec<Pseudonym>),
     Linked(CallId, LinkReply),
     Answer(CallId, Query),
@@ -62,8 +66,6 @@ pub(super) struct EntryBuilder<'a> {
     /// How many identifiers its persons list.
     pub(super) listed: usize,
     pub(super) links: Graph<'a>,
-    /// The newcomers of whom no other member may know yet.
-    pub(super) unwitnessed: BTreeSet<SiteId>,
     /// The members whose records may be of patients whom only a lost history enrolled, though they
     /// have no head to show for it.
     pub(super) unnoted: BTreeSet<SiteId>,
@@ -93,7 +95,6 @@ impl<'a> EntryBuilder<'a> {
             origins: BTreeMap::new(),
             listed: 0,
             links: state.links().graph(),
-            unwitnessed: BTreeSet::new(),
             unnoted: BTreeSet::new(),
             taken_back: Vec::new(),
             enrolling: BTreeSet::new(),

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use itertools::Itertools;
 
 use super::entry_builder::{EntryBuilder, Outcome, over_quota};
-use super::held_back::{HeldBack, may_follow_links};
 use super::quota::{Priority, Quotas};
+use super::recovery::{HeldBack, may_follow_links};
 use crate::{
     ErasureOrder, ErasureRequest, Event, LinkRefusal, LogIndex, Origin, PairRemark, Pseudonym,
     Reply, SiteId,
@@ -254,7 +254,7 @@ impl EntryBuilder<'_> {
     }
 
     /// Follows the links of the erasures to which a recovery has given back a request or a link, and
-    /// of those that were [held back](super::held_back). This waits for the end of a halt, since
+    /// of those that were [held back](HeldBack). This waits for the end of a halt, since
     /// any site may yet show that a link was withdrawn.
     pub(super) fn resolve_persons(&mut self, held_back: &mut HeldBack) {
         let (erasures, may_follow) = (self.state.erasures(), may_follow_links(self.state));

@@ -11,7 +11,6 @@
 mod calls;
 mod entry_builder;
 mod erasing;
-mod held_back;
 mod leader;
 mod leases;
 mod linking;
@@ -26,7 +25,6 @@ mod roster_snapshot;
 mod session;
 mod settings;
 mod slots;
-mod survey;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -38,13 +36,14 @@ pub use output::{LinkId, Output, Write};
 pub use quota::QUOTA_BYTES_DEFAULT;
 use reach::Reach;
 pub use reconfiguring::PROPOSALS_A_SITE_MAX;
+pub use recovery::Precautions;
 pub use roster_snapshot::{RosterSnapshot, SiteRoster};
 use settings::GRACE_MS;
 pub use settings::Settings;
 use tamsin_transparency::Shelf;
 
-use crate::overview::Overview;
-use crate::{Entry, Event, LogIndex, Millis, SiteId, State, ToHub};
+use crate::overview::{Keepers, Overview};
+use crate::{CallId, Entry, Event, LogIndex, Millis, Reply, SiteId, State, ToHub};
 
 /// Hubs take over one after another, this far apart, so that they seldom race.
 const STAGGER_MS: Millis = 150;
@@ -72,8 +71,7 @@ pub struct Hub {
     witnessed: bool,
     /// Whether that has ceased to count, which takes effect once no write is in flight.
     is_doubting: bool,
-    /// See [`Hub::take_cold_starts_for_copies`].
-    waits_for_all_sites: bool,
+    precautions: Precautions,
     /// See [`Hub::vouch`].
     vouched_to: LogIndex,
     /// Changes of heartbeat seen since the last [`Event::Lead`].
@@ -97,7 +95,7 @@ impl Hub {
             },
             witnessed: false,
             is_doubting: false,
-            waits_for_all_sites: false,
+            precautions: Precautions::default(),
             vouched_to: 0,
             heartbeats_seen: 0,
             links: BTreeMap::new(),
@@ -134,14 +132,13 @@ impl Hub {
         self.is_doubting = true;
     }
 
-    /// After any cold start, nothing is served or answered until every member is heard or left out.
-    /// That is so even if the hubs [vouch](Hub::vouch) for the ledger.
-    pub fn take_cold_starts_for_copies(&mut self) {
-        self.waits_for_all_sites = true;
+    /// Takes the operators' choices. Call it before the first [`Hub::next_write`].
+    pub fn take_precautions(&mut self, precautions: Precautions) {
+        self.precautions = precautions;
     }
 
     /// The hubs have proved that the ledger lost nothing before `log_index`, which
-    /// [`State::to_vouch_for`] named. Only then may a survey end without some member.
+    /// [`State::to_vouch_for`] named. Only then may a survey end without enough keepers.
     pub fn vouch(&mut self, log_index: LogIndex) {
         self.vouched_to = log_index;
     }
@@ -164,6 +161,20 @@ impl Hub {
         Some(leader.slots.silence_ms(now, site))
     }
 
+    /// The keepers and how they are doing, if this hub leads.
+    pub fn keepers(&self, now: Millis) -> Option<Keepers> {
+        let Role::Leading(leader) = &self.role else {
+            return None;
+        };
+        let sites = self.state.keepers().to_vec();
+        let is_failing = |&site: &SiteId| !leader.keeping.is_sound(now, site);
+        Some(Keepers {
+            failing: sites.iter().copied().filter(is_failing).collect(),
+            quorum: self.state.quorum_of(&sites).max(1),
+            sites,
+        })
+    }
+
     /// The federation as people want to see it. Only a leader knows who is away.
     pub fn overview(&self, now: Millis, wall_ms: u64) -> Overview<'_> {
         Overview::new(&self.state, wall_ms, |site| {
@@ -183,6 +194,21 @@ impl Hub {
             return None;
         };
         leader.roster_snapshot(&self.state, &mut self.outputs, now, log_index, site)
+    }
+
+    /// Sends the reply to an [`Output::Answer`], once the keepers have saved what it reports.
+    pub fn answer(&mut self, now: Millis, link: LinkId, call: CallId, reply: Reply) {
+        if let Role::Leading(leader) = &mut self.role {
+            leader.answer(&self.state, &mut self.outputs, now, link, call, reply);
+        }
+    }
+
+    /// How many of the ledger's entries the keepers are known to guard, if this hub leads.
+    pub fn kept_size(&self) -> Option<LogIndex> {
+        match &self.role {
+            Role::Leading(leader) => Some(leader.keeping.kept_size()),
+            _ => None,
+        }
     }
 
     /// Takes what there is to do, in order.
@@ -361,7 +387,9 @@ impl Hub {
             // A first start is no copy. It begins with every roster unknown, which is all that
             // can be done for a ledger that no site remembers.
             events.extend([Event::Genesis(self.settings.genesis.clone()), Event::Survey]);
-        } else if self.is_unmarked_copy() || (self.waits_for_all_sites && !self.witnessed) {
+        } else if self.is_unmarked_copy()
+            || (self.precautions.waits_for_all_sites && !self.witnessed)
+        {
             events.push(Event::Restored);
         } else if !self.witnessed {
             events.push(Event::Survey);
@@ -422,7 +450,8 @@ impl Hub {
         } else {
             self.reach.take_office(now, self.state.lease_ms());
             let links = self.links.keys().copied().collect();
-            let leader = LeaderState::new(&self.state, now, links, &self.settings);
+            let leader =
+                LeaderState::new(&self.state, now, links, &self.settings, &self.precautions);
             self.witnessed = true;
             self.role = Role::Leading(Box::new(leader));
         }

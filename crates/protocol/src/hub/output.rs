@@ -21,6 +21,7 @@ pub enum Output {
     Send(LinkId, ToSite),
     /// Closes a link, after what was sent on it.
     Close(LinkId),
-    /// Answers a query from [`Hub::state`](super::Hub::state), now or later.
+    /// Answers a query from [`Hub::state`](super::Hub::state), now or later, and hands the reply to
+    /// [`Hub::answer`](super::Hub::answer).
     Answer(LinkId, SiteId, CallId, Query),
 }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use super::output::LinkId;
 use crate::sealing::KeyringTree;
 use crate::{
-    Attestation, Bookmark, Call, CallId, Claim, CopyName, Hello, Incarnation, LogIndex, Millis,
-    Pseudonym, Query, Reach, Reply, SealedReceipt, SignedHead, SiteId, State, encoded_bytes,
+    Attestation, Call, CallId, Claim, Hello, Incarnation, LogIndex, Millis, Pseudonym, Query,
+    SignedHead, SiteId, State, encoded_bytes,
 };
 
 /// A site's calls are turned away once this many wait, or this many bytes of them.
@@ -45,23 +45,6 @@ pub(super) struct Session {
     pub(super) told_whole: bool,
     /// As its hello said.
     pub(super) has_unnoted_records: bool,
-    /// How far the site has this history's copies on its disk.
-    pub(super) kept: Option<Bookmark>,
-    /// Whether it waits for the page that follows those.
-    pub(super) wants_page: bool,
-    /// When the pages so far would all have been sent, at an even pace.
-    pub(super) paced_until: Millis,
-    /// Its offer of copies, until that is answered.
-    pub(super) offered: Option<OfferedCopies>,
-    /// Until when other members' offers wait for the copies that it was asked for.
-    pub(super) gives_until: Millis,
-}
-
-/// A [`Call::OfferCopies`].
-pub(super) struct OfferedCopies {
-    pub(super) call: CallId,
-    pub(super) names: Vec<CopyName>,
-    pub(super) at: Millis,
 }
 
 impl Session {
@@ -81,11 +64,6 @@ impl Session {
             told: 0,
             told_awaited: Vec::new(),
             told_whole: false,
-            kept: None,
-            wants_page: false,
-            paced_until: 0,
-            offered: None,
-            gives_until: 0,
         }
     }
 
@@ -105,50 +83,6 @@ impl Session {
                 .pseudonyms()
                 .all(|pseudonym| is_owed(pseudonym) && self.attesting.insert((claim, pseudonym)))
     }
-}
-
-/// What a confirmation is of.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Confirmed {
-    /// It is confirmed even if no other member can save it, since an erasure must not wait for
-    /// other hospitals.
-    Request,
-    /// If it were lost, an erasure would be called fenced while a linked identifier serves.
-    Link,
-    /// If it were lost, an erasure would cross the link and purge a stranger.
-    Withdrawal,
-}
-
-impl Confirmed {
-    /// How many members besides the caller's should have it on disk. A withdrawal thereby outlasts
-    /// the ledger, one member that is away, and one more that has lost its disk or gone back to a
-    /// backup, which no hub can tell from having missed the withdrawal.
-    pub(super) fn other_keepers(self) -> usize {
-        match self {
-            Self::Request | Self::Link => 1,
-            Self::Withdrawal => 2,
-        }
-    }
-}
-
-/// A reply that waits until enough members other than `site` have saved all that the ledger had then.
-pub(super) struct Held {
-    pub(super) site: SiteId,
-    pub(super) confirmed: Confirmed,
-    pub(super) call: CallId,
-    pub(super) reply: Reply,
-    pub(super) since: Millis,
-    pub(super) reach: Reach,
-}
-
-/// After a recovery every member fetches the whole history, each at its own pace. A page stays true
-/// for those that come later, because whatever has changed since is on a later page again.
-#[derive(Clone)]
-pub(super) struct SealedPage {
-    pub(super) copies: Arc<Vec<SealedReceipt>>,
-    /// Where it ends.
-    pub(super) reach: Reach,
-    pub(super) sealed_at: Millis,
 }
 
 /// One site's calls that wait for an entry, each with its size.

@@ -4,9 +4,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use super::held_back::HeldBack;
 use super::pace::Pace;
 use super::quota::{OVERHEAD_BYTES, Priority, Quotas};
+use super::recovery::HeldBack;
 use super::relay::{Keyrings, Offer, Place, Relay};
 use super::settings::GRACE_MS;
 use crate::{

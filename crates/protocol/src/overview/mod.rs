@@ -48,6 +48,17 @@ pub struct Backlog {
     pub oldest_accepted_ms: Option<u64>,
 }
 
+/// The hospitals that keep copies of the ledger.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Keepers {
+    /// All of them, in order.
+    pub sites: Vec<SiteId>,
+    /// Those that are silent, or fail to save what they are sent.
+    pub failing: Vec<SiteId>,
+    /// How many must save something before it is reported.
+    pub quorum: usize,
+}
+
 /// One site.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Standing {

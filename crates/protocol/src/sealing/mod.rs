@@ -126,13 +126,13 @@ fn cover_key(sender_key: &Key, shared: Digest) -> Key {
 }
 
 /// Every key here is derived from the one message that it encrypts, so the nonce can be constant.
-fn encrypt(key: &Key, plain: &[u8]) -> Vec<u8> {
+pub(crate) fn encrypt(key: &Key, plain: &[u8]) -> Vec<u8> {
     ChaCha20Poly1305::new(key.into())
         .encrypt(&Default::default(), plain)
         .expect("no member is near the cipher's limit of 256 GiB")
 }
 
-fn decrypt(key: &Key, sealed: &[u8]) -> Option<Vec<u8>> {
+pub(crate) fn decrypt(key: &Key, sealed: &[u8]) -> Option<Vec<u8>> {
     let cipher = ChaCha20Poly1305::new(key.into());
     cipher.decrypt(&Default::default(), sealed).ok()
 }

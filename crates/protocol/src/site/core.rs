@@ -246,12 +246,10 @@ impl Core {
     }
 
     pub(super) fn expire_requests(&mut self, now: Millis) {
-        let blocker = self.trouble.clone().filter(|trouble| {
-            !matches!(
-                trouble,
-                Trouble::Removed | Trouble::RemovedAndDiverged | Trouble::TooFewHeard(_)
-            )
-        });
+        let blocker = self
+            .trouble
+            .clone()
+            .filter(|trouble| !matches!(trouble, Trouble::Removed | Trouble::RemovedAndDiverged));
         let expired = self
             .requests
             .iter()
@@ -286,6 +284,10 @@ impl Core {
     }
 
     pub(super) fn finish(&mut self, id: CallId, outcome: Outcome) {
+        let outcome = match outcome {
+            Outcome::Reply(Reply::Unkept) => Outcome::Reply(Reply::unkept()),
+            other => other,
+        };
         if self.requests.remove(&id).is_some() {
             self.outputs.push(Output::Finish(id, outcome));
         }

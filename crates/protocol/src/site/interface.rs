@@ -15,7 +15,7 @@ use crate::sealing::{Credentials, Identity, Members};
 use crate::trail::{Deposit, TrailMark};
 use crate::{
     CallId, ConfigChange, Digest, ErasureOrder, Holding, Incarnation, LinkChange, LogIndex, Millis,
-    Page, Pseudonym, Query, Receipt, Reply, Seal, SealedReceipt, SignedConfiguration, SignedHead,
+    Page, Pseudonym, Query, Receipt, Reply, Seal, SealedCopies, SignedConfiguration, SignedHead,
     Signer, SiteId, ToHub, TrainingPlans, Turn, Version,
 };
 
@@ -102,7 +102,7 @@ pub enum Recalled {
     /// Answers [`Output::Recall`].
     Receipts(Vec<Receipt>),
     /// Answers [`Output::RecallCopies`], and says where the rest are, if there may be more.
-    Copies(Vec<SealedReceipt>, Option<u64>),
+    Copies(Vec<SealedCopies>, Option<u64>),
 }
 
 /// Something for the driver to do.
@@ -129,12 +129,16 @@ pub enum Output {
     /// Hands [`Site::recalled`] the receipts of every earlier [`Output::Save`], unless the link
     /// changes first.
     Recall,
-    /// Likewise for about [`RESTORED_MAX`](crate::RESTORED_MAX) of the copies of one turn, from this
+    /// Likewise for about [`RESTORED_BYTES`](crate::RESTORED_BYTES) of the copies of one turn, from this
     /// place on. The first place is zero.
     RecallCopies(Turn, u64),
     /// Makes every earlier save durable, with this head, and then the page. [`Site::kept`] hears how
-    /// that went, even if the link has changed.
-    Keep { head: SignedHead, page: Box<Page> },
+    /// that went, even if the link has changed. If the page `replaces_all`, the earlier ones are deleted.
+    Keep {
+        head: SignedHead,
+        page: Box<Page>,
+        replaces_all: bool,
+    },
     /// Trains by these plans.
     Follow(TrainingPlans),
     /// Erases patients. Each batch is answered by [`Site::contributed`], and each pseudonym by
@@ -195,20 +199,13 @@ pub enum Trouble {
         number = .0.0
     )]
     Renumbered(SiteId),
-    /// The ledger was taken from a copy, and these members may know what it lacks.
+    /// The hubs have started cold, and these members may know of entries that the ledger has lost.
     #[error(
         "the hubs cannot rule out that their disks are old, and wait to hear from {names}; start what is \
          down, or else go on with `tamsin recover --without {names}`",
         names = .0.iter().join(",")
     )]
     Awaiting(Vec<SiteId>),
-    /// Too many members have not been heard since a cold start. Only erasures go on.
-    #[error(
-        "the hubs have restarted, and wait to hear from {names}; nothing is served or loaded until \
-         most sites run, so start what is down, or else go on with `tamsin recover --without {names}`",
-        names = .0.iter().join(",")
-    )]
-    TooFewHeard(Vec<SiteId>),
     /// Another site found the ledger rolled back.
     #[error("the ledger was rolled back, and waits for every site to vouch; see `tamsin recover`")]
     Halted,

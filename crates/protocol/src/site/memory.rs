@@ -36,6 +36,9 @@ pub struct Memory {
     /// Whether the disk was empty, or may have been a copy or a snapshot, and since then has neither been set against a whole
     /// ledger nor had its loss written off.
     pub may_be_old: bool,
+    /// Whether the disk is known to have been emptied or restored, and has saved no page since. The
+    /// site may then lack a head that it once saved, so no survey counts it. A reboot does not set this.
+    pub may_have_forgotten: bool,
     /// The head of the last acknowledgement before this start, as noted off the disk. It shows the
     /// ledger's loss of that even if the disk has gone back too.
     pub witnessed: Option<SignedHead>,

@@ -8,13 +8,11 @@
 mod core;
 mod exchange;
 mod expected;
-mod history;
 mod holdings;
 mod interface;
 mod memory;
 mod recovery;
 mod requests;
-mod restoring;
 mod samples;
 mod serving;
 mod session;
@@ -25,12 +23,11 @@ use std::sync::Arc;
 use self::core::Core;
 use self::exchange::Exchange;
 use self::expected::Standing;
-use self::history::History;
 use self::holdings::Holdings;
 use self::interface::Verdict;
 pub use self::interface::{ClientRequest, Disk, Outcome, Output, Recalled, Settings, Trouble};
 pub use self::memory::{Memory, Note};
-use self::recovery::Recovery;
+use self::recovery::{History, Recovery};
 use self::serving::Serving;
 use self::session::Session;
 use crate::governance::{Governance, Membership};
@@ -69,6 +66,7 @@ impl Site {
         let replayed =
             saved.and_then(|it| settings.founding.replay(&it.configuration.records).ok());
         memory.configuration.take_if(|_| replayed.is_none());
+        memory.may_have_forgotten |= memory.head.is_none();
         let (site, secret) = (settings.incarnation.site, settings.secret);
         let (holdings, _) = Holdings::reconcile(
             site,
@@ -133,6 +131,7 @@ impl Site {
             recovering: core.recovery.is_some(),
             has_unnoted_records: core.has_unnoted_records.unwrap_or(true),
             witnessed: core.memory.witnessed,
+            may_have_forgotten: core.memory.may_have_forgotten,
         };
         core.send(ToHub::Hello(hello));
     }
@@ -200,6 +199,7 @@ impl Site {
     pub fn kept(&mut self, now: Millis, bookmark: Option<Bookmark>) {
         let core = &mut self.core;
         core.memory.bookmark = bookmark.or(core.memory.bookmark);
+        core.memory.may_have_forgotten &= bookmark.is_none();
         core.next_page_at = Some(bookmark.map_or(now + PAGE_RETRY_MS, |_| 0));
     }
 
@@ -395,6 +395,11 @@ impl Site {
     /// See [`Memory::has_unknown_loss`].
     pub fn has_unknown_loss(&self) -> bool {
         self.core.memory.has_unknown_loss
+    }
+
+    /// See [`Memory::may_have_forgotten`].
+    pub fn may_have_forgotten(&self) -> bool {
+        self.core.memory.may_have_forgotten
     }
 
     /// See [`Memory::may_be_old`].

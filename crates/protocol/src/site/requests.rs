@@ -65,13 +65,7 @@ impl Session {
         named.dedup();
         let (pseudonyms, known): (Vec<_>, Vec<_>) =
             (named.into_iter()).partition(|&pseudonym| core.holdings.is_unknown(pseudonym));
-        let mut check = None;
-        // With nobody new there is still a round trip, which brings every pending erasure accepted
-        // before the load.
-        let call = if pseudonyms.is_empty() {
-            Call::CheckLoad(known)
-        } else {
-            check = (!known.is_empty()).then(|| self.call(core, Call::CheckLoad(known)));
+        let call = (!pseudonyms.is_empty()).then(|| {
             let (root, settings) = (core.holdings.root_with(&pseudonyms), &core.settings);
             let commitment = Commitment::sign(
                 root,
@@ -79,26 +73,37 @@ impl Session {
                 &settings.origin,
                 &settings.signer,
             );
-            Call::Enrol {
-                pseudonyms: pseudonyms.clone(),
-                commitment,
-            }
-        };
+            let pseudonyms = pseudonyms.clone();
+            self.call(
+                core,
+                Call::Enrol {
+                    pseudonyms,
+                    commitment,
+                },
+            )
+        });
+        // With nobody new there is still a round trip, which brings every pending erasure accepted
+        // before the load. An earlier try may also have enrolled patients of whom no keeper knows.
         self.enrolment = Some(Enrolment {
-            call: self.call(core, call),
-            check,
+            call,
+            check: self.call(core, Call::CheckLoad(known)),
             pseudonyms,
             requests,
         });
     }
 
     pub(super) fn replied(&mut self, core: &mut Core, now: Millis, id: CallId, reply: Reply) {
-        if let Some(enrolment) = self.enrolment.as_mut().filter(|it| it.check == Some(id)) {
-            enrolment.check = None;
-            return refuse_loads(core, &enrolment.requests, reply);
+        if let Some(enrolment) = &mut self.enrolment
+            && enrolment.call.take_if(|call| *call == id).is_some()
+        {
+            return enrolment.answered(core, reply);
         }
-        if let Some(enrolment) = self.enrolment.take_if(|enrolment| enrolment.call == id) {
-            return self.enrolled(core, enrolment, reply);
+        if let Some(enrolment) = self.enrolment.take_if(|enrolment| enrolment.check == id) {
+            // Only an overloaded hub refuses the check first. A new welcome then shows the roster.
+            if enrolment.call.is_some() {
+                self.ends_at = Some(now);
+            }
+            return enrolment.checked(core, reply);
         }
         match (
             core.requests.get(&id).map(|pending| &pending.request),
@@ -126,16 +131,32 @@ impl Session {
         // noticed. The receipts, which came just before the reply, go with it.
         core.finish_once_saved(id, Outcome::Reply(reply));
     }
+}
 
-    fn enrolled(&mut self, core: &mut Core, enrolment: Enrolment, reply: Reply) {
+impl Enrolment {
+    /// The hub has answered the call that enrols the new patients.
+    fn answered(&mut self, core: &mut Core, reply: Reply) {
         match reply {
             Reply::Done => {
-                core.holdings.enrol(&enrolment.pseudonyms);
-                let notes = core.enrol(enrolment.pseudonyms.into_iter());
+                core.holdings.enrol(&self.pseudonyms);
+                let notes = core.enrol(self.pseudonyms.drain(..));
                 if !notes.is_empty() {
                     core.save(notes);
                 }
-                for id in enrolment.requests {
+                return;
+            }
+            // The client requests stay, and the next enrolment goes without these patients.
+            Reply::Erased(pseudonyms) => core.holdings.refuse(&pseudonyms),
+            refusal => refuse_loads(core, &self.requests, refusal),
+        }
+        self.requests.clear();
+    }
+
+    /// The hub has said whether the records may be written.
+    fn checked(self, core: &mut Core, reply: Reply) {
+        match reply {
+            Reply::Done if self.call.is_none() => {
+                for id in self.requests {
                     if let Some(Pending {
                         request: ClientRequest::Enrol(pseudonyms),
                         ..
@@ -155,9 +176,7 @@ impl Session {
                     }
                 }
             }
-            // The client requests stay, and the next enrolment goes without these patients.
-            Reply::Erased(pseudonyms) => core.holdings.refuse(&pseudonyms),
-            refusal => refuse_loads(core, &enrolment.requests, refusal),
+            refusal => refuse_loads(core, &self.requests, refusal),
         }
     }
 }

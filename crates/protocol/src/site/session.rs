@@ -6,10 +6,9 @@ use std::sync::Arc;
 use tamsin_transparency::{Hash, Head};
 
 use super::core::Core;
-use super::history::History;
 use super::holdings::CatchUp;
 use super::interface::{Disk, Output, Recalled, Trouble, Verdict};
-use super::restoring::Restoring;
+use super::recovery::{History, Restoring};
 use crate::hub::CALL_PATIENTS_MAX;
 use crate::sealing::Unopened;
 use crate::{
@@ -25,9 +24,10 @@ const ONE_SIGNATURE_MS: Millis = 250;
 /// The one enrolment in flight. There is only one, because each commits to the roster after the
 /// last.
 pub(super) struct Enrolment {
-    pub(super) call: CallId,
-    /// The earlier call that asks about the patients who are enrolled already, until it is answered.
-    pub(super) check: Option<CallId>,
+    /// The call that enrols the new patients, until it is answered.
+    pub(super) call: Option<CallId>,
+    /// The call behind it, which asks about the other patients and waits for the keepers.
+    pub(super) check: CallId,
     pub(super) pseudonyms: Vec<Pseudonym>,
     pub(super) requests: Vec<CallId>,
 }
@@ -137,7 +137,7 @@ impl Session {
     /// Tells the ledger of holdings for which no client waits.
     pub(super) fn confirm(&mut self, core: &mut Core, seals: &[(Pseudonym, Seal)]) {
         for seals in seals.chunks(CALL_PATIENTS_MAX) {
-            self.call(core, Call::Confirm(seals.to_vec()));
+            self.call(core, Call::RestoreSeals(seals.to_vec()));
         }
     }
 
@@ -171,16 +171,6 @@ impl Session {
                     core.save(Vec::new());
                 }
             }
-            ToSite::TooFewHeard { .. } if self.removed => {}
-            // Only a hello can tell the hub of the consent.
-            ToSite::TooFewHeard { .. } if self.consented_after.is_some() => return Err(None),
-            ToSite::TooFewHeard {
-                unheard,
-                hubs_voting,
-            } => {
-                (core.hubs_voting, core.trouble) =
-                    (hubs_voting, Some(Trouble::TooFewHeard(unheard)));
-            }
             ToSite::Whole => core.memory.may_be_old = false,
             ToSite::UnknownLoss => core.set_unknown_loss(true),
             ToSite::Erase {
@@ -189,11 +179,17 @@ impl Session {
             } => self.erase(core, log_index, requests),
             ToSite::SetAside(changes) => core.change_set_aside(changes),
             ToSite::Receipts(requests) => core.save_receipts(requests),
-            ToSite::Page(_) if !self.awaits_page => return Err(None),
-            ToSite::Page(page) => {
+            ToSite::Page { .. } if !self.awaits_page => return Err(None),
+            ToSite::Page { page, replaces_all } => {
                 (self.awaits_page, core.next_page_at) = (false, None);
+                // The copies may be gone even if the page is never saved.
+                core.memory.bookmark.take_if(|_| replaces_all);
                 let head = self.history.head;
-                core.outputs.push(Output::Keep { head, page });
+                core.outputs.push(Output::Keep {
+                    head,
+                    page,
+                    replaces_all,
+                });
             }
             ToSite::Attested(pseudonyms) => {
                 pseudonyms
@@ -235,10 +231,10 @@ impl Session {
                     self.leave(core);
                 }
             }
-            ToSite::Reply(id, reply @ (Reply::Done | Reply::Wanted(_)))
+            ToSite::Reply(id, Reply::Done)
                 if let Some(restoring) = self.restoring.as_mut().filter(|it| it.awaits(id)) =>
             {
-                restoring.replied(core, reply);
+                restoring.go_on(core);
             }
             ToSite::Reply(id, reply) => self.replied(core, now, id, reply),
             ToSite::Greeting

@@ -86,6 +86,22 @@ impl State {
         })
     }
 
+    /// The completions of `pseudonym` that sites have given back. Those sites may drop their copies, so
+    /// the keepers need these even while the erasure is taking its steps again.
+    pub(super) fn given_back_of(
+        &self,
+        pseudonym: Pseudonym,
+    ) -> impl Iterator<Item = crate::Subject> {
+        let completions = self.earlier_completions_of(pseudonym);
+        completions.map(move |(holder, times)| {
+            crate::Subject::Completion(Completion {
+                pseudonym,
+                holder,
+                times,
+            })
+        })
+    }
+
     /// Whether a hospital held `pseudonym` in a lost history. It may have lost its disk since.
     pub(super) fn was_held_earlier(&self, pseudonym: Pseudonym) -> bool {
         let mut completions = self.earlier_completions_of(pseudonym);

@@ -574,6 +574,11 @@ impl Erasures {
         (self.changes.len(), self.completions.len())
     }
 
+    /// Has the request for `pseudonym`, if there is one, count as amended.
+    pub(super) fn note_change(&mut self, pseudonym: Pseudonym) {
+        self.changes.extend(self.indexes.get(pseudonym));
+    }
+
     /// The requests that were accepted or amended after the first `count`, as they stand now.
     pub(super) fn changed_after(&self, count: usize) -> impl Iterator<Item = ErasureRequest> {
         (count..self.changes.len()).map(|change| self.request(self.changes[change] as usize))

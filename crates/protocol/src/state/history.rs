@@ -1,11 +1,17 @@
 //! The ledger's requests, links and completions, a bounded stretch at a time.
 
+use itertools::Itertools;
+
 use super::State;
 use crate::copies::Reach;
-use crate::{Bookmark, Subject};
+use crate::{Bookmark, Pseudonym, Subject};
 
-/// A page has about this many subjects, which are about 200 kB.
-pub(crate) const PAGE_SUBJECTS: usize = 2_048;
+/// A stretch has about this many subjects, which take about 200 kB once they are sealed. A request
+/// usually brings two.
+const PAGE_SUBJECTS: usize = 16_384;
+/// A link takes four times the room, and a completion twice.
+const PAGE_LINKS: usize = PAGE_SUBJECTS / 4;
+const PAGE_COMPLETIONS: usize = PAGE_SUBJECTS / 2;
 
 impl State {
     /// The end of the history.
@@ -23,12 +29,22 @@ impl State {
         self.contains(&bookmark.head) && self.reach().covers(bookmark.reach)
     }
 
+    /// Sites have given back more about these erasures, which the keepers are sent with the requests.
+    /// A ledger without keepers counts nothing, so the bookmarks of earlier releases keep their meaning.
+    pub(super) fn note_given_back(&mut self, pseudonyms: impl Iterator<Item = Pseudonym>) {
+        if !self.keepers().is_empty() {
+            for pseudonym in pseudonyms.dedup() {
+                self.erasures.note_change(pseudonym);
+            }
+        }
+    }
+
     /// What changed after `reach`, as it stands now, and how far that goes. Links come first and
     /// completions last, so that whoever has a request also has the links that it followed.
     pub(crate) fn page_after(&self, mut reach: Reach) -> (Vec<Subject>, Reach) {
         let mut subjects = Vec::new();
         for ends in self.links.changed_after(reach.links) {
-            if subjects.len() >= PAGE_SUBJECTS {
+            if subjects.len() >= PAGE_LINKS {
                 return (subjects, reach);
             }
             subjects.extend(self.links.subjects(ends));
@@ -44,12 +60,13 @@ impl State {
             subjects.push(self.subject_of(request));
             let is_held = self.was_ever_held(request.pseudonym);
             subjects.extend(is_held.then_some(Subject::Held(request.pseudonym)));
+            subjects.extend(self.given_back_of(request.pseudonym));
             reach.requests += 1;
         }
 
         let (mut completed, mut counted) = (Vec::new(), subjects.len());
         for pseudonym in self.erasures.completed_after(reach.completions) {
-            if counted >= PAGE_SUBJECTS {
+            if counted >= PAGE_COMPLETIONS {
                 break;
             }
             // Each completion brings those of its whole person.

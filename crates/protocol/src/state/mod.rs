@@ -5,6 +5,7 @@ mod drafts;
 mod erasures;
 mod held_back;
 mod history;
+mod keepers;
 mod links;
 mod member;
 mod membership;
@@ -27,8 +28,9 @@ use std::sync::Arc;
 
 pub(crate) use erasures::{Age, STEP_ERASURES};
 pub use erasures::{Erasure, Erasures};
-pub(crate) use history::PAGE_SUBJECTS;
 use imbl::OrdMap;
+pub(crate) use keepers::Guard;
+use keepers::Guards;
 use links::Links;
 pub(crate) use links::{Graph, ends};
 use member::Invited;
@@ -109,6 +111,9 @@ pub struct State {
     survey: Option<Survey>,
     /// Where the last survey ended that did not hear every member.
     unheard_at: LogIndex,
+    /// The sites that have been [absent](Event::Absent) since a cold start.
+    absent: BTreeSet<SiteId>,
+    guards: Guards,
     /// The sites that lost records together with the ledger, until their operators write those off.
     unknown_losses: BTreeSet<SiteId>,
     tree: Tree,
@@ -155,6 +160,8 @@ impl State {
             halt: None,
             survey: None,
             unheard_at: 0,
+            absent: BTreeSet::new(),
+            guards: Guards::default(),
             unknown_losses: BTreeSet::new(),
             tree: Tree::default(),
             times_ms: Spool::default(),
@@ -184,6 +191,7 @@ impl State {
                 rosters = None;
             }
             self.apply_event(log_index, event);
+            self.guards.note(log_index, event);
         }
         self.settle_set_aside(log_index);
         self.expire_invitations(entry.time_ms);
@@ -278,11 +286,13 @@ impl State {
             Event::EarlierRemarks(remarks) => self.remark(log_index, remarks),
             Event::Remarks(remarks) => self.reorder(log_index, remarks),
             Event::WereComplete(completions) => {
+                self.note_given_back(completions.iter().map(|each| each.pseudonym));
                 for &completion in completions {
                     self.restore_completion(completion);
                 }
             }
             Event::WereHeld(pseudonyms) => {
+                self.note_given_back(pseudonyms.iter().copied());
                 for &pseudonym in pseudonyms {
                     self.held_earlier.insert(pseudonym, ());
                 }
@@ -324,7 +334,11 @@ impl State {
             Event::Restored => self.begin_survey(log_index, Survey::Restored),
             Event::Surveyed { unheard } => self.end_survey(log_index, unheard),
             Event::UnknownLoss { site, stands } => self.note_unknown_loss(*site, *stands),
+            Event::Absent(sites) => self.note_absent(sites),
+            Event::Keepers(keepers) => self.name_keepers(log_index, keepers),
+            Event::HandedOver => self.guards.former = None,
             Event::Heard { site } => {
+                self.end_absence(*site);
                 self.erasures.hear(log_index, *site);
                 self.settle_retractions();
             }

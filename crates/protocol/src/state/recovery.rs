@@ -13,7 +13,7 @@ use super::timeline::as_of;
 use super::{State, Survey};
 use crate::governance::Governance;
 use crate::systems::{Declaration, Meaning};
-use crate::{ConfigChange, Configuration, Event, LogIndex, SiteId, TrainingPlans};
+use crate::{ConfigChange, Configuration, Event, Incarnation, LogIndex, SiteId, TrainingPlans};
 
 impl State {
     pub(super) fn begin_survey(&mut self, log_index: LogIndex, survey: Survey) {
@@ -74,15 +74,22 @@ impl State {
         self.watermark.max(self.unheard_at)
     }
 
-    /// The members that have not been heard since a cold start, if they are too many for the others
-    /// to serve or take loads: at least half, and more than one. So an erasure that half the members
-    /// have seen is never unknown to all that serve, and one hospital that is down stops no other.
-    pub(crate) fn too_many_unheard(&self) -> Option<Vec<SiteId>> {
-        let unheard = self.members_in_doubt();
-        let unheard = Vec::from_iter(unheard.filter(|&site| self.erasures.is_unheard(site)));
-        let sites = self.members().map(|(site, _)| site);
-        let heard = sites.filter(|&site| self.belongs(site) && self.knows_roster(site));
-        (unheard.len() > 1 && unheard.len() >= heard.count()).then_some(unheard)
+    pub(super) fn note_absent(&mut self, sites: &[SiteId]) {
+        self.absent.extend(sites);
+        let unknown = sites.iter().map(|&site| Incarnation::unknown(site));
+        self.incarnations.extend(unknown);
+    }
+
+    /// A site with a lease from lost entries would have shown one of their heads, so no fence need wait
+    /// for such a lease any more.
+    pub(super) fn end_absence(&mut self, site: SiteId) {
+        self.absent.remove(&site);
+        self.incarnations.remove(&Incarnation::unknown(site));
+    }
+
+    /// See [`Event::Absent`].
+    pub(crate) fn is_absent(&self, site: SiteId) -> bool {
+        self.absent.contains(&site)
     }
 
     pub(super) fn note_unknown_loss(&mut self, site: SiteId, stands: bool) {
@@ -121,6 +128,7 @@ impl State {
     }
 
     pub(super) fn vouch(&mut self, log_index: LogIndex, site: SiteId) {
+        self.end_absence(site);
         self.excuse(site);
         self.erasures.stop_leaving_out(site);
         self.erasures.trust_roster(log_index, site);
@@ -247,8 +255,11 @@ impl State {
     }
 
     /// Whether some hospital, even a removed one, may yet bring back links or requests that are lost.
+    /// An absent one can bring only those that were never confirmed.
     pub fn is_in_doubt(&self) -> bool {
-        self.has_removed_unheard || !self.erasures.unknown_rosters().is_empty()
+        self.has_removed_unheard
+            || !self.absent.is_empty()
+            || !self.erasures.unknown_rosters().is_empty()
     }
 
     /// Whether a member that a recovery went on without is still away.
@@ -261,7 +272,7 @@ impl State {
         self.survey.is_some()
     }
 
-    /// Whether that survey must hear every member, because the ledger was taken from a copy.
+    /// Whether that survey is of a ledger that was taken from a copy.
     pub fn is_restored(&self) -> bool {
         self.survey == Some(Survey::Restored)
     }

@@ -1,8 +1,8 @@
-//! What is confirmed is kept by a second member, in pages that no history makes larger.
+//! What is confirmed is kept by other members, in pages that no history makes larger.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
+use itertools::Itertools;
 use tamsin_protocol::*;
 
 use crate::doubts::started_without_a_site;
@@ -93,11 +93,7 @@ fn a_bookmark_from_a_lost_history_counts_for_nothing() {
     script.said.clear();
     script.bookmarks = lost.bookmarks;
     script.hello(BYSTANDER, 0, None);
-    assert_eq!(
-        script.copies(BYSTANDER).len(),
-        4,
-        "requests and completions"
-    );
+    assert_eq!(sealed(&script, BYSTANDER), 4, "requests and completions");
 }
 
 #[test]
@@ -113,7 +109,7 @@ fn a_withdrawal_is_confirmed_only_once_a_second_member_has_saved_it() {
         script.call(HOLDER, withdraw(&PERSON));
         script.pass(6_000, &[HOLDER, BYSTANDER]);
         let said = replies(&mut script, HOLDER);
-        assert!(matches!(said[..], [Reply::Unavailable(_)]), "{said:?}");
+        assert!(matches!(said[..], [Reply::Unkept]), "{said:?}");
         // The sender's own copy is the first of the two, and must not wait for a page.
         let own = Vec::from_iter(script.readable(HOLDER).iter().map(Receipt::turn));
         assert!(own.contains(&Turn::Withdrawals));
@@ -151,7 +147,7 @@ fn a_request_waits_for_a_member_that_is_there_and_not_for_one_that_is_away() {
 }
 
 #[test]
-fn a_newcomer_confirms_nothing_until_a_member_has_saved_its_admission() {
+fn a_newcomer_is_not_told_of_its_admission_until_a_member_has_saved_it() {
     let mut script = Script::founded(2);
     let (ticket, key) = (Ticket(key(103)), key(3).verifying_key());
     script.decide(1, ticket.invitation(None, Succession::New, [0; 32]));
@@ -170,18 +166,10 @@ fn a_newcomer_confirms_nothing_until_a_member_has_saved_its_admission() {
 
     script.hello(1, 0, None);
     script.stalled.insert(1);
-    assert_eq!(apply(&mut script), Some(Ok(SiteId(3))));
-    script.hello(3, 0, None);
-    for reply in [
-        script.enrol(3, PATIENT),
-        script.call(3, Call::erase([UNHELD])),
-    ] {
-        assert!(matches!(reply, Some(Reply::Unavailable(_))));
-    }
+    assert_eq!(apply(&mut script), None);
+    script.pass(6_000, &[1]);
     script.hello(2, 0, None);
-    assert_eq!(script.enrol(3, PATIENT), Some(Reply::Done));
-    (1..=2).for_each(|link| script.hub.disconnect(link));
-    assert_eq!(script.enrol(3, ALIAS), Some(Reply::Done));
+    assert_eq!(apply(&mut script), Some(Ok(SiteId(3))));
 }
 
 #[test]
@@ -200,13 +188,14 @@ fn two_newcomers_of_whom_no_member_knows_are_not_each_others_witness() {
     }
     script.hub.disconnect(1);
     for site in [2, 3] {
-        let reply = script.enrol(site, PATIENT);
-        assert!(matches!(reply, Some(Reply::Unavailable(_))), "{reply:?}");
+        script.enrol(site, PATIENT);
+        assert_eq!(script.call(site, Call::CheckLoad(Vec::new())), None);
     }
     script.stalled.clear();
     script.hello(1, 0, None);
     for site in [2, 3] {
-        assert_eq!(script.enrol(site, PATIENT), Some(Reply::Done));
+        let reply = script.call(site, Call::CheckLoad(Vec::new()));
+        assert_eq!(reply, Some(Reply::Done));
     }
 }
 
@@ -365,8 +354,18 @@ fn while_two_members_are_away_a_review_of_linked_identifiers_is_not_carried_out(
     assert_eq!(script.status(PATIENT), None);
 }
 
-fn numbered(number: u32) -> Pseudonym {
+pub fn numbered(number: u32) -> Pseudonym {
     Pseudonym(u128::from(number).to_be_bytes())
+}
+
+fn count(copies: &[SealedCopies]) -> usize {
+    let receipts = copies.iter().map(|copy| RECEIPT_KEY.unseal(copy).unwrap());
+    receipts.map(|receipts| receipts.len()).sum()
+}
+
+/// How many sealed copies `site` was sent.
+fn sealed(script: &Script, site: u16) -> usize {
+    count(&script.copies(site))
 }
 
 /// The most receipts and distinct copies that any one write was followed by, until all is sent.
@@ -379,7 +378,7 @@ fn largest_step(script: &mut Script) -> usize {
             | ToSite::Erase {
                 requests: receipts, ..
             } => receipts.len(),
-            ToSite::Page(page) if pages.insert(page.next.reach) => page.copies.len(),
+            ToSite::Page { page, .. } if pages.insert(page.next.reach) => count(&page.copies),
             _ => 0,
         });
         largest = largest.max(sizes.sum());
@@ -390,7 +389,7 @@ fn largest_step(script: &mut Script) -> usize {
 
 #[test]
 fn neither_a_welcome_nor_a_removal_makes_the_leader_go_through_the_history_at_once() {
-    const EACH: u32 = 12_000;
+    const EACH: u32 = 48_000;
     let mut script = Script::founded(3);
     script.call(3, Call::erase((0..EACH).map(numbered)));
     let pairs = Vec::from_iter((1..=EACH).map(|n| [numbered(n << 16), numbered((n << 16) + 1)]));
@@ -404,17 +403,22 @@ fn neither_a_welcome_nor_a_removal_makes_the_leader_go_through_the_history_at_on
     assert_eq!(largest_step(&mut script), 0, "the members have it all");
     assert!(!script.hub.state().belongs(SiteId(3)));
 
-    script.bookmarks.clear();
-    script.hub.disconnect(2);
+    // A new leader has sealed nothing yet.
+    let kept = script.bookmarks[&1];
+    let mut script = Script::started(3, &script.entries, false);
+    script.bookmarks.insert(1, kept);
+    script.hello(1, 0, None);
     script.hub.connect(2, key(2).verifying_key());
     let emptied = Hello {
         head: None,
         ..script.memory(2)
     };
     script.hub.receive(script.now, 2, ToHub::Hello(emptied));
-    assert!(largest_step(&mut script) <= 4_096);
-    let names = BTreeSet::from_iter(script.copies(2).iter().map(|copy| copy.name));
-    assert_eq!(names.len(), 3 * EACH as usize);
+    assert!(
+        largest_step(&mut script) <= 2 * 16_384,
+        "two stretches at most"
+    );
+    assert_eq!(sealed(&script, 2), 3 * EACH as usize);
 }
 
 #[test]
@@ -429,17 +433,9 @@ fn members_that_fetch_the_history_one_after_the_other_share_its_sealing() {
     script.stalled.clear();
     script.hello(2, 0, None);
 
-    let first_page = |site| {
-        let mut said = script.said.iter().rev();
-        let first = said.find_map(|said| match said {
-            (to, ToSite::Page(page)) if *to == site && page.after.is_none() => Some(page),
-            _ => None,
-        });
-        &first.unwrap().copies
-    };
-    assert!(Arc::ptr_eq(first_page(1), first_page(2)));
-    let names = |site| BTreeSet::from_iter(script.copies(site).iter().map(|copy| copy.name));
-    assert_eq!(names(2).len(), 10_002);
+    // Sealed anew, the later request would have shared a batch with the others.
+    let names = |site| Vec::from_iter(script.copies(site).iter().map(|copy| copy.name).unique());
+    assert_eq!(sealed(&script, 1), 10_002);
     assert_eq!(names(1), names(2));
 }
 
@@ -448,13 +444,14 @@ fn a_new_leader_goes_on_from_the_last_page_that_was_saved() {
     let mut lost = Script::founded(2);
     lost.stalled.insert(2);
     lost.call(1, Call::erase((0..5_000).map(numbered)));
-    let (_, ToSite::Page(first)) = lost.said.iter().rfind(|(to, _)| *to == 2).unwrap() else {
+    let (_, ToSite::Page { page: first, .. }) = lost.said.iter().rfind(|(to, _)| *to == 2).unwrap()
+    else {
         panic!("a site that does not save its page is sent no other");
     };
     let mut script = Script::started(2, &lost.entries, false);
     script.bookmarks.insert(2, first.next);
     (1..=2).for_each(|site| script.hello(site, 0, None));
-    assert_eq!(first.copies.len() + script.copies(2).len(), 10_000);
+    assert_eq!(count(&first.copies) + sealed(&script, 2), 10_000);
 }
 
 #[test]
@@ -490,9 +487,12 @@ fn a_forged_copy_does_not_make_the_leader_skip_the_sound_one_of_that_name() {
     let mut lost = Script::founded(2);
     lost.erase();
     let mut forged = lost.copies(1);
-    let names = Vec::from_iter(forged.iter().map(|copy| copy.name));
-    forged.reverse();
-    (forged.iter_mut().zip(names)).for_each(|(copy, name)| copy.name = name);
+    let other = RECEIPT_KEY.seal([(Subject::Held(ALIAS), None)]).remove(0);
+    for copy in &mut forged {
+        let name = copy.name;
+        *copy = other.clone();
+        copy.name = name;
+    }
 
     let mut script = Script::started(2, &[], true);
     (1..=2).for_each(|site| script.show(lost.memory(site)));
@@ -542,7 +542,7 @@ fn a_link_that_no_other_member_could_save_is_not_confirmed() {
     lost.call(3, add(&[&PERSON]));
     lost.pass(6_000, &[3]);
     let said = replies(&mut lost, 3);
-    assert!(matches!(said[..], [Reply::Unavailable(_)]), "{said:?}");
+    assert!(matches!(said[..], [Reply::Unkept]), "{said:?}");
 
     lost.hello(1, 0, None);
     linked(lost.call(3, add(&[&PERSON])));
@@ -553,10 +553,11 @@ fn a_link_that_no_other_member_could_save_is_not_confirmed() {
 }
 
 #[test]
-fn no_erasure_is_called_fenced_while_both_keepers_of_a_link_may_be_left_out() {
+fn no_erasure_is_called_fenced_while_all_that_have_a_link_may_be_left_out() {
     for is_linked in [true, false] {
         let mut lost = Script::founded(4);
-        (1..=2).for_each(|link| lost.hub.disconnect(link));
+        // Site 2 saves the link, but will have no copies to give back.
+        lost.hub.disconnect(1);
         if is_linked {
             linked(lost.call(3, add(&[&PERSON])));
         }
@@ -583,7 +584,7 @@ fn a_withdrawal_stands_while_one_keeper_is_left_out_and_another_has_lost_its_dis
         lost.call(3, withdraw(&PERSON));
         lost.pass(6_000, &[2, 3]);
         let said = replies(&mut lost, 3);
-        assert!(matches!(said[..], [Reply::Unavailable(_)]), "{said:?}");
+        assert!(matches!(said[..], [Reply::Unkept]), "{said:?}");
 
         lost.hello(1, 0, None);
         linked(lost.call(3, withdraw(&PERSON)));

@@ -141,7 +141,7 @@ fn assert_is_installed_before(news: impl Fn(ToSite) -> ToSite) {
             _ => message,
         };
         // It is the script that has asked for the pages.
-        if to == HOLDER && !matches!(message, ToSite::Page(_)) {
+        if to == HOLDER && !matches!(message, ToSite::Page { .. }) {
             site.rules.receive(script.now, message, &Empty);
         }
     }

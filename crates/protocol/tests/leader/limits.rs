@@ -418,7 +418,7 @@ fn awaiting_the_holder() -> Script {
 
 fn checksums() -> Call {
     let seal = Holding::default().seal(&[0; 32]);
-    Call::Confirm(vec![(PATIENT, seal); CALL_PATIENTS_MAX])
+    Call::RestoreSeals(vec![(PATIENT, seal); CALL_PATIENTS_MAX])
 }
 
 #[test]

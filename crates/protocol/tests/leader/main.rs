@@ -12,6 +12,7 @@ mod erasure;
 mod grants;
 mod held_back;
 mod histories;
+mod keepers;
 mod large_persons;
 mod limits;
 mod links;

@@ -8,9 +8,7 @@ pub struct RealSite {
     pub rules: site::Site,
     number: u16,
     receipts: Vec<Receipt>,
-    copies: Vec<SealedReceipt>,
-    /// How many copies it has given back.
-    pub given: usize,
+    copies: Vec<SealedCopies>,
     pub outcomes: Vec<(CallId, site::Outcome)>,
 }
 
@@ -38,7 +36,6 @@ impl RealSite {
             number,
             receipts: past.readable(number),
             copies: past.copies(number),
-            given: 0,
             outcomes: Vec::new(),
         }
     }
@@ -64,7 +61,7 @@ impl RealSite {
         for (_, message) in script.said.extract_if(.., |(to, _)| *to == self.number) {
             was_busy = true;
             // The script has asked for the pages, and its versions are made up.
-            if !matches!(message, ToSite::Page(_) | ToSite::Version { .. }) {
+            if !matches!(message, ToSite::Page { .. } | ToSite::Version { .. }) {
                 self.rules.receive(script.now, message, &Empty);
             }
         }
@@ -73,12 +70,7 @@ impl RealSite {
 
     fn carry_out(&mut self, script: &mut Script, output: site::Output) {
         match output {
-            site::Output::Send(message) => {
-                if let ToHub::Call(_, Call::RestoreCopies(copies)) = &message {
-                    self.given += copies.len();
-                }
-                script.say(self.number, message);
-            }
+            site::Output::Send(message) => script.say(self.number, message),
             site::Output::Recall => {
                 let receipts = site::Recalled::Receipts(self.receipts.clone());
                 self.rules.recalled(receipts);

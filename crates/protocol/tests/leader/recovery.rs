@@ -251,7 +251,8 @@ fn the_requests_of_a_removed_hospital_pass_to_the_members() {
 
 fn requests_kept(script: &Script, site: u16) -> Vec<Pseudonym> {
     let copies = script.copies(site).into_iter();
-    let requests = copies.filter_map(|copy| RECEIPT_KEY.unseal(&copy)?.request());
+    let receipts = copies.flat_map(|copy| RECEIPT_KEY.unseal(&copy).unwrap());
+    let requests = receipts.filter_map(|receipt| receipt.request());
     requests.map(|request| request.pseudonym).collect()
 }
 
@@ -298,6 +299,7 @@ fn members_inherit_the_requests_of_a_hospital_whose_removal_comes_back_late() {
     let mut script = Script::started(3, &lost.entries, false);
     lost.decide(HOLDER, removal(BYSTANDER));
     script.hello(3, 0, None);
+    script.hello(BYSTANDER, 0, None);
     script.pass(LEASE_MS + 500, &[]);
     script.show(lost.memory(HOLDER));
     assert!(!script.hub.state().belongs(SiteId(BYSTANDER)));

@@ -219,7 +219,7 @@ impl Script {
     fn keep(&mut self, site: u16, message: &ToSite) {
         match message {
             ToSite::Welcome(welcome) if !welcome.halted => {}
-            ToSite::Page(page) if !self.stalled.contains(&site) => {
+            ToSite::Page { page, .. } if !self.stalled.contains(&site) => {
                 self.bookmarks.insert(site, page.next);
             }
             _ => return,
@@ -229,9 +229,9 @@ impl Script {
     }
 
     /// The sealed copies that `site` was sent.
-    pub fn copies(&self, site: u16) -> Vec<SealedReceipt> {
+    pub fn copies(&self, site: u16) -> Vec<SealedCopies> {
         let copies = self.said.iter().flat_map(|said| match said {
-            (to, ToSite::Page(page)) if *to == site => &page.copies[..],
+            (to, ToSite::Page { page, .. }) if *to == site => &page.copies[..],
             _ => &[],
         });
         copies.cloned().collect()
@@ -250,7 +250,9 @@ impl Script {
     /// All that `site` could give back, sealed or not.
     pub fn receipts(&self, site: u16) -> Vec<Receipt> {
         let copies = self.copies(site);
-        let unsealed = copies.iter().map(|copy| RECEIPT_KEY.unseal(copy).unwrap());
+        let unsealed = copies
+            .iter()
+            .flat_map(|copy| RECEIPT_KEY.unseal(copy).unwrap());
         unsealed.chain(self.readable(site)).collect()
     }
 
@@ -283,6 +285,7 @@ impl Script {
             recovering: false,
             has_unnoted_records: false,
             witnessed: None,
+            may_have_forgotten: false,
         });
     }
 
@@ -310,6 +313,7 @@ impl Script {
             recovering: true,
             has_unnoted_records: false,
             witnessed: None,
+            may_have_forgotten: false,
         }
     }
 

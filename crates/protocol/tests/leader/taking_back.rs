@@ -1,8 +1,7 @@
-//! A lost history comes back about once, however many members have it.
+//! A lost history is taken back once, however many members give it.
 
 use tamsin_protocol::*;
 
-use crate::copies::replies;
 use crate::real_site::RealSite;
 use crate::script::*;
 
@@ -34,49 +33,33 @@ fn recovering(script: &mut Script, lost: &Script, number: u16) -> RealSite {
     site
 }
 
-/// Returns how many copies the site sent before it vouched.
-fn give_back(script: &mut Script, lost: &Script, number: u16) -> usize {
+fn give_back(script: &mut Script, lost: &Script, number: u16) {
     let mut site = recovering(script, lost, number);
     while site.rules.is_recovering() {
         assert!(site.step(script), "stuck: {:?}", site.rules.trouble());
     }
-    site.given
 }
 
 fn is_all_back(script: &Script) -> bool {
     erased().into_iter().all(|id| script.status(id).is_some())
 }
 
-fn offer_of(lost: &Script, site: u16) -> Call {
-    Call::OfferCopies(lost.copies(site).iter().map(|copy| copy.name).collect())
-}
-
 #[test]
-fn a_member_does_not_give_back_a_history_that_the_ledger_has_again() {
+fn a_history_that_every_keeper_gives_back_is_written_once() {
     let lost = lost();
     let mut script = halted(&lost);
-    assert_eq!(give_back(&mut script, &lost, 1), lost.copies(1).len());
+    (1..=SITES).for_each(|site| give_back(&mut script, &lost, site));
     assert!(is_all_back(&script));
-    assert_eq!(lost.receipts(1), lost.receipts(2));
-    assert_eq!(give_back(&mut script, &lost, 2), 0);
+    let events = script.entries.iter().flat_map(|entry| &entry.events);
+    let written = events.map(|event| match event {
+        Event::Erase { requests, .. } => requests.len(),
+        _ => 0,
+    });
+    assert_eq!(written.sum::<usize>(), erased().len());
 }
 
 #[test]
-fn members_that_recover_at_the_same_moment_give_the_history_back_twice_at_most() {
-    let lost = lost();
-    let mut script = halted(&lost);
-    let mut sites = Vec::from_iter((1..=SITES).map(|site| recovering(&mut script, &lost, site)));
-    while sites.iter().any(|site| site.rules.is_recovering()) {
-        let busy = sites.iter_mut().map(|site| site.step(&mut script));
-        assert!(busy.filter(|&was_busy| was_busy).count() > 0);
-    }
-    assert!(is_all_back(&script));
-    let given: usize = sites.iter().map(|site| site.given).sum();
-    assert!(given <= 2 * lost.copies(1).len(), "{given} copies");
-}
-
-#[test]
-fn a_copy_that_only_the_last_member_has_is_asked_for() {
+fn a_copy_that_only_the_last_member_has_is_taken() {
     let (mut lost, rare) = (lost(), Pseudonym([200; 16]));
     for link in [1, 3, 4, 5] {
         lost.hub.disconnect(link);
@@ -85,44 +68,8 @@ fn a_copy_that_only_the_last_member_has_is_asked_for() {
     let mut script = halted(&lost);
     give_back(&mut script, &lost, 1);
     assert_eq!(script.status(rare), None);
-    let given = give_back(&mut script, &lost, 2);
-    assert_eq!(given, lost.copies(2).len() - lost.copies(1).len());
+    give_back(&mut script, &lost, 2);
     assert!(script.status(rare).is_some());
-}
-
-#[test]
-fn a_member_that_offers_copies_and_sends_none_or_forged_ones_holds_up_nobody() {
-    for sends_forgeries in [false, true] {
-        let lost = lost();
-        let mut script = halted(&lost);
-        script.show(lost.memory(2));
-        let reply = script.call(2, offer_of(&lost, 2));
-        assert!(matches!(reply, Some(Reply::Wanted(names)) if !names.is_empty()));
-        if sends_forgeries {
-            let mut forged = lost.copies(2);
-            let names = Vec::from_iter(forged.iter().map(|copy| copy.name));
-            forged.reverse();
-            (forged.iter_mut().zip(names)).for_each(|(copy, name)| copy.name = name);
-            script.call(2, Call::RestoreCopies(forged));
-        }
-        assert_eq!(give_back(&mut script, &lost, 1), lost.copies(1).len());
-        assert!(is_all_back(&script));
-    }
-}
-
-#[test]
-fn two_members_that_keep_offering_delay_a_third_for_two_seconds() {
-    let lost = lost();
-    let mut script = halted(&lost);
-    (1..=3).for_each(|site| script.show(lost.memory(site)));
-    (1..=2).for_each(|site| _ = script.call(site, offer_of(&lost, site)));
-    assert_eq!(script.call(3, offer_of(&lost, 3)), None);
-    for _ in 0..21 {
-        script.pass(100, &[]);
-        (1..=2).for_each(|site| _ = script.call(site, offer_of(&lost, site)));
-    }
-    let said = replies(&mut script, 3);
-    assert!(matches!(&said[..], [Reply::Wanted(names)] if names.len() == lost.copies(3).len()));
 }
 
 /// `tamsin recover` gives up waiting after a while, and is then run again.

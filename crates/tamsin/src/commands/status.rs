@@ -147,6 +147,19 @@ fn network_concerns(network: &Network) -> Vec<String> {
             erasures(*erasures_owed)
         ));
     }
+    let keepers = &network.keepers;
+    if keepers.saving() < keepers.quorum {
+        let failing = match keepers.failing.is_empty() {
+            true => "more sites".into(),
+            false => keepers.failing.join(", "),
+        };
+        concerns.push(format!(
+            "No request or load is acknowledged: {} of the ledger's keepers must save each, and {} \
+             can. Start {failing}, and check their disks.",
+            keepers.quorum,
+            keepers.saving()
+        ));
+    }
     if network.hubs_voting < network.hubs {
         concerns.push(format!(
             "Only {} of {} hubs are voting.",
@@ -222,6 +235,7 @@ fn print(concerns: &[String], network: Option<&Network>, statuses: &[Status]) {
         sites,
         hubs,
         hubs_voting,
+        keepers,
         ..
     }) = network
     else {
@@ -232,6 +246,11 @@ fn print(concerns: &[String], network: Option<&Network>, statuses: &[Status]) {
         backlog.open, backlog.complete
     );
     println!("hubs      {hubs_voting} of {hubs} voting");
+    let (saving, named) = (keepers.saving(), keepers.sites.len());
+    println!(
+        "keepers   {saving} of {named} saving: {}",
+        keepers.sites.join(", ")
+    );
     if let Some(version) = statuses.iter().find_map(|status| status.model_version) {
         println!("version   {version}");
     }
@@ -343,6 +362,7 @@ mod tests {
                 as_of,
                 hubs: 1,
                 hubs_voting: 1,
+                keepers: Default::default(),
                 backlog,
                 sites,
                 waits: Vec::new(),

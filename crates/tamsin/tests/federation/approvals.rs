@@ -222,14 +222,17 @@ async fn a_site_contests_what_the_others_decided_with_a_hospital_that_it_knows_a
     cluster.settle().await?;
     cluster.kill_all();
     let backup = cluster.snapshot_machine("hub-1")?;
+    let second = cluster.backup("site-2")?;
 
-    // Only site 1 hears that site 3 is removed. Then only the others hear of site 3's candidate.
-    ["hub-1", "site-1"]
+    // Only site 1 remembers that site 3 is removed. Then only the others hear of site 3's candidate.
+    ["hub-1", "site-1", "site-2"]
         .iter()
         .try_for_each(|node| cluster.start(node))?;
     run("remove site-1 site-3 --yes").succeeds();
     cluster.kill_all();
     cluster.roll_back_machine("hub-1", &backup)?;
+    cluster.restore("site-2", &second)?;
+    cluster.reboot("site-2")?;
     ["hub-1", "site-2", "site-3"]
         .iter()
         .try_for_each(|node| cluster.start(node))?;

@@ -564,12 +564,14 @@ async fn a_recovery_keeps_the_order_of_links_and_requests() -> Result<()> {
             let unconfirmed = absent.link(&[ids(&["A", "site-2|national-1"])]).await;
             let reason = unconfirmed.as_ref().err().map(ToString::to_string);
             assert_eq!(refusal(unconfirmed), "unavailable");
-            ensure!(reason.is_some_and(|reason| reason.contains("saved this link")));
+            ensure!(reason.is_some_and(|reason| reason.contains("have saved its latest")));
             Ok(())
         })
         .await?;
     }
-    complete(absent, &erase(absent, &ids(&["B"])).await?).await?;
+    let unconfirmed = absent.erase(&ids(&["B"]), State::Accepted).await;
+    assert_eq!(refusal(unconfirmed), "unavailable");
+    assert_eq!(held(absent).await?, "ACD");
     cluster.kill("site-3");
     cluster.kill("hub-1");
     cluster.wipe("hub-1")?;

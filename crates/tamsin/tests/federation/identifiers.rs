@@ -668,7 +668,7 @@ async fn an_id_that_was_parted_from_its_padded_spelling_is_erased_while_the_othe
     let unsaved = [ids(&["B1", "B2"])];
     eventually("a link to go unsaved", PATIENCE, || async {
         let refusal = site.link(&unsaved).await.err();
-        ensure!(refusal.is_some_and(|it| it.to_string().contains("saved this link")));
+        ensure!(refusal.is_some_and(|it| it.to_string().contains("have saved its latest")));
         Ok(())
     })
     .await?;

@@ -55,6 +55,7 @@ impl Rogue {
                 recovering: false,
                 has_unnoted_records: false,
                 witnessed: None,
+                may_have_forgotten: false,
             }))
             .await?;
         Ok(rogue)

@@ -29,6 +29,7 @@ mod identifiers;
 mod interface;
 mod intruders;
 mod joining;
+mod keepers;
 mod keys;
 mod links;
 mod membership;

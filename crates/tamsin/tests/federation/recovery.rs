@@ -346,9 +346,9 @@ async fn a_site_that_is_alone_after_a_cold_start_names_the_others_and_can_go_on(
     region.start("hub-1")?;
     region.start("site-1")?;
     hubs_wait_for(region.site(1), "site-2,site-3").await?;
-    assert_eq!(region.site(1).status().await?.hubs_voting, 1);
-    let ids = erase(region.site(1), &region.held_by(&[1])[..1]).await?;
-    fenced(region.site(1), ids[0]).await?;
+    let patients = &region.held_by(&[1])[..1];
+    let reply = region.site(1).erase(patients, State::Accepted).await;
+    assert!(reply.is_err(), "a request is acknowledged with one copy");
 
     tamsin(region.dir(), "recover site-1 --without site-2,site-3").succeeds();
     eventually("the site to serve", PATIENCE, || async {

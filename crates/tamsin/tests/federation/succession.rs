@@ -148,6 +148,9 @@ async fn all_that_followed_a_displaced_newcomer_is_recovered() -> Result<()> {
     let (founder, run) = (cluster.site(2), |line: &str| tamsin(cluster.dir(), line));
     load(founder, &["1,1,80", "2,1,90"]).await?;
     let backup = snapshot_and_go_on_with_first_site(&cluster).await?;
+    // Nothing is confirmed without a second keeper. This one will go back together with the hub.
+    let third = cluster.backup("site-3")?;
+    cluster.start("site-3")?;
     let riverside = admit(&cluster, "site-1", "--new").await?;
     load(&riverside, &["1,1,80"]).await?;
     let quayside = admit(&cluster, "site-1", "--new").await?;
@@ -167,6 +170,8 @@ async fn all_that_followed_a_displaced_newcomer_is_recovered() -> Result<()> {
         fs::rename(cluster.dir().join(number), cluster.dir().join(name))?;
     }
     cluster.roll_back_machine("hub-1", &backup)?;
+    cluster.restore("site-3", &third)?;
+    cluster.reboot("site-3")?;
     for node in ["hub-1", "site-2", "site-3"] {
         cluster.start(node)?;
     }

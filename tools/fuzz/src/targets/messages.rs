@@ -172,6 +172,7 @@ impl Hubs {
                     recovering: false,
                     has_unnoted_records: false,
                     witnessed: None,
+                    may_have_forgotten: false,
                 }),
             ),
             3 => {

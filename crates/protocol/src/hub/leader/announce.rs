@@ -9,13 +9,13 @@ use crate::governance::Change;
 use crate::hub::calls::CALL_PATIENTS_MAX;
 use crate::hub::entry_builder::{DeferredReply, LinkReply};
 use crate::hub::output::{LinkId, Output};
+use crate::hub::recovery::Report;
 use crate::hub::relay::Keyrings;
-use crate::hub::session::Confirmed;
 use crate::hub::settings::GRACE_MS;
 use crate::hub::slots::Slots;
 use crate::{
-    Claim, Denial, ErasureStatus, Event, Linked, Pseudonym, Reply, SignedConfiguration, SignedHead,
-    SiteId, State, Subject, ToSite,
+    Answer, Claim, Denial, ErasureStatus, Event, Incarnation, Linked, Pseudonym, Reply,
+    SignedConfiguration, SignedHead, SiteId, State, Subject, ToSite,
 };
 
 impl LeaderState {
@@ -42,7 +42,7 @@ impl LeaderState {
         let listened_ms = (now - std::mem::replace(&mut self.written_at, now)).min(GRACE_MS / 4);
         self.survey
             .iter_mut()
-            .for_each(|it| it.listened(listened_ms));
+            .for_each(|survey| survey.listened(listened_ms));
         self.announce_wait(state, outputs);
         if !written.events.is_empty() {
             // Pending erasures go first: they start the longest work.
@@ -68,14 +68,16 @@ impl LeaderState {
             }
             self.configuration = Some(signed);
         }
+        // The keepers save while the holders work. Their pages go ahead of versions and of replies.
+        if self.is_trusted(state) {
+            self.send_pages(state, outputs, now);
+        }
         for event in written.events {
             self.announce_event(written, outputs, event);
         }
         for (link, reply) in std::mem::take(&mut self.deferred) {
             self.send_deferred(written, outputs, link, reply);
         }
-        self.send_pages(state, outputs, now);
-        self.release(state, outputs, now);
     }
 
     fn announce_erasures(&mut self, written: &Written, outputs: &mut Vec<Output>) {
@@ -149,13 +151,18 @@ impl LeaderState {
             Event::Enact(ballot) if matches!(ballot.proposal.change, Change::Switch(_)) => {
                 self.slots.call_for_offers(now)
             }
-            Event::Surveyed { .. } => {
-                self.survey = None;
-                self.slots.call_for_offers(now);
+            Event::Surveyed { .. } => self.slots.call_for_offers(now),
+            Event::Absent(sites) => {
+                // Lost entries granted their last lease before this leader took over.
+                for &site in sites {
+                    self.leases
+                        .grant(Incarnation::unknown(site), self.took_office_at);
+                }
             }
-            // Sessions from either side of these know the wrong things.
+            // These make earlier welcomes stale. Close the sessions, so that sites fetch new ones.
             Event::Halt { .. } | Event::Reinstate(_) | Event::Resume => {
                 self.taken_back = Default::default();
+                self.naming.excuse();
                 let stale = self
                     .sessions
                     .values()
@@ -193,10 +200,16 @@ impl LeaderState {
                 DeferredReply::Decision(verdict) => {
                     let decision = verdict
                         .and_then(|admission| state.admitted(&admission).ok_or(Denial::Unknown));
-                    outputs.extend([
-                        Output::Send(link, ToSite::Decision(decision)),
-                        Output::Close(link),
-                    ]);
+                    let newcomer = decision.as_ref().ok().map(|admitted| admitted.site);
+                    let (report, message) = (Report::Configuration, ToSite::Decision(decision));
+                    outputs.extend(match newcomer {
+                        Some(site) => {
+                            let (keeping, to) = (&self.keeping, (link, site));
+                            self.confirmations
+                                .send(state, keeping, now, to, report, message)
+                        }
+                        None => vec![Output::Send(link, message), Output::Close(link)],
+                    });
                 }
                 _ => {}
             }
@@ -213,16 +226,10 @@ impl LeaderState {
             DeferredReply::Grant(incarnation, asked_at) => {
                 self.leases.grant(incarnation, now);
                 self.tell_if_whole(state, outputs, site);
-                match state.too_many_unheard() {
-                    Some(unheard) => ToSite::TooFewHeard {
-                        unheard,
-                        hubs_voting,
-                    },
-                    None => ToSite::Grant {
-                        asked_at,
-                        watermark: state.leased_from(),
-                        hubs_voting,
-                    },
+                ToSite::Grant {
+                    asked_at,
+                    watermark: state.leased_from(),
+                    hubs_voting,
                 }
             }
             DeferredReply::Renewal(incarnation, asked_at) => {
@@ -236,25 +243,33 @@ impl LeaderState {
                     },
                 ));
             }
-            DeferredReply::Reply(id, reply) => {
+            DeferredReply::Reply(id, reply) => ToSite::Reply(id, reply),
+            DeferredReply::OnceKept(id, report) => {
                 // A load may come before the first lease.
                 self.tell_if_whole(state, outputs, site);
-                ToSite::Reply(id, reply)
+                let reply = ToSite::Reply(id, Reply::Done);
+                return self.confirm(state, outputs, now, site, report, reply);
+            }
+            DeferredReply::Deposited(id) => {
+                let member = state.member(site).expect("only sites have sessions");
+                let reply = ToSite::Reply(id, Reply::Answer(Answer::Deposited(member.deposited)));
+                return self.confirm(state, outputs, now, site, Report::Decision, reply);
             }
             DeferredReply::Statuses(id, pseudonyms) => {
                 let subjects = state.subjects_for(pseudonyms.iter().copied());
                 self.tell_receipts(state, outputs, site, subjects);
-                let reply = Reply::Accepted(statuses(state, &pseudonyms));
-                return self.confirm(written, site, Confirmed::Request, id, reply);
+                let reply = ToSite::Reply(id, Reply::Accepted(statuses(state, &pseudonyms)));
+                return self.confirm(state, outputs, now, site, Report::Request, reply);
             }
             DeferredReply::Linked(id, reply) => {
-                let confirmed = match reply.withdraws {
-                    true => Confirmed::Withdrawal,
-                    false => Confirmed::Link,
+                let report = match reply.withdraws {
+                    true => Report::Withdrawal,
+                    false => Report::Link,
                 };
                 let (subjects, linked) = conclude_linking(state, site, reply);
                 self.tell_receipts(state, outputs, site, subjects);
-                return self.confirm(written, site, confirmed, id, Reply::Linked(linked));
+                let reply = ToSite::Reply(id, Reply::Linked(linked));
+                return self.confirm(state, outputs, now, site, report, reply);
             }
         };
         self.tell(state, outputs, site, message);
@@ -329,13 +344,20 @@ impl LeaderState {
         site: SiteId,
         message: ToSite,
     ) {
-        let session = self
-            .sessions
-            .get_mut(&site)
-            .filter(|session| session.is_welcomed());
-        let (Some(head), Some(session)) = (self.head, session) else {
-            return;
-        };
+        if let Some(link) = self.tell_head(state, outputs, site) {
+            outputs.push(Output::Send(link, message));
+        }
+    }
+
+    /// Sends the newest head, if the site lacks it. Returns the site's link, if it has been welcomed.
+    pub(super) fn tell_head(
+        &mut self,
+        state: &State,
+        outputs: &mut Vec<Output>,
+        site: SiteId,
+    ) -> Option<LinkId> {
+        let session = self.sessions.get_mut(&site);
+        let (head, session) = (self.head?, session.filter(|session| session.is_welcomed())?);
         assert_eq!(
             head.head.size,
             state.last_index(),
@@ -346,7 +368,7 @@ impl LeaderState {
             outputs.push(Output::Send(session.link, ToSite::Head { head, proof }));
             session.told = head.head.size;
         }
-        outputs.push(Output::Send(session.link, message));
+        Some(session.link)
     }
 }
 

@@ -2,11 +2,9 @@
 //! the `next_entry`, and once that is written, `announce` it and `welcome` the sites that wait.
 
 mod announce;
-mod copies;
 mod meanwhile;
 mod next_entry;
 mod receive;
-mod taking_back;
 mod welcome;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
@@ -18,15 +16,16 @@ use super::entry_builder::DeferredReply;
 use super::leases::Leases;
 use super::output::{LinkId, Output};
 use super::quota::{Quotas, Welcomes};
-use super::recovery::RollbackEvidence;
+use super::recovery::{
+    Confirmations, Keeping, Naming, Precautions, Report, RollbackEvidence, Survey,
+};
 use super::roster_snapshot::{RosterSnapshot, RosterSnapshots};
-use super::session::{Held, SealedPage, Session};
+use super::session::Session;
 use super::settings::{GRACE_MS, Settings};
 use super::slots::Slots;
-use super::survey::Survey;
 use crate::{
-    Application, CopyName, Event, LogIndex, Millis, Reach, ReceiptKey, SignedConfiguration,
-    SignedHead, Signer, SiteId, State, ToSite,
+    Answer, Application, CallId, CopyName, Event, LogIndex, Millis, ReceiptKey, Reply,
+    SignedConfiguration, SignedHead, Signer, SiteId, State, ToSite,
 };
 
 /// A write that has just succeeded.
@@ -59,16 +58,17 @@ pub(super) struct LeaderState {
     meanwhile: Option<Vec<(LinkId, DeferredReply)>>,
     /// See [`Hub::leases_may_overtake`](super::Hub::leases_may_overtake).
     pub(super) leases_in_turn_until: Millis,
-    /// Confirmations that wait for a second member's disk.
-    held: Vec<Held>,
-    /// The copies that this halt has taken back. Every member has the same, and is asked only for
-    /// the others.
+    pub(super) keeping: Keeping,
+    confirmations: Confirmations,
+    naming: Naming,
+    /// The copies that this halt has taken back. The keepers have much the same, so most that come
+    /// later need not be opened.
     taken_back: HashSet<CopyName>,
-    /// The full pages of copies that were sealed lately, by where they begin.
-    sealed_pages: BTreeMap<Reach, SealedPage>,
     lookups_taken: u64,
     built_at: Millis,
-    /// Until it is over, the leader acts on nothing.
+    took_office_at: Millis,
+    /// Until the ledger says that it is over, the leader acts on nothing. It then goes on listening
+    /// until enough keepers have been heard.
     survey: Option<Survey>,
     written_at: Millis,
     head: Option<SignedHead>,
@@ -78,7 +78,13 @@ pub(super) struct LeaderState {
 }
 
 impl LeaderState {
-    pub(super) fn new(state: &State, now: Millis, links: Vec<LinkId>, settings: &Settings) -> Self {
+    pub(super) fn new(
+        state: &State,
+        now: Millis,
+        links: Vec<LinkId>,
+        settings: &Settings,
+        precautions: &Precautions,
+    ) -> Self {
         Self {
             sessions: BTreeMap::new(),
             sites: BTreeMap::new(),
@@ -95,12 +101,14 @@ impl LeaderState {
             deferred: Vec::new(),
             meanwhile: None,
             leases_in_turn_until: 0,
-            held: Vec::new(),
+            keeping: Keeping::new(settings.receipt_key),
+            confirmations: Confirmations::default(),
+            naming: Naming::new(&precautions.fail_together),
             taken_back: HashSet::new(),
-            sealed_pages: BTreeMap::new(),
             lookups_taken: 0,
             built_at: now,
-            survey: Survey::of(state),
+            took_office_at: now,
+            survey: Survey::of(state, precautions),
             written_at: now,
             head: None,
             configuration: None,
@@ -116,18 +124,15 @@ impl LeaderState {
         }
     }
 
-    fn is_surveying(&self) -> bool {
-        self.survey.is_some()
-    }
-
     /// Whether a survey still gives the sites time to find this leader.
-    fn is_listening(&self) -> bool {
-        self.survey.as_ref().is_some_and(|it| !it.is_overdue())
+    fn is_listening(&self, state: &State) -> bool {
+        let is_overdue = |survey: &Survey| survey.is_overdue(state);
+        state.is_surveying() && !self.survey.as_ref().is_some_and(is_overdue)
     }
 
     /// Whether it hears no site, though some seem to run: they hold leases, or reach another hub.
     pub(super) fn is_isolated(&self, state: &State, now: Millis, linked_elsewhere: u32) -> bool {
-        !self.is_listening()
+        !self.is_listening(state)
             && !state.is_halted()
             && (linked_elsewhere > 0 || !state.incarnations().is_empty())
             && self.is_deserted(now, 2 * GRACE_MS)
@@ -141,7 +146,7 @@ impl LeaderState {
     /// does not count here: it is written ahead of all else anyway, and a site could otherwise stop
     /// everything by showing it again and again.
     pub(super) fn is_trusted(&self, state: &State) -> bool {
-        !self.is_surveying() && !state.is_halted()
+        !state.is_surveying() && !state.is_halted()
     }
 
     pub(super) fn site_at(&self, link: LinkId) -> Option<SiteId> {
@@ -150,10 +155,11 @@ impl LeaderState {
 
     pub(super) fn forget(&mut self, link: LinkId) {
         self.applicants.remove(&link);
+        self.confirmations.forget(link);
         self.early_renewals.remove(&link);
         if let Some(site) = self.sites.remove(&link) {
             self.sessions.remove(&site);
-            self.held.retain(|held| held.site != site);
+            self.keeping.end_session(site);
         }
     }
 
@@ -173,9 +179,10 @@ impl LeaderState {
         let deaf_ms = now.saturating_sub(std::mem::replace(&mut self.ticked_at, now));
         if deaf_ms >= GRACE_MS / 2 {
             self.slots.excuse(deaf_ms);
+            self.naming.excuse();
             self.heard_at += deaf_ms;
         }
-        self.release(state, outputs, now);
+        self.serve_keepers(state, outputs, now);
         if self.slots.has_overdue(state, now) {
             // By then the grants that are waiting on links now have run out.
             self.leases_in_turn_until = now + state.lease_ms();
@@ -200,13 +207,77 @@ impl LeaderState {
         }
     }
 
+    /// Sends the pages that are due, and the replies that the keepers no longer hold up. Neither needs
+    /// another write: a page has only what is in the ledger, and each reply has followed one.
+    fn serve_keepers(&mut self, state: &State, outputs: &mut Vec<Output>, now: Millis) {
+        self.send_pages(state, outputs, now);
+        self.keeping.advance(state);
+        outputs.extend(self.confirmations.release(state, &self.keeping, now));
+    }
+
+    fn send_pages(&mut self, state: &State, outputs: &mut Vec<Output>, now: Millis) {
+        for (site, page) in self.keeping.due_pages(state, now) {
+            self.tell(state, outputs, site, page);
+        }
+    }
+
+    /// Sends `site` a reply once the keepers have saved what it reports. The head goes ahead of it, so
+    /// that the site can save that too before its client hears.
+    fn confirm(
+        &mut self,
+        state: &State,
+        outputs: &mut Vec<Output>,
+        now: Millis,
+        site: SiteId,
+        report: Report,
+        reply: ToSite,
+    ) {
+        if let Some(link) = self.tell_head(state, outputs, site) {
+            let to = (link, site);
+            outputs.extend(
+                self.confirmations
+                    .send(state, &self.keeping, now, to, report, reply),
+            );
+        }
+    }
+
+    /// See [`Hub::answer`](super::Hub::answer).
+    pub(super) fn answer(
+        &mut self,
+        state: &State,
+        outputs: &mut Vec<Output>,
+        now: Millis,
+        link: LinkId,
+        call: CallId,
+        reply: Reply,
+    ) {
+        let tells_of_erasures = matches!(
+            reply,
+            Reply::Answer(
+                Answer::Erasures(_)
+                    | Answer::Page(..)
+                    | Answer::Feed(..)
+                    | Answer::Received(_)
+                    | Answer::Proof(_)
+            )
+        );
+        let reply = ToSite::Reply(call, reply);
+        if !tells_of_erasures {
+            outputs.push(Output::Send(link, reply));
+        } else if let Some(site) = self.site_at(link) {
+            self.confirm(state, outputs, now, site, Report::Progress, reply);
+        }
+    }
+
     /// Tells the sites whom a doubtful ledger still waits for, whenever that changes.
     fn announce_wait(&mut self, state: &State, outputs: &mut Vec<Output>) {
-        let overdue = self.survey.as_ref().filter(|it| it.is_overdue());
-        let Some(survey) = overdue.filter(|it| it.needs_everyone(state)) else {
+        let awaited = self
+            .survey
+            .as_ref()
+            .and_then(|survey| survey.awaited(state));
+        let Some(unheard) = awaited else {
             return;
         };
-        let unheard = survey.unheard(state);
         for session in self.sessions.values_mut() {
             if session.told_awaited != unheard && !unheard.is_empty() {
                 session.told_awaited.clone_from(&unheard);

@@ -5,15 +5,14 @@ use std::collections::BTreeSet;
 use itertools::Itertools;
 
 use super::LeaderState;
-use crate::hub::calls::CALL_PATIENTS_MAX;
 use crate::hub::entry_builder::{DeferredReply, EntryBuilder, SHARE_BYTES};
 use crate::hub::quota::Priority;
-use crate::hub::session::{OfferedCopies, Session};
+use crate::hub::session::Session;
 use crate::sealing::Sampling;
 use crate::state::STEP_ERASURES;
 use crate::{
-    Call, Denial, Event, Incarnation, Millis, PatientLink, Pseudonym, Query, Reply, SiteId, State,
-    Wanted,
+    Call, Denial, Event, Incarnation, Millis, PatientLink, Pseudonym, Query, Reply, SealedCopies,
+    SiteId, State, Wanted,
 };
 
 /// A leader writes at least this often, which is how other hubs know that it lives.
@@ -52,8 +51,9 @@ impl LeaderState {
         if !events.is_empty() {
             return Some(events);
         }
-        if let Some(conclusion) = self.survey.as_ref().and_then(|it| it.conclusion(state)) {
-            return Some(vec![conclusion]);
+        let events = self.conclude_survey(state);
+        if !events.is_empty() {
+            return Some(events);
         }
         if self.slots.is_late_with_first_version(state, wall_ms) {
             // Any lease would be for a version that has the patient. Sites ask again by themselves.
@@ -66,7 +66,7 @@ impl LeaderState {
         let trusted = self.is_trusted(state);
         let mut has_queue = false;
         // Nobody is heard before all have shown what they know: one of them may have been removed.
-        if !self.is_surveying() {
+        if !state.is_surveying() {
             if self.evidence.may_resume(state, now) {
                 return Some(vec![match state.erasures().unassigned() > STEP_ERASURES {
                     true => Event::Assign(STEP_ERASURES),
@@ -76,6 +76,9 @@ impl LeaderState {
             has_queue = self.add_welcomes(state, now);
         }
         if trusted {
+            // This goes ahead of any change of the membership, which the choice has not seen.
+            let naming = self.naming.next_event(state, &self.keeping, now);
+            entry.events.extend(naming);
             if state.erasures().has_unjudged() {
                 entry.events.push(Event::Judge(STEP_ERASURES));
             }
@@ -85,7 +88,6 @@ impl LeaderState {
             entry.resolve_persons(&mut self.slots.held_back);
             self.add_applications(&mut entry);
         }
-        entry.unwitnessed = self.unwitnessed(state);
         if state.epoch() > 0 {
             let unnoted = self
                 .sessions
@@ -95,14 +97,11 @@ impl LeaderState {
         }
         self.add_calls(&mut entry);
         self.add_lookups(&mut entry);
-        self.answer_offers(now);
         if must_begin_setting_aside(&entry, trusted) {
             entry.events.insert(0, Event::BeginSettingAside);
         }
         // Leases ride on writes that happen anyway, so many sites cost no more writes than few.
-        let is_idle = entry.events.is_empty()
-            && self.deferred.is_empty()
-            && self.due_for_pages(state, now).is_empty();
+        let is_idle = entry.events.is_empty() && self.deferred.is_empty();
         if is_idle && now < self.built_at + HEARTBEAT_MS {
             return None;
         }
@@ -117,6 +116,19 @@ impl LeaderState {
         Some(entry.events)
     }
 
+    /// The events that what the survey has heard calls for, if any.
+    fn conclude_survey(&mut self, state: &State) -> Vec<Event> {
+        let Some(survey) = &self.survey else {
+            return Vec::new();
+        };
+        if state.is_surveying() {
+            return survey.conclusion(state);
+        }
+        let events = survey.late_conclusion(state);
+        self.survey.take_if(|_| events.is_some());
+        events.unwrap_or_default()
+    }
+
     /// Takes as many hellos as one write has time for. Returns whether a site must still wait for
     /// its first welcome from this leader.
     fn add_welcomes(&mut self, state: &State, now: Millis) -> bool {
@@ -124,7 +136,8 @@ impl LeaderState {
         let mut due: Vec<_> = (self.sessions.iter_mut())
             .filter(|(site, session)| session.hello.is_some() && welcomes.is_due(now, **site))
             .collect();
-        due.sort_by_key(|(site, _)| welcomes.repaid_at(**site));
+        // Every reply waits for the keepers, so they go first.
+        due.sort_by_key(|(site, _)| (welcomes.repaid_at(**site), !state.keepers().contains(site)));
         let (mut listed, mut has_queue) = (0, false);
         for (&site, session) in due {
             if listed < WELCOME_PATIENTS_MAX {
@@ -143,6 +156,12 @@ impl LeaderState {
             self.slots.call_for_offers(now);
         }
         has_queue
+    }
+
+    /// Whether a member is there to save a newcomer's admission.
+    fn has_witness(&self, state: &State) -> bool {
+        let mut members = state.governance().membership().present();
+        members.next().is_none() || self.sessions.keys().any(|&site| state.belongs(site))
     }
 
     fn add_applications(&mut self, entry: &mut EntryBuilder) {
@@ -195,22 +214,10 @@ impl LeaderState {
                 else {
                     return false;
                 };
-                bytes += call_bytes + answering_bytes(entry, session.incarnation.site, &call);
-                match &mut call {
-                    Call::OfferCopies(names) if names.len() <= CALL_PATIENTS_MAX => {
-                        session.offered = Some(OfferedCopies {
-                            call: id,
-                            names: std::mem::take(names),
-                            at: entry.now,
-                        });
-                        return true;
-                    }
-                    Call::RestoreCopies(copies) => {
-                        session.gives_until = 0;
-                        copies.retain(|copy| !self.taken_back.contains(&copy.name));
-                    }
-                    _ => {}
+                if let Call::RestoreCopies(copies) = &mut call {
+                    copies.retain(|sealed| !self.taken_back.contains(&sealed.name));
                 }
+                bytes += call_bytes + answering_bytes(entry, session.incarnation.site, &call);
                 let reply = entry.call(&mut self.quotas, session.incarnation.site, id, call);
                 self.taken_back.extend(entry.taken_back.drain(..));
                 self.deferred.push((session.link, reply));
@@ -252,9 +259,7 @@ impl LeaderState {
     /// longer. Those who wait must not lose their leases, and nor must those whose welcome is still
     /// on its way, where a grant would cover as much.
     fn add_renewals(&mut self, state: &State, has_queue: bool) {
-        let would_grant = self.is_trusted(state)
-            && state.leased_from() == state.watermark()
-            && state.too_many_unheard().is_none();
+        let would_grant = self.is_trusted(state) && state.leased_from() == state.watermark();
         let is_due = |session: &&mut Session| match session.is_welcomed() {
             true => would_grant,
             false => has_queue,
@@ -345,6 +350,8 @@ fn answering_bytes(entry: &EntryBuilder, site: SiteId, call: &Call) -> usize {
         Call::Query(Query::Erasures {
             pseudonyms: named, ..
         }) => named.len() * (SHARE_BYTES / STATUSES_MAX) + bytes(links(named)),
+        // They are compressed.
+        Call::RestoreCopies(copies) => 4 * SealedCopies::bytes_of(copies),
         Call::CheckLoad(named) => bytes(links(named)),
         Call::Query(Query::Holders(named)) => bytes(named.len()),
         Call::Query(Query::Withdrawn(pairs)) => bytes(pairs.len()),

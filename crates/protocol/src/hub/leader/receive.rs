@@ -56,6 +56,7 @@ impl LeaderState {
             self.dismiss(outputs, site);
             self.slots.forget_attestations(site);
             self.sites.insert(link, site);
+            self.keeping.begin_session(&hello);
             let mut session = Session::new(link, hello);
             session.renewing_at = self.early_renewals.remove(&link);
             self.sessions.insert(site, session);
@@ -70,6 +71,7 @@ impl LeaderState {
             self.heard_at = now;
         }
         self.slots.hear(now, site);
+        self.keeping.hear(now, site);
     }
 
     /// Returns whether an honest site could have sent the message.
@@ -98,8 +100,7 @@ impl LeaderState {
                 true
             }
             ToHub::Kept(bookmark) => {
-                session.kept = bookmark.filter(|bookmark| state.has_bookmark(bookmark));
-                session.wants_page = true;
+                self.keeping.note(state, site, bookmark);
                 true
             }
             ToHub::Keys(_) | ToHub::Offer { .. } if !state.belongs(site) => true,

@@ -70,7 +70,9 @@ fn place(is_mirror: bool, path: &str) -> Place {
         | ["served-versions" | "offered-contributions"]
         | ["retired", "v1" | "v1-draft"] => Place::Bookkeeping,
         ["recovery-log", name] if is_recovery_log(name) => Place::Bookkeeping,
-        ["recovery-log", "confirmed"] | ["stamp" | "stamp.draft"] => Place::Bookkeeping,
+        ["recovery-log", "confirmed" | "stamp" | "stamp.draft"] | ["stamp" | "stamp.draft"] => {
+            Place::Bookkeeping
+        }
         ["audits", name] if name.ends_with(".json") => Place::Bookkeeping,
         _ => Place::Unknown,
     }

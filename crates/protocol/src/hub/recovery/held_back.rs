@@ -10,34 +10,34 @@ use std::collections::BTreeSet;
 use crate::{Position, SiteId, State};
 
 /// Whether the ledger has every withdrawal that was ever confirmed.
-pub(super) fn may_follow_links(state: &State) -> bool {
+pub(in crate::hub) fn may_follow_links(state: &State) -> bool {
     state.members_in_doubt().count() <= 1
 }
 
 /// What the leader has found by going round the unresolved erasures, a few with each write.
 #[derive(Default)]
-pub(super) struct HeldBack {
+pub(in crate::hub) struct HeldBack {
     /// The position and index of the erasure with which the present round goes on.
-    pub(super) next: Option<(Position, usize)>,
+    pub(in crate::hub) next: Option<(Position, usize)>,
     found: BTreeSet<SiteId>,
     found_last_round: BTreeSet<SiteId>,
 }
 
 impl HeldBack {
-    pub(super) fn add_holders(&mut self, holders: impl Iterator<Item = SiteId>) {
+    pub(in crate::hub) fn add_holders(&mut self, holders: impl Iterator<Item = SiteId>) {
         self.found.extend(holders);
     }
 
-    pub(super) fn end_round(&mut self) {
+    pub(in crate::hub) fn end_round(&mut self) {
         (self.next, self.found_last_round) = (None, std::mem::take(&mut self.found));
     }
 
-    pub(super) fn is_empty(&self) -> bool {
+    pub(in crate::hub) fn is_empty(&self) -> bool {
         self.found.is_empty() && self.found_last_round.is_empty()
     }
 
     /// Whether `site` holds an identifier that is held back.
-    pub(super) fn is_at(&self, site: SiteId) -> bool {
+    pub(in crate::hub) fn is_at(&self, site: SiteId) -> bool {
         self.found.contains(&site) || self.found_last_round.contains(&site)
     }
 }

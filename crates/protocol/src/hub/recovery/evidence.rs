@@ -5,41 +5,38 @@
 //! therefore taken from anyone: from a removed hospital, and from a newcomer whose admission was
 //! lost.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use crate::{Event, Hello, Millis, SignedConfiguration, SiteId, State};
 
 /// What hellos have shown and no entry says yet. It stands even if those who showed it hang up.
-pub(super) struct RollbackEvidence {
+pub(in crate::hub) struct RollbackEvidence {
     /// The latest epoch of a head that the ledger lacks, unless the ledger knows that epoch to be
     /// lost.
     lost_epoch: Option<u32>,
-    /// Whether a member's operator has consented to a recovery. It waits for the end of a survey,
-    /// which tells whether one is needed.
-    has_consent: bool,
     configurations: VecDeque<Arc<SignedConfiguration>>,
     doubted: BTreeSet<SiteId>,
-    /// Sites that have shown a head. For one that a survey missed, that may end the doubt.
-    heard: BTreeSet<SiteId>,
+    /// Sites that have said hello, and whether each remembers all that is on its disks. For one that a
+    /// survey missed, that may end the doubt.
+    heard: BTreeMap<SiteId, bool>,
     /// No lease was granted after this, if the ledger is halted.
     halted_at: Millis,
 }
 
 impl RollbackEvidence {
-    pub(super) fn new(now: Millis) -> Self {
+    pub(in crate::hub) fn new(now: Millis) -> Self {
         Self {
             lost_epoch: None,
-            has_consent: false,
             configurations: VecDeque::new(),
             doubted: BTreeSet::new(),
-            heard: BTreeSet::new(),
+            heard: BTreeMap::new(),
             halted_at: now,
         }
     }
 
     /// Weighs the hello of `site`, or of a stranger.
-    pub(super) fn weigh(&mut self, state: &State, hello: &Hello, site: Option<SiteId>) {
+    pub(in crate::hub) fn weigh(&mut self, state: &State, hello: &Hello, site: Option<SiteId>) {
         let configuration = hello
             .configuration
             .as_ref()
@@ -57,7 +54,6 @@ impl RollbackEvidence {
             .map(|head| head.epoch)
             .filter(|&epoch| epoch >= state.epoch());
         self.lost_epoch = self.lost_epoch.max(unnoticed.max());
-        self.has_consent |= hello.recovering && site.is_some_and(|site| state.belongs(site));
         if let Some(signed) = configuration
             && state.has_lost_part_of(&signed.configuration)
             && !self.configurations.contains(signed)
@@ -67,27 +63,18 @@ impl RollbackEvidence {
         let counts = |&site: &SiteId| state.belongs(site) || state.erasures().is_unheard(site);
         self.doubted
             .extend(site.filter(|site| head.is_some() && counts(site)));
-        // A site that remembers nothing, or less than is on its disks, must vouch for those.
         let remembers = hello.head.is_some() && !hello.has_unnoted_records;
-        self.heard.extend(site.filter(|_| remembers));
+        self.heard.extend(site.map(|site| (site, remembers)));
     }
 
     /// Whether a hello has shown something that may stop leases, and is in no entry yet.
-    pub(super) fn has_news(&self) -> bool {
-        self.lost_epoch.is_some()
-            || self.has_consent
-            || !self.configurations.is_empty()
-            || !self.doubted.is_empty()
+    pub(in crate::hub) fn has_news(&self) -> bool {
+        self.lost_epoch.is_some() || !self.configurations.is_empty() || !self.doubted.is_empty()
     }
 
     /// The next events that the evidence calls for. They change the rules, so they need an entry of
     /// their own.
-    pub(super) fn take_events(&mut self, state: &State) -> Vec<Event> {
-        // To go on without so many members is to take their entries for lost.
-        let consents = !state.is_surveying() && std::mem::take(&mut self.has_consent);
-        if consents && state.too_many_unheard().is_some() {
-            self.lost_epoch = self.lost_epoch.max(Some(state.epoch()));
-        }
+    pub(in crate::hub) fn take_events(&mut self, state: &State) -> Vec<Event> {
         let halt = self.lost_epoch.take().filter(|&lost| lost >= state.epoch());
         self.configurations
             .retain(|signed| state.has_lost_part_of(&signed.configuration));
@@ -104,21 +91,29 @@ impl RollbackEvidence {
         let doubts = doubted
             .filter(|site| is_unheard(site) || (state.belongs(*site) && state.knows_roster(*site)));
         let heard = std::mem::take(&mut self.heard).into_iter();
+        // A site that remembers nothing, or less than is on its disks, must vouch for its roster.
+        let heard = heard.filter_map(|(site, remembers)| {
+            let is_news = match is_unheard(&site) {
+                true => remembers,
+                false => state.is_absent(site),
+            };
+            is_news.then_some(site)
+        });
         (halt.map(|lost| Event::Halt { epoch: lost + 1 }).into_iter())
             .chain(doubts.map(|site| Event::Doubt { site }))
             // This undoes neither a halt nor a doubt that comes before it.
-            .chain(heard.filter(is_unheard).map(|site| Event::Heard { site }))
+            .chain(heard.map(|site| Event::Heard { site }))
             .chain(reinstated.map(Event::Reinstate))
             .collect()
     }
 
-    pub(super) fn halted(&mut self, now: Millis) {
+    pub(in crate::hub) fn halted(&mut self, now: Millis) {
         self.halted_at = now;
     }
 
     /// A halt outlasts every lease, because a site that it goes on without may still serve the lost
     /// history.
-    pub(super) fn may_resume(&self, state: &State, now: Millis) -> bool {
+    pub(in crate::hub) fn may_resume(&self, state: &State, now: Millis) -> bool {
         state.is_halted()
             && state.awaited().next().is_none()
             && now >= self.halted_at + state.lease_ms()

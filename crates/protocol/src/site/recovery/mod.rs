@@ -4,12 +4,15 @@
 //! after a halt, and whenever it knows of a patient whom its roster in the ledger lacks. A crash at
 //! any step costs only time.
 
+mod history;
+mod restoring;
+
 use tamsin_transparency::Roster;
 
+pub(super) use self::history::History;
+pub(super) use self::restoring::Restoring;
 use super::core::Core;
-use super::history::History;
 use super::interface::{Recalled, Trouble, Verdict};
-use super::restoring::Restoring;
 use crate::hub::CALL_PATIENTS_MAX;
 use crate::{
     Call, CallId, Commitment, Endorsement, Pseudonym, Reply, Seal, SiteId, ToHub, ToSite, Welcome,
@@ -108,11 +111,8 @@ impl Recovery {
             (ToSite::Erase { requests, .. } | ToSite::Receipts(requests), _) => {
                 core.save_receipts(requests)
             }
-            (
-                ToSite::Reply(id, reply @ (Reply::Done | Reply::Wanted(_))),
-                Step::Requests(restoring),
-            ) if restoring.awaits(id) => {
-                self.restore(core, |restoring, core| restoring.replied(core, reply))
+            (ToSite::Reply(id, Reply::Done), Step::Requests(restoring)) if restoring.awaits(id) => {
+                self.restore(core, Restoring::go_on)
             }
             (ToSite::Reply(id, Reply::Done), &Step::Restoring(call)) if id == call => {
                 self.call_next(core)
@@ -164,7 +164,7 @@ impl Recovery {
                 commitment,
             }
         } else if !self.seals.is_empty() {
-            Call::Confirm(take_some(&mut self.seals))
+            Call::RestoreSeals(take_some(&mut self.seals))
         } else if let Some(endorsement) = self.endorsement.take() {
             Call::Endorse(endorsement)
         } else {

@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use tamsin_transparency::{Hash, Head, verify_consistency};
 
-use super::core::Core;
-use super::interface::{Trouble, Verdict};
-use super::memory::Note;
+use crate::site::core::Core;
+use crate::site::interface::{Trouble, Verdict};
+use crate::site::memory::Note;
 use crate::{Endorsement, SignedHead, Welcome};
 
 /// The ledger as one session shows it.
-pub(super) struct History {
-    pub(super) head: SignedHead,
+pub(in crate::site) struct History {
+    pub(in crate::site) head: SignedHead,
     /// Whether `head` extends the site's own. While it does not, the site holds on to its own.
     consistent: bool,
     /// Whether the site accepted this history earlier, and its disk has gone back since.
@@ -53,7 +53,7 @@ fn may_have_lost_records(core: &Core, welcome: &Welcome) -> bool {
 
 impl History {
     /// Checks a welcome, and saves what it tells.
-    pub(super) fn open(core: &mut Core, welcome: &Welcome) -> Verdict<Self> {
+    pub(in crate::site) fn open(core: &mut Core, welcome: &Welcome) -> Verdict<Self> {
         let own = core.memory.head.map(|signed| signed.head);
         let consistent = extends(own, welcome.head, &welcome.proof);
         let endorsed = is_endorsed(core, welcome);
@@ -78,15 +78,20 @@ impl History {
         Ok(history)
     }
 
-    pub(super) fn is_consistent(&self) -> bool {
+    pub(in crate::site) fn is_consistent(&self) -> bool {
         self.consistent
     }
 
-    pub(super) fn is_endorsed(&self) -> bool {
+    pub(in crate::site) fn is_endorsed(&self) -> bool {
         self.endorsed
     }
 
-    pub(super) fn extend(&mut self, core: &mut Core, head: SignedHead, proof: &[Hash]) -> Verdict {
+    pub(in crate::site) fn extend(
+        &mut self,
+        core: &mut Core,
+        head: SignedHead,
+        proof: &[Hash],
+    ) -> Verdict {
         if !extends(Some(self.head.head), head, proof) {
             return Err(Some(Trouble::Forked));
         }
@@ -96,7 +101,7 @@ impl History {
 
     /// The site's acceptance of this history, if it comes after a loss. A member is in a session
     /// only with a history that it accepts.
-    pub(super) fn endorsement(&self, core: &Core) -> Option<Endorsement> {
+    pub(in crate::site) fn endorsement(&self, core: &Core) -> Option<Endorsement> {
         let (head, settings) = (self.head.head, &core.settings);
         (head.epoch > 0 && !core.is_removed())
             .then(|| Endorsement::sign(head, &settings.origin, &settings.signer))
@@ -104,7 +109,7 @@ impl History {
 
     /// Lets go of the lost history, now that this one has all that the site remembered of it, if an
     /// operator has consented now or earlier.
-    pub(super) fn adopt(&mut self, core: &mut Core) {
+    pub(in crate::site) fn adopt(&mut self, core: &mut Core) {
         if core.recovery.take().is_none() && !self.endorsed {
             return;
         }

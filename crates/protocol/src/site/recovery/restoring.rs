@@ -1,21 +1,21 @@
 //! Gives a ledger back the receipts and sealed copies that a site has saved, one bounded call at a
-//! time and in the order of their [`Turn`]s. Every member has much the same copies, so the site
-//! offers their names first, and sends only those that the leader asks for.
+//! time and in the order of their [`Turn`]s.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::VecDeque;
 
-use super::core::Core;
-use super::interface::{Output, Recalled};
-use crate::{Call, CallId, RESTORED_MAX, Receipt, Reply, SealedReceipt, ToHub, Turn};
+use crate::site::core::Core;
+use crate::site::interface::{Output, Recalled};
+use crate::{Call, CallId, Receipt, ToHub, Turn};
 
-pub(super) struct Restoring {
+/// A site gives back this many receipts in one call at most.
+const RESTORED_MAX: usize = 8_192;
+
+pub(in crate::site) struct Restoring {
     gives_copies: bool,
     /// Those that are not over yet.
     turns: &'static [Turn],
     /// Where the copies of the present turn go on, unless they have all been given back.
     copies_from: Option<u64>,
-    /// The copies whose names the call in flight offers.
-    offered: Vec<SealedReceipt>,
     receipts: VecDeque<Receipt>,
     /// The call that it waits for, unless it waits for the disk.
     call: Option<CallId>,
@@ -23,27 +23,26 @@ pub(super) struct Restoring {
 
 impl Restoring {
     /// The copies are the whole history, so a site gives them only to a ledger that may lack some.
-    pub(super) fn begin(core: &mut Core, gives_copies: bool) -> Self {
+    pub(in crate::site) fn begin(core: &mut Core, gives_copies: bool) -> Self {
         core.outputs.push(Output::Recall);
         Self {
             gives_copies,
             turns: &[Turn::Withdrawals, Turn::Links, Turn::Requests],
             copies_from: gives_copies.then_some(0),
-            offered: Vec::new(),
             receipts: VecDeque::new(),
             call: None,
         }
     }
 
-    pub(super) fn is_over(&self) -> bool {
+    pub(in crate::site) fn is_over(&self) -> bool {
         self.turns.is_empty()
     }
 
-    pub(super) fn awaits(&self, call: CallId) -> bool {
+    pub(in crate::site) fn awaits(&self, call: CallId) -> bool {
         self.call == Some(call)
     }
 
-    pub(super) fn recalled(&mut self, core: &mut Core, recalled: Recalled) {
+    pub(in crate::site) fn recalled(&mut self, core: &mut Core, recalled: Recalled) {
         match recalled {
             Recalled::Receipts(mut receipts) => {
                 receipts.sort_by_key(Receipt::turn);
@@ -52,30 +51,15 @@ impl Restoring {
             Recalled::Copies(copies, next) => {
                 self.copies_from = next;
                 if !copies.is_empty() {
-                    let names = copies.iter().map(|copy| copy.name).collect();
-                    self.offered = copies;
-                    return self.send(core, Call::OfferCopies(names));
+                    return self.send(core, Call::RestoreCopies(copies));
                 }
             }
         }
         self.go_on(core);
     }
 
-    /// The leader has granted the call in flight.
-    pub(super) fn replied(&mut self, core: &mut Core, reply: Reply) {
-        let mut copies = std::mem::take(&mut self.offered);
-        if let Reply::Wanted(names) = reply {
-            let wanted: HashSet<_> = names.into_iter().collect();
-            copies.retain(|copy| wanted.contains(&copy.name));
-        }
-        match copies.is_empty() {
-            true => self.go_on(core),
-            false => self.send(core, Call::RestoreCopies(copies)),
-        }
-    }
-
     /// Takes the next step, now that the last is done.
-    fn go_on(&mut self, core: &mut Core) {
+    pub(in crate::site) fn go_on(&mut self, core: &mut Core) {
         self.call = None;
         while let [turn, later @ ..] = self.turns {
             if let Some(from) = self.copies_from {
