@@ -66,6 +66,8 @@ pub enum Fault {
          between cells, decimal points, and no mark between thousands"
     )]
     MayBeThousands,
+    #[error("must be a number, but the column's type is text")]
+    StoredAsText,
     #[error("must be finite")]
     Infinite,
     #[error("must be a whole number from 0 to {}", u32::MAX)]
@@ -115,8 +117,23 @@ impl Column {
         }
     }
 
+    /// Checks an id and puts it in `last`. A stay's rows mostly follow each other, so an id that is
+    /// there already is not checked again.
+    #[inline]
+    pub(crate) fn store_id(
+        self,
+        cell: &[u8],
+        labels: Labels,
+        last: &mut String,
+    ) -> Result<(), Fault> {
+        if cell.is_empty() || cell != last.as_bytes() {
+            self.id(cell, labels)?.clone_into(last);
+        }
+        Ok(())
+    }
+
     /// Checks an id in this column. In a prediction it names nobody, so any text on one line will do.
-    pub(crate) fn id(self, cell: &[u8], labels: Labels) -> Result<&str, Fault> {
+    fn id(self, cell: &[u8], labels: Labels) -> Result<&str, Fault> {
         let is_patient = self == Self::Patient;
         match str::from_utf8(cell) {
             Ok("") => Err(Fault::Empty),

@@ -32,10 +32,9 @@ pub(crate) fn scan<E: From<Error>>(
     let mut table = Table {
         fields: resolve(&Vec::from_iter(names), given, schema)?,
         is_padded: header.iter().any(|heading| heading.trim_ascii() != heading),
-        given,
+        last: given.clone(),
         schema,
         numbers: Numbers::default(),
-        row: given.row,
     };
     let mut number = 1;
     let in_row = |row, flaw: Flaw| match flaw.problem {
@@ -61,10 +60,10 @@ struct Table<'a> {
     fields: Vec<Field>,
     /// Whether the header has spaces around its cells. Those around ids are then no part of them.
     is_padded: bool,
-    given: &'a Given,
+    /// The latest record, which keeps what the file's path has given.
+    last: Given,
     schema: &'a Schema,
     numbers: Numbers,
-    row: Row,
 }
 
 impl Table<'_> {
@@ -81,10 +80,12 @@ impl Table<'_> {
             // Risks are matched to rows by their places, so no row may be passed over.
             return Err(Error::NotARecord { row });
         }
-        let (mut patient, mut encounter) = (&*self.given.patient, &*self.given.encounter);
-        let id = |column: Column, cell: &'a [u8]| match self.is_padded {
-            true => column.id(cell.trim_ascii(), labels),
-            false => column.id(cell, labels),
+        let id = |cell: &'a [u8]| {
+            if self.is_padded {
+                cell.trim_ascii()
+            } else {
+                cell
+            }
         };
         for (place, (field, cell)) in self.fields.iter().zip(cells.iter()).enumerate() {
             let column = match *field {
@@ -95,21 +96,27 @@ impl Table<'_> {
                         place: place + 1,
                     });
                 }
-                Field::Unnamed | Field::RowNumbers => continue,
+                Field::RowNumbers if !cell.trim_ascii().iter().all(u8::is_ascii_digit) => {
+                    return Err(Error::NotRowNumbers {
+                        row,
+                        place: place + 1,
+                    });
+                }
+                Field::Unnamed | Field::RowNumbers | Field::FrameIndex => continue,
             };
             match column {
-                Column::Patient => id(column, cell).map(|id| patient = id),
-                Column::Encounter => id(column, cell).map(|id| encounter = id),
+                Column::Patient => column.store_id(id(cell), labels, &mut self.last.patient),
+                Column::Encounter => column.store_id(id(cell), labels, &mut self.last.encounter),
                 _ => self
                     .numbers
-                    .store(cell, row, column, self.schema, &mut self.row),
+                    .store(cell, row, column, self.schema, &mut self.last.row),
             }
             .map_err(|fault| fault.at(row, column))?;
         }
         Ok(Record {
-            patient,
-            encounter,
-            row: &self.row,
+            patient: &self.last.patient,
+            encounter: &self.last.encounter,
+            row: &self.last.row,
         })
     }
 
@@ -123,7 +130,7 @@ impl Table<'_> {
         let has_number = counts.any(|(_, cell)| cell.iter().any(u8::is_ascii_digit));
         let is_about_hour = error.column() == Some(Column::Hour.name());
         let is_ragged = matches!(error, Error::Ragged { found: 2.., .. });
-        match has_number || is_about_hour || is_ragged || self.given.columns.contains(&Column::Hour)
+        match has_number || is_about_hour || is_ragged || self.last.columns.contains(&Column::Hour)
         {
             true => error,
             false => Error::NotARecord { row },

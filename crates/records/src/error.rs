@@ -27,7 +27,7 @@ pub enum Error {
     },
     #[error("row {row}, column patient_id: {rule}")]
     Patient { row: u64, rule: String },
-    #[error("row {row}: has {found} cells, but the header names {expected} columns")]
+    #[error("row {row}: has {found} cells, but the header names {expected} columns{}", cause_of_ragged(*.found, *.expected))]
     Ragged {
         row: u64,
         found: usize,
@@ -37,6 +37,10 @@ pub enum Error {
     UnknownColumn { row: u64, name: String },
     #[error("row {row}: column {place} has a value, but no heading")]
     Unnamed { row: u64, place: usize },
+    #[error(
+        "row {row}: column {place} has neither row numbers nor a known heading; rename it, or leave it out"
+    )]
+    NotRowNumbers { row: u64, place: usize },
     #[error(
         "row {row}: this is no record; remove any empty row, and rows of units, totals or notes"
     )]
@@ -53,7 +57,10 @@ pub enum Error {
     RepeatedColumn(Column),
     #[error("row 1, column {0}: this column is required")]
     MissingColumn(Column),
-    #[error("the first line must name the columns, among them patient_id, encounter_id and hour")]
+    #[error(
+        "the first line must name the columns, among them patient_id, encounter_id and hour, with \
+         commas, semicolons, tabs or | between them"
+    )]
     NoHeader,
     #[error(
         "too much to take in one request; send at most {} rows at a time, in fewer stays if \
@@ -107,6 +114,7 @@ impl Error {
             | Self::Patient { row, .. }
             | Self::Ragged { row, .. }
             | Self::Unnamed { row, .. }
+            | Self::NotRowNumbers { row, .. }
             | Self::NotARecord { row }
             | Self::RowText { row, .. }
             | Self::UnknownColumn { row, .. } => Some(*row),
@@ -138,6 +146,15 @@ impl Error {
             "(a name that looks like data)".into()
         };
         Self::UnknownColumn { row, name }
+    }
+}
+
+fn cause_of_ragged(found: usize, expected: usize) -> &'static str {
+    match found > expected {
+        true => {
+            "; look for row names without a heading, or for a separator in a cell without quotation marks"
+        }
+        false => "",
     }
 }
 

@@ -81,7 +81,7 @@ fn is_named_like_a_copy(name: &str) -> bool {
     let name = name.to_lowercase();
     let without_count = name.trim_end_matches(|c: char| c.is_ascii_digit() || c == ' ');
     let endings = [" copy", "-copy", "_copy", "-checkpoint"];
-    name.ends_with(')')
+    (name.ends_with(')') && name.contains(" ("))
         || name.starts_with("copy of ")
         || endings.iter().any(|ending| without_count.ends_with(ending))
 }

@@ -11,8 +11,10 @@ const KEY: [Column; 3] = [Column::Patient, Column::Encounter, Column::Hour];
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Field {
     Column(Column),
-    /// A data frame's index, which says nothing of a patient.
+    /// Its heading is one that row numbers have, so it must have only whole numbers.
     RowNumbers,
+    /// What pandas or Dask has marked as its index, whatever its type.
+    FrameIndex,
     /// It has no heading, so it must be empty.
     Unnamed,
 }
@@ -41,7 +43,7 @@ pub(crate) fn resolve(names: &[&str], given: &Given, schema: &Schema) -> Result<
             None if columns.is_empty() && is_of_row_numbers(name) => Field::RowNumbers,
             // In Parquet, pandas puts its index last.
             None if name.starts_with("__index_level_") || *name == "__null_dask_index__" => {
-                Field::RowNumbers
+                Field::FrameIndex
             }
             None if name.trim().is_empty() || name.starts_with("Unnamed: ") => Field::Unnamed,
             None => return Err(Error::unknown_column(1, name)),

@@ -12,6 +12,7 @@ use crate::{Column, Error, Fault, Row, Schema};
 const NULL_PARTITION: &str = "__HIVE_DEFAULT_PARTITION__";
 
 /// What every row of a file has, unless the file has that column itself.
+#[derive(Clone)]
 pub(crate) struct Given {
     pub columns: Vec<Column>,
     pub patient: String,
@@ -46,8 +47,8 @@ impl Given {
 
     pub fn set(&mut self, column: Column, value: &[u8], schema: &Schema) -> Result<(), Fault> {
         match column {
-            Column::Patient => self.patient = column.id(value, schema.labels)?.into(),
-            Column::Encounter => self.encounter = column.id(value, schema.labels)?.into(),
+            Column::Patient => column.store_id(value, schema.labels, &mut self.patient)?,
+            Column::Encounter => column.store_id(value, schema.labels, &mut self.encounter)?,
             _ => Numbers::default().store(value, 1, column, schema, &mut self.row)?,
         }
         self.columns.push(column);

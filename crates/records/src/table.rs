@@ -256,52 +256,41 @@ impl<R: Read> Reader<R> {
     fn split_row(&mut self) -> Result<(), Problem> {
         self.cells.bytes.clear();
         self.cells.ranges.clear();
-        let window = &self.text[self.window_range()];
-        let length = memchr::memchr3(b'\n', b'\r', b'"', window).unwrap_or(window.len());
-        if length > ROW_BYTES_MAX {
-            return Err(self.give_up());
-        } else if window.get(length) == Some(&b'"') {
-            return self.split_row_with_quotes();
-        }
-        self.cells.bytes.extend_from_slice(&window[..length]);
-        let mut begin = 0;
-        for (at, &byte) in window[..length].iter().enumerate() {
-            if byte == self.separator {
-                self.cells.ranges.push(begin..at);
-                begin = at + 1;
-            }
-        }
-        self.cells.ranges.push(begin..length);
-        self.start += length;
-        self.skip_line();
-        Ok(())
-    }
-
-    fn split_row_with_quotes(&mut self) -> Result<(), Problem> {
         let (window, separator) = (self.window_range(), self.separator);
+        // Where the unfinished cell begins in the row's bytes.
+        let mut begin = 0;
         let outcome = loop {
-            let begin = self.cells.bytes.len();
             let rest = &self.text[self.start..window.end];
-            let spaces = count_spaces(rest);
-            if rest.get(spaces) == Some(&b'"') {
-                self.start += spaces;
+            let length = memchr::memchr3(b'\n', b'\r', b'"', rest).unwrap_or(rest.len());
+            let offset = self.cells.bytes.len();
+            self.cells.bytes.extend_from_slice(&rest[..length]);
+            for (at, &byte) in rest[..length].iter().enumerate() {
+                if byte == separator {
+                    self.cells.ranges.push(begin..offset + at);
+                    begin = offset + at + 1;
+                }
+            }
+            self.start += length;
+            if self.start - window.start > ROW_BYTES_MAX {
+                return Err(self.give_up());
+            } else if rest.get(length) != Some(&b'"') {
+                break Ok(());
+            } else if self.cells.bytes[begin..]
+                .iter()
+                .rev()
+                .any(|&byte| byte != b' ')
+            {
+                // Within a cell, as in 5'11", the mark is only a character.
+                self.cells.bytes.push(b'"');
+                self.start += 1;
+            } else {
+                self.cells.bytes.truncate(begin);
                 if let Err(problem) = self.take_quoted_cell(window.end) {
                     break Err(problem);
                 }
-            } else {
-                let ends_cell = |&byte: &u8| byte == separator || is_line_end(byte);
-                let length = rest.iter().position(ends_cell).unwrap_or(rest.len());
-                self.cells.bytes.extend_from_slice(&rest[..length]);
-                self.start += length;
             }
-            self.cells.ranges.push(begin..self.cells.bytes.len());
-            if self.start - window.start > ROW_BYTES_MAX {
-                return Err(self.give_up());
-            } else if self.text.get(self.start) != Some(&separator) {
-                break Ok(());
-            }
-            self.start += 1;
         };
+        self.cells.ranges.push(begin..self.cells.bytes.len());
         let has_several_lines = self.line > self.cells.line;
         self.skip_line();
         outcome?;
@@ -390,10 +379,6 @@ fn is_line_end(byte: u8) -> bool {
 fn count_line_ends(text: &[u8]) -> u64 {
     let ends = memchr::memchr2_iter(b'\r', b'\n', text);
     ends.filter(|&at| !text[at..].starts_with(b"\r\n")).count() as u64
-}
-
-fn count_spaces(text: &[u8]) -> usize {
-    text.iter().take_while(|&&byte| byte == b' ').count()
 }
 
 /// A rough cut, for use before the separator is known. Each part comes with its offset.

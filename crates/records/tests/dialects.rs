@@ -128,6 +128,12 @@ fn what_is_ambiguous_has_its_cause_named() {
             thousands,
         ),
         (tabs.replace("82", "1,250.5"), "a mark between thousands"),
+        (
+            format!("X,{}", CLEAN.replace("\n5", "\n0.5,5")),
+            "neither row numbers",
+        ),
+        (CLEAN.replace("\n5", "\n1,5"), "row names without a heading"),
+        (CLEAN.replace(',', " "), "commas, semicolons, tabs or |"),
         (CLEAN.replace("82", "<30"), "< or >"),
         (CLEAN.replace("82", "#DIV/0!"), "a spreadsheet's error"),
         (CLEAN.replace("82", "true"), "column HR: must be a number"),
@@ -223,6 +229,7 @@ fn copies_that_programs_keep_are_not_records() {
         (files, others.len()),
         (vec![stays.path().join("p1.psv")], 4)
     );
+    assert!(read(folder(&[("A123456(7).psv", PSV)])).is_ok());
     for copy in [
         "p1 (1).psv",
         "p1 - Copy.psv",

@@ -3,6 +3,7 @@
 use std::fs::File;
 
 use bytes::Bytes;
+use parquet::basic::Type;
 use parquet::file::reader::{ChunkReader, FileReader, SerializedFileReader};
 
 use super::cells::{self, Cell, Meaning};
@@ -127,11 +128,18 @@ fn columns_of(
             }
             Field::Column(column) if is_id(column) => return Err(Fault::NotIdType.at(1, column)),
             Field::Column(column) => return Err(Fault::NotNumber.at(1, column)),
-            Field::RowNumbers if is_flat => {}
-            Field::RowNumbers | Field::Unnamed => return Err(Error::unknown_column(1, names[at])),
+            Field::FrameIndex if is_flat => {}
+            Field::RowNumbers if is_flat && is_integer(stored.column(at).physical_type()) => {}
+            Field::FrameIndex | Field::RowNumbers | Field::Unnamed => {
+                return Err(Error::unknown_column(1, names[at]));
+            }
         }
     }
     Ok(columns)
+}
+
+fn is_integer(stored: Type) -> bool {
+    matches!(stored, Type::INT32 | Type::INT64)
 }
 
 fn is_id(column: Column) -> bool {
@@ -157,7 +165,10 @@ impl Run {
                     match *cell {
                         Cell::Null => column.store(Some(f64::NAN), labels, row),
                         Cell::Number(value) => column.store(Some(value), labels, row),
-                        Cell::Text(_) | Cell::Other => column.store(None, labels, row),
+                        Cell::Text(_) => column
+                            .store(None, labels, row)
+                            .map_err(|_| Fault::StoredAsText),
+                        Cell::Other => column.store(None, labels, row),
                     }
                     .map_err(|fault| fault.at(number, column))?;
                 }
@@ -173,18 +184,25 @@ impl Run {
         labels: Labels,
         sink: &mut impl FnMut(Record) -> Result<(), E>,
     ) -> Result<(), E> {
+        let (mut patient, mut encounter) = (given.patient.clone(), given.encounter.clone());
         for (at, row) in self.rows[..count].iter().enumerate() {
-            let patient = match self.patients.get(at) {
-                Some(cell) => id(cell, Column::Patient, labels, self.first)?,
-                None => &given.patient,
-            };
-            let encounter = match self.encounters.get(at) {
-                Some(cell) => id(cell, Column::Encounter, labels, self.first)?,
-                None => &given.encounter,
-            };
+            store_id(
+                self.patients.get(at),
+                Column::Patient,
+                labels,
+                self.first,
+                &mut patient,
+            )?;
+            store_id(
+                self.encounters.get(at),
+                Column::Encounter,
+                labels,
+                self.first,
+                &mut encounter,
+            )?;
             sink(Record {
-                patient,
-                encounter,
+                patient: &patient,
+                encounter: &encounter,
                 row,
             })?;
             self.first += 1;
@@ -193,9 +211,17 @@ impl Run {
     }
 }
 
-fn id(cell: &Cell, column: Column, labels: Labels, row: u64) -> Result<&str, Error> {
+/// There is no `cell` if the file's folder gives the id.
+fn store_id(
+    cell: Option<&Cell>,
+    column: Column,
+    labels: Labels,
+    row: u64,
+    id: &mut String,
+) -> Result<(), Error> {
+    let Some(cell) = cell else { return Ok(()) };
     match cell {
-        Cell::Text(bytes) => column.id(bytes.data(), labels),
+        Cell::Text(bytes) => column.store_id(bytes.data(), labels, id),
         Cell::Null => Err(Fault::Empty),
         Cell::Number(_) => Err(Fault::NotAnId(NotAnId::Rewritten)),
         Cell::Other => Err(Fault::NotIdType),
