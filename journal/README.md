@@ -42,6 +42,8 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [A form refuses, and never rewrites](forms-refuse.md): identifier systems, and why no id is folded.
 - [How can `site-4|123` keep its meaning?](whose-ids-a-newcomer-has.md) A newcomer's system comes from its key, and a successor's from its predecessor.
 - [How is a registry's list read without erasing a stranger?](how-is-a-registrys-list-read.md) One strict reader.
+- [How are tables read as people really save them?](one-reader-of-tables.md) One reader for records, lists, indexes and labels, and what it still refuses.
+- [What is no id, and who decides?](one-check-of-ids.md) Null markers, masks and rewritten numbers.
 - [How can a later FHIR export be loaded without losing values?](whole-stays-from-fhir.md) Whole stays, with their versions.
 - [Which hours has a FHIR stay?](which-hours-has-a-fhir-stay.md) Those of intensive care, by one rule for cards and loads.
 - [Which codes and units are the model's?](which-codes-are-the-models.md) Those that are read, those that warn, and spellings.

@@ -5,6 +5,8 @@ use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
 use std::path::{Path, PathBuf};
 
+use flate2::read::MultiGzDecoder;
+
 use crate::partition::Given;
 use crate::{
     Batch, BatchBuilder, Census, CensusTaker, Column, Columns, Error, Fault, Labels, Listing,
@@ -18,6 +20,7 @@ const PSV_ENCOUNTER: &[u8] = b"1";
 #[derive(PartialEq)]
 pub(crate) enum Kind {
     Csv,
+    GzippedCsv,
     Parquet,
     Psv,
 }
@@ -27,6 +30,9 @@ impl Kind {
         match path.extension()?.to_str()?.to_ascii_lowercase().as_str() {
             "csv" | "tsv" => Some(Self::Csv),
             "parquet" | "pq" => Some(Self::Parquet),
+            "gz" if Self::of(path.file_stem()?.as_ref()) == Some(Self::Csv) => {
+                Some(Self::GzippedCsv)
+            }
             "psv" => Some(Self::Psv),
             _ => None,
         }
@@ -50,6 +56,9 @@ pub fn scan<E: From<Error>>(
     let mut given = Given::by_folders_of(path, schema)?;
     match kind {
         Kind::Csv => delimited::scan(file, &given, None, schema, &mut sink),
+        Kind::GzippedCsv => {
+            delimited::scan(MultiGzDecoder::new(file), &given, None, schema, &mut sink)
+        }
         Kind::Parquet => parquet::scan_file(file, &given, schema, &mut sink),
         Kind::Psv => {
             name_psv_stay(path, schema, &mut given)?;

@@ -120,7 +120,7 @@ fn refuse_table_with_log(folder: &Path) -> Result<(), Error> {
     Err(Error::TableWithLog { folder, format })
 }
 
-/// Whether `path` looks like records in a form that is not read, such as `icu.csv.gz` or `icu.txt`.
+/// Whether `path` looks like records in a form that is not read, such as `icu.zip` or `icu.txt`.
 fn is_unread_table(path: &Path) -> bool {
     const UNREAD: &str = "7z arrow avro bz2 dta feather gz jsonl lz4 ndjson ods orc parq rar sas7bdat \
                           sav snappy tar tgz xls xlsb xlsm xlsx xz zip zst";

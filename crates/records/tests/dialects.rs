@@ -1,6 +1,7 @@
 //! Tables and folders as R, pandas, Spark, databases and spreadsheets write them.
 #![allow(clippy::unwrap_used, reason = "a test's helpers fail the test")]
 
+use std::io::Write;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -163,6 +164,17 @@ fn what_is_ambiguous_has_its_cause_named() {
         ("PK\x03\x04\x14\0".into(), "not plain text"),
     ] {
         check_refusal(csv(file), cause);
+    }
+}
+
+#[test]
+fn a_gzipped_table_is_read_only_if_it_is_whole() {
+    let mut packer = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+    packer.write_all(CLEAN.as_bytes()).unwrap();
+    let packed = packer.finish().unwrap();
+    assert_eq!(read(folder(&[("icu.csv.gz", &packed)])), csv(CLEAN));
+    for length in 0..packed.len() {
+        assert!(read(folder(&[("icu.csv.gz", &packed[..length])])).is_err());
     }
 }
 

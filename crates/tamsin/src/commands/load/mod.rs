@@ -9,7 +9,7 @@ mod overview;
 mod shared_numbers;
 mod stays;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
@@ -207,6 +207,14 @@ fn add(a: LoadReply, b: LoadReply) -> LoadReply {
     }
 }
 
+/// `site-1` for `site-1.csv`, and for `site-1.csv.gz` too.
+fn stem(path: &Path) -> Option<&str> {
+    match path.extension() {
+        Some(ending) if ending.eq_ignore_ascii_case("gz") => stem(path.file_stem()?.as_ref()),
+        _ => path.file_stem()?.to_str(),
+    }
+}
+
 /// The files for each of the `sites`, which are a whole federation's or the one that was named, and
 /// how many files are left over.
 fn share_out(
@@ -228,7 +236,7 @@ fn share_out(
         }
         for file in files {
             let within = file.ancestors().take_while(|part| part.starts_with(path));
-            let mut stems = within.filter_map(|part| part.file_stem()?.to_str());
+            let mut stems = within.filter_map(stem);
             let is_nobodys = NOBODYS_RECORDS.iter().any(|name| file.ends_with(name));
             let owner = match stems.find(|stem| is_federation && stem.parse::<SiteId>().is_ok()) {
                 Some(name) => sites.iter().position(|site| *site == name),
@@ -349,7 +357,7 @@ mod tests {
     #[test]
     fn a_federations_only_site_is_not_sent_the_files_of_another() -> Result<()> {
         let folder = tempfile::tempdir()?;
-        let files = ["icu.csv", "site-1.csv", "site-2.csv"].map(|name| folder.path().join(name));
+        let files = ["icu.csv", "site-1.csv", "site-2.csv.gz"].map(|name| folder.path().join(name));
         for file in &files {
             std::fs::write(file, "")?;
         }
