@@ -238,7 +238,7 @@ def test_a_late_link_is_a_draft_to_approve_or_cancel(page, local):
     earlier = local.erase("site-1", ["100201", "100202"], wait="complete")
     sign_in(page, local, token_of(local, "ann"))
     links = [["100201", "site-2|B-77101"], ["100202", "site-2|B-77102"]]
-    index = {"Authorization": f"Bearer {token_of(local, 'patient-index', 'load')}"}
+    index = {"Authorization": f"Bearer {token_of(local, 'patient-index', 'index')}"}
     local.persist("site-1", "/v1/links", json={"links": links}, headers=index)
     expect(page.get_by_role("link", name="Drafts 2 waiting")).to_be_visible()
     press(page, "link", "Drafts")
@@ -265,7 +265,7 @@ def test_an_open_request_downloads_a_certificate_that_names_a_later_draft(page, 
     press(page, "link", "Requests")
     press(page, "button", f"Request {erased}")
     expect(page.get_by_role("button", name="Download certificate")).to_be_visible()
-    index = {"Authorization": f"Bearer {token_of(local, 'patient-index', 'load')}"}
+    index = {"Authorization": f"Bearer {token_of(local, 'patient-index', 'index')}"}
     local.persist("site-1", "/v1/links", json={"links": [["100201", "site-2|B-77101"]]}, headers=index)
     expect(page.get_by_text("A linked identifier of this patient is not erased")).to_be_visible()
     certificate = json.loads(downloaded(page, "Download certificate").read_text())
@@ -273,7 +273,7 @@ def test_an_open_request_downloads_a_certificate_that_names_a_later_draft(page, 
 
 
 def test_only_what_was_shown_is_erased_and_the_rest_can_be_checked(page, local):
-    index = {"Authorization": f"Bearer {token_of(local, 'patient-index', 'load')}"}
+    index = {"Authorization": f"Bearer {token_of(local, 'patient-index', 'index')}"}
     link = lambda *ids: local.persist("site-1", "/v1/links", json={"links": [ids]}, headers=index)
     erased = lambda *ids: [
         erasure is not None

@@ -124,7 +124,7 @@ def test_a_draft_that_another_hospital_causes_is_announced(federation, receiver)
     net = federation(2)
     subscribe(net, receiver)
     (erased,) = net.start().erase("site-1", ["gone"])
-    feed = tamsin("token", "create", net.folder / "site-2", "feed", "--role", "load").strip()
+    feed = tamsin("token", "create", net.folder / "site-2", "feed", "--role", "index").strip()
     links = {"links": [["gone", "site-2|late"]]}
     sent = net.persist("site-2", "/v1/links", headers={"Authorization": f"Bearer {feed}"}, json=links)
 

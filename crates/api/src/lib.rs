@@ -18,6 +18,7 @@ mod memory;
 mod metrics;
 mod openapi;
 mod outbound;
+mod own_hospital;
 mod pace;
 mod parquet_sandbox;
 mod period;

@@ -29,6 +29,11 @@ pub enum Refusal {
     CrossSite,
     #[error("this route needs the role {0}")]
     Forbidden(String),
+    #[error(
+        "row {row} has an id of another hospital, and the role load may name only this hospital's ids \
+         and shared numbers; links between hospitals need a token with the role index"
+    )]
+    AnotherHospitalsId { row: u64 },
     #[error("there is no such route; /openapi.json lists them")]
     NoRoute,
     #[error("no such {0} is known")]
@@ -113,6 +118,7 @@ impl Refusal {
             Self::SignedOut => (StatusCode::UNAUTHORIZED, "signed-out"),
             Self::CrossSite => (StatusCode::FORBIDDEN, "cross-site"),
             Self::Forbidden(_) => (StatusCode::FORBIDDEN, "forbidden"),
+            Self::AnotherHospitalsId { .. } => (StatusCode::FORBIDDEN, "another-hospital"),
             Self::Site(Site::Removed) => (StatusCode::FORBIDDEN, "removed"),
             Self::NoRoute => (StatusCode::NOT_FOUND, "no-route"),
             Self::Unknown(_) | Self::Site(Site::NotFound) | Self::Office(Office::UnknownDraft) => {
@@ -168,6 +174,7 @@ impl IntoResponse for Refusal {
                 tamsin_site::Error::Identifier { row, .. } | tamsin_site::Error::Link { row, .. },
             ) => (Some(*row as u64 + 1), None),
             Self::PatientCell { row, .. } => (Some(*row), Some(Column::Patient.to_string())),
+            Self::AnotherHospitalsId { row } => (Some(*row), None),
             _ => (None, None),
         };
         let problem = Problem {

@@ -34,8 +34,10 @@ const LIFETIMES: RangeInclusive<Duration> =
 pub enum Role {
     /// Ask for predictions.
     Predict,
-    /// Send records.
+    /// Send this hospital's records, and link its ids to each other and to shared numbers.
     Load,
+    /// Link the ids of any hospitals, and withdraw any link, as a regional patient index does.
+    Index,
     /// Request erasures and follow them.
     Erase,
     /// Read erasures, certificates and lineages, and run audits.

@@ -51,7 +51,7 @@ pub struct PatientLink {
     /// Whether an end was erased already. A recovery can bring the link back without that erasure.
     /// No erasure follows such a link, so the ledger also shows as late one that may not hold.
     pub late: bool,
-    /// Of a cancellation: whether another list still joined the two. Releases that kept one word for
+    /// Of a cancellation: whether other lists may still join the two. Releases that kept one word for
     /// each pair also set it on a link, if some other list had named the pair.
     pub seconded: bool,
     /// The list that put it in this state.
@@ -184,6 +184,9 @@ impl ErasureOrder {
 pub struct LinkChange {
     /// The [`Author::name`] of the caller.
     pub author: Tag,
+    /// Whether the caller speaks only for its own hospital. It then withdraws only its own lists, and
+    /// no erasure follows its links from one other hospital's chart to another's.
+    pub is_limited: bool,
     /// What to do.
     pub action: LinkAction,
     /// If the site has sent it before and heard no reply: how long the ledger was known to be then.
@@ -217,6 +220,7 @@ impl LinkChange {
             author,
             action,
             first_sent_at: None,
+            is_limited: false,
         }
     }
 

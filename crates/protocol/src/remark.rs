@@ -70,6 +70,10 @@ pub enum Remark {
         list: Option<[u8; 4]>,
         position: Position,
     },
+    /// The list's word at `position` came from a caller that speaks only for its own hospital.
+    Limited { list: [u8; 4], position: Position },
+    /// That word was found to join charts of other hospitals, so it only ever leads to a draft.
+    Bridges { list: [u8; 4], position: Position },
 }
 
 impl Remark {

@@ -3,7 +3,7 @@
 //! A declaration never changes, so what the site has once heard of a system stays true, and an id
 //! in a system that it knows costs no round trip.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use tamsin_protocol::systems::{Declaration, Meaning};
@@ -84,6 +84,25 @@ impl Site {
     /// The pseudonyms of `ids` for a question, which leaves nothing in the ledger.
     pub async fn identify_for_lookup(&self, ids: &[PatientId]) -> Result<Vec<Pseudonym>, Error> {
         Ok(self.check_or_catch_up(ids).await?.pseudonyms)
+    }
+
+    /// The place of the first of `ids` by which another hospital numbers its own patients.
+    pub async fn first_id_of_another_hospital(
+        &self,
+        ids: &[PatientId],
+    ) -> Result<Option<usize>, Error> {
+        let mut named = HashSet::new();
+        let firsts = (0..ids.len()).filter(|&place| named.insert(ids[place].split().0));
+        let (firsts, mut systems) = (Vec::from_iter(firsts), self.known_systems());
+        if firsts
+            .iter()
+            .any(|&place| systems.owner(&ids[place]).is_none())
+        {
+            // Another hospital may have declared that system a moment ago.
+            systems = self.systems().await?;
+        }
+        let is_anothers = |&place: &usize| systems.is_of_another_hospital(&ids[place]);
+        Ok(firsts.into_iter().find(is_anothers))
     }
 
     /// The `pseudonyms` of `ids`, each with its system, which a link keeps.

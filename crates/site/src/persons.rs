@@ -14,13 +14,14 @@ const CALL_LINKS: usize = 10_000;
 
 impl Site {
     /// Makes, restores or withdraws the links within each list, as `action` says, in the name of
-    /// `who`.
+    /// `who`, who may be [limited](LinkChange::is_limited) to speaking for this hospital.
     ///
     /// Many lists take several ledger writes, so a failure may leave the earlier ones changed.
     /// Sending them again is safe.
     pub async fn change_links(
         &self,
         who: &str,
+        is_limited: bool,
         action: fn(Vec<Vec<Identifier>>) -> LinkAction,
         lists: &[Vec<Identifier>],
     ) -> Result<Linked, Error> {
@@ -31,7 +32,13 @@ impl Site {
         }
         let (mut all, mut first) = (Linked::default(), 0);
         for some in batches(lists, CALL_LINKS, |list| LinkChange::links_in(list).max(1)) {
-            let linked = self.send_links(who, action(some.to_vec())).await;
+            let change = LinkChange::new(self.tag_of(who), action(some.to_vec()));
+            let linked = self
+                .send_links(LinkChange {
+                    is_limited,
+                    ..change
+                })
+                .await;
             let linked = linked.map_err(|error| match error {
                 Error::Link { row, refusal } => Error::Link {
                     row: first + row,
@@ -76,7 +83,8 @@ impl Site {
             let refusal = LinkRefusal::Decided;
             return Err(Error::Link { row: 0, refusal });
         }
-        self.send_links(who, LinkAction::Cancel(links)).await?;
+        let change = LinkChange::new(self.tag_of(who), LinkAction::Cancel(links));
+        self.send_links(change).await?;
         Ok(())
     }
 
@@ -154,8 +162,7 @@ impl Site {
         Ok(all)
     }
 
-    async fn send_links(&self, who: &str, action: LinkAction) -> Result<Linked, Error> {
-        let change = LinkChange::new(self.tag_of(who), action);
+    async fn send_links(&self, change: LinkChange) -> Result<Linked, Error> {
         match self.call(ClientRequest::Link(change)).await? {
             Reply::Linked(linked) => Ok(linked),
             other => Err(other.into()),

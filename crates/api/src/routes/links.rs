@@ -7,7 +7,7 @@ use axum::extract::State;
 use itertools::{Either, Itertools};
 use serde::Deserialize;
 use tamsin_client::shapes::{LinkCheck, LinkReply, Links, WithdrawReply};
-use tamsin_node::access::Role;
+use tamsin_node::access::{Caller, Role};
 use tamsin_office::{Action, Event};
 use tamsin_protocol::{ErasureStatus, Identifier, LinkAction, Pseudonym, SiteId, WaitingLink};
 use tamsin_records::{NotAnId, PatientId};
@@ -18,6 +18,7 @@ use super::drafts;
 use super::erasures::receipt;
 use crate::app::App;
 use crate::extract::{Object, Params, Who, limit_ids};
+use crate::own_hospital::{is_limited, require_own_ids};
 use crate::problem::{Refusal, Result};
 use crate::review::{Review, link_draft_id};
 
@@ -36,6 +37,9 @@ pub struct Options {
 /// the privacy office. A link that was withdrawn stays withdrawn, and the reply names its row. If a
 /// row is refused because the person would have too many identifiers, earlier rows may have been
 /// kept.
+///
+/// The role `load` may name only this hospital's ids and shared numbers. Where its links alone would
+/// join charts of other hospitals, an erasure leaves a draft instead of following them.
 #[utoipa::path(
     post, path = "/v1/links", tag = "links", params(Options), request_body = Links,
     responses((status = 200, description = "The links are durable.", body = LinkReply))
@@ -47,11 +51,35 @@ pub async fn link(
     Object(links, _room): Object<Links>,
 ) -> Result<Json<LinkReply>> {
     refuse_what_is_no_id(&links)?;
-    let (persons, ids) = persons(&app, links).await?;
+    let (persons, ids) = persons(&app, &caller, links).await?;
     let (who, may_erase) = (&caller.name, caller.may(Role::Erase));
     app.site.ensure_spellings_are_known().await?;
     link_spellings(&app, who, may_erase, &ids).await?;
-    Ok(Json(make(&app, who, may_erase, &persons, options).await?))
+    let sender = Sender {
+        who,
+        may_erase,
+        is_limited: is_limited(&caller),
+    };
+    Ok(Json(make(&app, sender, &persons, options).await?))
+}
+
+/// In whose name links are made.
+#[derive(Clone, Copy)]
+struct Sender<'a> {
+    who: &'a str,
+    may_erase: bool,
+    is_limited: bool,
+}
+
+impl<'a> Sender<'a> {
+    /// For links between two spellings of one id, which the site finds by itself.
+    fn of_spellings(who: &'a str, may_erase: bool) -> Self {
+        Self {
+            who,
+            may_erase,
+            is_limited: false,
+        }
+    }
 }
 
 /// Strangers share a null marker or a masked number, so none is linked, even if an earlier release
@@ -86,7 +114,8 @@ pub async fn link_spellings(
 ) -> Result<()> {
     let persons = app.site.other_spellings(ids).await?;
     if !persons.is_empty() {
-        make(app, who, may_erase, &persons, Options { restore: false }).await?;
+        let sender = Sender::of_spellings(who, may_erase);
+        make(app, sender, &persons, Options { restore: false }).await?;
     }
     Ok(())
 }
@@ -108,7 +137,8 @@ pub async fn reach_spellings(
         // The caller waits for the trail itself, and a broken disk must keep no patient in the model.
         app.office
             .note(Event::new(Action::Linked, who).about(pseudonyms(&part)));
-        match send(app, who, may_erase, &part, LinkAction::AddForErasure).await {
+        let sender = Sender::of_spellings(who, may_erase);
+        match send(app, sender, &part, LinkAction::AddForErasure).await {
             Ok(_) => {}
             // A row counts as refused only if it is so by itself.
             Err(Refusal::Site(Error::Link { row, .. })) => match &part[..] {
@@ -173,8 +203,7 @@ async fn split_written(app: &App, pairs: Spellings) -> Result<(Spellings, Spelli
 
 async fn make(
     app: &App,
-    who: &str,
-    may_erase: bool,
+    sender: Sender<'_>,
     persons: &[Vec<Identifier>],
     options: Options,
 ) -> Result<LinkReply> {
@@ -182,19 +211,25 @@ async fn make(
         true => (Action::LinksRestored, LinkAction::Restore),
         false => (Action::Linked, LinkAction::Add),
     };
-    let event = Event::new(recorded, who).about(pseudonyms(persons));
+    let event = Event::new(recorded, sender.who).about(pseudonyms(persons));
     app.office.record_if_room(event).await?;
-    send(app, who, may_erase, persons, action).await
+    send(app, sender, persons, action).await
 }
 
 async fn send(
     app: &App,
-    who: &str,
-    may_erase: bool,
+    Sender {
+        who,
+        may_erase,
+        is_limited,
+    }: Sender<'_>,
     persons: &[Vec<Identifier>],
     action: fn(Vec<Vec<Identifier>>) -> LinkAction,
 ) -> Result<LinkReply> {
-    let linked = app.site.change_links(who, action, persons).await?;
+    let linked = app
+        .site
+        .change_links(who, is_limited, action, persons)
+        .await?;
     let (mut erasures, mut waiting) = (linked.erasures, linked.waiting);
     let has_drafts = !waiting.is_empty();
     if may_erase {
@@ -282,7 +317,7 @@ pub async fn check(
         chart.is_some_and(|chart| !systems.is_foreign(&chart))
     };
     let are_own = links.links.iter().map(is_own).collect_vec();
-    let (persons, _) = identify_rows(&app, links, Purpose::LookUp).await?;
+    let (persons, _) = identify_rows(&app, &caller, links, Purpose::LookUp).await?;
     let (mut rows, mut pairs) = (Vec::new(), Vec::new());
     for (row, person) in persons.iter().enumerate().filter(|&(row, _)| are_own[row]) {
         for number in &person[1..] {
@@ -317,6 +352,9 @@ pub struct WithdrawOptions {
 ///
 /// A link stays withdrawn if it is sent later, even one that had never been made. If a row is refused
 /// because it names somebody who is erased, earlier rows may have been withdrawn.
+///
+/// The role `load` takes back only the lists that tokens with that role have sent from this hospital,
+/// and its `still_linked` counts only those.
 #[utoipa::path(
     post, path = "/v1/links/withdraw", tag = "links", params(WithdrawOptions), request_body = Links,
     responses(
@@ -330,7 +368,7 @@ pub async fn withdraw(
     Params(options): Params<WithdrawOptions>,
     Object(links, _room): Object<Links>,
 ) -> Result<Json<WithdrawReply>> {
-    let (persons, _) = persons(&app, links).await?;
+    let (persons, _) = persons(&app, &caller, links).await?;
     let who = &caller.name;
     let event = Event::new(Action::Unlinked, who).about(pseudonyms(&persons));
     app.office.record_if_room(event).await?;
@@ -338,7 +376,9 @@ pub async fn withdraw(
         true => LinkAction::CancelThrough,
         false => LinkAction::Withdraw,
     };
-    let withdrawal = app.site.change_links(who, action, &persons);
+    let withdrawal = app
+        .site
+        .change_links(who, is_limited(&caller), action, &persons);
     let still_linked = counted_from_one(withdrawal.await?.still_linked);
     Ok(Json(WithdrawReply { still_linked }))
 }
@@ -353,8 +393,12 @@ fn counted_from_one(rows: Vec<usize>) -> Vec<u64> {
 
 /// The identifiers in each row, without repeats. Two spellings of one id are a repeat. With them
 /// come the ids of all rows, as they were sent.
-async fn persons(app: &App, links: Links) -> Result<(Vec<Vec<Identifier>>, Vec<PatientId>)> {
-    let (persons, ids) = identify_rows(app, links, Purpose::Change).await?;
+async fn persons(
+    app: &App,
+    caller: &Caller,
+    links: Links,
+) -> Result<(Vec<Vec<Identifier>>, Vec<PatientId>)> {
+    let (persons, ids) = identify_rows(app, caller, links, Purpose::Change).await?;
     if let Some(row) = persons.iter().position(|person| person.len() < 2) {
         let rule = "a link needs two different identifiers".into();
         return Err(Error::Identifier { row, rule }.into());
@@ -370,6 +414,7 @@ enum Purpose {
 
 async fn identify_rows(
     app: &App,
+    caller: &Caller,
     Links { links }: Links,
     purpose: Purpose,
 ) -> Result<(Vec<Vec<Identifier>>, Vec<PatientId>)> {
@@ -387,6 +432,7 @@ async fn identify_rows(
             rows.push(row);
         }
     }
+    require_own_ids(app, caller, &ids, |place| rows[place] as u64 + 1).await?;
     let pseudonyms = match purpose {
         Purpose::Change => app.site.identify(&ids).await,
         Purpose::LookUp => app.site.identify_for_lookup(&ids).await,

@@ -24,7 +24,7 @@ mod systems;
 mod trail;
 mod workers;
 
-use tamsin_node::access::Role::{Admin, Audit, Erase, Load, Predict};
+use tamsin_node::access::Role::{Admin, Audit, Erase, Index, Load, Predict};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -32,7 +32,7 @@ use crate::app::App;
 use crate::lane::Lane;
 
 /// Any valid token.
-const ANYONE: &[tamsin_node::access::Role] = &[Predict, Load, Erase, Audit];
+const ANYONE: &[tamsin_node::access::Role] = &[Predict, Load, Index, Erase, Audit];
 
 /// A lane for these roles that takes so many requests at a time, and its routes.
 macro_rules! lane {
@@ -48,7 +48,7 @@ pub fn lanes() -> Vec<(Lane, OpenApiRouter<App>)> {
         lane!(&[Predict], 2048 => predict::predict, cds::sepsis_risk),
         lane!(&[Predict], 64 => predict::predict_batch),
         lane!(&[Load], 256 => records::load, records::load_stays),
-        lane!(&[Load, Erase], 256 => links::link, links::check, links::withdraw),
+        lane!(&[Load, Index, Erase], 256 => links::link, links::check, links::withdraw),
         // A storm may come as thousands of single requests, each waiting to be complete.
         lane!(&[Erase], 8192 => asking::erase),
         lane!(&[Erase], 256 => preview::preview, drafts::approve, drafts::cancel),

@@ -19,6 +19,7 @@ use super::links::link_spellings;
 use crate::app::App;
 use crate::authors::on_record;
 use crate::extract::{Object, Params, Patients, Who, check_ids, table};
+use crate::own_hospital::require_own_ids;
 use crate::pools;
 use crate::problem::{Refusal, Result};
 use crate::schemas::Table;
@@ -141,7 +142,7 @@ async fn read(
     schema: Schema,
 ) -> Result<(Batch, Vec<Pseudonym>)> {
     let (mut batch, _) = table(request, schema).await?;
-    let pseudonyms = identify_stays(app, &batch).await?;
+    let pseudonyms = identify_stays(app, caller, &batch).await?;
     if app.site.config().padded_id_width > 0 {
         let patients = std::iter::zip(&batch.stays, &pseudonyms);
         let new = patients.filter(|&(_, &patient)| app.site.engine().records(patient) == 0);
@@ -162,8 +163,9 @@ fn counted(loaded: &LoadCounts) -> LoadReply {
 }
 
 /// The pseudonym of each stay's patient. A refusal names the row of the table.
-async fn identify_stays(app: &App, batch: &Batch) -> Result<Vec<Pseudonym>> {
+async fn identify_stays(app: &App, caller: &Caller, batch: &Batch) -> Result<Vec<Pseudonym>> {
     let ids: Vec<_> = (batch.stays.iter().map(|stay| stay.patient.clone())).collect();
+    require_own_ids(app, caller, &ids, |stay| batch.first_rows()[stay]).await?;
     app.site.identify(&ids).await.map_err(|error| match error {
         tamsin_site::Error::Identifier { row: stay, rule } => Refusal::PatientCell {
             row: batch.first_rows()[stay],

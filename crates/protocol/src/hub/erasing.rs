@@ -123,6 +123,8 @@ impl EntryBuilder<'_> {
                           removed";
             return Err(Reply::Unavailable(reason.into()));
         }
+        let asked = orders.iter().map(|order| order.pseudonym);
+        self.hold_bridges(asked.filter(|&id| !self.is_erased(id)).collect_vec());
         let position = self.next_position();
         let (mut batch, mut outcome) = (Batch::default(), Ok(()));
         let mut remarks = Vec::new();
@@ -267,6 +269,7 @@ impl EntryBuilder<'_> {
             } else if seen.contains(&pseudonym) {
                 continue;
             }
+            self.hold_bridges([pseudonym]);
             let mut batch = Batch::default();
             let person = self.follow_links(&mut batch, pseudonym, &[]);
             seen.extend(person.iter().copied());

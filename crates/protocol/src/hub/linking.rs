@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use itertools::Itertools;
 
 use super::entry_builder::{EntryBuilder, LinkReply, Outcome, over_quota};
+use super::limited_linking::Sender;
 use super::quota::{OVERHEAD_BYTES, Priority, Quotas};
 use crate::state::{Graph, ends};
 use crate::{
@@ -34,6 +35,15 @@ impl Attempt<'_> {
         let remarks = pair.remarks_for(&link, self.is_in_doubt, self.started_at);
         self.note_all(link.ends, remarks);
         self.say(link);
+    }
+
+    /// The same for a word that makes a link.
+    fn say_for(&mut self, sender: Sender, link: PatientLink) {
+        if sender.is_limited {
+            let (list, position) = (link.list.hash, link.position);
+            self.note_all(link.ends, vec![Remark::Limited { list, position }]);
+        }
+        self.say_anew(link);
     }
 
     fn note_all(&mut self, ends: [Pseudonym; 2], remarks: Vec<Remark>) {
@@ -76,6 +86,8 @@ impl<'a> EntryBuilder<'a> {
     ) -> Result<LinkReply, Reply> {
         let name = change.author;
         let author = Author { site, name };
+        let is_limited = change.is_limited;
+        let sender = Sender { author, is_limited };
         // Whether a list is late, or too late to withdraw, depends on whether its ends are erased.
         if let LinkAction::Add(lists)
         | LinkAction::AddForErasure(lists)
@@ -92,18 +104,18 @@ impl<'a> EntryBuilder<'a> {
             }
         }
         match &change.action {
-            LinkAction::Add(lists) => self.link(quotas, author, lists, false, Priority::Ordinary),
+            LinkAction::Add(lists) => self.link(quotas, sender, lists, false, Priority::Ordinary),
             LinkAction::AddForErasure(lists) => {
-                self.link(quotas, author, lists, false, Priority::Vital)
+                self.link(quotas, sender, lists, false, Priority::Vital)
             }
             LinkAction::Restore(lists) => {
-                self.link(quotas, author, lists, true, Priority::Ordinary)
+                self.link(quotas, sender, lists, true, Priority::Ordinary)
             }
             LinkAction::Withdraw(lists) => {
-                self.withdraw(quotas, author, lists, change.first_sent_at)
+                self.withdraw(quotas, sender, lists, change.first_sent_at)
             }
-            LinkAction::Cancel(links) => self.cancel(quotas, author, links),
-            LinkAction::CancelThrough(rows) => self.cancel_through(quotas, author, rows),
+            LinkAction::Cancel(links) => self.cancel(quotas, sender, links),
+            LinkAction::CancelThrough(rows) => self.cancel_through(quotas, sender, rows),
         }
     }
 
@@ -137,7 +149,7 @@ impl<'a> EntryBuilder<'a> {
     fn link(
         &mut self,
         quotas: &mut Quotas,
-        author: Author,
+        sender @ Sender { author, .. }: Sender,
         lists: &[Vec<Identifier>],
         restores: bool,
         priority: Priority,
@@ -147,7 +159,8 @@ impl<'a> EntryBuilder<'a> {
             let links = self.links_in(list, author);
             let pairs = Vec::from_iter(links.iter().map(|link| attempt.graph.pair(link.ends)));
             let mut named = std::iter::zip(&links, &pairs);
-            if !restores && named.any(|(link, pair)| pair.bars(*link)) {
+            let restores = restores && pairs.iter().all(|pair| self.may_restore(sender, pair));
+            if !restores && named.any(|(link, pair)| self.bars(sender, pair, *link)) {
                 reply.withdrawn.push(row);
                 continue;
             }
@@ -156,12 +169,14 @@ impl<'a> EntryBuilder<'a> {
                 match pair.list_of(&link) {
                     _ if is_spent && pair.summary().is_some_and(|known| known.holds()) => {}
                     None if pair.is_full() => return refuse(row, LinkRefusal::TooManyLists),
+                    Some(_) if sender.is_limited => {}
                     // Written even if the link holds, since the ledger may have lost a withdrawal.
                     _ if restores => {
                         let state = LinkState::Restored;
-                        attempt.say_anew(PatientLink { state, ..link });
+                        attempt.say_for(sender, PatientLink { state, ..link });
                     }
-                    None => attempt.say_anew(link),
+                    None => attempt.say_for(sender, link),
+                    Some(_) if pair.is_list_limited(&link) => attempt.say_anew(link),
                     Some(_) => {}
                 }
                 let known = pair.list_of(&link);
@@ -175,16 +190,9 @@ impl<'a> EntryBuilder<'a> {
         }
         // Erased identifiers count too, or a placeholder that was once erased would erase all who
         // are linked to it, one by one.
-        let mut counted = BTreeSet::new();
-        for (row, list) in lists.iter().enumerate() {
-            let first = list.first().map(|first| first.pseudonym);
-            if let Some(first) = first.filter(|first| !counted.contains(first)) {
-                let person = attempt.graph.person(first);
-                if person.len() > PERSON_IDENTIFIERS_MAX {
-                    return refuse(row, LinkRefusal::TooMany);
-                }
-                counted.extend(person);
-            }
+        let firsts = lists.iter().map(|list| Some(list.first()?.pseudonym));
+        if let Some(row) = self.first_too_large(sender, &attempt.graph, firsts) {
+            return refuse(row, LinkRefusal::TooMany);
         }
         self.commit_links(quotas, author.site, attempt, priority)?;
         Ok(reply)
@@ -193,7 +201,7 @@ impl<'a> EntryBuilder<'a> {
     fn withdraw(
         &mut self,
         quotas: &mut Quotas,
-        author: Author,
+        sender @ Sender { author, .. }: Sender,
         lists: &[Vec<Identifier>],
         first_sent_at: Option<LogIndex>,
     ) -> Result<LinkReply, Reply> {
@@ -206,21 +214,28 @@ impl<'a> EntryBuilder<'a> {
         {
             return refuse(row, LinkRefusal::Erased);
         }
-        let state = LinkState::Withdrawn;
-        let mut reply = self.retract(quotas, author, links, state, Priority::Ordinary)?;
-        reply.still_linked = self.still_linked(lists.iter().map(Vec::as_slice));
+        let (links, state) = match sender.is_limited {
+            true => (self.own_lists(sender, links), LinkState::Cancelled),
+            false => (links, LinkState::Withdrawn),
+        };
+        let mut reply = self.retract(quotas, sender, links, state, Priority::Ordinary)?;
+        reply.still_linked = self.still_linked(sender, lists.iter().map(Vec::as_slice));
         Ok(reply)
     }
 
     /// The rows of which two identifiers are one person.
-    fn still_linked<'l>(&self, lists: impl Iterator<Item = &'l [Identifier]>) -> Vec<usize> {
+    fn still_linked<'l>(
+        &self,
+        sender: Sender,
+        lists: impl Iterator<Item = &'l [Identifier]>,
+    ) -> Vec<usize> {
         // Each identifier's person is named by its least identifier, and found only once.
         let (mut names, mut rows) = (BTreeMap::new(), Vec::new());
         for (row, list) in lists.enumerate() {
             let members = list.iter().map(|end| end.pseudonym).unique();
             for member in members.clone() {
                 if !names.contains_key(&member) {
-                    let person = self.links.person(member);
+                    let person = self.person_known_to(sender, &self.links, member);
                     names.extend(person.iter().map(|&other| (other, person.first().copied())));
                 }
             }
@@ -251,7 +266,7 @@ impl<'a> EntryBuilder<'a> {
     fn cancel(
         &mut self,
         quotas: &mut Quotas,
-        author: Author,
+        sender: Sender,
         shown: &[PatientLink],
     ) -> Result<LinkReply, Reply> {
         let may_cancel = |link: &PatientLink| {
@@ -266,7 +281,7 @@ impl<'a> EntryBuilder<'a> {
             return refuse(0, LinkRefusal::Decided);
         }
         let state = LinkState::Cancelled;
-        self.retract(quotas, author, shown.to_vec(), state, Priority::Vital)
+        self.retract(quotas, sender, shown.to_vec(), state, Priority::Vital)
     }
 
     /// See [`LinkAction::CancelThrough`]. A list that is cancelled already is cancelled again, so
@@ -274,7 +289,7 @@ impl<'a> EntryBuilder<'a> {
     fn cancel_through(
         &mut self,
         quotas: &mut Quotas,
-        author: Author,
+        sender: Sender,
         rows: &[Vec<Identifier>],
     ) -> Result<LinkReply, Reply> {
         let mut links = Vec::new();
@@ -319,9 +334,10 @@ impl<'a> EntryBuilder<'a> {
             }
         }
         let state = LinkState::Cancelled;
-        let mut reply = self.retract(quotas, author, links, state, Priority::Ordinary)?;
+        links.retain(|word| self.may_cancel(sender, word));
+        let mut reply = self.retract(quotas, sender, links, state, Priority::Ordinary)?;
         let others = rows.iter().map(|list| list.get(1..).unwrap_or_default());
-        reply.still_linked = self.still_linked(others);
+        reply.still_linked = self.still_linked(sender, others);
         Ok(reply)
     }
 
@@ -330,7 +346,7 @@ impl<'a> EntryBuilder<'a> {
     fn retract(
         &mut self,
         quotas: &mut Quotas,
-        author: Author,
+        Sender { author, is_limited }: Sender,
         links: Vec<PatientLink>,
         state: LinkState,
         priority: Priority,
@@ -346,7 +362,7 @@ impl<'a> EntryBuilder<'a> {
             }
             attempt.say_anew(PatientLink {
                 state,
-                seconded: is_cancelled && pair.has_other_list(&link),
+                seconded: is_cancelled && (is_limited || pair.has_other_list(&link)),
                 author,
                 position,
                 ..link

@@ -13,6 +13,7 @@ mod entry_builder;
 mod erasing;
 mod leader;
 mod leases;
+mod limited_linking;
 mod linking;
 mod output;
 mod pace;

@@ -30,6 +30,8 @@ pub(crate) struct Links {
     retracted_lists: Map<(Pseudonym, [u8; 4]), Position>,
     /// Those not withdrawn, once from each end.
     neighbours: Map<[Pseudonym; 2], ()>,
+    /// Whether any word has been [limited](Remark::Limited).
+    has_limited: bool,
     /// Where each changed, oldest first.
     changes: Vector<(LogIndex, [Pseudonym; 2])>,
 }
@@ -108,6 +110,7 @@ impl Links {
         if let Remark::Cancelled { list, draft } = remark {
             self.cancelled.insert((draft, ends), list);
         }
+        self.has_limited |= matches!(remark, Remark::Limited { .. });
         if remark.travels() {
             self.changes.push_back((log_index, ends));
         }
@@ -272,8 +275,13 @@ impl Graph<'_> {
         self.pairs.insert([one, other], pair);
     }
 
+    /// False if no word in it is [limited](Remark::Limited), which saves looking for them.
+    pub(super) fn may_have_limited(&self) -> bool {
+        self.written.has_limited || !self.pairs.is_empty()
+    }
+
     /// The identifiers that are linked to `of`.
-    fn neighbours(&self, of: Pseudonym) -> impl Iterator<Item = Pseudonym> {
+    pub(super) fn neighbours(&self, of: Pseudonym) -> impl Iterator<Item = Pseudonym> {
         let written = self.written.neighbours(of);
         let written = written.filter(move |&to| !self.unwritten.contains_key(&[of, to]));
         let ways = [of, Pseudonym::default()]..=[of, Pseudonym([u8::MAX; 16])];
@@ -313,7 +321,7 @@ impl Graph<'_> {
 
     /// As [`Self::reach`], but `follows` is given only the two ends, the reached one first. That
     /// saves a search of all links for each step.
-    pub(super) fn walk(
+    pub(crate) fn walk(
         &self,
         start: Pseudonym,
         mut follows: impl FnMut(Pseudonym, Pseudonym) -> bool,

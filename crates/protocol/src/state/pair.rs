@@ -184,7 +184,7 @@ impl Pair {
         is_news
     }
 
-    fn remarks(&self) -> impl Iterator<Item = Remark> {
+    pub(super) fn remarks(&self) -> impl Iterator<Item = Remark> {
         self.remarks.iter().map(|&(remark, _)| remark)
     }
 
@@ -342,7 +342,7 @@ impl Pair {
     }
 
     /// The sites that show the draft of `word`, besides that of the erased end's request.
-    pub(super) fn senders(&self, word: PatientLink) -> impl Iterator<Item = SiteId> {
+    pub(crate) fn senders(&self, word: PatientLink) -> impl Iterator<Item = SiteId> {
         let repeaters = self.remarks().filter_map(move |remark| match remark {
             Remark::Repeated { list, site } if list == word.list.hash => Some(site),
             _ => None,
@@ -393,12 +393,14 @@ impl Pair {
 
     /// The words that stand. One that may truly have fallen is shown as late, so that it leads to a
     /// draft and never to an erasure.
-    fn standing(&self) -> impl Iterator<Item = PatientLink> {
+    pub(crate) fn standing(&self) -> impl Iterator<Item = PatientLink> {
         let (words, retractions) = (self.words.iter().copied(), self.retractions());
         words.filter_map(move |mut word| {
             let stands = self.stands(&word, &retractions);
             word.late |=
                 !stands || self.orphans.contains(&word.position) || self.may_be_retracted(&word);
+            let (list, position) = (word.list.hash, word.position);
+            word.late |= self.remarks().contains(&Remark::Bridges { list, position });
             (stands || self.may_stand(&word, &retractions)).then_some(word)
         })
     }

@@ -158,9 +158,15 @@ impl State {
     fn preview(&self, asked: Pseudonym, remainders: &mut Remainders, work: &mut usize) -> Preview {
         let is_erased = |pseudonym| self.erasures.get(pseudonym).is_some();
         let mut linked = Vec::new();
+        let (bridges, judged) = self.bridges(&self.links.graph(), asked);
+        *work += judged
+            .iter()
+            .flat_map(|&end| self.links.neighbours(end))
+            .count();
         let person = self.links.graph().reach(asked, |link, to| {
             let from = link.other_end(to).pseudonym;
-            let is_followed = !link.late && !is_erased(from) && !is_erased(to);
+            let is_followed =
+                !link.late && !bridges.contains(&link.ends) && !is_erased(from) && !is_erased(to);
             if is_followed {
                 linked.push((link.other_end(from), link.author));
             }

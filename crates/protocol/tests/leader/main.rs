@@ -14,6 +14,7 @@ mod held_back;
 mod histories;
 mod keepers;
 mod large_persons;
+mod limited;
 mod limits;
 mod links;
 mod lists;

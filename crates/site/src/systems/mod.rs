@@ -218,6 +218,19 @@ impl Systems {
             })
     }
 
+    /// Whether `id` is in a system in which another hospital numbers its own patients: that hospital's
+    /// `site-N`, or a URI that it has declared and that has no plain name, such as `national`.
+    pub(crate) fn is_of_another_hospital(&self, id: &PatientId) -> bool {
+        let has_plain_name = |system: &str| {
+            let mut meanings = self.meanings();
+            !system.contains(':')
+                || meanings.any(|(name, meant)| meant == system && !name.contains(':'))
+        };
+        self.owner(id).is_some_and(|(system, hospital)| {
+            (hospital.is_some() || !has_plain_name(system)) && self.is_foreign(id)
+        })
+    }
+
     /// Whether two sites are one hospital, of which one has succeeded the other.
     pub(crate) fn is_same_hospital(&self, one: SiteId, other: SiteId) -> bool {
         let system_of = |site: SiteId| {

@@ -17,7 +17,7 @@ use crate::support::{stays, tamsin};
 const NUMBERS: [&str; 4] = ["A", "B", "C", "D"];
 
 /// Hospitals with local ids. At the first, one person may erase `alone` identifiers, if that is set.
-async fn hospitals(sites: usize, alone: Option<u32>) -> Result<Cluster> {
+pub async fn hospitals(sites: usize, alone: Option<u32>) -> Result<Cluster> {
     hospitals_with(sites, alone, "").await
 }
 
@@ -41,7 +41,7 @@ async fn hospitals_with(sites: usize, alone: Option<u32>, setting: &str) -> Resu
     Ok(cluster)
 }
 
-fn caller(cluster: &Cluster, site: usize, name: &str, role: Role) -> Result<Client> {
+pub fn caller(cluster: &Cluster, site: usize, name: &str, role: Role) -> Result<Client> {
     let folder = cluster.dir().join(format!("site-{site}"));
     let token = access::create(&folder, name, &[role], None)?;
     fs::write(cluster.dir().join(format!("{name}.token")), &token)?;
@@ -49,7 +49,7 @@ fn caller(cluster: &Cluster, site: usize, name: &str, role: Role) -> Result<Clie
 }
 
 /// The numbers that `site` still holds, run together.
-async fn held(site: &Client) -> Result<String> {
+pub async fn held(site: &Client) -> Result<String> {
     let held = NUMBERS.into_iter().zip(holds(site, &NUMBERS).await?);
     Ok(held
         .filter_map(|(number, held)| held.then_some(number))
@@ -57,14 +57,14 @@ async fn held(site: &Client) -> Result<String> {
 }
 
 /// The last part of a refusal's type.
-fn refusal<T>(outcome: Result<T, Error>) -> String {
+pub fn refusal<T>(outcome: Result<T, Error>) -> String {
     match outcome {
         Err(Error::Refused { problem, .. }) => problem.kind.replace("urn:tamsin:problem:", ""),
         _ => panic!("it was not refused"),
     }
 }
 
-async fn approve(site: &Client, draft: &str, review: Option<&str>) -> Result<()> {
+pub async fn approve(site: &Client, draft: &str, review: Option<&str>) -> Result<()> {
     let receipts = site.approve_draft(draft, review).await?;
     complete(
         site,
@@ -110,7 +110,7 @@ async fn nobody_approves_her_own_link_even_if_the_trail_has_lost_her_name() -> R
 #[tokio::test]
 async fn a_limit_counts_linked_identifiers_and_an_approval_covers_only_those_shown() -> Result<()> {
     let cluster = hospitals(2, Some(1)).await?;
-    let feed = caller(&cluster, 1, "feed", Role::Load)?;
+    let feed = caller(&cluster, 1, "feed", Role::Index)?;
     let [ann, bob, eve] = ["ann", "bob", "eve"].map(|name| caller(&cluster, 1, name, Role::Erase));
     let (ann, bob, eve) = (ann?, bob?, eve?);
     link(&feed, &["A", "site-2|A"]).await?;
@@ -154,7 +154,7 @@ async fn a_limit_counts_linked_identifiers_and_an_approval_covers_only_those_sho
 async fn nobody_passes_her_limit_by_leaving_links_out_of_a_review_and_approving_them() -> Result<()>
 {
     let cluster = hospitals(2, Some(1)).await?;
-    let feed = caller(&cluster, 1, "feed", Role::Load)?;
+    let feed = caller(&cluster, 1, "feed", Role::Index)?;
     let mallory = caller(&cluster, 1, "mallory", Role::Erase)?;
     link(&feed, &["A", "site-2|A", "site-2|B"]).await?;
     let patients = ids(&["A"]);
@@ -211,7 +211,7 @@ async fn nobody_is_her_own_second_person_at_another_hospital() -> Result<()> {
     let left_out = erasure.await?.remove(0).drafts.remove(0);
     // Her token at the second hospital may only load by now, so her late link waits.
     access::revoke(&cluster.dir().join("site-2"), "mallory")?;
-    let there = caller(&cluster, 2, "mallory", Role::Load)?;
+    let there = caller(&cluster, 2, "mallory", Role::Index)?;
     let late = link(&there, &["A", "C"]).await?.drafts.remove(0);
     for draft in [late, left_out] {
         assert_eq!(refusal(here.approve_draft(&draft, None).await), "own-draft");
@@ -260,7 +260,7 @@ async fn the_cancellation_of_a_links_draft_is_safe_to_send_again_after_a_restart
 
 async fn cancel_twice(restarts: bool) {
     let cluster = hospitals(2, None).await.unwrap();
-    let (site, feed) = (cluster.site(1), caller(&cluster, 1, "feed", Role::Load));
+    let (site, feed) = (cluster.site(1), caller(&cluster, 1, "feed", Role::Index));
     complete(site, &erase(site, &ids(&["A"])).await.unwrap())
         .await
         .unwrap();
@@ -378,7 +378,7 @@ async fn approve_after_a_restore(setting: &str) -> Result<()> {
 #[tokio::test]
 async fn a_link_draft_that_has_grown_is_approved_only_as_it_is_now() -> Result<()> {
     let cluster = hospitals(2, None).await?;
-    let (site, feed) = (cluster.site(1), caller(&cluster, 1, "feed", Role::Load)?);
+    let (site, feed) = (cluster.site(1), caller(&cluster, 1, "feed", Role::Index)?);
     forget(&cluster, "A").await?;
     let id = link(&feed, &["A", "B"]).await?.drafts.remove(0);
     link(&feed, &["B", "site-2|C", "site-2|D"]).await?;
@@ -449,7 +449,7 @@ async fn a_link_that_arrives_after_the_review_waits_and_the_request_goes_ahead()
 #[tokio::test]
 async fn of_an_approval_and_a_cancellation_at_two_sites_exactly_one_succeeds() -> Result<()> {
     let cluster = hospitals(2, None).await?;
-    let feed = caller(&cluster, 2, "feed", Role::Load)?;
+    let feed = caller(&cluster, 2, "feed", Role::Index)?;
     for round in 0..20 {
         let person = [
             format!("site-1|gone-{round}"),
@@ -483,7 +483,7 @@ async fn a_withdrawn_or_cancelled_link_stays_so_until_it_is_restored() -> Result
     cluster.site(2).withdraw_links(&wrong).await?;
     forget(&cluster, "A").await?;
     forget(&cluster, "B").await?;
-    let feed = caller(&cluster, 2, "feed", Role::Load)?;
+    let feed = caller(&cluster, 2, "feed", Role::Index)?;
     site.cancel_draft(&link(&feed, &["site-1|B", "B"]).await?.drafts[0])
         .await?;
 
@@ -504,7 +504,7 @@ async fn a_withdrawn_or_cancelled_link_stays_so_until_it_is_restored() -> Result
 #[tokio::test]
 async fn status_preview_and_certificate_say_that_a_linked_identifier_waits() -> Result<()> {
     let cluster = hospitals(3, None).await?;
-    let (elsewhere, feed) = (cluster.site(3), caller(&cluster, 2, "feed", Role::Load)?);
+    let (elsewhere, feed) = (cluster.site(3), caller(&cluster, 2, "feed", Role::Index)?);
     let id = forget(&cluster, "nobody").await?;
     let drafts = link(&feed, &["site-1|nobody", "B"]).await?.drafts;
     let certify = |id| async move {
@@ -554,7 +554,7 @@ async fn status_preview_and_certificate_say_that_a_linked_identifier_waits() -> 
 async fn a_recovery_keeps_the_order_of_links_and_requests() -> Result<()> {
     let cluster = hospitals(3, None).await?;
     let (site, absent) = (cluster.site(1), cluster.site(3));
-    let feed = caller(&cluster, 1, "feed", Role::Load)?;
+    let feed = caller(&cluster, 1, "feed", Role::Index)?;
     // Otherwise they would have copies of the link and the request.
     cluster.kill("site-1");
     cluster.kill("site-2");

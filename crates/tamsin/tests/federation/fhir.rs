@@ -482,30 +482,6 @@ async fn a_check_of_links_counts_a_list_that_another_hospital_had_sent_first() -
     Ok(())
 }
 
-/// A known issue: see `journal/load_token_still_learns_who_is_where.md`.
-#[tokio::test]
-#[should_panic(expected = "a load token told a right guess from a wrong one")]
-async fn a_load_token_cannot_test_guesses_at_another_hospitals_record_number() {
-    let replies = async || -> Result<[Vec<u64>; 2]> {
-        let cluster = hospitals("local").await?;
-        let theirs = [row(&["B-1", "site-1|N"])];
-        retry(PATIENCE, || cluster.site(2).link(&theirs)).await?;
-        let token = tamsin(cluster.dir(), "token create site-1 feed --role load").succeeds();
-        let feed = cluster.site(1).with_token(&token)?;
-        let made_up = [["probe", "N"], ["one", "site-2|B-1"], ["two", "site-2|B-2"]];
-        let made_up = made_up.map(|ids| row(&ids));
-        retry(PATIENCE, || feed.link(&made_up)).await?;
-        let guesses = ["site-2|B-1", "site-2|B-2"].map(|guess| row(&["probe", guess]));
-        let checked = retry(PATIENCE, || feed.check_links(&guesses)).await?;
-        let withdrawn = retry(PATIENCE, || feed.withdraw_links(&guesses)).await?;
-        Ok([checked, withdrawn.still_linked])
-    };
-    assert!(
-        replies().await.unwrap().iter().all(|rows| rows.len() != 1),
-        "a load token told a right guess from a wrong one"
-    );
-}
-
 #[tokio::test]
 async fn a_check_of_links_declares_no_system() -> Result<()> {
     let cluster = hospitals("local").await?;

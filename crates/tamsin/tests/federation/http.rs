@@ -74,7 +74,13 @@ async fn each_route_admits_only_its_roles() {
         "stranger".to_owned(),
         site.with_token("tamsin_guess").unwrap(),
     )];
-    for role in [Role::Predict, Role::Load, Role::Erase, Role::Audit] {
+    for role in [
+        Role::Predict,
+        Role::Load,
+        Role::Index,
+        Role::Erase,
+        Role::Audit,
+    ] {
         let token = access::create(
             &cluster.dir().join("site-1"),
             &role.to_string(),
@@ -113,11 +119,11 @@ async fn each_route_admits_only_its_roles() {
     let mut check =
         |callers: &str, routes: &[&str]| assert_eq!(admitted.remove(callers).unwrap(), routes);
     check(
-        "stranger predict load erase audit",
+        "stranger predict load index erase audit",
         &["GET /cds-services", "GET /healthz", "GET /readyz"],
     );
     check(
-        "predict load erase audit",
+        "predict load index erase audit",
         &[
             "GET /metrics",
             "GET /v1/columns",
@@ -136,7 +142,7 @@ async fn each_route_admits_only_its_roles() {
     );
     check("load", &["POST /v1/records", "POST /v1/stays"]);
     check(
-        "load erase",
+        "load index erase",
         &[
             "POST /v1/links",
             "POST /v1/links/check",

@@ -156,7 +156,7 @@ async fn a_holder_that_is_away_keeps_every_identifier_from_completing() -> Resul
 async fn a_late_link_erases_only_if_its_sender_may() -> Result<()> {
     let cluster = hospitals().await?;
     let site = cluster.site(2);
-    let token = access::create(&cluster.dir().join("site-2"), "ehr", &[Role::Load], None)?;
+    let token = access::create(&cluster.dir().join("site-2"), "ehr", &[Role::Index], None)?;
     forget(&cluster, "100234").await?;
 
     let held = link(&site.with_token(&token)?, &PERSON).await?;

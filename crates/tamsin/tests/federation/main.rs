@@ -34,6 +34,7 @@ mod keys;
 mod links;
 mod membership;
 mod office;
+mod own_hospital;
 mod recovery;
 mod registers;
 mod resharding;

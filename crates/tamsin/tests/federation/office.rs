@@ -392,7 +392,7 @@ async fn a_late_link_is_a_draft_like_any_other() -> Result<()> {
     assert_eq!(requested_by.as_deref(), Some("ann"));
     ann.link(&[vec![gone.clone(), right.clone()]]).await?;
     assert_eq!(ann.status().await?.drafts, 1);
-    let token = access::create(&cluster.dir().join("site-2"), "index", &[Role::Load], None)?;
+    let token = access::create(&cluster.dir().join("site-2"), "index", &[Role::Index], None)?;
     let index = cluster.site(2).with_token(&token)?;
     index.link(&[vec![gone, wrong.clone()]]).await?;
     eventually("the other site's link is noticed", PATIENCE, || async {

@@ -95,7 +95,7 @@ impl Recorder {
 
     /// Makes the token of [`Self::index`], in the folder that site 1 runs from.
     pub(super) fn authorise_index(&mut self, federation: &Path) -> Result<()> {
-        let token = access::create(&federation.join("site-1"), "index", &[Role::Load], None)?;
+        let token = access::create(&federation.join("site-1"), "index", &[Role::Index], None)?;
         self.index = Some(self.site(1).with_token(&token)?);
         Ok(())
     }

@@ -1,0 +1,146 @@
+//! Links from callers that speak only for their own hospital.
+
+use itertools::Itertools;
+use tamsin_protocol::*;
+
+use crate::links::*;
+use crate::script::*;
+
+/// The charts of three hospitals, and two shared numbers.
+const CHARTS: [Pseudonym; 3] = [id(1), id(2), id(3)];
+const NUMBERS: [Pseudonym; 2] = [id(4), id(5)];
+
+const fn id(number: u8) -> Pseudonym {
+    Pseudonym([number; 16])
+}
+
+fn hospitals() -> Script {
+    let mut script = Script::founded(3);
+    for (site, chart) in (1..).zip(CHARTS) {
+        script.enrol(site, chart);
+    }
+    script
+}
+
+fn by_feed(action: fn(Vec<Vec<Identifier>>) -> LinkAction, person: &[Pseudonym]) -> Call {
+    let Call::Link(change) = change(action, &[person]) else {
+        unreachable!();
+    };
+    let author = Tag(change.author.0.map(|byte| !byte));
+    Call::Link(LinkChange {
+        author,
+        is_limited: true,
+        ..change
+    })
+}
+
+fn feed(script: &mut Script, site: u16, person: &[Pseudonym]) -> Linked {
+    linked(script.call(site, by_feed(LinkAction::Add, person)))
+}
+
+fn erased(script: &Script) -> [bool; 3] {
+    CHARTS.map(|chart| script.status(chart).is_some())
+}
+
+#[test]
+fn a_feed_that_joins_two_other_hospitals_charts_causes_a_draft_in_any_order() {
+    let ([own, second, third], [one, other]) = (CHARTS, NUMBERS);
+    let ways: [&[&[Pseudonym]]; 3] = [
+        &[&[one, other]],
+        &[&[own, one, other]],
+        &[&[own, one], &[own, other]],
+    ];
+    for lists in ways {
+        let lists = lists.iter().map(|list| (1, list.to_vec()));
+        let calls = Vec::from_iter(lists.chain([(2, vec![second, one]), (3, vec![third, other])]));
+        for order in calls.iter().permutations(calls.len()) {
+            let mut script = hospitals();
+            for (site, list) in order {
+                assert_eq!(feed(&mut script, *site, list), Linked::default());
+            }
+            let shown = script.hub.state().previews(&[second]).remove(0).linked;
+            assert!(shown.iter().all(|(linked, _)| linked.pseudonym != third));
+            script.call(2, Call::erase([second]));
+            assert_eq!(erased(&script)[1..], [true, false]);
+            assert_eq!(script.status(second).unwrap().drafts.len(), 1);
+            assert_eq!(script.hub.state().set_aside_at(SiteId(3)), [third]);
+        }
+    }
+}
+
+#[test]
+fn feeds_that_give_their_charts_the_same_numbers_cause_no_draft() {
+    for asked in CHARTS.into_iter().chain(NUMBERS) {
+        let mut script = hospitals();
+        feed(&mut script, 1, &[CHARTS[0], NUMBERS[0], NUMBERS[1]]);
+        feed(&mut script, 2, &[CHARTS[1], NUMBERS[0], NUMBERS[1]]);
+        feed(&mut script, 3, &[CHARTS[2], NUMBERS[1]]);
+        script.call(1, Call::erase([asked]));
+        assert_eq!(erased(&script), [true; 3]);
+    }
+}
+
+#[test]
+fn a_list_that_an_index_has_sent_too_is_followed_and_no_feed_withdraws_it() {
+    let mut script = hospitals();
+    feed(&mut script, 1, &CHARTS[1..]);
+    script.call(1, add(&[&CHARTS[1..]]));
+    let reply = script.call(1, by_feed(LinkAction::Withdraw, &CHARTS[1..]));
+    assert_eq!(linked(reply), Linked::default());
+    script.call(2, Call::erase([CHARTS[1]]));
+    assert_eq!(erased(&script), [false, true, true]);
+}
+
+#[test]
+fn a_feed_is_told_if_its_own_chart_stays_linked_by_an_officers_list() {
+    let (mut script, person) = (hospitals(), [CHARTS[0], NUMBERS[0]]);
+    script.call(1, add(&[&person]));
+    let reply = script.call(1, by_feed(LinkAction::Withdraw, &person));
+    assert_eq!(linked(reply).still_linked, [0]);
+}
+
+#[test]
+fn a_feeds_withdrawal_bars_its_own_hospitals_feeds_and_no_others() {
+    let mut script = hospitals();
+    feed(&mut script, 1, &NUMBERS);
+    linked(script.call(1, by_feed(LinkAction::Withdraw, &NUMBERS)));
+    let with = |chart| [chart, NUMBERS[0], NUMBERS[1]];
+    assert_eq!(feed(&mut script, 1, &with(CHARTS[0])).withdrawn, [0]);
+    assert_eq!(feed(&mut script, 2, &with(CHARTS[1])), Linked::default());
+    script.call(2, Call::erase([NUMBERS[0]]));
+    assert_eq!(erased(&script), [false, true, false]);
+}
+
+#[test]
+fn a_feed_restores_what_it_has_withdrawn_and_nothing_that_an_officer_has() {
+    let (mut script, person) = (hospitals(), [CHARTS[0], NUMBERS[0]]);
+    feed(&mut script, 1, &person);
+    for (withdrawal, skipped) in [
+        (by_feed(LinkAction::Withdraw, &person), 0),
+        (withdraw(&person), 1),
+    ] {
+        linked(script.call(1, withdrawal));
+        assert_eq!(script.hub.state().lists_joining(person), []);
+        let reply = linked(script.call(1, by_feed(LinkAction::Restore, &person)));
+        assert_eq!(reply.withdrawn.len(), skipped);
+        assert_eq!(script.hub.state().lists_joining(person).len(), 1 - skipped);
+    }
+}
+
+#[test]
+fn the_limit_of_identifiers_is_counted_for_each_hospital_and_no_erasure_exceeds_it() {
+    let mut script = hospitals();
+    feed(&mut script, 2, &[CHARTS[1], NUMBERS[0]]);
+    let made_up = (100..).map(id).take(PERSON_IDENTIFIERS_MAX - 1);
+    let guess = Vec::from_iter(made_up.chain([NUMBERS[0]]));
+    assert_eq!(feed(&mut script, 1, &guess), Linked::default());
+    assert_eq!(
+        script.call(1, by_feed(LinkAction::Add, &[CHARTS[0], NUMBERS[0]])),
+        Some(Reply::LinkRefused(0, LinkRefusal::TooMany))
+    );
+    linked(script.call(3, add(&[&[CHARTS[2], NUMBERS[0]]])));
+
+    script.call(3, Call::erase([NUMBERS[0]]));
+    let status = script.status(NUMBERS[0]).unwrap();
+    assert_eq!((status.identifiers, status.drafts.len()), (2, 2));
+}
