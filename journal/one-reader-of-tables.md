@@ -38,3 +38,6 @@ These are seconds of CPU in which `tamsin load` checks a million synthetic rows.
 
 We had guessed that [the check of ids](one-check-of-ids.md) was too small to matter. But Parquet, which does not use the new reader, slowed as much as CSV: the check cost about 0.3 s. An id is now
 checked only when it differs from the row before. The same change gave rows with and without quotation marks one loop, whose gain we did not measure by itself.
+
+Whole loads of those rows, alternating, first looked slower: 6.6 to 10.0 s against 7.5 to 8.4 s for CSV, and 7.0 to 9.1 s against 5.7 to 7.1 s for the same rows again as Parquet. The machine's load changed
+meanwhile, so we ran both versions at the same time, three times. CSV then took 7.3 to 9.1 s against 7.6 to 10.2 s before, and Parquet 7.0 to 7.4 s against 6.9 to 7.1 s.

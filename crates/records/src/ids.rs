@@ -8,9 +8,9 @@ const NULL_MARKERS: [&str; 14] = [
 ];
 
 /// What is put into a field of ids that may not stay empty, by its letters alone.
-const WORDS_FOR_NOBODY: &str = "na nan nat nil none null missing undefined unk unknown pending \
-    tbd notavailable notapplicable notknown notprovided notrecorded unavailable unassigned \
-    redacted masked withheld hivedefaultpartition";
+const WORDS_FOR_NOBODY: &str = "na nan nat nil none null inf infinity missing undefined unk \
+    unknown pending tbd notavailable notapplicable notknown notprovided notrecorded unavailable \
+    unassigned redacted masked withheld hivedefaultpartition";
 
 const TOTALS: [&str; 5] = ["Total", "Total:", "Totals", "Grand Total", "Subtotal"];
 
@@ -170,7 +170,7 @@ mod tests {
     #[test]
     fn what_programs_write_in_place_of_an_id_is_none() {
         check(
-            r"\N NaN nan NULL (null) <NA> N/A #N/A n.a. None NaT . - ? UNKNOWN [REDACTED]",
+            r"\N NaN nan NULL (null) <NA> N/A #N/A n.a. None NaT -Inf . - ? UNKNOWN [REDACTED]",
             Some(NotAnId::NullMarker),
         );
         check(

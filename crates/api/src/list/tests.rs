@@ -218,6 +218,7 @@ fn every_bad_row_is_reported_at_once() {
         ("site-2,101200.0,x", "a spreadsheet has rewritten"),
         ("site-2,#REF!,x", "the id is a spreadsheet's"),
         ("site-2,UNKNOWN,x", "the id is a placeholder"),
+        ("site-2,１０１,x", "the id has full-width digits"),
         ("site-2,,x", "the id is empty"),
         ("site-2,site-2| 101200,x", "the id begins or ends"),
         ("site-2,101200\u{200b},x", "the id has a character"),

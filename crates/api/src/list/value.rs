@@ -17,6 +17,8 @@ pub fn objection(value: &str) -> Option<&'static str> {
         "the id runs over several lines; give each id a row of its own"
     } else if value.contains(is_invisible) {
         "the id has a character that is invisible"
+    } else if value.contains(|c| ('０'..='９').contains(&c)) {
+        "the id has full-width digits; type them as 0 to 9"
     } else if is_padded(value) {
         "the id begins or ends with a space"
     } else if let Some(fault) = NotAnId::of(value) {
