@@ -75,6 +75,8 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [Loss by content](loss-by-content.md): recognising lost rows inside a stay that went on, and the scrub.
 - [A member that forgets](a-member-that-forgets.md): etcd after a wipe or a restore.
 - [Rot and rollbacks at the hubs](rot-and-rollbacks.md): mend in place, seal the end, and ask the peers.
+- [What becomes of a chart while its draft waits?](setting-a-chart-aside.md) It is kept and unlearned, and the fence waits for that.
+- [What may a data feed say of other hospitals' patients?](a-token-speaks-for-its-hospital.md) Nothing, and its links are judged when somebody is erased.
 - [Years of requests](years-of-requests.md): a hub's memory and restart at five million.
 - [Libraries or handwork](libraries-or-handwork.md): what we gave up to libraries, and why a map and the etcd messages stay ours.
 
@@ -131,7 +133,6 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [The system `MRN` joined two hospitals' patients](fhir_local_system_name_joins_hospitals.md)
 - [Two loads joined two strangers who had had one number](split_export_joins_strangers.md)
 - [Two moved numbers stayed joined without a word once the series had started afresh](moved_numbers_stay_joined_after_fresh_export.md)
-- [A load token can still learn which other hospital has a patient](load_token_still_learns_who_is_where.md)
 - [A backup that turned up gave a complete erasure new times](found_backup_moves_erasure_times.md)
 - [A storm cost eleven points, in silence](storm_loses_accuracy_silently.md)
 - [A load with a bad id was applied in part, and some tables were passed over](load_applies_part_of_bad_input.md)
@@ -174,6 +175,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 
 ### Fixed
 
+- [A load token could learn which other hospital has a patient](load_token_still_learns_who_is_where.md)
 - [Requests that were taken back onto a nearly full disk had only one copy](taken_back_trail_has_one_copy.md)
 - [A pause of the leader stopped an erasure's clock](paused_hub_serves_erased_patient.md)
 - [Hubs that were rolled back in place served a fenced patient](rollback_in_place_serves_fenced_patient.md)

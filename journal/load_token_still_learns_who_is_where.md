@@ -1,6 +1,6 @@
 # A load token can still learn which other hospital has a patient
 
-This is open, and breaks [the promise](../docs/security.md) that only `erase` and `audit` learn that.
+This is [fixed](a-token-speaks-for-its-hospital.md), and the rest of this page is as we wrote it before. It broke [the promise](../docs/security.md) that only `erase` and `audit` learn that.
 
 **How it showed.** A tester of the latest fixes found it. A token that may only load linked a made-up id to a national number, and then paired that id with guesses at other hospitals' record numbers.
 `still_linked` in the reply to a withdrawal named exactly the right guess, as it does in earlier releases. So did [a check of links](check_tells_who_is_where.md), by leaving it out, once each guess had a made-up link too.

@@ -20,8 +20,8 @@ from browsing import (
     tile,
     token_of,
 )
-from federation import eventually, tamsin
-from playwright.sync_api import expect
+from federation import Federation, eventually, tamsin
+from playwright.sync_api import Page, expect
 
 
 def test_from_a_registry_file_to_a_certificate_by_keyboard(page, net, tmp_path):
@@ -259,6 +259,30 @@ def test_a_late_link_is_a_draft_to_approve_or_cancel(page, local):
     assert [erasure is not None for erasure in found["erasures"]] == [True, False]
 
 
+def test_selected_drafts_are_cancelled_or_approved_together(page: Page, local: Federation) -> None:
+    links = [[f"10020{number}", f"site-2|B-7710{number}"] for number in range(1, 5)]
+    local.erase("site-1", [erased for erased, _ in links], wait="complete")
+    index = {"Authorization": f"Bearer {token_of(local, 'patient-index', 'index')}"}
+    local.persist("site-1", "/v1/links", json={"links": links}, headers=index)
+    sign_in(page, local, token_of(local, "ann"))
+    press(page, "link", "Drafts")
+    expect(page.get_by_text("Decide by")).to_have_count(4)
+    page.get_by_role("checkbox", name="Select").first.check()
+    shoot(page, "drafts-selected")
+    press(page, "button", "Cancel selected")
+    press(page, "button", "Cancel 1 draft")
+    expect(page.get_by_text("Decide by")).to_have_count(3)
+
+    press(page, "button", "Select all")
+    press(page, "button", "Review selected")
+    expect(page.get_by_role("dialog").get_by_role("row")).to_have_count(4)
+    local.persist("site-1", "/v1/links", json={"links": [[links[1][1], "site-3|100234"]]}, headers=index)
+    press(page, "button", "Approve 3 drafts and erase 3 identifiers")
+    expect(region(page, "Approved 2 drafts, and not 1 other")).to_be_visible()
+    found = local.persist("site-1", "/v1/erasures/find", json={"patient_ids": [id for _, id in links]})
+    assert [erasure is not None for erasure in found["erasures"]] == [False, False, True, True]
+
+
 def test_an_open_request_downloads_a_certificate_that_names_a_later_draft(page, local):
     [erased] = local.erase("site-1", ["100201"], wait="complete")
     sign_in(page, local, token_of(local, "ann"))
@@ -296,7 +320,9 @@ def test_only_what_was_shown_is_erased_and_the_rest_can_be_checked(page, local):
     shoot(page, "request-with-draft")
     press(page, "button", "Open the draft")
     rows = region(page, "Linked identifiers").locator("tbody tr")
-    expect(rows).to_have_text([re.compile("Riverside Infirmarypatient-indexNorthfield GeneralRiverside Infirmary")])
+    expect(rows).to_have_text(
+        [re.compile("Riverside Infirmarypatient-indexNorthfield GeneralRiverside Infirmary")]
+    )
     dialog.get_by_text("Check it against an id").press("Enter")
     dialog.get_by_label("Patient ids").fill("site-3|100234\n100235")
     press(page, "button", "Compare")
@@ -399,9 +425,7 @@ def test_a_blocked_request_stays_first_among_100_000(page, net):
     expect(page.locator(".hospitals .away")).to_contain_text(
         re.compile("Riverside Infirmary.*site-3.*1 to erase")
     )
-    expect(page.locator(".hospitals .away").get_by_role("img")).to_have_accessible_name(
-        "0% in the model"
-    )
+    expect(page.locator(".hospitals .away").get_by_role("img")).to_have_accessible_name("0% in the model")
     shoot(page, "network")
     page.get_by_text("Technical details").press("Enter")
     expect(page.get_by_role("row", name="Riverside").get_by_role("cell")).to_have_text(

@@ -23,6 +23,25 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "Erasures past their 72 hours: 3."}
 
+  - name: deadlines of drafts
+    interval: 1m
+    input_series:
+      - {series: 'tamsin_oldest_link_draft_seconds{instance="a"}', values: 172800 172860 259200}
+      - {series: 'tamsin_drafts_overdue{instance="a"}', values: 0 0 2}
+    alert_rule_test:
+      - {alertname: TamsinDraftAtRisk, eval_time: 0m, exp_alerts: []}
+      - alertname: TamsinDraftAtRisk
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "A link's draft at a has less than 24 of its 72 hours left."}
+      - {alertname: TamsinDraftOverdue, eval_time: 1m, exp_alerts: []}
+      - alertname: TamsinDraftOverdue
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: "Links' drafts at a past their 72 hours: 2."}
+
   - name: lease
     interval: 1m
     input_series:

@@ -91,13 +91,25 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has less than a tenth of its disk free."
 
-      # No deadline runs for a draft, so nothing else would say that it is forgotten.
+      # No deadline runs for a long list, so nothing else would say that it is forgotten.
       - alert: TamsinDraftsWaiting
         expr: tamsin_drafts > 0
         for: 4h
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has erasures that wait for approval."
+
+      - alert: TamsinDraftAtRisk
+        expr: tamsin_oldest_link_draft_seconds > 48 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "A link's draft at {{ $labels.instance }} has less than 24 of its 72 hours left."
+
+      - alert: TamsinDraftOverdue
+        expr: tamsin_drafts_overdue > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Links' drafts at {{ $labels.instance }} past their 72 hours: {{ $value }}."
 
       - alert: TamsinWebhookFailing
         expr: tamsin_webhook_failing == 1

@@ -32,6 +32,7 @@ export function particulars(draft) {
     [isList(draft) ? "Asked by" : "Linked by"]: draft.requested_by ? person(draft.requested_by) : h("span.note", "not known here"),
     "Link sent from": draft.linked_at_site && hospitalName(draft.linked_at_site),
     "Waiting since": moment(draft.created_at),
+    "Decide by": draft.due_at && [moment(draft.due_at), " ", new Date(draft.due_at) <= new Date() && h("strong.bad", "Overdue")],
   });
 }
 

@@ -1,9 +1,10 @@
 // What waits for a person's decision: long lists, and identifiers that were linked to somebody already erased.
-// A draft is not a request. It has no request's colours, and no deadline.
+// A draft is not a request. It has no request's colours, and only a link's draft has a deadline.
 
 import { PAGE_SIZE, callout, count, h, openDialog, pager, show } from "./dom.js";
 import { isList, openDraft, particulars, titleOf } from "./draft.js";
 import { person } from "./erasure.js";
+import { approveMany, cancelMany } from "./many-drafts.js";
 import { hasRole } from "./sign-in.js";
 import { ask, attempt, keepFresh } from "./site.js";
 
@@ -19,14 +20,38 @@ export function showDraftCount(drafts) {
 export function draftsPage(signal, caller) {
   const list = h("div.stack");
   const news = h("div", { role: "status", tabindex: -1 });
-  let offset = 0;
+  /** The ids of the links' drafts that are ticked. A long list is always reviewed by itself. */
+  let selected = new Set();
+  let [drafts, offset] = [[], 0];
+  const linkIds = () => drafts.filter((draft) => !isList(draft)).map(({ id }) => id);
   async function refresh() {
-    const { drafts } = await ask("/v1/drafts");
+    ({ drafts } = await ask("/v1/drafts"));
+    select((id) => selected.has(id));
+  }
+  function select(isSelected) {
+    selected = new Set(linkIds().filter(isSelected));
     if (offset >= drafts.length) offset = 0;
+    const maySelect = hasRole(caller, "erase") && linkIds().length > 1;
     show(list,
-      drafts.slice(offset, offset + PAGE_SIZE).map((draft) => card(draft, caller, decided)),
+      maySelect && toolbar(),
+      drafts.slice(offset, offset + PAGE_SIZE).map((draft) => card(draft, caller, decided, maySelect && !isList(draft) && tick(draft))),
       !drafts.length && h("p.card.empty-list", "Nothing is waiting for a decision."),
       pager(offset, drafts.length, turnTo));
+  }
+  function tick(draft) {
+    const onchange = ({ target }) => select((id) => (id === draft.id ? target.checked : selected.has(id)));
+    return h("label", h("input", { type: "checkbox", "data-key": `Select ${draft.id}`, checked: selected.has(draft.id), onchange }), " Select");
+  }
+  function toolbar() {
+    const button = (label, onclick) => h("button", { "data-key": label, onclick }, label);
+    return h("div.actions",
+      button("Select all linked identifiers", () => select(() => true)),
+      selected.size > 0 && [
+        button("Select none", () => select(() => false)),
+        h("span.note", `${count(selected.size)} selected`),
+        button("Review selected…", () => approveMany(selected, decided)),
+        button("Cancel selected…", () => cancelMany(selected, decided)),
+      ]);
   }
   function turnTo(page) {
     offset = page;
@@ -38,13 +63,13 @@ export function draftsPage(signal, caller) {
     turnTo(offset);
   }
   keepFresh(signal, refresh);
-  return [h("div.heading", h("h1", "Drafts"), h("p.note", "Nothing here is erased, and no deadline runs, until it is approved.")), news, list];
+  return [h("div.heading", h("h1", "Drafts"), h("p.note", "Nothing here is erased until it is approved.")), news, list];
 }
 
-function card(draft, caller, decided) {
+function card(draft, caller, decided, tick) {
   const why = isList(draft)
     ? "This is more than one person may erase alone."
-    : "It is linked to an erased patient, but their erasure did not cover it. Any records under it are still held, and still in the model.";
+    : "It is linked to an erased patient, but their erasure did not cover it. Any records under it are still held, but are left out of the model.";
   const mayErase = hasRole(caller, "erase");
   const isOwn = isList(draft) && draft.requested_by === caller.name && !draft.approved_by;
   const approve = () => openDraft(draft.id, decided);
@@ -56,6 +81,7 @@ function card(draft, caller, decided) {
     h("div.actions",
       mayErase && !isOwn ? button("button.primary", "Approve…", approve) : button("button", "Open…", approve),
       mayErase && !draft.approved_by && button("button", "Cancel draft…", cancel),
+      tick,
       isOwn && h("span.note", "This draft is yours, so somebody else must approve it.")));
 }
 

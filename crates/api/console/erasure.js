@@ -86,7 +86,7 @@ function showErasure(id) {
 
 const remainder = ({ drafts = [], unfinished = [] }) => [
   drafts.length > 0 && callout("warn", "A linked identifier of this patient is not erased",
-    h("p", "It waits in a draft. Any records under it are still held, and still in the model, until somebody approves that."),
+    h("p", "It waits in a draft. Any records under it are still held, but are left out of the model, until somebody decides that."),
     h("div.actions", drafts.map(draftLink))),
   unfinished.length > 0 && callout("warn", "A linked identifier of this patient is still being erased",
     h("p", "It was requested later, and has a request of its own: ", unfinished.map(link))),

@@ -32,6 +32,7 @@ const FILES: &[(&str, &str, &str)] = &[
     embed!("dom.js", SCRIPT),
     embed!("draft.js", SCRIPT),
     embed!("drafts.js", SCRIPT),
+    embed!("many-drafts.js", SCRIPT),
     embed!("erase.js", SCRIPT),
     embed!("erasure.js", SCRIPT),
     embed!("exporter.js", SCRIPT),

@@ -163,10 +163,13 @@ impl Refusal {
             }
         }
     }
-}
 
-impl IntoResponse for Refusal {
-    fn into_response(self) -> Response {
+    /// Whether the same request may succeed later.
+    pub fn is_transient(&self) -> bool {
+        self.classify().0 == StatusCode::SERVICE_UNAVAILABLE
+    }
+
+    pub fn into_problem(self) -> Problem {
         let (status, kind) = self.classify();
         let (row, column) = match &self {
             Self::Records(error) => (error.row(), error.column().map(String::from)),
@@ -177,7 +180,7 @@ impl IntoResponse for Refusal {
             Self::AnotherHospitalsId { row } => (Some(*row), None),
             _ => (None, None),
         };
-        let problem = Problem {
+        Problem {
             kind: format!("urn:tamsin:problem:{kind}"),
             title: status.canonical_reason().unwrap_or_default().into(),
             status: status.as_u16(),
@@ -188,7 +191,14 @@ impl IntoResponse for Refusal {
                 Self::ApprovalRequired(id) => Some(id),
                 _ => None,
             },
-        };
+        }
+    }
+}
+
+impl IntoResponse for Refusal {
+    fn into_response(self) -> Response {
+        let (status, _) = self.classify();
+        let problem = self.into_problem();
         let mut response = (status, [(CONTENT_TYPE, MEDIA_TYPE)], Json(problem)).into_response();
         let headers = response.headers_mut();
         match status {

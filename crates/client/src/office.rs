@@ -88,6 +88,35 @@ impl Client {
         self.send(request).await.map(drop)
     }
 
+    /// Like [`drafts`](Self::drafts), and each link's draft has all that [`draft`](Self::draft) gives
+    /// but for the holders.
+    pub async fn drafts_to_review(&self) -> Result<Vec<Draft>, Error> {
+        Ok(self.get::<Drafts>("/v1/drafts?review=true").await?.drafts)
+    }
+
+    /// Approves up to [`DECISIONS_MAX`] drafts. Each that is refused has a problem in the result.
+    pub async fn approve_drafts(
+        &self,
+        drafts: &[ChosenDraft],
+    ) -> Result<Vec<DraftDecision>, Error> {
+        self.decide_drafts("/v1/drafts/approve", drafts).await
+    }
+
+    /// Cancels up to [`DECISIONS_MAX`] drafts. Each that is refused has a problem in the result.
+    pub async fn cancel_drafts(&self, drafts: &[ChosenDraft]) -> Result<Vec<DraftDecision>, Error> {
+        self.decide_drafts("/v1/drafts/cancel", drafts).await
+    }
+
+    async fn decide_drafts(
+        &self,
+        path: &str,
+        drafts: &[ChosenDraft],
+    ) -> Result<Vec<DraftDecision>, Error> {
+        let drafts = drafts.to_vec();
+        let reply: DraftDecisions = self.post(path, &ChosenDrafts { drafts }).await?;
+        Ok(reply.decisions)
+    }
+
     /// What those who signed in here are called, by the names that they are recorded under.
     pub async fn people(&self) -> Result<BTreeMap<String, String>, Error> {
         Ok(self.get::<People>("/v1/people").await?.people)

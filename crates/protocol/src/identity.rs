@@ -124,6 +124,8 @@ pub struct WaitingLink {
     pub link: PatientLink,
     /// The end that is erased.
     pub erased: Pseudonym,
+    /// When the request for that end was accepted, since 1970.
+    pub accepted_ms: u64,
     /// The site that took the request for that end.
     pub asked_at: SiteId,
     /// The [`Origin::requester`] of that request, if it was recorded.
@@ -131,6 +133,11 @@ pub struct WaitingLink {
 }
 
 impl WaitingLink {
+    /// When it began to wait, since 1970: when it was made or its end was erased, whichever was later.
+    pub fn since_ms(&self) -> u64 {
+        self.link.position.time_ms().max(self.accepted_ms)
+    }
+
     /// The end that is not erased.
     pub fn waiting(&self) -> Identifier {
         self.link.other_end(self.erased)

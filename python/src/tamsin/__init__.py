@@ -6,6 +6,7 @@ Nothing here imports a numerical library, so that a worker can configure them be
 from tamsin.client import (
     ApprovalRequired,
     Client,
+    DraftsRefused,
     Erasure,
     Forecast,
     Linked,
@@ -22,6 +23,7 @@ from tamsin.learner import Learner, Slice
 __all__ = [
     "ApprovalRequired",
     "Client",
+    "DraftsRefused",
     "Erasure",
     "Forecast",
     "Learner",

@@ -20,6 +20,7 @@ State = Literal["accepted", "fenced", "complete"]
 
 _STATES: list[State] = ["accepted", "fenced", "complete"]
 _PARQUET = "application/vnd.apache.parquet"
+_MAX_DECISIONS = 500
 _MAX_IDS = 50_000
 # Well within a site's 64 MiB even if nothing compresses.
 _LOAD_ROWS = 100_000
@@ -53,6 +54,16 @@ class ApprovalRequired(TamsinError):
         super().__init__(reason)
         self.draft = drafts[0]
         self.drafts = list(drafts)
+        self.erasures = list(erasures)
+
+
+class DraftsRefused(TamsinError):
+    """Some drafts were not decided. `reasons` says why, by draft. `erasures` has the requests that the others made."""
+
+    def __init__(self, reasons: Mapping[str, str], erasures: Sequence[str]) -> None:
+        draft, reason = next(iter(reasons.items()))
+        super().__init__(f"{len(reasons)} of the drafts could not be decided, such as {draft}: {reason}")
+        self.reasons = dict(reasons)
         self.erasures = list(erasures)
 
 
@@ -273,9 +284,12 @@ class Client:
             for one in reply["patients"]
         ]
 
-    def drafts(self) -> list[dict[str, Any]]:
-        """What waits for approval at this site, oldest first."""
-        return list(self._call("GET", "/v1/drafts").json()["drafts"])
+    def drafts(self, *, review: bool = False) -> list[dict[str, Any]]:
+        """What waits for approval at this site, oldest first.
+
+        With `review`, each link's draft has every identifier that approving it would erase, and their `review`.
+        """
+        return list(self._call("GET", "/v1/drafts?review=true" if review else "/v1/drafts").json()["drafts"])
 
     def draft(self, draft: str) -> dict[str, Any]:
         """One draft, with every identifier that approving it would erase now, and their `review`."""
@@ -293,6 +307,18 @@ class Client:
     def cancel_draft(self, draft: str) -> None:
         """Drops a draft. Nobody in it is erased."""
         self._call("POST", f"/v1/drafts/{draft}/cancel")
+
+    def approve_drafts(self, drafts: Iterable[str | Mapping[str, Any]]) -> list[str]:
+        """Approves many drafts. Returns the ids of their erasures, to `wait` for.
+
+        Pass each as `drafts(review=True)` or `draft` has shown it. An id alone approves only what the draft first named.
+        Raises `DraftsRefused` if any is refused, once the others are approved.
+        """
+        return self._decide("/v1/drafts/approve", drafts)
+
+    def cancel_drafts(self, drafts: Iterable[str | Mapping[str, Any]]) -> None:
+        """Drops many drafts. Raises `DraftsRefused` if any is refused, once the others are dropped."""
+        self._decide("/v1/drafts/cancel", drafts)
 
     def link(self, persons: Iterable[Sequence[str]], *, restore: bool = False) -> Linked:
         """Says that each list of ids is one person, so that erasing any of them erases all.
@@ -378,6 +404,22 @@ class Client:
         ids = list(ids)
         for start in range(0, len(ids), _MAX_IDS):
             yield self._call("POST", route, json={key: ids[start : start + _MAX_IDS]}).json()
+
+    def _decide(self, route: str, drafts: Iterable[str | Mapping[str, Any]]) -> list[str]:
+        if isinstance(drafts, (str, Mapping)):
+            raise TypeError("pass a list of drafts, not one draft")
+        chosen = [
+            {"id": draft} if isinstance(draft, str) else {"id": draft["id"], "review": draft.get("review")}
+            for draft in drafts
+        ]
+        decisions = []
+        for start in range(0, len(chosen), _MAX_DECISIONS):
+            request = {"drafts": chosen[start : start + _MAX_DECISIONS]}
+            decisions += self._call("POST", route, json=request).json()["decisions"]
+        erasures = [receipt["id"] for decision in decisions for receipt in decision["erasures"]]
+        if reasons := {each["id"]: each["problem"]["detail"] for each in decisions if each["problem"]}:
+            raise DraftsRefused(reasons, erasures)
+        return erasures
 
     def _send_links(self, route: str, persons: Iterable[Sequence[str]]) -> Iterator[tuple[int, Any]]:
         """Each batch's reply, with the index of its first person."""

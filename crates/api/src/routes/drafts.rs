@@ -9,14 +9,15 @@ use axum::extract::State;
 use axum::response::Response;
 use itertools::Itertools;
 use serde::Deserialize;
-use tamsin_client::shapes::{Draft, DraftKind, Drafts, Receipts, Timestamp};
+use tamsin_client::shapes::{DEADLINE_MS, Draft, DraftKind, Drafts, Receipts, Timestamp};
 use tamsin_office::{Action, Error, Event, List, ListStage, Patients};
 use tamsin_protocol::{
-    Answer, ErasureOrder, LinkRefusal, ListMark, Position, Pseudonym, Query, Tag, WaitingLink,
+    Answer, ErasureOrder, ErasureStatus, LinkRefusal, ListMark, Position, Pseudonym, Query, Tag,
+    WaitingLink,
 };
 use utoipa::IntoParams;
 
-use super::erasures::{Options, acknowledge};
+use super::erasures::{Options, accepted, submit};
 use super::follower;
 use crate::app::App;
 use crate::extract::{Named, Params, Who};
@@ -29,16 +30,27 @@ const REFRESH_EVERY: Duration = Duration::from_secs(10);
 /// How long a cancellation waits for the ledger to witness it.
 const WITNESS_PATIENCE: Duration = Duration::from_secs(10);
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Listing {
+    /// Give each link's draft with every identifier that approving it would erase, and its `review`.
+    #[serde(default)]
+    review: bool,
+}
+
 /// List the drafts that wait for approval here
 #[utoipa::path(
-    get, path = "/v1/drafts", tag = "drafts",
+    get, path = "/v1/drafts", tag = "drafts", params(Listing),
     responses((status = 200, description = "None of them is requested yet.", body = Drafts))
 )]
-pub async fn list(State(app): State<App>) -> Result<Json<Drafts>> {
+pub async fn list(
+    State(app): State<App>,
+    Params(listing): Params<Listing>,
+) -> Result<Json<Drafts>> {
     let links = refresh(&app).await?;
     app.deposits.ensure_fetched().await?;
     let lists = app.office.open_lists();
-    let mut drafts = summarise(&app, &links).await?;
+    let mut drafts = describe(&app, &links, listing.review).await?;
     drafts.extend(lists.iter().map(|(id, list)| of_list(id, list)));
     drafts.sort_by_key(|draft| draft.created_at);
     Ok(Json(Drafts { drafts }))
@@ -73,17 +85,21 @@ pub async fn draft(
             (of_list(&id, &list), review_list(&app, &list).await?)
         }
     };
+    add_review(&names, &mut draft, &review);
+    if draft.kind == DraftKind::LateLink {
+        name_holders(&app, &caller.name, &mut draft).await?;
+    }
+    Ok(Json(draft))
+}
+
+fn add_review(names: &Names, draft: &mut Draft, review: &Review) {
     let linked = review.linked();
     draft
         .linked
         .extend(linked.iter().map(|each| names.describe(each)));
-    if draft.kind == DraftKind::LateLink {
-        name_holders(&app, &caller.name, &mut draft).await?;
-    }
     draft.erasures = review.patients().all().to_vec();
     draft.patients = draft.erasures.len() as u64;
     draft.review = Some(fingerprint(&draft.erasures));
-    Ok(Json(draft))
 }
 
 /// Which hospitals hold somebody says something of them, so the audit trail records who was told.
@@ -107,7 +123,7 @@ pub struct Shown {
     /// The `review` of the draft as you were shown it. Without it, you approve only the identifiers
     /// that the draft named when it was made. A link's draft needs it if its list has been split.
     #[param(nullable = false)]
-    review: Option<String>,
+    pub review: Option<String>,
 }
 
 impl Shown {
@@ -142,14 +158,26 @@ pub async fn approve(
     Params(options): Params<Options>,
     Params(shown): Params<Shown>,
 ) -> Result<Response> {
+    let outcome = approve_one(&app, &caller.name, &id, shown, options).await;
+    refresh_after_deciding(&app, &id).await;
+    Ok(accepted(outcome?).await)
+}
+
+pub async fn approve_one(
+    app: &App,
+    who: &str,
+    id: &str,
+    shown: Shown,
+    options: Options,
+) -> Result<Vec<ErasureStatus>> {
     // Until the ledger has been asked, a restored trail may show a cancelled list as waiting, or lack
     // the approver's own request.
-    if !app.office.is_checked() && follower::catch_up_briefly(&app).await.is_none() {
+    if !app.office.is_checked() && follower::catch_up_briefly(app).await.is_none() {
         return Err(uncompared());
     }
-    match link_position(&id) {
-        Some(position) => approve_links(&app, &caller.name, position, shown, options).await,
-        None => approve_list(&app, &caller.name, &id, shown, options).await,
+    match link_position(id) {
+        Some(position) => approve_links(app, who, position, shown, options).await,
+        None => approve_list(app, who, id, shown, options).await,
     }
 }
 
@@ -164,7 +192,7 @@ async fn approve_list(
     id: &str,
     shown: Shown,
     options: Options,
-) -> Result<Response> {
+) -> Result<Vec<ErasureStatus>> {
     let list = app.office.list(id).ok_or(Error::UnknownDraft)?;
     let current = review_list(app, &list).await;
     if let (ListStage::Waiting, Ok(review)) = (list.stage, &current) {
@@ -186,7 +214,7 @@ async fn approve_list(
     // If another approval came first, its identifiers stand.
     review.confine_to(app.office.approved_list(id)?.all());
     let requester = app.site.tag_of(&list.request.requested_by);
-    let reply = acknowledge(app, review.orders(requester), options).await?;
+    let reply = submit(app, review.orders(requester), options).await?;
     app.office.submitted(id, who);
     app.deposits.deposit_briefly().await;
     Ok(reply)
@@ -198,7 +226,7 @@ async fn approve_links(
     position: Position,
     shown: Shown,
     options: Options,
-) -> Result<Response> {
+) -> Result<Vec<ErasureStatus>> {
     let id = link_draft_id(position);
     let links = app.site.waiting_links(Some(position)).await?;
     if links.is_empty() {
@@ -226,7 +254,7 @@ async fn approve_links(
     app.office
         .approve_links(&id, who, second_to, review.patients())?;
     app.office.sync().await?;
-    let reply = acknowledge(app, approving(&review, &links, requester), options).await;
+    let reply = submit(app, approving(&review, &links, requester), options).await;
     let overtaken = Event::new(Action::ApprovalOvertaken, who).of_draft(&id);
     conclude(app, overtaken, reply).await
 }
@@ -281,7 +309,7 @@ fn first_person(
 }
 
 /// Once approved, a draft is gone from the ledger. A repeat must still get its receipts.
-async fn repeat_approval(app: &App, id: &str, options: Options) -> Result<Response> {
+async fn repeat_approval(app: &App, id: &str, options: Options) -> Result<Vec<ErasureStatus>> {
     let approved = app.office.approved_links(id).ok_or(Error::UnknownDraft)?;
     let statuses = app.site.lookup(approved.asked().to_vec()).await?;
     if statuses.iter().any(Option::is_none) {
@@ -291,7 +319,7 @@ async fn repeat_approval(app: &App, id: &str, options: Options) -> Result<Respon
         reviewed: Some(Vec::new()),
         ..erased.into()
     });
-    acknowledge(app, orders.collect(), options).await
+    submit(app, orders.collect(), options).await
 }
 
 /// Cancel a draft. Nobody is erased because of it
@@ -311,13 +339,23 @@ pub async fn cancel(
     Who(caller): Who,
     Named(id): Named<String>,
 ) -> Result<Json<serde_json::Value>> {
-    let who = &caller.name;
+    let outcome = cancel_one(&app, &caller.name, &id).await;
+    refresh_after_deciding(&app, &id).await;
+    outcome.map(|()| Json(serde_json::json!({})))
+}
+
+pub async fn cancel_one(app: &App, who: &str, id: &str) -> Result<()> {
     app.deposits.ensure_fetched().await?;
-    match link_position(&id) {
-        Some(position) => cancel_links(&app, who, position).await?,
-        None => cancel_list(&app, who, &id).await?,
+    match link_position(id) {
+        Some(position) => cancel_links(app, who, position).await,
+        None => cancel_list(app, who, id).await,
     }
-    Ok(Json(serde_json::json!({})))
+}
+
+async fn refresh_after_deciding(app: &App, id: &str) {
+    if link_position(id).is_some() {
+        _ = refresh(app).await;
+    }
 }
 
 /// A restored trail can lack an approval, and so the ledger is asked first. It could come to lack
@@ -357,7 +395,6 @@ async fn cancel_links(app: &App, who: &str, position: Position) -> Result<()> {
 /// A decision is in the audit trail before the ledger hears of it. If the ledger then refuses it,
 /// because another came first, the trail says that too.
 async fn conclude<T>(app: &App, overtaken: Event, outcome: Result<T>) -> Result<T> {
-    _ = refresh(app).await;
     if let Err(Refusal::Site(tamsin_site::Error::Link { refusal, .. })) = outcome
         && refusal == LinkRefusal::Decided
     {
@@ -407,18 +444,40 @@ pub fn by_draft(links: &[WaitingLink]) -> impl Iterator<Item = &[WaitingLink]> {
     links.chunk_by(|one, other| one.link.position == other.link.position)
 }
 
+/// When the draft of these links began to wait.
+fn since_ms(links: &[WaitingLink]) -> Option<u64> {
+    links.iter().map(WaitingLink::since_ms).min()
+}
+
+/// How long each link's draft at this site has waited, as far as the site has heard of them.
+pub fn waits_ms(app: &App) -> Vec<u64> {
+    let (links, now) = (app.waiting_links.borrow(), Timestamp::now());
+    let beginnings = by_draft(&links).filter_map(since_ms);
+    beginnings
+        .map(|since_ms| now.0.saturating_sub(since_ms))
+        .collect()
+}
+
 /// The drafts of these links, each with the number of identifiers that approving it would erase.
 pub async fn summarise(app: &App, links: &[WaitingLink]) -> Result<Vec<Draft>> {
+    describe(app, links, false).await
+}
+
+async fn describe(app: &App, links: &[WaitingLink], with_reviews: bool) -> Result<Vec<Draft>> {
     let waiting: Vec<Vec<Pseudonym>> = by_draft(links).map(waiting_ends).collect();
     let (previews, _) = app.site.preview(&waiting.concat()).await?;
     let (names, mut previews) = (Names::new(app), &previews[..]);
     let summary = |(links, waiting): (_, Vec<Pseudonym>)| {
         let own = previews.split_off(..waiting.len())?;
-        let patients = Review::from_previews(waiting, own).patients();
-        Some(Draft {
-            patients: patients.all().len() as u64,
-            ..of_links(&names, links)?
-        })
+        let (mut draft, review) = (
+            of_links(&names, links)?,
+            Review::from_previews(waiting, own),
+        );
+        match with_reviews {
+            true => add_review(&names, &mut draft, &review),
+            false => draft.patients = review.patients().all().len() as u64,
+        }
+        Some(draft)
     };
     Ok(by_draft(links).zip(waiting).filter_map(summary).collect())
 }
@@ -442,6 +501,7 @@ pub fn of_list(id: &str, list: &List) -> Draft {
         reference: request.reference,
         requested_by: Some(request.requested_by),
         created_at: request.requested_at,
+        due_at: None,
         approved_by: request.approved_by,
         linked_to: None,
         linked_at_site: None,
@@ -460,6 +520,7 @@ fn of_links(names: &Names, links: &[WaitingLink]) -> Option<Draft> {
     let linked: Vec<_> = waiting
         .map(|end| names.describe(&(end, link.author)))
         .collect();
+    let since_ms = since_ms(links)?;
     Some(Draft {
         id: link_draft_id(link.position),
         kind: DraftKind::LateLink,
@@ -467,7 +528,8 @@ fn of_links(names: &Names, links: &[WaitingLink]) -> Option<Draft> {
         named: linked.len() as u64,
         reference: None,
         requested_by: names.author(link.author),
-        created_at: Timestamp(link.position.time_ms()),
+        created_at: Timestamp(since_ms),
+        due_at: Some(Timestamp(since_ms + DEADLINE_MS)),
         approved_by: None,
         linked_to: Some(erased),
         linked_at_site: Some(link.author.site.to_string()),

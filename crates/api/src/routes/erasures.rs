@@ -27,7 +27,7 @@ const WAIT_MAX: Duration = Duration::from_secs(30);
 /// A reply about more erasures than this is written off the serving threads.
 const MANY: usize = 200;
 
-#[derive(Deserialize, IntoParams)]
+#[derive(Default, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Options {
     /// Hold the reply until every erasure has reached this state, for 30 seconds at most.
@@ -41,13 +41,26 @@ pub async fn acknowledge(
     orders: Vec<ErasureOrder>,
     options: Options,
 ) -> Result<Response> {
+    Ok(accepted(submit(app, orders, options).await?).await)
+}
+
+/// Gives the ledger requests that the audit trail has.
+pub async fn submit(
+    app: &App,
+    orders: Vec<ErasureOrder>,
+    options: Options,
+) -> Result<Vec<ErasureStatus>> {
     let wait = options.wait.map(|state| (state.into(), WAIT_MAX));
     let (statuses, ()) = tokio::join!(app.site.erase(orders, wait), app.deposits.deposit_briefly());
-    let statuses = statuses?;
+    Ok(statuses?)
+}
+
+/// The 202 for requests that the ledger has.
+pub async fn accepted(statuses: Vec<ErasureStatus>) -> Response {
     let reply = reply(statuses.len(), move || Receipts {
         erasures: statuses.iter().map(receipt).collect(),
     });
-    Ok((StatusCode::ACCEPTED, reply.await).into_response())
+    (StatusCode::ACCEPTED, reply.await).into_response()
 }
 
 pub fn receipt(status: &ErasureStatus) -> Receipt {

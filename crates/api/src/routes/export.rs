@@ -10,7 +10,7 @@ use axum::response::{IntoResponse, Response};
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use serde::Deserialize;
-use tamsin_client::shapes::{Account, Erasure, Outcome, Percentiles, Timestamp};
+use tamsin_client::shapes::{Account, DEADLINE_MS, Erasure, Outcome, Percentiles, Timestamp};
 use tamsin_office::{Action, Event};
 use tamsin_protocol::{Answer, Query};
 use tamsin_site::Error;
@@ -20,6 +20,7 @@ use super::erasures::shown;
 use crate::app::App;
 use crate::extract::{Params, Who};
 use crate::problem::Result;
+use crate::review::link_position;
 use crate::{period, spreadsheet};
 
 const COLUMNS: &str = "id,state,accepted_at,fenced_at,completed_at,due_at,wait_ms,late,waiting_for,\
@@ -120,7 +121,7 @@ fn line(erasure: &Erasure, now: Timestamp) -> String {
     let [fenced_at, completed_at] = [erasure.fenced_at, erasure.completed_at].map(or_blank);
     let (wait_ms, late, sites) = (
         or_blank(erasure.wait_ms()),
-        erasure.is_late(now),
+        erasure.is_late(now) || has_overdue_draft(erasure, now),
         erasure.waiting_for.join(" "),
     );
     let (outcome, purged_at) = (or_blank(erasure.outcome), or_blank(erasure.purged_at));
@@ -142,6 +143,11 @@ fn line(erasure: &Erasure, now: Timestamp) -> String {
     )
 }
 
+fn has_overdue_draft(erasure: &Erasure, now: Timestamp) -> bool {
+    let mut links = erasure.drafts.iter().filter_map(|id| link_position(id));
+    links.any(|link| now.0 >= link.time_ms().max(erasure.accepted_at.0) + DEADLINE_MS)
+}
+
 fn or_blank(value: Option<impl ToString>) -> String {
     value.map_or_else(String::new, |value| value.to_string())
 }
@@ -150,6 +156,7 @@ fn or_blank(value: Option<impl ToString>) -> String {
 struct Tally {
     as_of_ms: u64,
     received: u64,
+    with_drafts: u64,
     not_found: u64,
     completed_late: u64,
     overdue: u64,
@@ -161,6 +168,12 @@ impl Tally {
         self.as_of_ms = now.0;
         for erasure in erasures {
             self.received += 1;
+            if !erasure.drafts.is_empty() {
+                let is_itself_overdue = erasure.completed_at.is_none() && erasure.is_late(now);
+                self.with_drafts += 1;
+                self.overdue += u64::from(is_itself_overdue || has_overdue_draft(&erasure, now));
+                continue;
+            }
             self.not_found += u64::from(erasure.outcome == Some(Outcome::NotFound));
             self.waits_ms.extend(erasure.wait_ms());
             let late = if erasure
@@ -180,6 +193,7 @@ impl Tally {
         let Self {
             as_of_ms,
             received,
+            with_drafts,
             not_found,
             completed_late,
             overdue,
@@ -192,6 +206,7 @@ impl Tally {
             as_of,
             received,
             completed,
+            with_drafts,
             not_found,
             completed_late,
             overdue,
@@ -202,7 +217,7 @@ impl Tally {
 
 #[cfg(test)]
 mod tests {
-    use tamsin_client::shapes::{DEADLINE_MS, State};
+    use tamsin_client::shapes::State;
 
     use super::*;
 
@@ -231,6 +246,23 @@ mod tests {
             unfinished: Vec::new(),
             later_requests: Vec::new(),
         }
+    }
+
+    #[test]
+    fn a_complete_request_is_open_while_a_draft_waits_and_overdue_with_that_draft() {
+        let linked_at = |ms: u64| Erasure {
+            drafts: vec![format!("link-0-{}", ms * 1_000)],
+            ..erasure(0, Some(1))
+        };
+        let (now, mut tally) = (Timestamp(DEADLINE_MS + 10), Tally::default());
+        tally.add((now, vec![linked_at(10), linked_at(11), erasure(0, Some(1))]));
+        let Account {
+            completed,
+            with_drafts,
+            overdue,
+            ..
+        } = tally.account(Timestamp(0), now);
+        assert_eq!((completed, with_drafts, overdue), (1, 2, 1));
     }
 
     #[test]

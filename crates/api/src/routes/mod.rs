@@ -2,6 +2,7 @@
 
 mod asking;
 mod cds;
+mod decisions;
 pub mod drafts;
 pub mod erasures;
 mod export;
@@ -52,6 +53,7 @@ pub fn lanes() -> Vec<(Lane, OpenApiRouter<App>)> {
         // A storm may come as thousands of single requests, each waiting to be complete.
         lane!(&[Erase], 8192 => asking::erase),
         lane!(&[Erase], 256 => preview::preview, drafts::approve, drafts::cancel),
+        lane!(&[Erase], 4 => decisions::approve_many, decisions::cancel_many),
         lane!(&[Erase, Audit], 2048 =>
             erasures::list, erasures::erasure, erasures::lookup, preview::find,
             drafts::list, drafts::draft,

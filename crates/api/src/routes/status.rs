@@ -6,14 +6,14 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use axum::Json;
 use axum::extract::State;
 use tamsin_client::shapes::{
-    Backlog, Identity, Keepers, Network, Presence, RosterState, ShardCounts, SiteOverview, Status,
-    Timestamp, Waits,
+    Backlog, DEADLINE_MS, Identity, Keepers, Network, Presence, RosterState, ShardCounts,
+    SiteOverview, Status, Timestamp, Waits,
 };
 use tamsin_office::{Action, Event};
 use tamsin_protocol::overview::{Period, Standing};
 use tamsin_protocol::{Answer, HospitalName, Query, SiteId};
 
-use super::drafts::by_draft;
+use super::drafts;
 use crate::app::App;
 use crate::extract::Who;
 use crate::metrics::{self, Scrape};
@@ -82,8 +82,13 @@ async fn status_of(app: &App) -> Result<Status> {
     let engine = status.engine;
     let (site, names) = (app.site.config().id, app.site.names().await?);
     let (workers_away, workers_trouble) = super::workers::away(app);
+    let waits_ms = drafts::waits_ms(app);
     Ok(Status {
         workers_away,
+        drafts_overdue: waits_ms
+            .iter()
+            .filter(|&&wait_ms| wait_ms >= DEADLINE_MS)
+            .count() as u64,
         site: site.to_string(),
         name: names.get(&site).map(ToString::to_string),
         names: (names.iter())
@@ -118,8 +123,7 @@ async fn status_of(app: &App) -> Result<Status> {
         left_out: (status.left_out.into_iter())
             .map(|it| (it.site.to_string(), it.reason))
             .collect(),
-        drafts: (app.office.open_list_count() + by_draft(&app.waiting_links.borrow()).count())
-            as u64,
+        drafts: (app.office.open_list_count() + waits_ms.len()) as u64,
     })
 }
 
@@ -180,6 +184,17 @@ pub async fn scrape(State(app): State<App>) -> Result<Scrape> {
         status.trouble.is_some(),
     );
     scrape.gauge("drafts", "Drafts that wait for approval", status.drafts);
+    scrape.gauge(
+        "drafts_overdue",
+        "Links' drafts past their 72 hours",
+        status.drafts_overdue,
+    );
+    let oldest_ms = drafts::waits_ms(&app).into_iter().max();
+    scrape.gauge(
+        "oldest_link_draft_seconds",
+        "How long the oldest link's draft has waited",
+        oldest_ms.unwrap_or(0) / 1000,
+    );
     scrape.gauge("checkpoints", "Checkpoints on disk", status.checkpoints);
     scrape.gauge("checkpoint_bytes", "Their size", status.checkpoint_bytes);
     scrape.gauge(

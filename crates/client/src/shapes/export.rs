@@ -16,13 +16,16 @@ pub struct Account {
     pub as_of: Timestamp,
     /// Requests accepted in the period.
     pub received: u64,
-    /// Those of them that are complete, whenever that was.
+    /// Those of them that are complete, whenever that was, and have no linked identifier in a draft.
     pub completed: u64,
+    /// Those that count as open because a linked identifier of the person waits in a draft.
+    #[serde(default)]
+    pub with_drafts: u64,
     /// Those of the complete that removed nothing, because nobody held the identifier.
     pub not_found: u64,
     /// Those that were complete only after their 72 hours.
     pub completed_late: u64,
-    /// Those that are still open after their 72 hours.
+    /// Those that are still open after their 72 hours, or after those of their draft.
     pub overdue: u64,
     /// From accepted to complete; null if none is.
     pub waits: Option<Percentiles>,

@@ -1,6 +1,7 @@
 //! The JSON that a site takes and gives. The server, the client and the OpenAPI document all come
 //! from here.
 
+mod decisions;
 mod export;
 mod links;
 mod lists;
@@ -19,6 +20,7 @@ pub use tamsin_protocol::overview::DEADLINE_MS;
 use tamsin_protocol::{Digest, Finding, HospitalName, Pseudonym, ShardId, Stage};
 use utoipa::ToSchema;
 
+pub use self::decisions::*;
 pub use self::export::*;
 pub use self::links::*;
 pub use self::lists::*;
@@ -512,6 +514,9 @@ pub struct Status {
     pub workers_away: Vec<WorkersAway>,
     /// Drafts that wait for a person's approval here.
     pub drafts: u64,
+    /// Those of them that are links' drafts, and have waited for more than 72 hours.
+    #[serde(default)]
+    pub drafts_overdue: u64,
     /// Those of `patients` whose records are kept but add nothing to the model, because approving a
     /// link's draft would erase them. The draft may be listed at other hospitals only.
     #[serde(default)]

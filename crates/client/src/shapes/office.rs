@@ -86,7 +86,7 @@ pub enum DraftKind {
     LateLink,
 }
 
-/// Erasures that wait for approval. They are not requested yet, and no deadline runs.
+/// Erasures that wait for approval. They are not requested yet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Draft {
     /// Its name at this site.
@@ -103,8 +103,10 @@ pub struct Draft {
     pub reference: Option<String>,
     /// Its author; null for a link that another hospital sent.
     pub requested_by: Option<String>,
-    /// When it was made.
+    /// When it began to wait.
     pub created_at: Timestamp,
+    /// For a late link, when it must be decided: 72 hours after that. A long list has no deadline.
+    pub due_at: Option<Timestamp>,
     /// Set if it was approved while no hub answered. Approve it again to finish.
     pub approved_by: Option<String>,
     /// For a late link, the erasure of the person that it was linked to.
@@ -112,14 +114,15 @@ pub struct Draft {
     pub linked_to: Option<Pseudonym>,
     /// For a late link, the site that sent it.
     pub linked_at_site: Option<String>,
-    /// The identifiers that links bring in. A list of drafts gives only those that a late link names.
+    /// The identifiers that links bring in. A list of drafts gives only those that a late link names,
+    /// unless `review` is asked for.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub linked: Vec<LinkedIdentifier>,
-    /// The ids that its erasures would have now. Only when one draft is asked for.
+    /// The ids that its erasures would have now. Only when one draft, or `review`, is asked for.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<String>)]
     pub erasures: Vec<Pseudonym>,
-    /// A fingerprint of `erasures`, to pass when approving. Only when one draft is asked for.
+    /// A fingerprint of `erasures`, to pass when approving. It comes with `erasures`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub review: Option<String>,
 }

@@ -25,6 +25,7 @@ impl State {
         Some(WaitingLink {
             link,
             erased,
+            accepted_ms: erasure.accepted_ms,
             asked_at: erasure.asked_at,
             requester: erasure.requester,
         })

@@ -430,18 +430,31 @@ impl Erasures {
         self.pending.entry(site).or_default().last = log_index;
     }
 
-    /// An erasure that has never been fenced, and that the erasure of `pseudonym` is or waits for.
-    pub(super) fn unfenced_member(&self, pseudonym: Pseudonym) -> Option<Pseudonym> {
+    /// The erasure to delay so that `pseudonym` is not called fenced, unless it is called so already.
+    /// If possible that is one which has yet to be fenced itself, so that the time of the fence moves too.
+    pub(super) fn member_to_delay(&self, pseudonym: Pseudonym) -> Option<Pseudonym> {
+        if self.stage(pseudonym)? > Stage::Accepted {
+            return None;
+        }
         let members = self.members(pseudonym);
         let unfenced = members.filter(|(_, erasure)| erasure.first_fenced == 0);
         let unfenced = unfenced.map(|&(member, _)| member);
-        unfenced.max_by_key(|&member| member == pseudonym)
+        Some(
+            unfenced
+                .max_by_key(|&member| member == pseudonym)
+                .unwrap_or(pseudonym),
+        )
     }
 
     /// Keeps an erasure from being fenced until [`Self::end_fence_delays`] has named it as often.
     pub(super) fn delay_fence(&mut self, pseudonym: Pseudonym) {
         let index = self.index_of(pseudonym);
         *self.fence_delays.entry(index).or_default() += 1;
+    }
+
+    fn is_delayed(&self, pseudonym: Pseudonym) -> bool {
+        let mut members = self.member_indexes(pseudonym);
+        members.any(|index| self.fence_delays.contains_key(&index))
     }
 
     pub(super) fn end_fence_delays(&mut self, log_index: LogIndex, pseudonyms: Vec<Pseudonym>) {
@@ -451,7 +464,10 @@ impl Erasures {
             if let Some(delays @ 2..) = self.fence_delays.remove(&index) {
                 self.fence_delays.insert(index, delays - 1);
             } else if index < self.assigned && !self.tainted_slots.contains_key(&index) {
-                self.all[index].1.fence(log_index);
+                let erasure = &mut self.all[index].1;
+                if erasure.fenced < erasure.cleared {
+                    erasure.fence(log_index);
+                }
                 stepped.push(index);
             }
         }
@@ -520,6 +536,7 @@ impl Erasures {
         let fenced = erasure.fenced != 0 && !self.tainted_slots.contains_key(&index);
         let retrained =
             self.unknown_at(index).next().is_none() && self.waiting_for(pseudonym).next().is_none();
+        let fenced = fenced && !self.fence_delays.contains_key(&index);
         fenced && retrained && !self.persons.unresolved().contains(&index)
     }
 
@@ -626,7 +643,10 @@ impl Erasures {
         let index = self.indexes.get(pseudonym)? as usize;
         Some(if self.all[index].1.completed != 0 {
             Stage::Complete
-        } else if self.members(pseudonym).all(is_fenced) && self.is_resolved(pseudonym) {
+        } else if self.members(pseudonym).all(is_fenced)
+            && self.is_resolved(pseudonym)
+            && !self.is_delayed(pseudonym)
+        {
             Stage::Fenced
         } else {
             Stage::Accepted

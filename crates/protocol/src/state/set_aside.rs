@@ -179,7 +179,7 @@ impl State {
     fn delay_fences(&mut self, erased: &BTreeSet<Pseudonym>, orders: BTreeSet<(SiteId, LogIndex)>) {
         let open = erased
             .iter()
-            .filter_map(|&id| self.erasures.unfenced_member(id));
+            .filter_map(|&id| self.erasures.member_to_delay(id));
         let open = BTreeSet::from_iter(open);
         for (site, told_at) in orders {
             let unfenced = self.set_aside.unfenced.get_mut(&site);

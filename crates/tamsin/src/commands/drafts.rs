@@ -1,18 +1,24 @@
 //! `tamsin drafts`.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
-use anyhow::Result;
-use tamsin_client::retry;
-use tamsin_client::shapes::{Draft, Drafts};
+use anyhow::{Result, ensure};
+use tamsin_client::shapes::{
+    ChosenDraft, DECISIONS_MAX, Draft, DraftDecision, DraftKind, Drafts, Timestamp,
+};
+use tamsin_client::{Client, retry};
+use tamsin_protocol::Digest;
 
 use crate::target::{PATIENCE, Target};
+
+const NONE_CHOSEN: &str = "No such draft waits.";
 
 /// List, show, approve or cancel the erasures that wait for a second person
 ///
 /// A draft is a list of more patients than the site lets one person erase, or an identifier that
 /// was linked to an erased person by someone who could not erase it. Nothing in it is requested
-/// until it is approved.
+/// until it is approved. A link's draft is due 72 hours after it began to wait, and its records are
+/// left out of the model meanwhile.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -55,8 +61,74 @@ enum Command {
 struct Choice {
     #[command(flatten)]
     target: Target,
-    /// The draft's id
-    draft: String,
+    /// The ids of the drafts
+    #[arg(value_name = "DRAFT", required_unless_present = "all_links")]
+    drafts: Vec<String>,
+    /// Take every link's draft that the site lists, and no long list
+    #[arg(long, conflicts_with = "drafts")]
+    all_links: bool,
+    /// With --all-links, take only those whose link this token or person has sent from this hospital
+    #[arg(long, value_name = "NAME", conflicts_with = "drafts")]
+    linked_by: Option<String>,
+}
+
+impl Choice {
+    /// The chosen drafts, each with all that approving it would erase.
+    async fn open(&self, site: &Client) -> Result<Vec<Draft>> {
+        if self.all_links {
+            let mut drafts = retry(PATIENCE, || site.drafts_to_review()).await?;
+            drafts.retain(|draft| draft.kind != DraftKind::List);
+            drafts.retain(|draft| self.linked_by.is_none() || draft.requested_by == self.linked_by);
+            return Ok(drafts);
+        }
+        let mut drafts = Vec::new();
+        for id in &self.drafts {
+            drafts.push(retry(PATIENCE, || site.draft(id)).await?);
+        }
+        Ok(drafts)
+    }
+
+    /// The chosen drafts, with no review.
+    async fn unreviewed(&self, site: &Client) -> Result<Vec<ChosenDraft>> {
+        let ids = match self.all_links {
+            true => Vec::from_iter(self.open(site).await?.into_iter().map(|draft| draft.id)),
+            false => self.drafts.clone(),
+        };
+        let chosen = ids.into_iter().map(|id| ChosenDraft { id, review: None });
+        Ok(chosen.collect())
+    }
+
+    /// The chosen drafts, if they still are as `drafts show` printed them with this fingerprint.
+    async fn reviewed(&self, site: &Client, shown: String) -> Result<Vec<ChosenDraft>> {
+        if let [id] = &self.drafts[..] {
+            // The site checks this itself, and also answers a repeat once the draft is gone.
+            let (id, review) = (id.clone(), Some(shown));
+            return Ok(vec![ChosenDraft { id, review }]);
+        }
+        let drafts = self.open(site).await?;
+        ensure!(
+            fingerprint(&drafts) == Some(shown),
+            "nothing was erased: these are not the drafts that you were shown; run `tamsin drafts show` again"
+        );
+        let chosen = |Draft { id, review, .. }| ChosenDraft { id, review };
+        Ok(drafts.into_iter().map(chosen).collect())
+    }
+}
+
+/// Names these drafts together with all that they would erase. Nothing if there are none.
+fn fingerprint(drafts: &[Draft]) -> Option<String> {
+    if drafts.len() <= 1 {
+        return drafts.first()?.review.clone();
+    }
+    let sorted = BTreeMap::from_iter(drafts.iter().map(|draft| (&draft.id, &draft.review)));
+    let parts = sorted
+        .into_iter()
+        .flat_map(|(id, review)| std::iter::once(id).chain(review));
+    let digest = Digest::of(
+        "tamsin reviews 1",
+        &Vec::from_iter(parts.map(String::as_bytes)),
+    );
+    Some(digest.to_string()[..32].into())
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -74,27 +146,86 @@ pub async fn run(args: Args) -> Result<()> {
             }
         }
         Command::Show { choice, json } => {
-            let site = choice.target.site().await?;
-            let draft = retry(PATIENCE, || site.draft(&choice.draft)).await?;
-            match json {
-                true => println!("{}", serde_json::to_string(&draft)?),
-                false => show(&draft),
+            let drafts = choice.open(&choice.target.site().await?).await?;
+            match (json, &choice.drafts[..]) {
+                (true, [_]) => println!("{}", serde_json::to_string(&drafts[0])?),
+                (true, _) => println!("{}", serde_json::to_string(&Drafts { drafts })?),
+                (false, _) => show_all(&drafts),
             }
         }
         Command::Approve { choice, review } => {
+            ensure!(
+                review.is_some() || !choice.all_links,
+                "--all-links needs --review, with the fingerprint that `tamsin drafts show --all-links` prints"
+            );
             let site = choice.target.site().await?;
-            let approve = || site.approve_draft(&choice.draft, review.as_deref());
-            for receipt in retry(PATIENCE, approve).await? {
-                println!("{}  {}", receipt.id, receipt.state);
-            }
+            let chosen = match review {
+                Some(shown) => choice.reviewed(&site, shown).await?,
+                None => choice.unreviewed(&site).await?,
+            };
+            let print = |decision: DraftDecision| {
+                for receipt in decision.erasures {
+                    println!("{}  {}", receipt.id, receipt.state);
+                }
+            };
+            decide(&chosen, |some| site.approve_drafts(some), print).await?;
         }
-        Command::Cancel(Choice { target, draft }) => {
-            let site = target.site().await?;
-            retry(PATIENCE, || site.cancel_draft(&draft)).await?;
-            println!("Draft {draft} is cancelled.");
+        Command::Cancel(choice) => {
+            let site = choice.target.site().await?;
+            let chosen = choice.unreviewed(&site).await?;
+            let print = |decision: DraftDecision| println!("Draft {} is cancelled.", decision.id);
+            decide(&chosen, |some| site.cancel_drafts(some), print).await?;
         }
     }
     Ok(())
+}
+
+/// Sends the drafts in parts, and has `print` report each that was decided. Fails at the end if any
+/// was not.
+async fn decide<'a, Reply>(
+    chosen: &'a [ChosenDraft],
+    send: impl Fn(&'a [ChosenDraft]) -> Reply,
+    print: impl Fn(DraftDecision),
+) -> Result<()>
+where
+    Reply: Future<Output = Result<Vec<DraftDecision>, tamsin_client::Error>>,
+{
+    if chosen.is_empty() {
+        println!("{NONE_CHOSEN}");
+    }
+    let mut refused = 0;
+    for some in chosen.chunks(DECISIONS_MAX) {
+        for decision in retry(PATIENCE, || send(some)).await? {
+            if let Some(problem) = &decision.problem {
+                eprintln!("Draft {}: {}.", decision.id, problem.detail);
+                refused += 1;
+            } else {
+                print(decision);
+            }
+        }
+    }
+    ensure!(
+        refused == 0,
+        "the site refused {refused} of {} decisions",
+        chosen.len()
+    );
+    Ok(())
+}
+
+fn show_all(drafts: &[Draft]) {
+    let Some(review) = fingerprint(drafts) else {
+        return println!("{NONE_CHOSEN}");
+    };
+    drafts.iter().for_each(show);
+    println!(
+        "`tamsin erase --dry-run --json` gives the same ids for the numbers in your case file."
+    );
+    let noun = if drafts.len() == 1 {
+        "draft"
+    } else {
+        "same drafts"
+    };
+    println!("To erase exactly these, approve the {noun} with `--review {review}`.");
 }
 
 fn show(draft: &Draft) {
@@ -111,12 +242,6 @@ fn show(draft: &Draft) {
                 linked.holders.as_deref().map(held_at).unwrap_or_default()
             ),
         }
-    }
-    println!(
-        "`tamsin erase --dry-run --json` gives the same ids for the numbers in your case file."
-    );
-    if let Some(review) = &draft.review {
-        println!("To erase exactly these, approve the draft with `--review {review}`.");
     }
 }
 
@@ -143,6 +268,10 @@ fn line(draft: &Draft) -> String {
     let author = (draft.requested_by.as_ref()).or(draft.linked_at_site.as_ref());
     let details = [
         labelled("from", author),
+        draft.due_at.map(|due_at| match due_at <= Timestamp::now() {
+            true => format!(", OVERDUE since {due_at}"),
+            false => format!(", due {due_at}"),
+        }),
         labelled("reference", draft.reference.as_ref()),
         labelled(
             "approve again to finish the approval by",

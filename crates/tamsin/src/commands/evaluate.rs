@@ -9,7 +9,8 @@ use tamsin_client::{Client, retry};
 use tamsin_evaluation::{Scored, Settings, evaluate, train_pooled, train_whole};
 use tamsin_learn::{Learner, Members, Model};
 use tamsin_node::SiteConfig;
-use tamsin_protocol::{Digest, ModelSpec, TrainingPlan};
+use tamsin_proof::audit::{Challenge, Statement};
+use tamsin_protocol::{Digest, ModelSpec, Pseudonym, TrainingPlan};
 use tamsin_records::{Row, Stay, screen};
 use tamsin_unlearn::Inspection;
 
@@ -96,7 +97,7 @@ pub async fn run(args: Args) -> Result<()> {
     }];
     if args.retrain {
         let plan = retry(PATIENCE, || usual.model()).await?.serving.plan.into();
-        let records = Records::read(target.folder(), plan)?;
+        let records = Records::read(target.folder(), plan).await?;
         models.push(Scored {
             name: "retrained".into(),
             risks: records.retrained(&judges)?,
@@ -181,7 +182,7 @@ struct Records {
 }
 
 impl Records {
-    fn read(folder: &Path, plan: TrainingPlan) -> Result<Self> {
+    async fn read(folder: &Path, plan: TrainingPlan) -> Result<Self> {
         let TrainingPlan {
             spec,
             layout,
@@ -197,7 +198,11 @@ impl Records {
         let folder = configs.first().map(|config| config.folder.clone());
         let learner = tamsin_worker::learner(&spec, folder.as_deref())?;
         let budget = tamsin_learn::budget::in_force(&*learner, budget, configs.len());
-        let inspect = |config: &SiteConfig| {
+        let mut set_aside = Vec::new();
+        for site in &sites {
+            set_aside.push(set_aside_at(site).await?);
+        }
+        let inspect = |(config, set_aside): (&SiteConfig, Vec<Pseudonym>)| {
             let layout = config.layout.unwrap_or(layout);
             let plan = tamsin_unlearn::TrainingPlan {
                 spec: spec.clone(),
@@ -206,14 +211,17 @@ impl Records {
                 budget,
             };
             let shards = plan.shards();
-            Ok(Inspection::read(
-                &tamsin_site::engine_settings(config),
-                plan,
-                &shards,
-            )?)
+            Ok(
+                Inspection::read(&tamsin_site::engine_settings(config), plan, &shards)?
+                    .without(set_aside),
+            )
         };
         let names = sites.iter().map(|site| site.name().into()).collect();
-        let sites = configs.par_iter().map(inspect).collect::<Result<_>>()?;
+        let sites = configs
+            .par_iter()
+            .zip(set_aside)
+            .map(inspect)
+            .collect::<Result<_>>()?;
         Ok(Self {
             spec,
             folder,
@@ -266,4 +274,17 @@ impl Records {
         let base = tamsin_learn::ridge::pooled(&base, &stays)?;
         Ok(tamsin_learn::blend::mix(base, members, share))
     }
+}
+
+/// The patients whom a site holds and leaves out of the model, since they wait in drafts.
+async fn set_aside_at(site: &Client) -> Result<Vec<Pseudonym>> {
+    if retry(PATIENCE, || site.status()).await?.patients_set_aside == 0 {
+        return Ok(Vec::new());
+    }
+    let challenge = Challenge {
+        nonce: Default::default(),
+        pause_loads: false,
+    };
+    let statement: Statement = retry(PATIENCE, || site.post("/v1/audit", &challenge)).await?;
+    Ok(statement.annex.set_aside)
 }

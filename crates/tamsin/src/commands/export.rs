@@ -68,6 +68,7 @@ pub async fn run(
     let Account {
         received,
         completed,
+        with_drafts,
         not_found,
         completed_late,
         overdue,
@@ -81,6 +82,11 @@ pub async fn run(
     println!("  completed  {completed} ({completed_late} after their 72 hours)");
     println!("  not found  {not_found} of those removed nothing: nobody held the identifier");
     println!("  open       {} ({overdue} overdue)", received - completed);
+    if with_drafts > 0 {
+        println!(
+            "  in drafts  {with_drafts} of those have a linked identifier that waits for a decision"
+        );
+    }
     if let Some(Percentiles {
         median_ms,
         p99_ms,

@@ -194,7 +194,10 @@ fn site_concerns(status: &Status) -> Vec<String> {
         refusal.map(|reason| format!("{site} refuses predictions: {reason}.")),
         status.trouble.as_ref().map(|trouble| format!("{site} is in trouble: {trouble}.")),
         (status.drafts > 0).then(|| {
-            let count = status.drafts;
+            let count = match status.drafts_overdue {
+                0 => status.drafts.to_string(),
+                overdue => format!("{}, with {overdue} overdue", status.drafts),
+            };
             format!("{site} has drafts that wait for approval ({count}); see `tamsin drafts list`.")
         }),
         status.records_missing.then(|| {

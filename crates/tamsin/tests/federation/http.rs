@@ -152,6 +152,8 @@ async fn each_route_admits_only_its_roles() {
     check(
         "erase",
         &[
+            "POST /v1/drafts/approve",
+            "POST /v1/drafts/cancel",
             "POST /v1/drafts/{id}/approve",
             "POST /v1/drafts/{id}/cancel",
             "POST /v1/erasures",
