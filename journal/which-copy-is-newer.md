@@ -25,6 +25,18 @@ This is a version vector whose replicas are processes. It grows by about 11 byte
 - *A descendant can have less than its ancestor.* A load on an emptied disk builds on the ledger's holding and notes its rows as lost. So a frame with a loss does not displace its ancestor, which is joined.
   At first that join only added hours. A restored backup that had taken one more hour then beat the returning mirror's corrections, which were reported as missing, and wiped.
   So a frame with a loss now lists the hours that were sent since, and the frame that it missed wins everywhere else (`store/src/join.rs`).
+  Our first version of that let a returning frame win even if it had a loss of its own. One of 40 random histories of real processes then took a correction back silently. Such a frame now only adds hours, and what it alone had corrected stays reported as missing.
+
+**What random restores found.** The test of 50,000 histories knows one disk, and checks only hours. So `tests/test_histories.py` also restores a real site's `data/` and mirror at random, with 600 patients and few values, and checks every value.
+Our first version failed it, although it passed all else. These are the histories with a silently lost correction, after each fix:
+
+| fix | failing histories |
+|---|---|
+| None but the one above | 14 of 32 |
+| A frame's list of hours counts only if that frame descends from what was confirmed | 28 of 64 |
+| The list keeps the time with which each hour was sent, since a backup's own times are old | 17 of 64 |
+| A backup's file of losses only adds to what the ledger expects, where it had taken its place | 3 of 64 |
+| A load that only adds to the list makes a new holding | 0 of 64 |
 
 **Wrong turns.** We first meant to let the comparison write a holding for every stale frame. That is the fix that was taken back before: a restored backup then descends from the current mirror. A comparison now writes nothing unless it joins frames or finds everything.
 We also meant to trust the site's memory whenever no frame accounted for it. But that file comes back with every backup, and would have taken the ledger back with it.

@@ -1,5 +1,6 @@
 """Copies of a site's records from different histories, and which of them counts."""
 
+import random
 import shutil
 from collections.abc import Callable
 from pathlib import Path
@@ -15,11 +16,15 @@ def copy(source: Path, target: Path) -> None:
     shutil.copytree(source, target)
 
 
+def post(net: Federation, route: str, rows: str) -> dict:
+    table = "patient_id,encounter_id,hour,HR,SepsisLabel\n" + rows
+    return net.persist("site-1", route, data=table, headers={"Content-Type": "text/csv"})
+
+
 def send(net: Federation, hours: range, pulse: int) -> int:
     """Gives every patient these hours, and says how many rows were new or corrected."""
     rows = "".join(f"p{n},e,{hour},{pulse},0\n" for n in range(PATIENTS) for hour in hours)
-    table = "patient_id,encounter_id,hour,HR,SepsisLabel\n" + rows
-    return net.persist("site-1", "/v1/records", data=table, headers={"Content-Type": "text/csv"})["stored"]
+    return post(net, "/v1/records", rows)["stored"]
 
 
 def is_missing(net: Federation) -> bool:
@@ -86,18 +91,14 @@ def test_records_of_another_history_that_include_all_that_was_confirmed_are_not_
 def test_a_mirror_that_returns_after_further_loads_gives_back_its_corrections_and_undoes_none(
     net: Federation, tmp_path: Path, is_emptied: bool
 ) -> None:
-    def post(route: str, rows: str) -> dict:
-        table = "patient_id,encounter_id,hour,HR,SepsisLabel\n" + rows
-        return net.persist("site-1", route, data=table, headers={"Content-Type": "text/csv"})
-
     records = net.folder / "site-1/data/records"
     wrong_stays = "p0,early,1,60,0\np0,early,2,60,0\np0,late,1,60,0\np0,late,2,60,0\n"
     send(net, range(3), 70)
-    post("/v1/records", wrong_stays)
+    post(net, "/v1/records", wrong_stays)
     net.kill("site-1")
     copy(records, tmp_path / "backup")
     send(net.start("site-1"), range(4), 99)
-    post("/v1/stays?replace=true", "p0,early,1,,0\n")
+    post(net, "/v1/stays?replace=true", "p0,early,1,,0\n")
 
     net.kill("site-1")
     (tmp_path / "mirror").rename(tmp_path / "away")
@@ -105,8 +106,8 @@ def test_a_mirror_that_returns_after_further_loads_gives_back_its_corrections_an
     if not is_emptied:
         copy(tmp_path / "backup", records)
     send(net.start("site-1"), range(2, 6), 55)
-    post("/v1/records", wrong_stays)
-    post("/v1/stays?replace=true", "p0,late,1,,0\n")
+    post(net, "/v1/records", wrong_stays)
+    post(net, "/v1/stays?replace=true", "p0,late,1,,0\n")
     assert is_missing(net)
 
     net.kill("site-1")
@@ -114,5 +115,62 @@ def test_a_mirror_that_returns_after_further_loads_gives_back_its_corrections_an
     assert not is_missing(net.start("site-1"))
     assert send(net, range(2), 99) == send(net, range(2, 6), 55) == 0
     assert net.persist("site-1", "/v1/status")["records"] == 6 * PATIENTS
-    assert post("/v1/records", wrong_stays)["left_out"] == 4
+    assert post(net, "/v1/records", wrong_stays)["left_out"] == 4
+    tamsin("audit", net.folder / "site-1")
+
+
+@pytest.mark.parametrize("seed", [104, 105, 106, 109])
+def test_whatever_copies_come_back_the_site_has_all_that_it_confirmed_or_says_so(
+    net: Federation, tmp_path: Path, seed: int
+) -> None:
+    dice = random.Random(seed)
+    folders = [net.folder / "site-1/data", tmp_path / "mirror"]
+    # For each patient, the pulse in each stay and hour. Few values are used, so that contents recur.
+    confirmed: dict[str, dict[tuple[int, int], int]] = {f"p{n}": {} for n in range(600)}
+    present_stay = dict.fromkeys(confirmed, 0)
+
+    def rows(patient: str, pulses: dict[tuple[int, int], int]) -> str:
+        cells = pulses.items()
+        return "".join(f"{patient},{patient}-{stay},{hour},{pulse},0\n" for (stay, hour), pulse in cells)
+
+    def change_some_patients() -> None:
+        removals = table = ""
+        for patient in dice.sample(sorted(confirmed), 260):
+            stay, lot = present_stay[patient], dice.random()
+            if lot < 0.1:
+                removals += f"{patient},{patient}-{stay},0,,0\n"
+                confirmed[patient], present_stay[patient] = {}, stay + 1
+            elif lot < 0.25:
+                table += rows(patient, confirmed[patient])
+            else:
+                hours = dice.sample(range(3), dice.choice([1, 2]))
+                news = {(stay, hour): dice.randrange(70, 72) for hour in hours}
+                table += rows(patient, news)
+                confirmed[patient] |= news
+        post(net, "/v1/stays?replace=true", removals)
+        post(net, "/v1/records", table)
+
+    def check_those_not_listed_as_missing() -> None:
+        asked = net.persist("site-1", "/v1/records/missing", json={"patient_ids": list(confirmed)})
+        whole = [patient for patient, is_listed in zip(confirmed, asked["missing"], strict=True) if not is_listed]
+        present = "".join(rows(patient, confirmed[patient]) for patient in whole)
+        removed = "".join(
+            rows(patient, {(stay, 0): 70 for stay in range(present_stay[patient])}) for patient in whole
+        )
+        if present or removed:
+            reply = post(net, "/v1/records", present + removed)
+            assert (reply["unchanged"], reply.get("left_out", 0)) == (present.count("\n"), removed.count("\n"))
+
+    for step in range(14):
+        change_some_patients()
+        net.kill("site-1")
+        for folder in folders:
+            copy(folder, tmp_path / f"{folder.name}-{step}")
+            lot = dice.random()
+            if lot < 0.55:
+                copy(tmp_path / f"{folder.name}-{dice.randrange(step + 1)}", folder)
+            elif lot < 0.7:
+                shutil.rmtree(folder / "records")
+        net.start("site-1").settle()
+        check_those_not_listed_as_missing()
     tamsin("audit", net.folder / "site-1")

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tamsin_protocol::Holding;
-use tamsin_records::Row;
 
 use crate::chart::Chart;
 
@@ -15,9 +14,23 @@ pub struct SinceLoss {
     /// What had been confirmed.
     pub missed: Holding,
     /// The hours that were sent, by stay.
-    hours: BTreeMap<u128, BTreeSet<u32>>,
+    hours: BTreeMap<u128, BTreeMap<u32, Sendings>>,
     /// The stays that were removed, or vouched for as whole. They speak for every hour.
     replaced: BTreeSet<u128>,
+}
+
+/// The times with which an hour was sent as it is now.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Sendings {
+    latest_ms: Option<u64>,
+    has_one_without_time: bool,
+}
+
+/// An hour of a load that a chart has taken.
+pub(crate) struct SentHour {
+    pub hour: u32,
+    pub time_ms: Option<u64>,
+    pub is_change: bool,
 }
 
 impl SinceLoss {
@@ -33,10 +46,17 @@ impl SinceLoss {
 
 impl Chart {
     /// Adds a load's hours to the chart's [`SinceLoss`], if it has one.
-    pub(crate) fn note_sent(&mut self, encounter: u128, sent: &[Row], replaces_stay: bool) {
+    pub(crate) fn note_sent(&mut self, encounter: u128, sent: &[SentHour], replaces_stay: bool) {
         if let Some(mut since) = self.history.since_loss.take() {
             let hours = since.hours.entry(encounter).or_default();
-            hours.extend(sent.iter().map(|row| row.hour));
+            for sent in sent {
+                let sendings = hours.entry(sent.hour).or_default();
+                if sent.is_change {
+                    *sendings = Sendings::default();
+                }
+                sendings.latest_ms = sendings.latest_ms.max(sent.time_ms);
+                sendings.has_one_without_time |= sent.time_ms.is_none();
+            }
             since.replaced.extend(replaces_stay.then_some(encounter));
             self.history.since_loss = Some(since);
         }
@@ -62,14 +82,19 @@ impl Chart {
         for encounter in missed.encounters() {
             let (guard, times) = (missed.guard(encounter), self.times(encounter));
             let sent = since.hours.get(&encounter);
+            let replaced_ms = times.whole_ms.or(times.latest());
             let own_hours = self.known_hours(encounter);
-            let was_sent = |hour: &u32| {
-                since.replaced.contains(&encounter)
-                    || (own_hours.contains(hour) && sent.is_some_and(|sent| sent.contains(hour)))
-            };
-            let is_own_newer = |hour: &u32| {
-                was_sent(hour)
-                    && guard.admits(*hour, self.row(encounter, *hour), times.of_values(*hour))
+            let is_own_newer = |&hour: &u32| {
+                let admits = |time_ms| guard.admits(hour, self.row(encounter, hour), time_ms);
+                let sendings = sent.and_then(|sent| sent.get(&hour));
+                let Sendings {
+                    mut latest_ms,
+                    has_one_without_time,
+                } = sendings.copied().unwrap_or_default();
+                if since.replaced.contains(&encounter) {
+                    latest_ms = latest_ms.max(replaced_ms);
+                }
+                (has_one_without_time && admits(None)) || (latest_ms.is_some() && admits(latest_ms))
             };
             let mut hours = missed.known_hours(encounter);
             if missed.is_removed(encounter) {

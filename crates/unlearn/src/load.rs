@@ -258,6 +258,7 @@ impl Loader {
             found: stored.found.as_ref(),
             before: &stored.before,
             after: &after,
+            lists_more_hours: chart.history.since_loss != history.since_loss,
             write_off,
         }
         .holding();

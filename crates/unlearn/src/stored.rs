@@ -61,6 +61,10 @@ impl Stored {
         stored.chart = leading.chart_with_history();
         stored.notes = Some(leading.notes());
         stored.before = stored.chart.hashes(&resources.secret);
+        if confirmed.is_some_and(|confirmed| !leading.summary.holding.follows(confirmed)) {
+            // Loads were confirmed that this frame's list of hours lacks.
+            stored.chart.history.since_loss = None;
+        }
         for other in frames {
             stored.join(other);
         }
@@ -70,9 +74,9 @@ impl Stored {
     fn join(&mut self, other: Frame) {
         let (chart, holding) = (other.chart_with_history(), other.summary.holding);
         let since_loss = &mut self.chart.history.since_loss;
-        let has_what_is_missed = |SinceLoss { missed, .. }: &mut SinceLoss| {
-            holding.has_rows_of(missed) || !holding.lacks(missed)
-        };
+        // A frame that has a loss of its own may have outdated rows, so it can only add hours.
+        let has_what_is_missed =
+            |since: &mut SinceLoss| !holding.has_lost() && !holding.lacks(&since.missed);
         match since_loss.take_if(has_what_is_missed) {
             Some(since) => {
                 self.chart.restore_from(&chart, &since);
@@ -83,13 +87,13 @@ impl Stored {
         self.joined.push(holding);
     }
 
-    /// Has the chart note what is loaded from now on, if its rows are not the newest known ones.
+    /// Has the chart note what is loaded from now on, unless its frame is the newest known one.
     /// `last` is the holding of the leading frame, or of one that was found damaged.
     pub fn note_loss(&mut self, last: Option<&Holding>, confirmed: Option<&Holding>) {
         let is_current = |last: &&Holding| confirmed.is_none_or(|known| last.follows(known));
         let own = self.notes.as_ref().map(|(holding, _)| holding);
         if let Some(newest) = last.filter(is_current).or(confirmed)
-            && own.is_none_or(|own| !own.has_rows_of(newest))
+            && own != Some(newest)
         {
             self.chart.history.since_loss = Some(SinceLoss::new(newest.clone()));
         }

@@ -76,6 +76,9 @@ pub struct Load<'a> {
     pub before: &'a [RowHash],
     /// The same, with the load's rows merged in.
     pub after: &'a [RowHash],
+    /// The frame lists further hours as sent while records are missing. Even if no row has changed,
+    /// a frame without them must not pass for this one.
+    pub lists_more_hours: bool,
     /// An operator has given up whatever is still missing.
     pub write_off: bool,
 }
@@ -121,7 +124,8 @@ impl Load<'_> {
                 parents.push(other);
             }
         }
-        if next != *base || parents.iter().any(|parent| !base.follows(parent)) {
+        let is_merger = parents.iter().any(|parent| !base.follows(parent));
+        if next != *base || is_merger || (self.lists_more_hours && next.has_lost()) {
             next.descend_from(&parents, self.run);
         }
         if !next.has_lost() {
@@ -174,7 +178,7 @@ impl Holding {
     pub(crate) fn joint(self, other: Self) -> Self {
         if self.accounts_for(&other) {
             return self;
-        } else if other.accounts_for(&self) {
+        } else if other.follows(&self) {
             return other;
         }
         let mut joint = self.clone();

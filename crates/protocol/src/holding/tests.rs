@@ -164,6 +164,7 @@ impl World {
                     run,
                     joined: &[],
                     found: None,
+                    lists_more_hours: false,
                     confirmed,
                     last,
                     before: &before,

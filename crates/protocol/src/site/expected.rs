@@ -20,7 +20,7 @@ pub(super) struct Confirmations {
     /// From [`Memory::confirmed`](super::Memory::confirmed).
     pub(super) remembered: Option<Holding>,
     /// From [`Memory::losses`](super::Memory::losses). It is saved without a head, so no ledger can
-    /// show that it includes this one.
+    /// show that it includes this one, unless it is also the one that is remembered.
     pub(super) missed: Option<Holding>,
 }
 
@@ -28,23 +28,21 @@ impl Confirmations {
     /// The holding that counts as confirmed from now on. `frames` are the holdings on the disk, with
     /// the one in use first.
     pub(super) fn expected(self, ledger: Standing, frames: &[Holding]) -> Option<Holding> {
+        let missed = self
+            .missed
+            .filter(|missed| Some(missed) != self.remembered.as_ref());
         let most_trusted_first = match ledger {
             Standing::Whole => [self.in_ledger.or(self.remembered), None],
             Standing::Incomplete => [self.in_ledger, self.remembered],
             Standing::Diverged => [self.remembered, self.in_ledger],
         };
-        let notes = Vec::from_iter(most_trusted_first.into_iter().flatten().chain(self.missed));
-        let is_unmet = |note: &&Holding| {
-            !notes.iter().any(|other| other.supersedes(note))
-                && !frames.iter().any(|frame| frame.accounts_for(note))
+        let mut notes = most_trusted_first.into_iter().flatten().chain(missed);
+        let Some(trusted) = notes.next() else {
+            return frames.first().cloned();
         };
-        let unmet = notes.iter().filter(is_unmet).cloned();
-        unmet.reduce(Holding::joint).or_else(|| {
-            let Some(trusted) = notes.first() else {
-                return frames.first().cloned();
-            };
-            let descendant = frames.iter().find(|frame| frame.follows(trusted));
-            Some(descendant.unwrap_or(trusted).clone())
-        })
+        let descendant = frames.iter().find(|frame| frame.follows(&trusted));
+        // The other notes may be from an old backup, so they only ever add to what is expected.
+        let unmet = notes.filter(|note| !frames.iter().any(|frame| frame.accounts_for(note)));
+        Some(unmet.fold(descendant.cloned().unwrap_or(trusted), Holding::joint))
     }
 }

@@ -9,6 +9,7 @@ use tamsin_records::{MEASUREMENT_COUNT, Row};
 
 use crate::chart::Chart;
 use crate::history::{cell, of_hour};
+use crate::join::SentHour;
 use crate::times::{AsOf, StayTimes};
 
 /// What a load has done to one stay.
@@ -37,6 +38,7 @@ impl Chart {
         let guard = self.guard(encounter);
         let (mut times, stored) = (guard.times.clone(), self.stay(encounter));
         let (mut changes, mut rows_left_out, mut is_relabelled) = (Vec::new(), 0, false);
+        let mut taken = Vec::with_capacity(sent.len());
         for row in sent {
             let held = of_hour(stored, row.hour).first();
             let is_change = values_differ(held, Some(row)) || labels_differ(held, Some(row));
@@ -49,13 +51,18 @@ impl Chart {
                 times.note_hour(row.hour, time_ms);
             }
             is_relabelled |= labels_differ(held, Some(row));
+            taken.push(SentHour {
+                hour: row.hour,
+                time_ms: as_of.values_ms,
+                is_change,
+            });
             changes.extend(is_change.then_some(*row));
         }
         if is_relabelled {
             times.former_onsets.insert(onset(stored));
         }
         self.set_times(encounter, times);
-        self.note_sent(encounter, sent, false);
+        self.note_sent(encounter, &taken, false);
         Taken {
             rows_changed: self.merge(encounter, &changes),
             rows_left_out,
@@ -114,9 +121,16 @@ impl Chart {
                 }
             }
         }
+        let revised = revision.versions.keys().map(|&(_, hour)| hour);
+        let hours = revision.rows.iter().map(|row| row.hour).chain(revised);
+        let taken = Vec::from_iter(hours.map(|hour| SentHour {
+            hour,
+            time_ms: times.of_values(hour).max(times.of_label(hour)),
+            is_change: changes.of_values.contains(&hour) || changes.of_labels.contains(&hour),
+        }));
         let is_removal = revision.rows.is_empty() && !revision.versions.is_empty();
         self.set_times(encounter, times);
-        self.note_sent(encounter, sent, is_vouched_for || is_removal);
+        self.note_sent(encounter, &taken, is_vouched_for || is_removal);
         Ok(Taken {
             values_removed: revision.values_removed,
             rows_changed: self.apply(revision),
