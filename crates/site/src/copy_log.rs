@@ -22,9 +22,9 @@ const FORMAT: u8 = 1;
 const HEADER_BYTES: usize = 16;
 /// Frames begin at multiples of this, which is how the next is found after damage.
 const ALIGNMENT_BYTES: u64 = 64;
-/// Room that is set aside once there are copies, so that a keeper with a full disk goes on saving them:
-/// a month's worth at 2,000 requests a day, if they come a few at a time.
-const RESERVE_BYTES: u64 = 8 << 20;
+/// Room that is set aside, so that a keeper with a full disk goes on saving copies: those of 8,000
+/// requests that come one at a time, or of 100,000 in storms.
+const RESERVE_BYTES: u64 = 4 << 20;
 
 #[derive(Serialize, Deserialize)]
 struct Frame {
@@ -100,7 +100,7 @@ impl CopyLog {
         if let Some(names) = &self.names {
             page.copies.retain(|copy| !names.contains(&copy.name));
         }
-        let (is_last, has_copies) = (page.is_last, !page.copies.is_empty());
+        let is_last = page.is_last;
         let body =
             postcard::to_stdvec(&(FORMAT, Frame { page, relies_on })).map_err(io::Error::other)?;
         let length = u32::try_from(body.len()).map_err(io::Error::other)?;
@@ -110,15 +110,13 @@ impl CopyLog {
         self.end += (frame.len() as u64).next_multiple_of(ALIGNMENT_BYTES);
         (self.written, self.kept) = (Some(next), Some(next));
         self.names.take_if(|_| is_last);
-        if has_copies {
-            // This fails on a disk that is full already, and on file systems that set no room aside.
-            _ = fallocate(
-                &self.file.own,
-                FallocateFlags::KEEP_SIZE,
-                self.end,
-                RESERVE_BYTES,
-            );
-        }
+        // This fails on a disk that is full already, and on file systems that set no room aside.
+        _ = fallocate(
+            &self.file.own,
+            FallocateFlags::KEEP_SIZE,
+            self.end,
+            RESERVE_BYTES,
+        );
         Ok(())
     }
 

@@ -121,7 +121,8 @@ pub struct Keepers {
     /// Those that are silent, or fail to save what they are sent. The hubs replace them if another
     /// hospital can take over.
     pub failing: Vec<String>,
-    /// How many must save a request before it is acknowledged.
+    /// How many must save a request before it is acknowledged. It is 0 with one or two hospitals, where
+    /// the disk of the site that takes the request is enough.
     pub quorum: usize,
 }
 

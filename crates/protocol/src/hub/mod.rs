@@ -171,7 +171,10 @@ impl Hub {
         let is_failing = |&site: &SiteId| !leader.keeping.is_sound(now, site);
         Some(Keepers {
             failing: sites.iter().copied().filter(is_failing).collect(),
-            quorum: self.state.quorum_of(&sites).max(1),
+            quorum: match self.state.has_three_hospitals() {
+                true => self.state.quorum_of(&sites).max(1),
+                false => 0,
+            },
             sites,
         })
     }

@@ -55,7 +55,7 @@ pub struct Keepers {
     pub sites: Vec<SiteId>,
     /// Those that are silent, or fail to save what they are sent.
     pub failing: Vec<SiteId>,
-    /// How many must save something before it is reported.
+    /// How many must save something before it is reported. It is zero with one or two hospitals.
     pub quorum: usize,
 }
 

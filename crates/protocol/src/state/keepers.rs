@@ -72,6 +72,11 @@ impl State {
         &self.guards.current.keepers
     }
 
+    /// With fewer, a request needs no keeper: one hospital that is down must not stop the other.
+    pub(crate) fn has_three_hospitals(&self) -> bool {
+        self.governance.membership().present().nth(2).is_some()
+    }
+
     /// How many of `group` must save a decision: most of those that still belong, or one of two.
     ///
     /// A ledger that has lost a removal would count that hospital in its survey. So removals lower the

@@ -94,8 +94,8 @@ impl Held {
 fn is_own_quorum(state: &State, site: SiteId) -> bool {
     let guards = state.guards();
     let mut guards = guards.former.iter().chain([&guards.current]);
-    let has_third = state.governance().membership().present().nth(2).is_some();
-    !has_third && guards.all(|guard| guard.members.len() <= 2 && guard.members.contains(&site))
+    !state.has_three_hospitals()
+        && guards.all(|guard| guard.members.len() <= 2 && guard.members.contains(&site))
 }
 
 /// The replies that wait for the keepers, oldest first.
