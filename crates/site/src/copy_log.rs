@@ -268,6 +268,34 @@ mod tests {
         assert_eq!(recall_all(&log).concat(), []);
     }
 
+    /// Release 6881317d wrote this file, for one request that completed.
+    #[test]
+    fn the_copies_of_an_earlier_release_can_be_given_back() {
+        let file = "\
+            2b000000d4ffffff6288a44c7108bbda010005ec46f746732cc334b9c7cc47443d8ddb39bc7b8008f17f\
+            50908def237f3e2f8300000000000100000000000000dd00000022ffffffb2b7636e8b74fe65010105ec\
+            46f746732cc334b9c7cc47443d8ddb39bc7b8008f17f50908def237f3e2f83000000000006629ab91fe9\
+            e307d8b42486eebc89c968a1d7cc8f44b171d8b1c970295cb3f57900000001010102020211de9a03416b\
+            658af93a063cba30dbb51091d72a823e42fd7982ea83a3a62a3d84ca73117692b7b6842db902b00383f7\
+            6836c8b16c33643e8896f4ca642c891e40b4c4845363af03025ecc1f7d0764bd9b5fcd580c34b1e4abbf\
+            c25a4f58fce44504abc7f1716ccb2733dfa0bf06140b3d9fb36bb6f4fce75643c2cfae06d88f6a806570\
+            9b4a926aa8c100";
+        let key = "6785ad7cd6985c3d33d0ec718534af6783069809b51fd1afd5ba017d0d595519";
+        let key = ReceiptKey(hex::decode(key).unwrap().try_into().unwrap());
+        let dir = tempfile::tempdir().unwrap();
+        std::fs::write(dir.path().join("copies"), hex::decode(file).unwrap()).unwrap();
+
+        let (log, kept) = CopyLog::open(dir.path()).unwrap();
+        assert_eq!(kept.unwrap().reach.requests, 1);
+        let copies = recall_all(&log).concat();
+        let receipts = Vec::from_iter(copies.iter().flat_map(|copy| key.unseal(copy).unwrap()));
+        let erased = receipts[0].request().unwrap().pseudonym.to_string();
+        assert_eq!(
+            (receipts.len(), &*erased),
+            (2, "03aad1b753375504b75e953fe9c684d0")
+        );
+    }
+
     #[test]
     fn damage_to_copies_that_a_later_history_left_out_is_asked_for_again() {
         let dir = tempfile::tempdir().unwrap();

@@ -108,13 +108,13 @@ pub async fn run(args: Args) -> Result<()> {
         spec = prepared.spec(spec);
     }
     let (python, mut faults) = (python.as_ref(), args.faults);
-    let lacks = |fault: &Fault| fault.lacks(spec.hubs, python);
+    let lacks = |fault: &Fault| fault.lacks(spec.sites, spec.hubs, python);
     if let Some(flags) = faults.iter().find_map(lacks) {
         bail!("those faults need {flags}");
     }
     if faults.is_empty() {
         let all = Fault::value_variants().iter();
-        faults.extend(all.filter(|fault| lacks(fault).is_none()));
+        faults.extend(all.filter(|fault| lacks(fault).is_none() && !fault.is_only_on_request()));
     }
     let cluster;
     let subject = match &args.cluster {

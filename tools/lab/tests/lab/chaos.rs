@@ -18,13 +18,12 @@ fn keeps_every_promise(faults: &str, flags: &str) -> Value {
     let python = flags
         .contains("--members")
         .then(|| ["--python".into(), root.join("target/venv/bin/python")]);
+    let sites = if faults.contains("keepers") { "9" } else { "4" };
     let scratch = tempfile::tempdir().unwrap();
     let output = crate::lab()
-        .args(
-            "chaos --json --sites 4 --records 120k --shards 4 --slices 4 --lease 1500ms".split(' '),
-        )
+        .args("chaos --json --records 120k --shards 4 --slices 4 --lease 1500ms".split(' '))
         .args("--duration 30s --rate 200 --erasures 8 --storm 40".split(' '))
-        .args(["--faults", faults])
+        .args(["--faults", faults, "--sites", sites])
         .args(flags.split(' '))
         .args(python.into_iter().flatten())
         .env("PYTHONPATH", root.join("python/src"))
@@ -147,6 +146,12 @@ fn a_removal_survives_a_recovery() {
 fn hospitals_that_number_their_own_patients_keep_every_promise() {
     let faults = format!("kill-all,pause-site,restore-site,wipe-site,join,remove,{RECOVERIES}");
     keeps_every_promise(&faults, "--hubs 1 --learner ridge --linked 0.3 --seed 7");
+}
+
+#[test]
+fn every_promise_holds_while_keepers_are_down() {
+    let faults = "kill-keepers,reboot-without-keepers,wipe-ledger";
+    keeps_every_promise(faults, "--hubs 1 --learner ridge --seed 13");
 }
 
 fn no_member_is_stale(faults: &str, flags: &str) {

@@ -3,6 +3,7 @@
 
 mod changes;
 mod damage;
+mod keepers;
 mod operator;
 mod outages;
 mod recomputing;
@@ -116,13 +117,20 @@ pub enum Fault {
     PauseRayNode,
     /// kill -9 of the whole Ray cluster, and a new one is started
     KillRay,
+    /// kill -9 of four keepers, until an erasure is fenced. Only on request, with 9 sites or more
+    KillKeepers,
+    /// Every machine reboots, and two keepers stay down until an erasure is fenced. Likewise
+    RebootWithoutKeepers,
 }
 
 impl Fault {
     /// The flags that this fault needs and the federation lacks. Some faults leave it to the other
     /// hubs to keep the ledger, and some strike what only a Python learner has.
-    pub fn lacks(self, hubs: usize, python: Option<&Python>) -> Option<&'static str> {
+    pub fn lacks(self, sites: usize, hubs: usize, python: Option<&Python>) -> Option<&'static str> {
         match self {
+            Self::KillKeepers | Self::RebootWithoutKeepers => {
+                (sites < 9).then_some("--sites 9 or more")
+            }
             Self::WipeHub | Self::RestoreHub | Self::RollBackHub | Self::RotLedger => {
                 (hubs == 1).then_some("--hubs 3 or 5")
             }
@@ -136,6 +144,12 @@ impl Fault {
             }
             _ => None,
         }
+    }
+
+    /// Whether a run has this fault only if it names it. These need most hospitals to be up, which
+    /// the removals of a full run do not ensure.
+    pub fn is_only_on_request(self) -> bool {
+        matches!(self, Self::KillKeepers | Self::RebootWithoutKeepers)
     }
 
     fn name(self) -> String {
@@ -156,6 +170,7 @@ impl Operator<'_> {
                 self.strike_ray_node(ray.context("there is no Ray")?).await
             }
             Fault::KillRay => self.lose_ray(ray.context("there is no Ray")?).await,
+            Fault::KillKeepers | Fault::RebootWithoutKeepers => self.strike_keepers().await,
             Fault::WipeThenRestoreSite => self.wipe_then_restore().await,
             Fault::DamageKeys | Fault::DamageSettings | Fault::DamageHub => {
                 self.damage_files().await
