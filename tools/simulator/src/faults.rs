@@ -54,8 +54,8 @@ pub enum Fault {
     StrikeKeepers,
     /// The hubs' machines reboot, so that they cannot vouch for the ledger.
     RebootHubs,
-    /// Like [`Self::RollBackUnseen`], but more sites know nothing of the loss, and one keeper goes back
-    /// with the ledger and cannot tell.
+    /// Some sites go down, and the ledger later loses all that they missed. Of the others, one goes back
+    /// with it and cannot tell, a few are restored, and the rest stay down.
     RollBackWithAKeeper,
 }
 

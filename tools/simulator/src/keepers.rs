@@ -1,8 +1,9 @@
-//! The faults that aim at the keepers, and the promise that enough disks have what was confirmed.
+//! The faults that aim at the keepers, and the promises that rest on them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
-use tamsin_protocol::{Event, Millis, PatientLink, Position, Pseudonym, State};
+use tamsin_protocol::{Event, LogIndex, Millis, PatientLink, Position, Pseudonym, SiteId, State};
 
 use crate::disk::Disk;
 use crate::env::Node;
@@ -121,23 +122,96 @@ fn facts_in(told: Told) -> impl Iterator<Item = Fact> {
     requests.chain(told.complete.pseudonyms().map(Fact::Completion))
 }
 
-impl World<'_> {
-    /// Up to `most` of the keepers that have a machine, drawn at random.
-    fn some_keepers(&mut self, most: u64) -> Vec<usize> {
-        let keepers = self.env.oracle.ledger.keepers().iter();
-        let mut keepers = Vec::from_iter(keepers.map(|site| usize::from(site.0) - 1));
-        keepers.retain(|&site| site < self.admitted);
-        let count = self.env.dice.within(1..=most) as usize;
-        while keepers.len() > count {
-            keepers.remove(self.env.dice.index(keepers.len()));
+/// The decisions that a leader has held the keepers to guard, which no survey by them may overlook.
+#[derive(Default)]
+pub(crate) struct Guarded {
+    /// The last of them in this history.
+    last: LogIndex,
+    /// Whether the ledger has lost one, and has neither halted nor ended a survey since.
+    is_lost: bool,
+    /// The later decisions, each with the site and the patients that it enrols, if any.
+    later: Vec<(LogIndex, Option<(SiteId, Patients)>)>,
+}
+
+impl Guarded {
+    pub fn follow(&mut self, ledger: &State, events: &[Event]) -> Result<(), Violation> {
+        if self.is_lost && matches!(events, [Event::Surveyed { .. }, Event::Absent(_)]) {
+            return Err(Violation::LossOverlooked);
         }
-        keepers
+        let needs_keepers = ledger.governance().membership().present().count() > 2;
+        for event in events {
+            let enrolment = match event {
+                Event::Enrol {
+                    site, pseudonyms, ..
+                } => Some((*site, pseudonyms.iter().copied().collect())),
+                Event::Erase { .. }
+                | Event::Link(_)
+                | Event::Fence { .. }
+                | Event::Attest { .. } => None,
+                Event::Halt { .. } | Event::Surveyed { .. } => {
+                    self.is_lost = false;
+                    continue;
+                }
+                _ => continue,
+            };
+            self.later.push((ledger.last_index(), enrolment));
+        }
+        if !needs_keepers {
+            self.later.clear();
+        }
+        Ok(())
+    }
+
+    pub fn extend_to(&mut self, size: LogIndex) {
+        let guarded = self.later.extract_if(.., |(at, _)| *at <= size);
+        self.last = guarded.last().map_or(self.last, |(at, _)| at);
+    }
+
+    pub fn roll_back(&mut self, length: LogIndex) {
+        self.is_lost |= length < self.last;
+        self.last = self.last.min(length);
+        self.later.retain(|(at, _)| *at <= length);
+    }
+
+    /// `site` is about to write records of these patients.
+    pub fn allow_load(&self, site: SiteId, patients: Patients) -> Result<(), Violation> {
+        let mut enrolments = self.later.iter().filter_map(|(_, enrolment)| *enrolment);
+        match enrolments.find(|&(at, enrolled)| at == site && !(enrolled & patients).is_empty()) {
+            Some((_, enrolled)) => Err(Violation::UnguardedEnrolment(site, enrolled & patients)),
+            None => Ok(()),
+        }
+    }
+}
+
+/// The moment that a [`Fault::RollBackWithAKeeper`](crate::Fault) will go back to.
+pub(crate) struct Split {
+    length: usize,
+    disks: Vec<Disk>,
+    /// The sites that have been down since, and when they start again.
+    away: Vec<usize>,
+    back_at: Millis,
+}
+
+impl World<'_> {
+    fn some_of(&mut self, mut sites: Vec<usize>, count: RangeInclusive<u64>) -> Vec<usize> {
+        let count = self.env.dice.within(count) as usize;
+        while sites.len() > count {
+            sites.remove(self.env.dice.index(sites.len()));
+        }
+        sites
+    }
+
+    fn some_keepers(&mut self, count: RangeInclusive<u64>) -> Vec<usize> {
+        let keepers = self.env.oracle.ledger.keepers().iter();
+        let keepers = keepers.map(|site| usize::from(site.0) - 1);
+        let with_machines = keepers.filter(|&site| site < self.admitted).collect();
+        self.some_of(with_machines, count)
     }
 
     /// They stay down for long enough to be replaced, and some come back with another disk.
     pub(crate) fn strike_keepers(&mut self, until: Millis) {
         let until = until + self.env.dice.pick(&[0, 3_000, 12_000]);
-        for site in self.some_keepers(4) {
+        for site in self.some_keepers(1..=4) {
             match self.env.dice.one_in(4) {
                 true => self.swap_disk(site, until),
                 false => self.crash(Node::Site(site), until),
@@ -150,47 +224,53 @@ impl World<'_> {
         self.env.is_intact = false;
     }
 
-    /// The ledger goes back to what some site last saw. All who know better stay down for longer than
-    /// the hubs listen, but for one keeper, which goes back too and takes that for a reboot. Returns how
-    /// long they stay down.
+    /// The first time, about half the sites or most of the keepers go down, while the others go on.
+    /// The second time, the ledger goes back to that moment. Returns the least time before the next fault.
     pub(crate) fn roll_back_with_a_keeper(&mut self, until: Millis) -> Millis {
-        let seen = self.sizes_seen();
-        let mut sizes = seen.clone();
-        sizes.sort_unstable();
-        // The more sites know nothing of the loss, the likelier a survey is to end without the others.
-        let rank = self
-            .env
-            .dice
-            .within(sizes.len() as u64 / 3..=sizes.len() as u64 - 1);
-        let length = sizes[rank as usize].min(self.ledger.entries().len());
-        let back_at = until + 3 * self.env.scenario.lease_ms + 3_000;
-
-        let is_old_enough = |backup: &&Disk| {
-            let head = backup.recovery_log.memory.head;
-            head.is_some_and(|signed| signed.head.size as usize <= length)
-        };
-        // The promises allow for one such disk at a time.
-        let may_deceive = !self
-            .disks
-            .iter()
-            .any(|disk| disk.recovery_log.is_old_unawares);
-        let keepers = self.some_keepers(7).into_iter();
-        let deceived = keepers
-            .filter(|&site| may_deceive && seen[site] > length && !self.is_spared(Node::Site(site)))
-            .find_map(|site| {
-                Some((
-                    site,
-                    self.backups[site].iter().rfind(is_old_enough)?.clone(),
-                ))
-            });
-        if let Some((site, mut backup)) = deceived {
-            backup.recovery_log.is_old_unawares = true;
-            self.replace_disk(site, backup, until);
+        if let Some(split) = self.split.take() {
+            return self.go_back_to(split, until);
         }
-        for site in (0..self.admitted).filter(|&site| seen[site] > length) {
+        let sites = self.admitted as u64;
+        let away = match self.env.dice.one_in(3) {
+            true => self.some_keepers(4..=6),
+            false => self.some_of((0..self.admitted).collect(), (sites - 1) / 2..=sites / 2),
+        };
+        let duration_ms = self.env.dice.within(1_000..=6_000);
+        let back_at = self.env.now + duration_ms + self.env.scenario.fault_gap_ms;
+        for &site in &away {
             self.crash(Node::Site(site), back_at);
         }
-        self.roll_back_to(length, until);
+        self.split = Some(Split {
+            length: self.ledger.entries().len(),
+            disks: self.disks.clone(),
+            away,
+            back_at,
+        });
+        duration_ms
+    }
+
+    /// Of the sites that know better, one goes back too and takes that for a reboot, and a few are
+    /// restored and know it. The others stay down for longer than the hubs listen.
+    fn go_back_to(&mut self, split: Split, until: Millis) -> Millis {
+        let back_at = until.max(split.back_at) + 2 * self.env.scenario.lease_ms + 3_000;
+        let knows_better =
+            |site: &usize| !split.away.contains(site) && !self.is_spared(Node::Site(*site));
+        let mut knowing = Vec::from_iter((0..self.admitted).filter(knows_better));
+        let going_back = self.some_of(knowing.clone(), 1..=3);
+        knowing.retain(|site| !going_back.contains(site));
+        for site in going_back {
+            // The promises allow for one disk at a time that is old without a sign of it.
+            let mut logs = self.disks.iter().map(|disk| &disk.recovery_log);
+            let is_unaware = !logs.any(|log| log.is_old_unawares);
+            let mut disk = split.disks[site].clone();
+            disk.recovery_log.is_old_unawares = is_unaware;
+            disk.recovery_log.memory.may_have_forgotten |= !is_unaware;
+            self.replace_disk(site, disk, until);
+        }
+        for site in knowing {
+            self.crash(Node::Site(site), back_at);
+        }
+        self.roll_back_to(split.length, until);
         back_at - self.env.now
     }
 }

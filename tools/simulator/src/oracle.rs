@@ -13,7 +13,7 @@ use tamsin_protocol::{
 };
 
 use crate::disk::Disk;
-use crate::keepers::Copies;
+use crate::keepers::{Copies, Guarded};
 use crate::persons::{LinkViolation, Persons};
 use crate::{Counts, Patients, Scenario};
 
@@ -35,6 +35,10 @@ pub enum Violation {
     NotDurable(Patients),
     #[error("a client was told of {0}, and only {1} disks have it")]
     TooFewCopies(String, usize),
+    #[error("a survey ended on the keepers' word, though the ledger had lost what they guarded")]
+    LossOverlooked,
+    #[error("{0} may write records of {1:?}, whose enrolment the keepers do not guard")]
+    UnguardedEnrolment(SiteId, Patients),
     #[error("a client was told more than is true, or less than was told before, about {0:?}")]
     WrongStatus(Patients),
     #[error(
@@ -147,6 +151,7 @@ pub(crate) struct Oracle {
     said_at: Vec<Told>,
     /// What any leader has been free to tell clients, in any history.
     reportable: Told,
+    pub guarded: Guarded,
     pub copies: Copies,
     /// What it has said in any history.
     pub ever: Told,
@@ -201,6 +206,7 @@ impl Oracle {
             promised: Told::default(),
             said_at: Vec::new(),
             reportable: Told::default(),
+            guarded: Guarded::default(),
             copies: Copies::default(),
             ever: Told::default(),
             waiting: Patients::default(),
@@ -248,6 +254,7 @@ impl Oracle {
 
     /// A leader holds that the keepers guard this many entries.
     pub fn may_report(&mut self, size: u64) {
+        self.guarded.extend_to(size);
         if let Some(&said) = self.said_at[..size as usize].last() {
             self.reportable.add(said);
         }
@@ -260,6 +267,7 @@ impl Oracle {
         self.in_ledger = Told::default();
         self.waiting = Patients::default();
         self.said_at.clear();
+        self.guarded.roll_back(entries.len() as u64);
         for entry in entries {
             for event in &entry.events {
                 let verdict = self.persons.follow(event);
@@ -303,6 +311,8 @@ impl Oracle {
         grown |= self.persons.grown_since(order);
         self.apply(entry);
         let after = self.in_ledger();
+        let verdict = self.guarded.follow(&self.ledger, &entry.events);
+        self.violation = self.violation.take().or(verdict.err());
         self.copies.follow(&self.ledger, &entry.events, after);
         self.require(self.persons.check_together(after));
         // A fence that a lost history had promised already says nothing of later links.

@@ -522,6 +522,9 @@ impl SiteProcess {
         disk: &mut Disk,
         enrolled: Vec<(Pseudonym, Option<Holding>)>,
     ) {
+        let patients = enrolled.iter().map(|(pseudonym, _)| *pseudonym).collect();
+        let verdict = env.oracle.guarded.allow_load(site_id(self.index), patients);
+        env.oracle.violation = env.oracle.violation.take().or(verdict.err());
         self.shown_lost -= enrolled.iter().map(|&(pseudonym, _)| pseudonym).collect();
         let holdings = self.engine.load(env, enrolled);
         self.step_engine(env, disk);

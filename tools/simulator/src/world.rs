@@ -6,11 +6,12 @@ use tamsin_protocol::{Millis, Query};
 use crate::disk::Disk;
 use crate::env::{Env, Event, Node};
 use crate::hub::HubProcess;
+use crate::keepers::Split;
 use crate::ledger::Ledger;
 use crate::officers;
 use crate::oracle::site_id;
 use crate::site::{self, SiteProcess};
-use crate::{Counts, Patients, Scenario, Violation};
+use crate::{Counts, Fault, Patients, Scenario, Violation};
 
 /// How long after the last fault has ended everything must be complete: several of the slowest
 /// retrains.
@@ -28,6 +29,8 @@ pub(crate) struct World<'t> {
     pub backups: Vec<Vec<Disk>>,
     /// How many sites have been founded or have joined.
     pub admitted: usize,
+    /// Set between the two halves of a [`Fault::RollBackWithAKeeper`].
+    pub split: Option<Split>,
 }
 
 impl<'t> World<'t> {
@@ -46,6 +49,7 @@ impl<'t> World<'t> {
             disks: vec![Disk::default(); sites],
             backups: vec![Vec::new(); sites],
             admitted: founders,
+            split: None,
         }
     }
 
@@ -127,7 +131,10 @@ impl<'t> World<'t> {
             }
             Event::Client if busy => self.client(),
             Event::Fault if busy && !env.scenario.faults.is_empty() => {
-                let fault = env.dice.pick(&env.scenario.faults);
+                let fault = match self.split {
+                    Some(_) => Fault::RollBackWithAKeeper,
+                    None => env.dice.pick(&env.scenario.faults),
+                };
                 let next = self.inject(fault)
                     + self.now()
                     + self.env.dice.span(self.env.scenario.fault_gap_ms);
