@@ -22,5 +22,8 @@ So the site remembers the onsets that it has replaced, and undated labels cannot
 **A retraction that comes first.** The increment has no value to take back, and may not even say of which hour. So the command withdraws one hour as a marker, the site notes the stay as removed, and only a series that shows a retraction may fill it.
 We considered sending the retracted Observation's own value as an earlier version. An increment alone could then have removed a stored value, in whose place the hour's earlier reading belongs.
 
+**Cost.** A table with a later time rewrites its patients' frames even if no value changes, though nothing is trained or told to the ledger. Sending 400,000 rows again took 1.8 s with a time and 2.2 s without over HTTP,
+2.9 and 2.2 s from the command line, and 2.9 and 2.8 s from Python. Those are single runs of a test build on a busy machine, so they rule out only a large cost.
+
 **What is left.** Without a time, an old value or label that the site has never seen passes for a correction. Without a manifest, an older export that has a retraction of its own passes the marker.
 A site that loses a patient's frame loses its removals and times with it. It reports the lost removals as missing records, but not the lost times.
