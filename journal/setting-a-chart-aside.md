@@ -37,6 +37,7 @@ The erasure therefore keeps its own clearing, and only its fence is delayed. The
   The price is that its certificate lists only the checkpoints that still saw the patient then, which is usually none.
 - **The simulator's new check failed 172 of 10,000 seeds at first.** An engine called itself idle between hearing of a chart and the batch that follows. The other failures were the check's own: a link that shares an entry with a fence comes after that fence.
 - **We delayed only erasures that had not reached their fence.** Seed 100010925 showed one that had, but was not *called* fenced while two hospitals were left out of a recovery. The delay now goes by what clients are told.
+- **We forgot the fault tests' twin,** which still trained on the charts whose drafts those tests never decide. It now lacks them, and so checks the rule under faults and load.
 
 ## The deadline, and deciding in bulk
 

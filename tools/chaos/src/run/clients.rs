@@ -49,6 +49,8 @@ pub(super) struct Chart {
 /// What the clients remember between them.
 #[derive(Default)]
 pub(super) struct Memory {
+    /// Patients whose drafts nobody will decide. Their records stay, and are in no model.
+    pub set_aside: Vec<Patient>,
     /// Enrolled patients whom we may yet erase.
     pub victims: Vec<Patient>,
     /// Acknowledged erasures, repeats included.

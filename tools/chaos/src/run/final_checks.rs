@@ -178,14 +178,15 @@ pub(super) async fn load_all(site: &Client, stays: impl Iterator<Item = Stay>) -
 }
 
 /// Gives a fresh federation the members and the records that should be left, and never anyone who
-/// was erased. It is told of no link, since links change no bit of a model.
+/// was erased or waits in a draft. It is told of no link, since links change nothing else in a model.
 pub(super) async fn train_twin(
     clients: &Arc<Clients>,
     twin: &Cluster,
     patience: Duration,
 ) -> Result<Event> {
     let patients = &clients.recorder.patients;
-    let erased = lock(&clients.memory).must_be_gone();
+    let mut erased = lock(&clients.memory).must_be_gone();
+    erased.extend(&lock(&clients.memory).set_aside);
     twin.start_all().await?;
     let sites = twin.sites();
     for removed in (1..=sites.len()).filter(|&site| clients.is_removed(site)) {

@@ -127,6 +127,7 @@ impl Story {
         let is_second_draft = link_only(&self.clients, &index, [pair[0], other], to_link).await;
         if is_second_draft {
             self.stays(other);
+            lock(&self.clients.memory).set_aside.push(other);
         }
         self.clients.recorder.drafts(HOME).await;
         self.look().await;
