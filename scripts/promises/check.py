@@ -1,6 +1,6 @@
 """Records a run under faults, and judges it against docs/promises.md. Exits with 1 and `BUG: ...` if a promise was broken, and with 2 if the run proved too little.
 
-    python3 -B scripts/promises/check.py [--tamsin PATH] [--seed N] [--seconds S] [--hubs 1|3] [--learner ridge|mlp|mlp-alone|python] [--self-test]
+    python3 -B scripts/promises/check.py [--tamsin PATH] [--seed N] [--seconds S] [--hubs 1|3] [--sites 5|8] [--learner ridge|mlp|mlp-alone|python] [--self-test]
 
 It needs root, nft, ip, tc, strace and etcd, and only Python's own library. The record and the nodes' logs are kept unless all went well.
 """
@@ -10,9 +10,8 @@ import sys
 import tempfile
 from pathlib import Path
 
-import judge
-import plants
 import record
+import verdict
 
 parser = record.options()
 parser.description = __doc__
@@ -25,9 +24,9 @@ if subprocess.run([sys.executable, "-B", record.__file__, out, *flags], check=Fa
 for folder in [*out.glob("*/*/data"), *out.glob("*/*/mirror"), out / "backups"]:
     shutil.rmtree(folder, ignore_errors=True)
 print(f"The record and the logs are in {out}")
-events = judge.read(out / "record.jsonl")
-missed = self_test and plants.self_test(events)
-if code := judge.report(events):
+events = verdict.read(out / "record.jsonl")
+missed = self_test and verdict.self_test(events)
+if code := verdict.report(events):
     sys.exit(code)
 if missed:
     print("INCOMPLETE: the self-test failed, as shown above")

@@ -303,17 +303,20 @@ class Clients(Federation):
 
     def certify(self, rng, _):
         if id := self.ids.get(rng.choice(rng.choice([self.asked, self.asked[-20:]]) or [0])):
-            keep = lambda text: (content := json.loads(text)["content"])["summary"] | {"retired": [
-                [f"site-{holder['site']}", holder["identifier"], old["checkpoint"]]
-                for holder in content["evidence"]["holders"] for shard in holder["retirements"] for old in shard["retired"]]}
-            reply = self.call("certificate", rng.choice(self.members), f"/v1/erasures/{id}/certificate", keep=keep, id=id)
-            if reply["status"] == 200:
-                forged = rng.random() < 0.2
-                digit = rng.choice(list(re.finditer(r'(?<=": )\d|(?<=T\d\d:\d\d:\d)\d', text := reply["text"])))
-                (file := self.out / "certificate.json").write_text(
-                    text[:digit.start()] + "12"[digit[0] == "1"] + text[digit.end():] if forged else text)
-                done = tamsin("verify", file, "--trust", self.dir / "trust.json")
-                self.note("verify", id=id, forged=forged, exit=done.returncode, said=(done.stdout + done.stderr)[-300:] * (not forged and done.returncode != 0))
+            self.fetch_certificate(rng, id)
+
+    def fetch_certificate(self, rng, id):
+        keep = lambda text: (content := json.loads(text)["content"])["summary"] | {"retired": [
+            [f"site-{holder['site']}", holder["identifier"], old["checkpoint"]]
+            for holder in content["evidence"]["holders"] for shard in holder["retirements"] for old in shard["retired"]]}
+        reply = self.call("certificate", rng.choice(self.members), f"/v1/erasures/{id}/certificate", keep=keep, id=id)
+        if reply["status"] == 200:
+            forged = rng.random() < 0.2
+            digit = rng.choice(list(re.finditer(r'(?<=": )\d|(?<=T\d\d:\d\d:\d)\d', text := reply["text"])))
+            (file := self.out / f"certificate-{threading.get_ident()}.json").write_text(
+                text[:digit.start()] + "12"[digit[0] == "1"] + text[digit.end():] if forged else text)
+            done = tamsin("verify", file, "--trust", self.dir / "trust.json")
+            self.note("verify", id=id, forged=forged, exit=done.returncode, said=(done.stdout + done.stderr)[-300:] * (not forged and done.returncode != 0))
 
     def read_trail(self, site):
         wanted = ("erasure_requested", "patients_erased", "request_recovered", "gap", "unwitnessed")

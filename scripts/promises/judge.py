@@ -3,10 +3,8 @@
 Exits with 1 if a promise was broken, and with 2 if one was never put to the test or the recorder itself failed.
 Every event has `t0` and `t1`, when it was sent and answered. "A before B" always means A's t1 < B's t0.
 """
-import argparse
 import json
 import re
-import sys
 from bisect import bisect
 from collections import Counter, defaultdict
 from itertools import accumulate, combinations, permutations, product
@@ -47,7 +45,7 @@ class History:
         self.named = [(e, p, id) for e in self.ok("preview") for p, id in zip(e["patient_ids"], e["got"])]
         self.named += [(e, p, r["id"]) for e in self.ok("erase") for p, r in zip(e["patient_ids"], e["got"]["erasures"])]
         self.id, self.patient = {p: id for _, p, id in self.named}, {id: p for _, p, id in self.named}
-        self.follow_requests(), self.follow_states(), self.follow_records(), self.follow_lineage()
+        self.follow_requests(), self.follow_doubts(), self.follow_states(), self.follow_records(), self.follow_lineage()
 
     def ok(self, *ops):
         return [e for op in ops for e in self.by_op[op] if 200 <= e["status"] < 300]
@@ -60,6 +58,9 @@ class History:
 
     def lost_disk(self, site, since, until):
         return any(d["node"] == site and d["lost"] and since < d["t0"] < until for d in self.disks)
+
+    def was_rebooted(self, site, until):
+        return any(site in e["nodes"] and e["t0"] < until for e in self.by_op["reboot"])
 
     def held(self, p, time):
         """The holders that had been sent a patient by then, but for one that has since lost its disks together with the ledger, and not been sent the patient again."""
@@ -107,6 +108,10 @@ class History:
         for e in self.by_op["import"]:  # An export that is loaded links what it says is one person. One that is refused may have.
             for pair in permutations(e["same_person"], 2):
                 self.sent.note(pair, e["t0"]), self.linked.note(pair, e["t1"] if e["exit"] == 0 else NEVER), senders[pair].add("admin")
+        for e in self.by_op["shared-number"]:  # Charts of two hospitals that agree are linked by their number.
+            for chart, fate in e["fates"].items():
+                for pair in permutations([e["patient"], chart]) if fate != "draft" else []:
+                    self.sent.note(pair, e["t0"]), self.linked.note(pair, e["t1"] if e["is_loaded"] and fate == "erase" else NEVER), senders[pair].add("admin")
         self.person = {p: {p} for p in self.id}  # the identifiers that surely share an erasure
         self.kin = {p: {p} for p in self.id}  # and those that possibly do
         self.origin = Earliest(self.may)  # the first moment at which anyone of the person may have been asked for
@@ -142,6 +147,18 @@ class History:
                     if e["status"] == 200 and e["t1"] < self.may[a] and cancelling[row] == NEVER and b != row[0] and a != row[0]:
                         self.must.note(b, self.must[a])
 
+    def follow_doubts(self):
+        """From `doubted` on, a chart may wait in a draft, and so be left out of the model although nobody has asked for its erasure."""
+        groups = [(e["links"][0], e["t0"]) for op in ("link", "restore", "row") for e in self.by_op[op]]
+        groups += [(e["patients"], e["t0"]) for e in self.by_op["import"]]
+        groups += [([e["patient"], *e["fates"]], e["t0"]) for e in self.by_op["shared-number"]]
+        self.doubted = Earliest()
+        for _ in range(4):  # the longest chain of links
+            for group, sent in groups:
+                for a, b in permutations(group, 2):
+                    if (since := min(self.may[a], self.doubted[a])) < self.withdrawn[a, b]:
+                        self.doubted.note(b, max(since, sent))
+
     def follow_states(self):
         """Every statement about an erasure, as (event, patient, what was said), and when each state was first reported."""
         self.said = [(e, self.patient[id], r) for e in self.ok("lookup") for id, r in zip(e["ids"], e["got"]["erasures"])]
@@ -171,15 +188,17 @@ class History:
 
     def follow_lineage(self):
         """Which contributions and checkpoints saw whom. A settled site's contribution has everyone whom it had confirmed and nobody had
-        yet asked to erase, and so has the checkpoint of each one's shard. Certificates name more, on the holder's own word."""
+        yet asked to erase, and so has the checkpoint of each one's shard. If the site says that it has set charts aside, it may lack those that
+        could be waiting in a draft. Certificates name more, on the holder's own word."""
         self.slots = {e["name"]: {s["site"]: s["contribution"] for s in e["got"]["sites"]} for e in self.ok("version")}
         self.parts, self.saw, placed = {e["name"]: e["got"] for e in self.ok("contribution")}, defaultdict(set), defaultdict(dict)
         for e in self.ok("place"):
-            placed[e["site"]] |= {p: at[0] for p, at in zip(e["patient_ids"], e["got"]["placements"]) if at and self.may[p] < NEVER}
+            placed[e["site"]] |= {p: at[0] for p, at in zip(e["patient_ids"], e["got"]["placements"]) if at and min(self.may[p], self.doubted[p]) < NEVER}
         for e in self.ok("status"):
             site, name = e["site"], self.slots.get(e["got"]["model_version"], {}).get(e["site"])
             if name and e["got"]["settled"] and not e["got"]["records_missing"] and (site, name) not in self.saw:
                 seen = self.saw[site, name] = {p for p in placed[site] if self.holders[p][site] < e["t0"] and e["t1"] < self.may[p] and site in self.held(p, e["t0"])}
+                seen -= {p for p in seen if e["got"].get("patients_set_aside") and self.doubted[p] < e["t1"]}
                 for part, key in (("shards", "shard"), ("base", "base_shard")):
                     for shard in self.parts.get(name, {}).get(part) or []:
                         self.saw[site, shard["checkpoint"]] |= {p for p in seen if placed[site][p].get(key) == shard["shard"]}
@@ -505,7 +524,7 @@ def documented(h):
     yield from ((e["exit"] is None, e, f"{e['node']} exited by itself") for e in h.by_op["alive"])
     leaving = {e["leaving"] for e in h.by_op["propose"]}
     also = {"erase": [409], "approve": [403, 404, 409], "cancel": [404, 409], "certificate": [404, 409], "draft": [404], "version": [404], "contribution": [404],
-            "me": [401]}
+            "me": [401], "meddle": [403]}
     for e in h.events:
         if "status" in e:
             forbidden = e["site"] in leaving or (e["op"], e["who"]) == ("erase", "feed")
@@ -563,7 +582,7 @@ def read(path):
 
 def report(events):
     h, bugs, untested = History(events), [], []
-    for number, (name, _) in PROMISES.items():
+    for number, (name, _) in sorted(PROMISES.items()):
         count, broken = verdict(h, number)
         print(f"{number:3} {name:20} {count:8} checks {len(broken):6} violations")
         untested += [] if count or not h.applies(number) else [f"{number} ({name})"]
@@ -577,13 +596,3 @@ def report(events):
     code = 1 if bugs else 2 if untested or h.by_op["broken"] else 0
     print([f"All {sum(map(h.applies, PROMISES))} promises were kept", f"BUG: broken promises: {', '.join(bugs)}", f"INCOMPLETE: a client failed, or these had no checks: {untested}"][code])
     return code
-
-
-if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("record")
-    parser.add_argument("--self-test", action="store_true", help="plant a violation of each promise in the record, and see that it is caught")
-    given = parser.parse_args()
-    if given.self_test:
-        from plants import self_test
-    sys.exit((self_test if given.self_test else report)(read(given.record)))

@@ -16,8 +16,10 @@ from pathlib import Path
 
 import fhir
 from clients import COLUMNS, together, until
+from keepers import KeeperScenes
+from lasting import LastingScenes
 from nodes import HUBS, LEASE, LIMIT, LIMITED, MIRRORED, NEWCOMER, SITES, now, system, tamsin
-from scenes import Scenes
+from persons import PersonStories
 
 LEARNERS = {"ridge": [], "mlp": ["--learner", "mlp", "--shards", "3", "--slices", "4", "--setting", "epochs=100"]}
 LEARNERS["mlp-alone"] = LEARNERS["mlp"] + ["--no-base"]
@@ -25,7 +27,7 @@ LEARNERS["python"] = ["--shards", 2, "--slices", 2]  # and --worker
 TREES = Path(__file__).resolve().parents[2] / "python/examples/trees.py"
 
 
-class Run(Scenes):
+class Run(KeeperScenes, LastingScenes, PersonStories):
     """The faults, the operator who follows the runbooks after each, and the end."""
 
     @contextmanager
@@ -94,6 +96,8 @@ class Run(Scenes):
             "unmount-data": (None, lambda: self.unmounted("site-4")),
             "unmount-mirror": (None, lambda: self.unmounted("site-3")),
             "revoke-token": (None, lambda: self.token_revoked(site)),
+            "backup-turns-up": (None, self.backup_turns_up),
+            **self.keeper_faults(),
             "join": (None, self.newcomer_forgotten),
             "remove-site": (None, self.removed)}
         if self.worker:
@@ -214,7 +218,8 @@ class Run(Scenes):
                 print(f"{kind}: {now() - t0:.1f} s", flush=True)
                 if not healed:
                     return False
-                self.read_trail(self.rng.choice(self.members))
+                self.read_trail(site := self.rng.choice(self.members))
+                self.read_export(site), self.retire_amended()
                 time.sleep(self.rng.random())
 
     def settle(self, op):
@@ -228,6 +233,7 @@ class Run(Scenes):
 
     def finish(self):
         """With all clients gone: asks every site about everyone, audits them, and trains the twin."""
+        self.retire_amended()
         for patient in self.imported:  # The twin lacks these, whose requests became drafts or got no reply.
             self.insist("erase", next(site for site in self.members if site not in LIMITED), "/v1/erasures", {"patient_ids": [patient], "reference": "imported"})
         until(lambda: self.backlog() == 0, 90)
@@ -236,7 +242,8 @@ class Run(Scenes):
         for site in self.members:
             found = self.insist("lookup", site, "/v1/erasures/lookup", {"ids": [self.ids[patient] for patient in self.names]}, timeout=30)
             self.load(site, list(self.charts[site]))
-            self.insist("drafts", site, "/v1/drafts"), self.read_trail(site)
+            self.insist("drafts", site, "/v1/drafts"), self.read_trail(site), self.read_export(site)
+        waiting = self.read_waiting_charts(found["got"]["erasures"])
         self.settle("settled" if NEWCOMER in self.members else "model")
         for site in self.members:
             done = tamsin("audit", self.dir / site, *["--worker", self.worker] * bool(self.worker))
@@ -254,7 +261,7 @@ class Run(Scenes):
         self.start(*SITES, *HUBS)
         members, self.members = self.members, list(SITES)
         for site in members:
-            self.load(site, sorted(set(self.charts[site]) - erased))
+            self.load(site, sorted(set(self.charts[site]) - erased - waiting))
         if members != self.members:
             with self.removed():
                 pass
@@ -286,6 +293,7 @@ def options():
     parser.add_argument("--learner", choices=LEARNERS, default="ridge")
     parser.add_argument("--python", type=Path, default="target/venv/bin/python", help="for --learner python: one that has tamsin and LightGBM")
     parser.add_argument("--hubs", choices=["1", "3"], default="3")
+    parser.add_argument("--sites", choices=["5", "8"], default="5", help="with 8, there are seven keepers and a hospital that can replace one")
     parser.add_argument("--faults", type=lambda text: text.split(","), help="only these kinds, as in kill-site,lose-ledger")
     parser.add_argument("--stories", type=lambda text: text.split(","), help="clerks play only these, as in plain,fhir")
     return parser
@@ -297,7 +305,7 @@ if __name__ == "__main__":
     given = parser.parse_args()
     if "OWN_NETWORK" not in os.environ:
         os.execvpe("unshare", ["unshare", "--net", "--mount", sys.executable, "-B", *sys.argv],
-                   os.environ | {"OWN_NETWORK": "1", "TAMSIN": str(given.tamsin), "PROMISES_HUBS": given.hubs})
+                   os.environ | {"OWN_NETWORK": "1", "TAMSIN": str(given.tamsin), "PROMISES_HUBS": given.hubs, "PROMISES_SITES": given.sites})
     system("ip", "link", "set", "lo", "up")
     system("mount", "-t", "tmpfs", "none", "/dev/shm")  # since workers sweep what they find there
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("stopped"))

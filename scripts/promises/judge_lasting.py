@@ -1,0 +1,105 @@
+"""The judges of what must never go back, each with its lie for the self-test."""
+from collections import defaultdict
+from collections.abc import Iterator
+from datetime import datetime
+
+from judge import TIMES, History, promise
+from plants import PLANTS, altered, erased, last, told
+
+
+def statuses(h: History) -> list[tuple]:
+    """Every lookup and certificate, in the order of the replies."""
+    return sorted(((e, p, r) for e, p, r in h.said if e["op"] in ("lookup", "certificate")), key=lambda said: said[0]["t1"])
+
+
+@promise(61)
+def completion_stands(h: History) -> Iterator:
+    """Unlike promises 3 and 7, this makes no allowance for a lost ledger."""
+    first = {}
+    for e, p, r in statuses(h):
+        if e["op"] == "lookup":
+            ending = r and [r[key] for key in ("state", "outcome", *TIMES)]
+            if p in first and first[p][0] < e["t0"]:
+                yield ending == first[p][1], e, f"{p} had ended as {first[p][1]}, and is now {ending}"
+            elif r and r["state"] == "complete":
+                first.setdefault(p, (e["t1"], ending))
+
+
+@promise(62)
+def late_holder(h: History) -> Iterator:
+    found = {p: e for e in h.by_op["backup-found"] for p in e["patients"] if h.complete[p] < e["t0"]}
+    ended = {}
+    for e, p, r in statuses(h):
+        addenda = (r or {}).get("addenda") or []
+        if p in found and found[p]["t1"] < e["t0"]:
+            site = found[p]["site"]
+            yield any(each["site"] == site and each["completed_at"] for each in addenda), e, f"{p} has no complete addendum of {site}, but {addenda}"
+        for each in addenda:
+            yield any(each["site"] in h.sent_to[q] for q in h.kin[p]), e, f"{p} has an addendum of {each['site']}, which never had them"
+            if each["completed_at"]:
+                yield each["accepted_at"] <= each["completed_at"], e, f"{p} has an addendum whose times are out of order"
+        if e["op"] == "lookup":
+            complete = {(each["site"], each["accepted_at"], each["completed_at"]) for each in addenda if each["completed_at"]}
+            for addendum, since in ended.get(p, {}).items():
+                yield addendum in complete or e["t0"] < since, e, f"{p} had the addendum {addendum}, and now has {addenda}"
+            for addendum in complete:
+                ended.setdefault(p, {}).setdefault(addendum, e["t1"])
+
+
+@promise(63)
+def unsure_is_named(h: History) -> Iterator:
+    unsure = {p: e["site"] for e in h.by_op["unsure"] for p in e["patients"] if h.complete[p] < e["t1"]}
+    for e, p, r in statuses(h):
+        if r and r["state"] == "complete":
+            named = r.get("unsure_sites") or []
+            if p in unsure and (e["op"] == "certificate" or r["outcome"] == "not_found"):
+                has_answered = any(each["site"] == unsure[p] for each in r.get("addenda") or [])
+                yield unsure[p] in named or has_answered, e, f"{p} does not name {unsure[p]}, which could not say whom it had lost"
+            for site in named:
+                yield any(disk["node"] == site and disk["t0"] < e["t1"] for disk in h.disks) or h.was_rebooted(site, e["t1"]), e, f"{p} names {site}, which lost nothing"
+
+
+@promise(64)
+def newer_stands(h: History) -> Iterator:
+    """A site that loses its disk may lose a removal too, but must then name the patient as missing."""
+    amended = {e["patient"]: e for e in h.by_op["amended"]}
+    missed = {(e["site"], p) for e in h.ok("missing") for p, is_missing in zip(e["patient_ids"], e["got"]["missing"]) if is_missing}
+    for e in h.ok("old-table"):
+        site, p, got = e["site"], e["patient"], e["got"]
+        if p in amended and e["t1"] < h.may[p] and not (h.lost_disk(site, amended[p]["t0"], e["t1"]) and (site, p) in missed):
+            if "refused" in got:
+                yield got["refused"] == got.get("outdated") == [1] and not got["records"]["stored"], e, f"{p} was sent {e['what']}: {got}"
+            else:
+                yield not got["stored"] and got.get("left_out") == e["rows"] and got.get("stays_left_out") == [1], e, f"{p} was sent {e['what']}: {got}"
+
+
+@promise(65)
+def own_line(h: History) -> Iterator:
+    """Each case reference belongs to one request, which a clerk may have tried at several sites. Promise 48 judges the trail."""
+    tries = defaultdict(list)
+    for e in h.by_op["erase"]:
+        if e.get("reference", "").startswith("case-"):
+            tries[e["site"], e["reference"]].append(e)
+    for export in h.ok("export"):
+        site, lines = export["site"], [line for line in export["got"] if line["reference"].startswith("case-")]
+        for line in lines:
+            asked = tries[site, line["reference"]]
+            is_right = any(e["who"] == line["requested_by"] for e in asked)
+            if is_right and not any(e["status"] == 409 or h.too_long(e) for e in asked):  # A draft is requested only when it is approved.
+                at = datetime.fromisoformat(line["requested_at"]).timestamp() - export["clock"]
+                answered = max((e["t1"] for e in asked), default=0) if all(e["status"] for e in asked) else export["t1"]
+                is_right = asked[0]["t0"] - 0.1 < at < answered + 0.1
+            yield is_right, export, f"nobody asked here as this line says: {line}"
+        listed = {(line["reference"], line["id"]) for line in lines}
+        has_gap = any(line["action"] in ("gap", "unwitnessed") for e in h.ok("trail") if e["site"] == site for line in e["got"])
+        for e in h.ok("erase"):
+            if e["site"] == site and e["t1"] < export["t0"] and e.get("reference", "").startswith("case-"):
+                is_listed = all((e["reference"], h.id[p]) in listed for p in e["patient_ids"])
+                yield is_listed or has_gap and h.lost_disk(site, e["t0"], export["t1"]), export, f"it lacks the request on line {e['line']}"
+
+
+PLANTS[61] = lambda h: told(h, erased(h), completed_at="2100-01-01T00:00:00.000Z")
+PLANTS[62] = lambda h: told(h, last(h, "backup-found")["patients"][0], addenda=[])
+PLANTS[63] = lambda h: told(h, last(h, "unsure")["patients"][0], outcome="not_found", unsure_sites=[], addenda=[])
+PLANTS[64] = lambda h: altered(last(h, "old-table", lambda e: e["got"].get("left_out") and not h.lost_disk(e["site"], e["t0"] - 90, e["t1"])), stored=1)
+PLANTS[65] = lambda h: (e := last(h, "export", lambda e: e["got"])) | {"got": [line | {"requested_by": "somebody else"} for line in e["got"]]}
