@@ -44,6 +44,11 @@ def late_holder(h: History) -> Iterator:
                 yield addendum in complete or e["t0"] < since, e, f"{p} had the addendum {addendum}, and now has {addenda}"
             for addendum in complete:
                 ended.setdefault(p, {}).setdefault(addendum, e["t1"])
+    for export in h.ok("export"):
+        listed = {(line["id"], line["late_holder"]) for line in export["got"] if line.get("kind") == "addendum"}
+        for p, scene in found.items():
+            if scene["t1"] < export["t0"]:
+                yield (h.id[p], scene["site"]) in listed, export, f"the export has no line for the addendum of {p}"
 
 
 @promise(63)
@@ -84,7 +89,7 @@ def own_line(h: History) -> Iterator:
         site, lines = export["site"], [line for line in export["got"] if line["reference"].startswith("case-")]
         for line in lines:
             asked = tries[site, line["reference"]]
-            is_right = any(e["who"] == line["requested_by"] for e in asked)
+            is_right = "requested_at" in line and any(e["who"] == line["requested_by"] for e in asked)
             if is_right and not any(e["status"] == 409 or h.too_long(e) for e in asked):  # A draft is requested only when it is approved.
                 at = datetime.fromisoformat(line["requested_at"]).timestamp() - export["clock"]
                 answered = max((e["t1"] for e in asked), default=0) if all(e["status"] for e in asked) else export["t1"]

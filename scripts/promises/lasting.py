@@ -65,7 +65,7 @@ class LastingScenes(Scenes):
 
     def read_export(self, site: str) -> None:
         def keep(text: str) -> list[dict]:
-            return [line for line in csv.DictReader(text.lstrip("\ufeff").splitlines()) if line["reference"] or line.get("addenda")]
+            return [line for line in csv.DictReader(text.lstrip("\ufeff").splitlines()) if line["reference"] or line.get("late_holder")]
         self.insist("export", site, "/v1/erasures/export?from=2000-01-01T00:00:00Z&to=2100-01-01T00:00:00Z&format=csv",
                     keep=keep, timeout=30, patience=10, clock=time.time() - now())
 
