@@ -21,6 +21,7 @@ class KeeperScenes(Scenes):
             "roll-back-keeper": (None, lambda: self.keeper_fails("rollback")),
             "lose-ledger-and-keepers": (None, self.ledger_and_keepers_lost),
             "roll-back-ledger-and-keeper": (None, self.ledger_and_keeper_rolled_back),
+            **{f"quorum-down-after-{lost}": (None, lambda lost=lost: self.whole_quorum_down(lost)) for lost in ("request", "completion", "load", "withdrawal")},
             "reboot-with-sites-down": (None, self.rebooted_with_sites_down),
             "no-quorum-of-keepers": (None, self.no_quorum_of_keepers)}
 
@@ -124,6 +125,11 @@ class KeeperScenes(Scenes):
             self.follow(list(people.values()), [forgetful, absent[0]], 6)
             yield
         self.see_what_survived("keeper-rolled-back", t0, people)
+
+    def whole_quorum_down(self, lost: str):
+        """A bare quorum of the keepers confirms something, and is down when the ledger loses it."""
+        keepers, quorum = self.shuffled_keepers()
+        return self.only_witness_down(self.rng.choice(["copy", "rollback"]), lost, keepers[:quorum])
 
     @contextmanager
     def rebooted_with_sites_down(self):

@@ -6,6 +6,7 @@ import http.client
 import json
 import os
 import signal
+import threading
 import time
 from contextlib import ExitStack, contextmanager, suppress
 
@@ -135,11 +136,13 @@ class Scenes(Clients):
         self.load(taker, list(self.charts[taker]), op="resend")  # whether or not the site says that it lacks them
 
     @contextmanager
-    def only_witness_down(self, how, lost):
+    def only_witness_down(self, how, lost, quorum=()):
         """One site confirms a request, a load or a withdrawal while the others are down, or completes the erasure of its own patient.
-        The ledger then loses that while this site is down."""
-        witness, other = self.rng.sample(self.members, 2)
-        others = [site for site in self.sites if site != witness]
+        The ledger then loses that while this site is down. A lone site should get no confirmation. With a `quorum` of keepers it does,
+        and all of those are then down."""
+        witness, *_ = witnesses = quorum or [self.rng.choice(self.members)]
+        other = self.rng.choice([site for site in self.members if site not in witnesses])
+        others = [site for site in self.sites if site not in witnesses]
         patient = self.stranger(witness) if lost == "load" else self.patient_at(witness if lost == "completion" else other)
         stranger = self.patient_at(other)
         wrong_link = {"links": [[patient, stranger]]}
@@ -155,11 +158,12 @@ class Scenes(Clients):
                     self.request(witness, patient, patience=15), self.follow([patient], [witness], 5, "fenced_at")
                 elif lost == "completion":
                     self.request(witness, patient, patience=15), self.follow([patient], [witness], 15, "completed_at")
-                elif lost == "load":
-                    self.patient_at(witness, patient)
+                elif lost == "load":  # This may wait until the others are back.
+                    (loading := threading.Thread(target=self.patient_at, args=[witness, patient], daemon=True)).start()
+                    loading.join(15)
                 else:
                     self.insist("withdraw", witness, "/v1/links/withdraw", wrong_link, who="feed", patience=8)
-                stack.enter_context(self.killed(witness))
+                stack.enter_context(self.killed(*witnesses))
                 forget()
             if lost == "completion":  # Any new request would take the unheard holder out of the model.
                 until(lambda: self.serving(but=witness), 10), self.linger(2)
