@@ -8,6 +8,7 @@ import re
 from bisect import bisect
 from collections import Counter, defaultdict
 from itertools import accumulate, combinations, permutations, product
+from operator import itemgetter
 
 NEVER, UNSURE, RANK = float("inf"), (0, 503), {"accepted": 1, "fenced": 2, "complete": 3}
 TIMES = ("accepted_at", "fenced_at", "purged_at", "completed_at")
@@ -34,7 +35,7 @@ class History:
     def __init__(self, events):
         self.twin = [e for e in events if e["op"] == "twin"]
         self.events = events[:next((n for n, e in enumerate(events) if e["op"] == "twin-starts"), None)]
-        self.by_op = defaultdict(list)
+        self.by_op, self.in_order = defaultdict(list), {}
         for e in self.events:
             self.by_op[e["op"]].append(e)
         self.terms, self.end = self.by_op["begin"][0], min([e["t0"] for e in self.by_op["end"]] + [NEVER])
@@ -231,7 +232,11 @@ class History:
                 for out in product(*map(self.outages, most)) if any(o["how"] == "behind" for o in out) == behind]
 
     def during(self, op, spans, after=0):
-        return [e for t0, t1 in spans if t0 < t1 for e in self.by_op[op] if t0 + after < e["t0"] and e["t1"] < t1]
+        sent = itemgetter("t0")
+        if op not in self.in_order:
+            self.in_order[op] = sorted(self.by_op[op], key=sent)
+        events = self.in_order[op]
+        return [e for t0, t1 in spans for e in events[bisect(events, t0 + after, key=sent):bisect(events, t1, key=sent)] if e["t1"] < t1]
 
     def awaited(self):
         """Statements made while a holder had been out of action ever since the request."""
@@ -485,10 +490,12 @@ def forgery_fails(h):
 
 @promise(47)
 def one_history(h):
-    heads, roots = h.ok("head"), {}
+    heads, roots, grown = sorted(h.ok("head"), key=itemgetter("t1")), {}, defaultdict(lambda: [(0, 0)])
+    for e in heads:  # For each epoch, the greatest size that had been seen by each time.
+        grown[h.epoch(e)].append((e["t1"], max(int(e["got"][0]), grown[h.epoch(e)][-1][1])))
     for e in heads:
         size, root = int(e["got"][0]), e["got"][1]
-        longest = max([int(old["got"][0]) for old in heads if old["t1"] < e["t0"] and h.epoch(old) == h.epoch(e)] + [0])
+        longest = grown[h.epoch(e)][bisect(grown[h.epoch(e)], (e["t0"],)) - 1][1]
         yield size >= longest and roots.setdefault((h.epoch(e), size), root) == root, e, f"the size was {longest}, or this one had another root"
 
 @promise(48)

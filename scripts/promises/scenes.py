@@ -168,7 +168,7 @@ class Scenes(Clients):
             if lost == "completion":  # Any new request would take the unheard holder out of the model.
                 until(lambda: self.serving(but=witness), 10), self.linger(2)
             self.open_office(True)
-            if lost in ("load", "withdrawal") and not self.request(other, patient, patience=12) and lost == "withdrawal":
+            if lost in ("load", "withdrawal") and not self.request(other, patient, patience=12) and lost == "withdrawal" and not quorum:
                 self.recover_all(without=witness), self.request(other, patient)
             self.follow([patient, stranger], [other], 12 if lost == "request" else 5)
             yield
