@@ -61,12 +61,13 @@ pub(crate) struct Copies {
 impl Copies {
     /// `ledger` has taken an entry with these events, after which it says `told`.
     pub fn follow(&mut self, ledger: &State, events: &[Event], told: Told) {
-        let keepers = ledger.keepers();
-        let present = keepers.iter().filter(|&&site| ledger.belongs(site));
-        // One or two hospitals rely on the asker's own disk, which `Violation::NotDurable` covers.
-        let majority = match present.count() {
-            0..=2 => 0,
-            count => count / 2 + 1,
+        let hospitals = ledger.governance().membership().present().count();
+        let majority = match ledger.keepers().len() {
+            // One or two hospitals rely on the asker's own disk, which `Violation::NotDurable` covers.
+            _ if hospitals <= 2 => 0,
+            1 | 2 => 1,
+            0 => hospitals.min(7) / 2 + 1,
+            keepers => keepers / 2 + 1,
         };
         let words = events.iter().flat_map(|event| match event {
             Event::Link(links) => &links[..],

@@ -112,7 +112,7 @@ impl Told {
         self.complete |= other.complete;
     }
 
-    fn keep_within(&mut self, other: Self) {
+    pub fn keep_within(&mut self, other: Self) {
         self.accepted &= other.accepted;
         self.fenced &= other.fenced;
         self.purged &= other.purged;
@@ -149,8 +149,8 @@ pub(crate) struct Oracle {
     pub promised: Told,
     /// What it said after each entry.
     said_at: Vec<Told>,
-    /// What any leader has been free to tell clients, in any history.
-    reportable: Told,
+    /// What any leader has been free to tell clients, unless that promise has been released since.
+    pub reportable: Told,
     pub guarded: Guarded,
     pub copies: Copies,
     /// What it has said in any history.
@@ -453,7 +453,6 @@ impl Oracle {
             Event::Absent(_) => {
                 counts.starts_by_keepers += 1;
                 let mut binding = self.reportable;
-                binding.add(self.told);
                 binding.add(self.in_ledger);
                 self.promised.keep_within(binding);
             }
@@ -534,6 +533,7 @@ impl Oracle {
             self.forbid(before.beyond(answer), Violation::WrongStatus);
         }
         self.told.add(answer);
+        self.reportable.add(answer);
         self.copies.confirm(answer);
     }
 

@@ -234,5 +234,6 @@ impl World<'_> {
         }
         oracle.acknowledged &= remembered;
         oracle.promised.keep(at_hand);
+        oracle.reportable.keep_within(oracle.promised);
     }
 }

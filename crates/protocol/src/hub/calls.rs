@@ -6,7 +6,6 @@ use itertools::Itertools;
 
 use super::entry_builder::{DeferredReply, EntryBuilder, Outcome, over_quota};
 use super::quota::{Priority, Quotas};
-use super::recovery::Report;
 use crate::runs::RunNews;
 use crate::trail::Deposit;
 use crate::{
@@ -30,11 +29,10 @@ impl EntryBuilder<'_> {
         }
         // The reply to an enrolment must keep its place among the erasures that the site is sent. So
         // it is the `CheckLoad` behind it that waits for the keepers.
-        let report = match call {
-            Call::CheckLoad(_) | Call::Confirm(_) => Some(Report::Decision),
-            Call::Reconfigure(_) => Some(Report::Configuration),
-            _ => None,
-        };
+        let awaits_keepers = matches!(
+            call,
+            Call::CheckLoad(_) | Call::Confirm(_) | Call::Reconfigure(_) | Call::MarkTrail(_)
+        );
         let outcome = match call {
             Call::Query(Query::Erasures { pseudonyms, .. })
                 if !self.state.held_back(&pseudonyms).is_empty() =>
@@ -123,10 +121,10 @@ impl EntryBuilder<'_> {
             }
             Call::Endorse(endorsement) => self.endorse(quotas, site, endorsement),
         };
-        match (outcome, report) {
-            (Ok(()), Some(report)) => DeferredReply::OnceKept(id, report),
-            (Ok(()), None) => DeferredReply::Reply(id, Reply::Done),
-            (Err(refusal), _) => DeferredReply::Reply(id, refusal),
+        match outcome {
+            Ok(()) if awaits_keepers => DeferredReply::OnceKept(id),
+            Ok(()) => DeferredReply::Reply(id, Reply::Done),
+            Err(refusal) => DeferredReply::Reply(id, refusal),
         }
     }
 

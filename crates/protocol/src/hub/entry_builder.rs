@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::quota::{OVERHEAD_BYTES, Priority, Quotas};
-use super::recovery::Report;
 use crate::state::Graph;
 use crate::{
     Admission, CallId, CopyName, Denial, ErasureRequest, Event, Hello, Incarnation, Millis, Origin,
@@ -42,7 +41,7 @@ pub(super) enum DeferredReply {
     Renewal(Incarnation, Millis),
     Reply(CallId, Reply),
     /// [`Reply::Done`], once the keepers have saved what that reports.
-    OnceKept(CallId, Report),
+    OnceKept(CallId),
     Deposited(CallId),
     Statuses(CallId, Vec<Pseudonym>),
     Linked(CallId, LinkReply),

@@ -44,6 +44,7 @@ pub use settings::Settings;
 use tamsin_transparency::Shelf;
 
 use crate::overview::{Keepers, Overview};
+use crate::state::quorum_of;
 use crate::{CallId, Entry, Event, LogIndex, Millis, Reply, SiteId, State, ToHub};
 
 /// Hubs take over one after another, this far apart, so that they seldom race.
@@ -172,7 +173,7 @@ impl Hub {
         Some(Keepers {
             failing: sites.iter().copied().filter(is_failing).collect(),
             quorum: match self.state.has_three_hospitals() {
-                true => self.state.quorum_of(&sites).max(1),
+                true => quorum_of(&sites),
                 false => 0,
             },
             sites,

@@ -336,7 +336,7 @@ impl Session {
     }
 
     fn ask_for_page(&mut self, core: &mut Core, now: Millis) {
-        if !self.awaits_page && !self.removed && core.next_page_at.is_some_and(|at| now >= at) {
+        if !self.awaits_page && core.next_page_at.is_some_and(|at| now >= at) {
             self.awaits_page = true;
             core.send(ToHub::Kept(core.memory.bookmark));
         }

@@ -30,9 +30,9 @@ impl State {
     }
 
     /// Sites have given back more about these erasures, which the keepers are sent with the requests.
-    /// A ledger without keepers counts nothing, so the bookmarks of earlier releases keep their meaning.
+    /// A ledger that never had keepers counts nothing, so earlier releases' bookmarks keep their meaning.
     pub(super) fn note_given_back(&mut self, pseudonyms: impl Iterator<Item = Pseudonym>) {
-        if !self.keepers().is_empty() {
+        if self.guards.named_at > 0 {
             for pseudonym in pseudonyms.dedup() {
                 self.erasures.note_change(pseudonym);
             }

@@ -3,6 +3,9 @@
 //! A ledger that has lost its end may name an earlier [`Guard`] than the last. So each new guard
 //! confirms nothing until the *handover*: a quorum of the former keepers, or else of all the former
 //! members, has saved a head that names it. A survey hears enough of both groups to meet either quorum.
+//!
+//! A new or recovered ledger does not know which keepers its other histories named. So it begins with
+//! none, and the handover to its first needs a quorum of all the members.
 
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +21,7 @@ pub(crate) struct Guard {
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Guards {
-    /// It is empty in a new ledger, and in one that only earlier releases have written.
+    /// It is empty in a new or recovered ledger, and in one that only earlier releases have written.
     pub(crate) current: Guard,
     /// The guard before it, until the ledger says that the handover is done.
     pub(crate) former: Option<Guard>,
@@ -31,6 +34,10 @@ pub(crate) struct Guards {
 }
 
 impl Guards {
+    pub(super) fn dismiss(&mut self) {
+        (self.current, self.former) = (Guard::default(), None);
+    }
+
     /// An event counts for both indexes unless it is listed here, so a new kind is guarded by default.
     pub(super) fn note(&mut self, log_index: LogIndex, event: &Event) {
         match event {
@@ -56,10 +63,13 @@ impl State {
             keepers: keepers.to_vec(),
             members: self.governance.membership().present().collect(),
         };
-        let former = std::mem::replace(&mut self.guards.current, guard.clone());
-        // No survey relies on keepers in a ledger that names none, so the first need nobody's word.
+        let everyone = Guard {
+            keepers: guard.members.clone(),
+            members: guard.members.clone(),
+        };
+        let former = std::mem::replace(&mut self.guards.current, guard);
         let is_first = former.keepers.is_empty();
-        self.guards.former = Some(if is_first { guard } else { former });
+        self.guards.former = Some(if is_first { everyone } else { former });
         self.guards.named_at = log_index;
     }
 
@@ -76,36 +86,25 @@ impl State {
     pub(crate) fn has_three_hospitals(&self) -> bool {
         self.governance.membership().present().nth(2).is_some()
     }
+}
 
-    /// How many of `group` must save a decision: most of those that still belong, or one of two.
-    ///
-    /// A ledger that has lost a removal would count that hospital in its survey. So removals lower the
-    /// quorum by one at most while enough others are left, and such a survey still meets it.
-    pub(crate) fn quorum_of(&self, group: &[SiteId]) -> usize {
-        let most_of = |count| if count == 2 { 1 } else { count / 2 + 1 };
-        let present = self.count_among(group, |_| true);
-        most_of(present).max(most_of(group.len()) - 1).min(present)
+/// How many of `group` must save a decision: most of them, or one of two. A removal does not lower
+/// that, because a ledger that had lost the removal would count that hospital in its survey.
+pub(crate) fn quorum_of(group: &[SiteId]) -> usize {
+    match group.len() {
+        2 => 1,
+        size => size / 2 + 1,
     }
+}
 
-    /// Whether those of `group` that `have_saved` a decision are a quorum.
-    pub(crate) fn is_quorum(&self, group: &[SiteId], have_saved: impl Fn(SiteId) -> bool) -> bool {
-        self.count_among(group, have_saved) >= self.quorum_of(group)
-    }
+/// Whether those of `group` that `have_saved` a decision are a quorum.
+pub(crate) fn is_quorum(group: &[SiteId], have_saved: impl Fn(SiteId) -> bool) -> bool {
+    group.iter().filter(|&&site| have_saved(site)).count() >= quorum_of(group)
+}
 
-    /// Whether those of `group` that `are_heard` include two of every quorum, or are all of it. Then
-    /// one of them may have gone back in time without knowing it.
-    pub(crate) fn meets_every_quorum(
-        &self,
-        group: &[SiteId],
-        are_heard: impl Fn(SiteId) -> bool,
-    ) -> bool {
-        let missing = self.count_among(group, |site| !are_heard(site));
-        let quorum = self.quorum_of(group);
-        quorum > 0 && missing <= quorum.saturating_sub(2)
-    }
-
-    fn count_among(&self, group: &[SiteId], counts: impl Fn(SiteId) -> bool) -> usize {
-        let members = group.iter().filter(|&&site| self.belongs(site));
-        members.filter(|&&site| counts(site)).count()
-    }
+/// Whether those of `group` that `are_heard` include two of every quorum, or are all of it. Then one
+/// of them may have gone back in time without knowing it.
+pub(crate) fn meets_every_quorum(group: &[SiteId], are_heard: impl Fn(SiteId) -> bool) -> bool {
+    let missing = group.iter().filter(|&&site| !are_heard(site)).count();
+    !group.is_empty() && missing <= quorum_of(group).saturating_sub(2)
 }

@@ -108,6 +108,7 @@ impl State {
         assert!(epoch > self.epoch(), "an epoch never recurs in one history");
         self.epochs.push((log_index, epoch));
         self.halt = Some(BTreeSet::new());
+        self.guards.dismiss();
         // The halt takes over the wait for every member, and operators can excuse some from that.
         self.survey = self.survey.and(Some(Survey::Cold));
         // A site that was removed before the lost entries enrolled nobody in them.
@@ -162,6 +163,7 @@ impl State {
             return;
         };
         (self.governance, self.plans) = joined;
+        self.guards.dismiss();
         self.mirror_membership();
         let sites: Vec<SiteId> = self.members().map(|(site, _)| site).collect();
         sites[known..].iter().for_each(|&it| self.await_vouch(it));

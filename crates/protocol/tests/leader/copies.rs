@@ -210,7 +210,9 @@ fn a_link_that_a_bystander_kept_is_followed_while_its_sender_is_left_out() {
 
 /// Sites 3 and 4 are left out, and site 1 holds the alias and serves.
 pub fn with_two_away(lost: &Script) -> Script {
-    let mut script = recovered(lost, 1, &[1, 2]);
+    let members = lost.hub.state().members().map(|(site, _)| site.0);
+    let heard = members.filter(|site| ![3, 4].contains(site)).collect_vec();
+    let mut script = recovered(lost, 1, &heard);
     script.enrol(1, ALIAS);
     script.offer(1, 0, "with the alias");
     script.offer(2, 0, "without");

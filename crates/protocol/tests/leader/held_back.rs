@@ -14,7 +14,7 @@ const FURTHER: Pseudonym = Pseudonym([10; 16]);
 
 /// The lost ledger, and one that has erased the patient with two members away. Site 1 holds the alias.
 fn erased_with_two_away(was_withdrawn: bool) -> (Script, Script) {
-    let mut lost = Script::founded(4);
+    let mut lost = Script::founded(5);
     lost.call(1, add(&[&[PATIENT, ALIAS], &[ALIAS, FURTHER]]));
     lost.hub.disconnect(1);
     if was_withdrawn {

@@ -6,7 +6,7 @@ use tamsin_protocol::hub::Precautions;
 use tamsin_protocol::site::{ClientRequest, Outcome};
 use tamsin_protocol::*;
 
-use crate::copies::{numbered, replies};
+use crate::copies::{numbered, replies, vouch};
 use crate::doubts::is_welcomed;
 use crate::links::*;
 use crate::real_site::RealSite;
@@ -57,6 +57,7 @@ fn rebooted(past: &Script, heard: &[u16]) -> Script {
 fn nothing_is_reported_until_four_of_seven_keepers_have_saved_it() {
     let calls = [
         Call::erase([PATIENT]),
+        Call::MarkTrail(Default::default()),
         add(&[&[ALIAS, UNHELD]]),
         withdraw(&[PATIENT, ALIAS]),
         Call::Confirm(vec![(PATIENT, Holding::default().seal(&[0; 32]))]),
@@ -197,6 +198,39 @@ fn a_removal_while_another_keeper_is_down_holds_up_no_request() {
     let reply = script.call(1, Call::erase([PATIENT]));
     assert!(matches!(reply, Some(Reply::Accepted(_))));
     assert_eq!(keepers(&script), [1, 2, 4]);
+}
+
+#[test]
+fn removing_keepers_that_are_down_does_not_lower_the_quorum() {
+    let mut script = Script::founded(7);
+    script.stalled.extend(4..=7);
+    for site in [6, 7] {
+        let (proposal, _) = script.propose(1, removal(site));
+        (2..=5).for_each(|site| _ = script.approve(site, proposal));
+    }
+    assert!(!script.hub.state().belongs(SiteId(7)));
+    assert_eq!(script.call(1, Call::erase([PATIENT])), None);
+}
+
+/// A backup of the lost ledger could be surveyed without any of them.
+#[test]
+fn a_minority_that_has_recovered_the_ledger_confirms_nothing() {
+    let (past, mut lost) = (founded(), founded());
+    lost.enrol(1, PATIENT);
+    for left in [&[][..], &past.entries] {
+        let mut script = Script::started(SITES, left, true);
+        (1..=5).for_each(|site| script.show(lost.memory(site)));
+        script.pass(LEASE_MS + 500, &[]);
+        for site in 1..=5 {
+            script.show(lost.memory(site));
+            vouch(&mut script, site, &sites(6..=SITES));
+        }
+        script.pass(LEASE_MS + 500, &[]);
+        assert!(!script.hub.state().is_halted());
+        (1..=5).for_each(|site| script.hello(site, 0, None));
+        assert_eq!(script.call(1, Call::erase([PATIENT])), None);
+        assert!(script.status(PATIENT).is_some());
+    }
 }
 
 #[test]

@@ -201,7 +201,7 @@ impl LeaderState {
                     let decision = verdict
                         .and_then(|admission| state.admitted(&admission).ok_or(Denial::Unknown));
                     let newcomer = decision.as_ref().ok().map(|admitted| admitted.site);
-                    let (report, message) = (Report::Configuration, ToSite::Decision(decision));
+                    let (report, message) = (Report::Admission, ToSite::Decision(decision));
                     outputs.extend(match newcomer {
                         Some(site) => {
                             let (keeping, to) = (&self.keeping, (link, site));
@@ -244,11 +244,11 @@ impl LeaderState {
                 ));
             }
             DeferredReply::Reply(id, reply) => ToSite::Reply(id, reply),
-            DeferredReply::OnceKept(id, report) => {
+            DeferredReply::OnceKept(id) => {
                 // A load may come before the first lease.
                 self.tell_if_whole(state, outputs, site);
                 let reply = ToSite::Reply(id, Reply::Done);
-                return self.confirm(state, outputs, now, site, report, reply);
+                return self.confirm(state, outputs, now, site, Report::Decision, reply);
             }
             DeferredReply::Deposited(id) => {
                 let member = state.member(site).expect("only sites have sessions");

@@ -21,17 +21,17 @@ pub(in crate::hub) enum Report {
     Withdrawal,
     /// How far erasures have come.
     Progress,
-    /// A change of the membership, the model or the identifier systems.
-    Configuration,
-    /// Anything else that its site can give back by itself, such as an enrolment. The keepers need
-    /// only a head, to show that the ledger has lost it.
+    /// That a newcomer is admitted. The handover covers that, so the newcomer's own disk is not needed.
+    Admission,
+    /// Anything else, such as an enrolment, an approval or a cancellation. The keepers need only a
+    /// head, to show that the ledger has lost it.
     Decision,
 }
 
 impl Report {
     fn rests_on(self, state: &State) -> Mark {
         let (size, reach) = match self {
-            Self::Configuration => (state.configured_at(), Reach::default()),
+            Self::Admission => (state.configured_at(), Reach::default()),
             Self::Decision => (state.guards().decided_at, Reach::default()),
             _ => (state.guards().stepped_at, state.reach()),
         };
@@ -45,7 +45,7 @@ impl Report {
         match self {
             Self::Request | Self::Link => 1,
             Self::Withdrawal => 2,
-            Self::Progress | Self::Configuration | Self::Decision => 0,
+            Self::Progress | Self::Admission | Self::Decision => 0,
         }
     }
 }
@@ -72,6 +72,11 @@ impl Held {
     }
 
     fn is_saved(&self, state: &State, keeping: &Keeping, now: Millis) -> bool {
+        // If a second hospital missed this news and the ledger then lost its invitation, the first could
+        // not approve another alone. It confirms nothing before the handover in any case.
+        if self.report == Report::Admission && !state.has_three_hospitals() {
+            return true;
+        }
         let has_quorum = keeping.kept.covers(self.rests_on);
         if !has_quorum && !is_own_quorum(state, self.site) {
             return false;

@@ -11,6 +11,7 @@ use itertools::Itertools;
 
 use super::pages::Pages;
 use crate::hub::settings::GRACE_MS;
+use crate::state::{is_quorum, quorum_of};
 use crate::{Bookmark, Hello, LogIndex, Millis, Page, Reach, ReceiptKey, SiteId, State, ToSite};
 
 /// A site is not sound while it has failed to save a page for this long.
@@ -121,20 +122,19 @@ impl Keeping {
         let guards = state.guards();
         let has_naming = |site| self.saved_by(site).size >= guards.named_at;
         guards.former.as_ref().is_none_or(|former| {
-            state.is_quorum(&former.keepers, has_naming)
-                || state.is_quorum(&former.members, has_naming)
+            is_quorum(&former.keepers, has_naming) || is_quorum(&former.members, has_naming)
         })
     }
 
     /// Works out how far a quorum has come. Each count is taken by itself, since each copy and each
     /// head needs some quorum, and not all the same one.
     pub(in crate::hub) fn advance(&mut self, state: &State) {
-        if !self.is_handed_over(state) {
+        if state.keepers().is_empty() || !self.is_handed_over(state) {
             return;
         }
         let keepers = state.keepers().iter().filter(|&&site| state.belongs(site));
         let saved = keepers.map(|&site| self.saved_by(site)).collect_vec();
-        let quorum = state.quorum_of(state.keepers()).max(1);
+        let quorum = quorum_of(state.keepers());
         let kept = self.kept;
         let furthest = |count: fn(&Mark) -> usize| {
             let mut counts = saved.iter().map(count).sorted().rev();
@@ -167,16 +167,20 @@ impl Keeping {
         let at_keepers = Vec::from_iter(keepers.iter().map(|&site| self.saved_by(site).reach));
         let mut due = Vec::new();
         for (&site, saver) in &mut self.savers {
-            if !saver.wants_page || !state.belongs(site) {
+            if !saver.wants_page {
                 continue;
             }
             let saved = saver.saved();
-            let content = if keepers.contains(&site) {
+            let belongs = state.belongs(site);
+            let content = if belongs && keepers.contains(&site) {
                 (saver.drops_at, saver.has_dropped) = (None, false);
                 let has_news = saved.reach != end || saved.size < guards.decided_at;
                 (has_news || saver.needs_head).then_some(Content::Copies)
-            } else if guards.former.is_some() || keepers.is_empty() {
+            } else if guards.former.is_some() {
+                // A hospital that was just removed may be needed for the former guard's quorum.
                 (saved.size < guards.named_at).then_some(Content::Head)
+            } else if keepers.is_empty() || !belongs {
+                None
             } else {
                 let drops_at = *saver.drops_at.get_or_insert(end);
                 let may_drop = !saver.has_dropped

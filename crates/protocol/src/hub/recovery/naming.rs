@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use itertools::Itertools;
 
 use super::keeping::{KEEPERS_MAX, Keeping};
+use crate::state::is_quorum;
 use crate::{Event, Millis, SiteId, State};
 
 /// With this many hospitals there are at least as many keepers, even if some have never been seen.
@@ -71,10 +72,10 @@ impl Naming {
         if keepers.is_empty() || (keepers == current.keepers && members == current.members) {
             return None;
         }
-        // No naming can follow until this one is handed over, and the first is so only by its own quorum.
+        // The first handover needs most members anyway, and the choice is better once they are here.
         let is_sound = |site| keeping.is_sound(now, site);
-        let has_choice = members.len() > KEEPERS_MIN;
-        if current.keepers.is_empty() && has_choice && !state.is_quorum(&keepers, is_sound) {
+        let has_choice = members.len() > KEEPERS_MAX;
+        if current.keepers.is_empty() && has_choice && !is_quorum(&members, is_sound) {
             return None;
         }
         let newly_named = keepers
@@ -93,7 +94,7 @@ impl Naming {
     ) -> Vec<SiteId> {
         let is_sound = |site| keeping.is_sound(now, site);
         let sound = || members.iter().copied().filter(|&site| is_sound(site));
-        let patience_ms = match state.is_quorum(state.keepers(), is_sound) {
+        let patience_ms = match is_quorum(state.keepers(), is_sound) {
             true => PATIENCE_MS,
             false => URGENT_PATIENCE_MS,
         };
@@ -111,7 +112,13 @@ impl Naming {
         self.fill(&mut keepers, KEEPERS_MAX, sound());
         // A failed keeper stays until another can take its place, so faults never shrink the quorum.
         self.fill(&mut keepers, KEEPERS_MAX, failed.into_iter());
-        self.fill(&mut keepers, KEEPERS_MIN, members.iter().copied());
+        // Later, a newcomer that has yet to start would only raise the quorum.
+        let least = if state.keepers().is_empty() {
+            KEEPERS_MAX
+        } else {
+            KEEPERS_MIN
+        };
+        self.fill(&mut keepers, least, members.iter().copied());
         keepers.sort();
         keepers
     }

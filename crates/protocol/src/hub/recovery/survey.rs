@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 
 use super::Precautions;
 use crate::hub::settings::GRACE_MS;
-use crate::state::Guard;
+use crate::state::{Guard, meets_every_quorum};
 use crate::{Event, Hello, Millis, SiteId, State};
 
 /// How long the leader listens for members that it can do without, unless a lease is shorter. Those
@@ -92,11 +92,11 @@ impl Survey {
         members.filter(|site| !self.heard.contains(site)).collect()
     }
 
-    fn meets_every_quorum(&self, state: &State) -> bool {
+    fn has_heard_enough(&self) -> bool {
         let counts = |site| self.heard.contains(&site) && !self.forgetful.contains(&site);
         !self.waits_for_all_sites
-            && state.meets_every_quorum(&self.guard.keepers, counts)
-            && state.meets_every_quorum(&self.guard.members, counts)
+            && meets_every_quorum(&self.guard.keepers, counts)
+            && meets_every_quorum(&self.guard.members, counts)
     }
 
     /// The hubs' word is taken only if the missing are one, or fewer than half. Then an erasure that
@@ -116,7 +116,7 @@ impl Survey {
     pub(in crate::hub) fn awaited(&self, state: &State) -> Option<Vec<SiteId>> {
         let is_stuck = state.is_surveying()
             && self.is_overdue(state)
-            && !self.meets_every_quorum(state)
+            && !self.has_heard_enough()
             && !self.takes_hubs_word(state);
         is_stuck.then(|| self.missing(state))
     }
@@ -132,7 +132,7 @@ impl Survey {
         let has_listened = is_overdue || self.listened_ms >= STRAGGLERS_MS;
         if missing.is_empty() {
             vec![surveyed(missing)]
-        } else if has_listened && self.meets_every_quorum(state) {
+        } else if has_listened && self.has_heard_enough() {
             vec![surveyed(Vec::new()), Event::Absent(missing)]
         } else if is_overdue && self.takes_hubs_word(state) {
             vec![surveyed(missing)]
@@ -149,7 +149,7 @@ impl Survey {
     /// After the survey's end: once enough keepers have been heard, the events by which the members
     /// that it left unheard become merely absent.
     pub(in crate::hub) fn late_conclusion(&self, state: &State) -> Option<Vec<Event>> {
-        self.meets_every_quorum(state).then(|| {
+        self.has_heard_enough().then(|| {
             let mut absent = self.missing(state);
             absent
                 .retain(|site| state.erasures().is_unheard(*site) && !self.in_doubt.contains(site));

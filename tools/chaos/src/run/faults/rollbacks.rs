@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use futures_util::future::join_all;
-use tamsin_client::shapes::State;
+use tamsin_client::shapes::{Network, State};
 use tamsin_testbed::eventually;
 
 use super::changes::Change;
@@ -135,13 +135,34 @@ impl Operator<'_> {
         Ok(span)
     }
 
-    /// Only the operator's own site sees the entries that are lost, and it is the last to come back.
-    /// No operator leaves it out, so the judge excuses nothing meanwhile.
+    /// The operator's own site, and as few keepers as it takes to acknowledge its requests.
+    async fn fewest_witnesses(&self) -> Result<Vec<Site>> {
+        let keepers = eventually("every keeper to save", self.settings.patience, || async {
+            let network: Network = self.recorder.site(HOME).get("/v1/network").await?;
+            let keepers = network.keepers;
+            ensure!(
+                keepers.failing.is_empty() && !keepers.sites.is_empty(),
+                "{keepers:?}"
+            );
+            Ok(keepers)
+        })
+        .await?;
+        // They are in order, so the operator's site comes first if it is one of them.
+        let quorum = keepers.sites.iter().take(keepers.quorum);
+        let mut witnesses = vec![HOME];
+        witnesses.extend(quorum.filter_map(|keeper| site_number(keeper)));
+        witnesses.dedup();
+        Ok(witnesses)
+    }
+
+    /// As few sites as possible see the entries that are lost, and they are the last to come back.
+    /// No operator leaves them out, so the judge excuses nothing meanwhile.
     pub(super) async fn restore_ledger_unseen(&mut self) -> Result<()> {
         let (cluster, hubs) = (self.cluster, self.hubs());
         self.until_sound().await?;
         final_checks::trace(self.clients).await;
-        let others = self.clients.members().split_off(1);
+        let (witnesses, mut others) = (self.fewest_witnesses().await?, self.clients.members());
+        others.retain(|site| !witnesses.contains(site));
         let Some(&holder) = others.first() else {
             return Ok(());
         };
@@ -150,9 +171,9 @@ impl Operator<'_> {
         let loss = self.back_up_ledger().await?;
         self.erase(holder, State::Fenced).await?;
 
-        cluster.kill(&name(HOME));
+        witnesses.iter().for_each(|&site| cluster.kill(&name(site)));
         hubs.iter().for_each(|hub| cluster.kill(hub));
-        let home_down_at = self.recorder.now();
+        let witnesses_down_at = self.recorder.now();
         let mut rollback = Rollback {
             backup: self.replace_hubs_disks(loss)?,
             at: self.recorder.now(),
@@ -167,8 +188,10 @@ impl Operator<'_> {
             // A removed hospital that keeps running may show the loss first.
             self.until_asked_to_recover(holder).await?;
             self.linger(1.0, 2.0).await;
-            self.record_outage(home_down_at, vec![HOME], Disk::Intact);
-            cluster.start(&name(HOME))?;
+            self.record_outage(witnesses_down_at, witnesses.clone(), Disk::Intact);
+            for &site in &witnesses {
+                cluster.start(&name(site))?;
+            }
             self.recover(&mut rollback).await
         };
         let outcome = outcome.await;
