@@ -134,6 +134,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [Two loads joined two strangers who had had one number](split_export_joins_strangers.md)
 - [Two moved numbers stayed joined without a word once the series had started afresh](moved_numbers_stay_joined_after_fresh_export.md)
 - [A backup that turned up gave a complete erasure new times](found_backup_moves_erasure_times.md)
+- [An abandoned mirror changes a row that was since sent unchanged](attack-on-stored-records.md#what-stays-open)
 - [A storm cost eleven points, in silence](storm_loses_accuracy_silently.md)
 - [A load with a bad id was applied in part, and some tables were passed over](load_applies_part_of_bad_input.md)
 - [A hub's memory grew with every load](hub_growth.md)
@@ -149,6 +150,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 
 - [Suspected bugs in identifiers and loads](suspects-identifiers.md): three were real.
 - [What bounds the memory and time of a request?](what-bounds-a-request.md)
+- [An attack on ancestry and on the times of records](attack-on-stored-records.md)
 - [An attack on the fixes to links, lists and their order](attack-on-order.md)
 - [Suspects about order and cause](suspects-order.md)
 - [Suspects: a site's disks](suspects-disks.md)

@@ -132,3 +132,28 @@ def test_an_older_file_of_labels_does_not_put_its_labels_back(
     assert json.loads(load(net, monday, new).stdout)["stored"] == 0
     taken_back = load(net, monday, old, "--as-of", datetime.now(UTC).isoformat())
     assert json.loads(taken_back.stdout)["stored"] == 1
+
+
+def test_an_older_export_does_not_put_its_labels_back_on_the_senders_word(net: Federation, tmp_path: Path) -> None:
+    new = labels(tmp_path / "new.csv", "2025-03-01T09:00:00Z")
+    assert load(net, export(tmp_path, 4, 80), new).returncode == 0
+    older = load(net, export(tmp_path, 3, 80), labels(tmp_path / "old.csv", ""), "--fhir-replace")
+    assert older.returncode == 1 and "newer values or labels" in older.stderr
+
+
+def test_a_time_that_is_misspelt_or_unreadable_does_not_pass_for_none(net: Federation, tmp_path: Path) -> None:
+    for route in ["/v1/records", "/v1/stays"]:
+        assert post(net, f"{route}?as-of=2025-03-01T02:00:00Z", TABLE).status_code == 400
+    manifest = export(tmp_path, 3, 80) / "manifest.json"
+    manifest.write_text(manifest.read_text().replace("-05:00", ""))
+    done = load(net, manifest.parent, labels(tmp_path / "labels.csv", ""))
+    assert done.returncode == 1 and "transactionTime" in done.stderr
+
+
+@pytest.mark.parametrize("route", ["/v1/records?", "/v1/stays?replace=true&"])
+def test_a_source_whose_clock_is_fast_does_not_undo_a_later_correction(net: Federation, route: str) -> None:
+    dated = f"{route}as_of={datetime.now(UTC) + timedelta(minutes=4):%FT%TZ}"
+    assert post(net, dated, "p,e,1,250,0\n").ok
+    assert post(net, route, "p,e,1,85,0\n").ok
+    assert post(net, dated, "p,e,1,250,0\n").ok
+    assert post(net, "/v1/records", "p,e,1,85,0\n").json()["unchanged"] == 1

@@ -68,8 +68,11 @@ impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for Params<T> {
     type Rejection = Refusal;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
-        let wrong =
-            |_| Refusal::Malformed("a query parameter has a wrong value; see /openapi.json".into());
+        let wrong = |_| {
+            Refusal::Malformed(
+                "a query parameter is unknown or has a wrong value; see /openapi.json".into(),
+            )
+        };
         Query::try_from_uri(&parts.uri)
             .map(|Query(params)| Self(params))
             .map_err(wrong)

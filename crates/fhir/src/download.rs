@@ -209,6 +209,15 @@ impl Download {
     /// Each sign that the export is not whole.
     pub fn gaps(&self) -> Vec<String> {
         let mut gaps = self.gaps_by_manifest();
+        for (path, manifest) in &self.manifests {
+            let time = manifest.transaction_time.as_deref();
+            if time.is_some_and(|time| time.parse::<Timestamp>().is_err()) {
+                gaps.push(format!(
+                    "{}: transactionTime is not a time with its zone, so the export may be outdated",
+                    path.display()
+                ));
+            }
+        }
         for (path, lines) in &self.losses {
             gaps.push(format!(
                 "{}, line {}: the server reports that it left something out (in {} OperationOutcomes)",

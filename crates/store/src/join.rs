@@ -4,8 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tamsin_protocol::Holding;
+use tamsin_records::Row;
 
 use crate::chart::Chart;
+use crate::intake::Guard;
+use crate::times::AsOf;
 
 /// The loads that a chart has taken since it was found to lack confirmed records. Should those turn
 /// up, as on a mirror that was away, they are newer than all but these hours.
@@ -17,9 +20,18 @@ pub struct SinceLoss {
     hours: BTreeMap<u128, BTreeMap<u32, Sendings>>,
     /// The stays that were removed, or vouched for as whole. They speak for every hour.
     replaced: BTreeSet<u128>,
+    /// The stays whose present labels came with a whole stay.
+    labelled: BTreeMap<u128, WholeLoad>,
 }
 
-/// The times with which an hour was sent as it is now.
+/// What a load of whole stays said about itself.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct WholeLoad {
+    pub as_of: AsOf,
+    pub is_vouched_for: bool,
+}
+
+/// The times with which an hour was sent.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Sendings {
     latest_ms: Option<u64>,
@@ -40,6 +52,7 @@ impl SinceLoss {
             missed,
             hours: BTreeMap::new(),
             replaced: BTreeSet::new(),
+            labelled: BTreeMap::new(),
         }
     }
 }
@@ -51,14 +64,32 @@ impl Chart {
             let hours = since.hours.entry(encounter).or_default();
             for sent in sent {
                 let sendings = hours.entry(sent.hour).or_default();
+                // An earlier time is kept. If it outranks the missed hour, so does its correction.
                 if sent.is_change {
-                    *sendings = Sendings::default();
+                    sendings.has_one_without_time = false;
                 }
                 sendings.latest_ms = sendings.latest_ms.max(sent.time_ms);
                 sendings.has_one_without_time |= sent.time_ms.is_none();
             }
             since.replaced.extend(replaces_stay.then_some(encounter));
             self.history.since_loss = Some(since);
+        }
+    }
+
+    /// Notes there that a whole stay had the present labels. Of several, the best claims are kept.
+    pub(crate) fn note_labelling(&mut self, encounter: u128, load: WholeLoad) {
+        if let Some(since) = &mut self.history.since_loss {
+            let best = since.labelled.entry(encounter).or_insert(load);
+            best.as_of.values_ms = best.as_of.values_ms.max(load.as_of.values_ms);
+            best.as_of.labels_ms = best.as_of.labels_ms.max(load.as_of.labels_ms);
+            best.is_vouched_for |= load.is_vouched_for;
+        }
+    }
+
+    /// Notes there that the stay's labels have changed since.
+    pub(crate) fn forget_labelling(&mut self, encounter: u128) {
+        if let Some(since) = &mut self.history.since_loss {
+            since.labelled.remove(&encounter);
         }
     }
 
@@ -78,13 +109,16 @@ impl Chart {
     }
 
     /// Becomes what `missed` would have become, had it taken the loads `since` its loss.
-    pub fn restore_from(&mut self, missed: &Self, since: &SinceLoss) {
+    pub fn restore_from(&mut self, missed: &mut Self, since: &SinceLoss) {
+        for (&encounter, &load) in &since.labelled {
+            missed.agree_on_labels(self, encounter, load);
+        }
         for encounter in missed.encounters() {
-            let (guard, times) = (missed.guard(encounter), self.times(encounter));
+            let (mut guard, times) = (missed.guard(encounter), self.times(encounter));
             let sent = since.hours.get(&encounter);
             let replaced_ms = times.whole_ms.or(times.latest());
             let own_hours = self.known_hours(encounter);
-            let is_own_newer = |&hour: &u32| {
+            let is_own_newer = |guard: &Guard, hour: u32| {
                 let admits = |time_ms| guard.admits(hour, self.row(encounter, hour), time_ms);
                 let sendings = sent.and_then(|sent| sent.get(&hour));
                 let Sendings {
@@ -99,8 +133,12 @@ impl Chart {
             let mut hours = missed.known_hours(encounter);
             if missed.is_removed(encounter) {
                 hours.extend(&own_hours);
+                let revives = |row: &Row| is_own_newer(&guard, row.hour);
+                guard.is_removed = !self.stay(encounter).iter().any(revives);
             }
-            let (kept, restored): (BTreeSet<u32>, _) = hours.into_iter().partition(is_own_newer);
+            let (kept, restored): (BTreeSet<u32>, _) = hours
+                .into_iter()
+                .partition(|&hour| is_own_newer(&guard, hour));
             for &removed in kept.difference(&own_hours) {
                 self.history
                     .versions

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 /// The times that come with a load.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AsOf {
     /// As of when the source knew the measurements, if it says.
     pub values_ms: Option<u64>,
@@ -45,6 +45,15 @@ impl StayTimes {
     /// The latest time of any hour's measurements.
     pub fn latest(&self) -> Option<u64> {
         self.whole_ms.max(self.hours.0.values().max().copied())
+    }
+
+    /// The time under which to note a change that states none. It is later than the loads that came
+    /// before it, even if their source's clock was fast or the site's has been set back.
+    pub fn of_arrival(&self, received_ms: u64) -> u64 {
+        match self.latest().max(self.labels_ms) {
+            Some(known_ms) if known_ms > received_ms => known_ms + 1,
+            _ => received_ms,
+        }
     }
 
     /// Notes that an hour was as it is now at `time_ms`. An hour's time never goes back.

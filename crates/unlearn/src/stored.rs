@@ -72,14 +72,14 @@ impl Stored {
     }
 
     fn join(&mut self, other: Frame) {
-        let (chart, holding) = (other.chart_with_history(), other.summary.holding);
+        let (mut chart, holding) = (other.chart_with_history(), other.summary.holding);
         let since_loss = &mut self.chart.history.since_loss;
         // A frame that has a loss of its own may have outdated rows, so it can only add hours.
         let has_what_is_missed =
             |since: &mut SinceLoss| !holding.has_lost() && !holding.lacks(&since.missed);
         match since_loss.take_if(has_what_is_missed) {
             Some(since) => {
-                self.chart.restore_from(&chart, &since);
+                self.chart.restore_from(&mut chart, &since);
                 self.found = Some(since.missed);
             }
             None => self.chart.fill_from(&chart),

@@ -8,6 +8,7 @@ use super::{LoadReply, Timestamp};
 /// What a load of records may say about itself.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
 pub struct RecordsOptions {
     /// The time as of which the source knew these records, such as when the table was extracted.
     /// They then replace nothing that is newer, and nothing older replaces them.
@@ -19,6 +20,7 @@ pub struct RecordsOptions {
 /// What a load of whole stays may say about itself.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
 pub struct StaysOptions {
     /// Vouch that these stays are whole and, unless you state their time, up to date. They may then
     /// change or remove any stored value that is not newer. The audit trail notes it.

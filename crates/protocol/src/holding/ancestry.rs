@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::Holding;
 use crate::Digest;
 
 /// Names one holding of a patient.
@@ -64,25 +65,46 @@ fn halves(run: u64) -> [u32; 2] {
 /// The holdings that one was built on, as the last of them in each run. It gains an entry for each
 /// process that changes the patient, and none for further loads by the same process.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Ancestors(Arc<[Stamp]>);
+pub struct Ancestors {
+    listed: Arc<[Stamp]>,
+    /// The list may lack ancestors whose revision is below this one. It is `None` for a holding that
+    /// came without a list, from a seal or from a frame of the first format, so that any may be lacking.
+    gap_below: Option<u32>,
+}
 
 impl Ancestors {
-    /// The ancestors of the holding named `own`, which descends from all of `stamps`.
-    pub(super) fn of(own: Stamp, stamps: impl Iterator<Item = Stamp>) -> Self {
+    /// The ancestors of the holding named `own`, which is built on `parents`.
+    pub(super) fn of(own: Stamp, parents: &[&Holding]) -> Self {
+        let earlier = parents.iter().flat_map(|parent| parent.ancestors.stamps());
+        let stamps = parents.iter().map(|parent| parent.stamp).chain(earlier);
         let mut last_in_run = BTreeMap::new();
         for stamp in stamps.filter(|&stamp| !own.is_after(stamp)) {
             let last = last_in_run.entry(stamp.run).or_insert(stamp);
             last.revision = last.revision.max(stamp.revision);
         }
-        Self(last_in_run.into_values().collect())
+        Self {
+            listed: last_in_run.into_values().collect(),
+            gap_below: parents.iter().map(|parent| parent.gap_below()).max(),
+        }
     }
 
-    pub(super) fn stamps(&self) -> impl Iterator<Item = Stamp> {
-        self.0.iter().copied()
+    fn stamps(&self) -> impl Iterator<Item = Stamp> {
+        self.listed.iter().copied()
     }
 
     pub(super) fn contains(&self, wanted: Stamp) -> bool {
         self.stamps()
             .any(|last| last == wanted || last.is_after(wanted))
+    }
+}
+
+impl Holding {
+    /// Whether `other` could be one of the ancestors that this holding's list lacks.
+    pub(crate) fn may_follow(&self, other: &Self) -> bool {
+        other.stamp.revision < self.gap_below()
+    }
+
+    fn gap_below(&self) -> u32 {
+        self.ancestors.gap_below.unwrap_or(self.stamp.revision)
     }
 }

@@ -168,10 +168,12 @@ impl Holding {
     }
 
     /// Whether reading the rows may show that they include all of `confirmed`, although this does
-    /// not descend from it.
+    /// not descend from it. Rows that an ancestor has beyond those were written off, perhaps because
+    /// they had been removed, so a holding that may be an ancestor does not pass for whole.
     pub(crate) fn may_include(&self, confirmed: &Self) -> bool {
         let may_be_among = |sum: Checksum| sum == self.held || sum.rows < self.held.rows;
-        !self.accounts_for(confirmed) && confirmed.checksums().all(may_be_among)
+        let may_be_given_up = confirmed.may_follow(self) && !confirmed.has_lost();
+        !self.accounts_for(confirmed) && !may_be_given_up && confirmed.checksums().all(may_be_among)
     }
 
     /// A holding that asks for all the records of two, of which neither is known to be the newer.
@@ -192,9 +194,8 @@ impl Holding {
     /// Gives this holding a new name in `run`, and makes `parents` and their ancestors its own.
     fn descend_from(&mut self, parents: &[&Self], run: u64) {
         let stamps = parents.iter().map(|parent| parent.stamp);
-        let earlier = parents.iter().flat_map(|parent| parent.ancestors.stamps());
-        self.stamp = Stamp::after(stamps.clone(), run);
-        self.ancestors = Ancestors::of(self.stamp, stamps.chain(earlier));
+        self.stamp = Stamp::after(stamps, run);
+        self.ancestors = Ancestors::of(self.stamp, parents);
     }
 
     /// Whether it knows of acknowledged records that it does not hold.

@@ -456,14 +456,12 @@ impl Core {
             (known.difference(&listed)).partition(|stray| self.erased_strays.contains(stray));
         let (site, secret) = (self.settings.incarnation.site, self.settings.secret);
         let has_given_back = has_head && welcome.vouched && !welcome.halted && !self.is_removed();
-        let ledger = match (
-            history.is_consistent() || history.is_endorsed(),
+        let ledger = Standing::of(
+            history.is_consistent(),
+            history.is_endorsed(),
             has_given_back,
-        ) {
-            (true, true) => Standing::Whole,
-            (true, false) => Standing::Incomplete,
-            (false, _) => Standing::Diverged,
-        };
+            &self.memory,
+        );
         let roster = &welcome.roster;
         let (holdings, mut catch_up) =
             Holdings::reconcile(site, secret, roster, on_disk, rivals, &self.memory, ledger);

@@ -9,7 +9,7 @@ use tamsin_records::{MEASUREMENT_COUNT, Row};
 
 use crate::chart::Chart;
 use crate::history::{cell, of_hour};
-use crate::join::SentHour;
+use crate::join::{SentHour, WholeLoad};
 use crate::times::{AsOf, StayTimes};
 
 /// What a load has done to one stay.
@@ -39,14 +39,16 @@ impl Chart {
         let (mut times, stored) = (guard.times.clone(), self.stay(encounter));
         let (mut changes, mut rows_left_out, mut is_relabelled) = (Vec::new(), 0, false);
         let mut taken = Vec::with_capacity(sent.len());
+        let (arrival_ms, mut kept_absent) = (times.of_arrival(as_of.received_ms), Vec::new());
         for row in sent {
             let held = of_hour(stored, row.hour).first();
             let is_change = values_differ(held, Some(row)) || labels_differ(held, Some(row));
             if is_change && !guard.admits(row.hour, Some(row), as_of.values_ms) {
                 rows_left_out += 1;
+                kept_absent.extend(held.is_none().then_some((encounter, row.hour)));
                 continue;
             }
-            let corrected_ms = (is_change && held.is_some()).then_some(as_of.received_ms);
+            let corrected_ms = (is_change && held.is_some()).then_some(arrival_ms);
             if let Some(time_ms) = as_of.values_ms.or(corrected_ms) {
                 times.note_hour(row.hour, time_ms);
             }
@@ -60,9 +62,17 @@ impl Chart {
         }
         if is_relabelled {
             times.former_onsets.insert(onset(stored));
+            self.forget_labelling(encounter);
         }
         self.set_times(encounter, times);
         self.note_sent(encounter, &taken, false);
+        if self.history.since_loss.is_some() {
+            // A removal that is sent again before its rows does not say which hours it once took,
+            // and the check for lost records looks for each of them.
+            for key in kept_absent {
+                self.history.versions.entry(key).or_default();
+            }
+        }
         Taken {
             rows_changed: self.merge(encounter, &changes),
             rows_left_out,
@@ -83,8 +93,8 @@ impl Chart {
         let mut revision = self.revise(encounter, sent);
         let (stored, mut times) = (self.stay(encounter), self.times(encounter));
         let changes = Changes::between(stored, &revision.rows);
-        if changes.are_older(&times, as_of)
-            || (!is_vouched_for && changes.bring_old_labels_back(&times, as_of))
+        if changes.have_older_values(&times, as_of)
+            || changes.have_older_labels(&times, as_of, is_vouched_for)
         {
             return Err(StayRefusal::Outdated);
         }
@@ -105,7 +115,8 @@ impl Chart {
             times.former_onsets.insert(onset(stored));
         }
         let is_relabelled = !changes.of_labels.is_empty();
-        let received_if = |applies: bool| applies.then_some(as_of.received_ms);
+        let arrival_ms = times.of_arrival(as_of.received_ms);
+        let received_if = |applies: bool| applies.then_some(arrival_ms);
         times.is_relabelled |= is_relabelled;
         times.note_whole(
             as_of.values_ms.or(received_if(is_vouched_for)),
@@ -117,7 +128,7 @@ impl Chart {
             for (key @ (_, hour), counts) in &revision.versions {
                 let is_news = self.history.versions.get(key) != Some(counts);
                 if is_news || changes.of_values.contains(hour) {
-                    times.note_hour(*hour, as_of.received_ms);
+                    times.note_hour(*hour, arrival_ms);
                 }
             }
         }
@@ -131,11 +142,46 @@ impl Chart {
         let is_removal = revision.rows.is_empty() && !revision.versions.is_empty();
         self.set_times(encounter, times);
         self.note_sent(encounter, &taken, is_vouched_for || is_removal);
+        if is_relabelled {
+            self.forget_labelling(encounter);
+        }
+        self.note_labelling(
+            encounter,
+            WholeLoad {
+                as_of,
+                is_vouched_for,
+            },
+        );
         Ok(Taken {
             values_removed: revision.values_removed,
             rows_changed: self.apply(revision),
             rows_left_out: 0,
         })
+    }
+
+    /// Gives this chart the labels of a whole stay that `sender` took while this one was missing, or
+    /// gives `sender` this one's labels if it would have refused those.
+    pub(crate) fn agree_on_labels(&mut self, sender: &mut Self, encounter: u128, load: WholeLoad) {
+        let mut times = self.times(encounter);
+        let changes = Changes::between(self.stay(encounter), sender.stay(encounter));
+        if changes.have_older_labels(&times, load.as_of, load.is_vouched_for) {
+            sender.copy_labels(self, encounter);
+        } else if !changes.of_labels.is_empty() {
+            let arrival_ms = times.of_arrival(load.as_of.received_ms);
+            times.note_whole(None, load.as_of.labels_ms.or(Some(arrival_ms)));
+            times.former_onsets.insert(onset(self.stay(encounter)));
+            times.is_relabelled = true;
+            self.set_times(encounter, times);
+            self.copy_labels(sender, encounter);
+        }
+    }
+
+    fn copy_labels(&mut self, other: &Self, encounter: u128) {
+        for row in self.stays.get_mut(&encounter).into_iter().flatten() {
+            if let Some(source) = other.row(encounter, row.hour) {
+                row.label = source.label;
+            }
+        }
     }
 
     /// Whether the whole stay was removed, and `sent` does not show that of each of its hours.
@@ -149,6 +195,7 @@ impl Chart {
         Guard {
             chart: self,
             encounter,
+            is_removed: self.is_removed(encounter),
             latest_ms: times.latest(),
             times,
         }
@@ -161,6 +208,8 @@ pub(crate) struct Guard<'a> {
     encounter: u128,
     times: StayTimes,
     latest_ms: Option<u64>,
+    /// Whether the whole stay was removed, and has not been revived.
+    pub is_removed: bool,
 }
 
 impl Guard<'_> {
@@ -169,7 +218,7 @@ impl Guard<'_> {
     /// A row without a time is an ordinary correction. But a single row cannot show a value's past,
     /// so only a later time lets it undo what a whole stay has corrected or removed.
     pub fn admits(&self, hour: u32, new: Option<&Row>, time_ms: Option<u64>) -> bool {
-        if self.chart.is_removed(self.encounter) {
+        if self.is_removed {
             return is_later(time_ms, self.latest_ms);
         }
         let held = of_hour(self.chart.stay(self.encounter), hour).first();
@@ -214,20 +263,21 @@ impl Changes {
         }
     }
 
-    /// Whether the load states an earlier time than that of something which it would change.
-    fn are_older(&self, times: &StayTimes, as_of: AsOf) -> bool {
-        let has_newer_values = |&hour: &u32| is_later(times.of_values(hour), as_of.values_ms);
-        let has_newer_label = |&hour: &u32| is_later(times.of_label(hour), as_of.labels_ms);
-        self.of_values.iter().any(has_newer_values) || self.of_labels.iter().any(has_newer_label)
+    /// Whether the load states an earlier time than that of a value which it would change.
+    fn have_older_values(&self, times: &StayTimes, as_of: AsOf) -> bool {
+        let is_older = |&hour: &u32| is_later(times.of_values(hour), as_of.values_ms);
+        self.of_values.iter().any(is_older)
     }
 
-    /// Whether labels that state no time were replaced before, or come with outdated measurements.
-    fn bring_old_labels_back(&self, times: &StayTimes, as_of: AsOf) -> bool {
-        let was_replaced = self
-            .new_onset
-            .is_some_and(|first| times.former_onsets.contains(&first));
-        let is_old = |&hour: &u32| was_replaced || is_later(times.of_values(hour), as_of.values_ms);
-        as_of.labels_ms.is_none() && self.of_labels.iter().any(is_old)
+    /// The same for labels. Those that state no time are older if they come with outdated
+    /// measurements, or if they were replaced before and the sender does not vouch for them.
+    fn have_older_labels(&self, times: &StayTimes, as_of: AsOf, is_vouched_for: bool) -> bool {
+        let is_former = |first| times.former_onsets.contains(&first);
+        let was_replaced = !is_vouched_for && self.new_onset.is_some_and(is_former);
+        self.of_labels.iter().any(|&hour| match as_of.labels_ms {
+            Some(_) => is_later(times.of_label(hour), as_of.labels_ms),
+            None => was_replaced || is_later(times.of_values(hour), as_of.values_ms),
+        })
     }
 }
 

@@ -183,3 +183,55 @@ proptest! {
         prop_assert_eq!(records_after(&shuffled), records_after(&in_order));
     }
 }
+
+/// A table or a vouched stay, as whether it is whole, whether it states its time, and its rows.
+fn current_loads() -> impl Strategy<Value = Vec<(bool, bool, Vec<Row>)>> {
+    let cells = btree_map(1..4_u32, 1..4_u8, 1..4);
+    let onset = proptest::option::of(1..4_u32);
+    let load =
+        (any::<[bool; 2]>(), cells, onset).prop_map(|([is_whole, is_dated], cells, onset)| {
+            let pulse = |value: u8| match is_whole && value == 1 {
+                true => NONE,
+                false => value.into(),
+            };
+            let cells = Vec::from_iter(cells.into_iter().map(|(hour, value)| (hour, pulse(value))));
+            (is_whole, is_dated, labelled(&cells, onset))
+        });
+    vec(load, 2..6)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(40_000))]
+
+    #[test]
+    fn loads_that_both_would_take_give_the_same_records_whether_or_not_the_mirror_was_away(
+        loads in current_loads(),
+        (in_backup, lost) in (0..3_usize, 1..3_usize),
+    ) {
+        let [mut unharmed, mut mirror, mut restored] = <[Chart; 3]>::default();
+        let mut are_all_taken = true;
+        for (number, (is_whole, is_dated, sent)) in loads.iter().enumerate() {
+            let received_ms = 10 * (number as u64 + 1);
+            let as_of = AsOf { received_ms, ..at(is_dated.then_some(received_ms - 1)) };
+            let takes = |chart: &mut Chart| match is_whole {
+                true => replace(chart, sent, as_of).is_none(),
+                false => table(chart, sent, as_of).1 == 0,
+            };
+            let is_taken = takes(&mut unharmed);
+            if number < in_backup {
+                takes(&mut restored);
+            }
+            if number < in_backup + lost {
+                takes(&mut mirror);
+            } else {
+                let no_loads = crate::SinceLoss::new(Default::default());
+                restored.history.since_loss.get_or_insert(no_loads);
+                are_all_taken &= takes(&mut restored) && is_taken;
+            }
+        }
+        if let Some(since) = restored.history.since_loss.take() && are_all_taken {
+            restored.restore_from(&mut mirror, &since);
+            prop_assert_eq!(restored.stay(STAY), unharmed.stay(STAY));
+        }
+    }
+}

@@ -1,0 +1,175 @@
+"""Corrections, labels and removals outlast backups and mirrors that come back."""
+
+import shutil
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+from federation import Federation, eventually, tamsin
+
+HEADER = "patient_id,encounter_id,hour,HR,SepsisLabel\n"
+WRONG, RIGHT, SECOND_HOUR = "p,e,1,250,0\n", "p,e,1,85,0\n", "p,e,2,90,0\n"
+TABLE, WHOLE, REPLACE = "/v1/records", "/v1/stays", "/v1/stays?replace=true"
+DATA, LEDGER, MIRROR = "site-1/data", "hub-1/data", "mirror"
+
+
+class Hospital:
+    """A federation of one site, whose mirror lies in the federation's folder."""
+
+    def __init__(self, net: Federation, backups: Path) -> None:
+        self.net, self.backups = net, backups
+
+    def post(self, route: str, rows: str) -> dict:
+        return self.net.persist("site-1", route, data=HEADER + rows, headers={"Content-Type": "text/csv"})
+
+    def has(self, rows: str) -> bool:
+        return self.post(TABLE, rows)["unchanged"] == rows.count("\n")
+
+    def is_missing(self) -> bool:
+        self.net.settle()
+        return self.net.persist("site-1", "/v1/status")["records_missing"]
+
+    def back_up(self, name: str) -> None:
+        self.net.close()
+        shutil.copytree(self.net.folder, self.backups / name)
+        self.net.start().settle()
+
+    def restore(self, name: str | None, *folders: str) -> None:
+        """Reboots every node, with these folders from the backup of that name, or else empty."""
+        self.net.close()
+        self.put_back(name, *folders)
+        self.net.start().settle()
+
+    def recover_from(self, name: str, *folders: str) -> None:
+        """As `restore`, but the site's machine stays up, and so notices that the ledger has gone back."""
+        nodes = [folder.removesuffix("/data") for folder in folders]
+        for node in nodes:
+            self.net.kill(node)
+        self.put_back(name, *folders)
+        self.net.start(*nodes)
+        eventually(lambda: "tamsin recover" in self.net.call("site-1", "/v1/status").text)
+        tamsin("recover", self.net.folder)
+
+    def put_back(self, name: str | None, *folders: str) -> None:
+        for folder in folders:
+            shutil.rmtree(self.net.folder / folder)
+            if name:
+                shutil.copytree(self.backups / name / folder, self.net.folder / folder)
+
+
+@pytest.fixture
+def hospital(federation: Callable[..., Federation], tmp_path_factory: pytest.TempPathFactory) -> Hospital:
+    net = federation(1, "--lease", "1s")
+    settings = net.folder / "site-1/site.toml"
+    settings.write_text(f'mirror = "{net.folder / MIRROR}"\n' + settings.read_text())
+    net.start().settle()
+    return Hospital(net, tmp_path_factory.mktemp("backups"))
+
+
+@pytest.mark.parametrize("is_noticed", [False, True])
+def test_a_whole_mirror_that_cannot_name_the_restored_backup_keeps_its_corrections(
+    hospital: Hospital, is_noticed: bool
+) -> None:
+    hospital.post(TABLE, WRONG)
+    hospital.back_up("old")
+    hospital.post(TABLE, RIGHT)
+    hospital.restore(None, DATA, MIRROR)
+    hospital.post(TABLE, RIGHT)
+    if is_noticed:
+        hospital.recover_from("old", DATA, LEDGER)
+    else:
+        hospital.restore("old", DATA, LEDGER)
+    assert hospital.is_missing() and hospital.has(RIGHT)
+
+
+@pytest.mark.parametrize("is_rebooted", [False, True])
+def test_an_abandoned_ledger_of_a_higher_epoch_undoes_no_correction_unnoticed(
+    hospital: Hospital, is_rebooted: bool
+) -> None:
+    hospital.back_up("first")
+    hospital.post(TABLE, WRONG)
+    hospital.recover_from("first", LEDGER)
+    hospital.post(TABLE, WRONG)
+    hospital.back_up("abandoned")
+    hospital.restore("first", DATA, LEDGER, MIRROR)
+    hospital.post(TABLE, RIGHT)
+    hospital.net.settle()
+    if is_rebooted:
+        hospital.restore("abandoned", LEDGER, MIRROR)
+        assert hospital.is_missing()
+    else:
+        for node in hospital.net.nodes:
+            hospital.net.kill(node)
+        hospital.put_back("abandoned", LEDGER, MIRROR)
+        hospital.net.start().settle()
+        assert hospital.has(RIGHT)
+
+
+def test_a_ledger_that_alone_goes_back_to_before_a_resend_raises_no_alarm(hospital: Hospital) -> None:
+    hospital.post(TABLE, WRONG)
+    hospital.back_up("old")
+    hospital.post(TABLE, RIGHT)
+    hospital.restore(None, DATA, MIRROR)
+    hospital.post(TABLE, RIGHT)
+    assert not hospital.is_missing()
+    hospital.recover_from("old", LEDGER)
+    assert not hospital.is_missing()
+
+
+def test_a_backup_from_before_a_removal_does_not_pass_for_whole_after_a_write_off(hospital: Hospital) -> None:
+    hospital.post(TABLE, RIGHT + SECOND_HOUR)
+    hospital.back_up("old")
+    hospital.post(REPLACE, RIGHT)
+    hospital.restore(None, DATA, MIRROR)
+    hospital.post(REPLACE, RIGHT)
+    hospital.net.persist("site-1", "/v1/records/write-off", json={"all": True})
+    hospital.restore("old", DATA, MIRROR)
+    assert hospital.is_missing()
+    assert hospital.post(REPLACE, RIGHT)["values_removed"] == 1
+    assert not hospital.is_missing()
+
+
+@pytest.mark.parametrize(
+    "resend",
+    [
+        [(REPLACE, "p,e,1,,0\n"), (TABLE, WRONG + SECOND_HOUR)],
+        [(WHOLE, "p,e,1,withdrawn,0\np,e,2,withdrawn,0\n")],
+    ],
+    ids=["before its rows", "naming each hour"],
+)
+def test_a_removal_that_is_sent_again_ends_the_alarm(hospital: Hospital, resend: list[tuple[str, str]]) -> None:
+    hospital.post(TABLE, WRONG + SECOND_HOUR)
+    hospital.post(REPLACE, "p,e,1,,0\n")
+    hospital.restore(None, DATA, MIRROR)
+    assert hospital.is_missing()
+    for route, rows in resend:
+        hospital.post(route, rows)
+    assert not hospital.is_missing()
+
+
+@pytest.mark.parametrize(("sent", "kept"), [(1, 1), (3, 2)], ids=["new labels", "replaced labels"])
+def test_labels_that_came_while_the_mirror_was_away_count_as_if_it_had_stayed(
+    hospital: Hospital, sent: int, kept: int
+) -> None:
+    def septic_from(onset: int) -> str:
+        return "".join(f"p,e,{hour},80,{int(hour >= onset)}\n" for hour in (1, 2))
+
+    hospital.post(WHOLE, septic_from(3))
+    hospital.post(WHOLE, septic_from(2))
+    hospital.back_up("away")
+    hospital.restore(None, DATA, MIRROR)
+    hospital.post(WHOLE, septic_from(sent))
+    hospital.restore("away", MIRROR)
+    assert not hospital.is_missing() and hospital.has(septic_from(kept))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/attack-on-stored-records.md")
+def test_an_abandoned_mirror_does_not_change_a_row_that_was_since_sent_unchanged(hospital: Hospital) -> None:
+    hospital.post(TABLE, RIGHT)
+    hospital.back_up("old")
+    hospital.post(f"{TABLE}?as_of=2025-03-02T00:00:00Z", WRONG)
+    hospital.back_up("abandoned")
+    hospital.restore("old", DATA, LEDGER, MIRROR)
+    hospital.post(f"{TABLE}?as_of=2025-03-03T00:00:00Z", RIGHT)
+    hospital.restore("abandoned", MIRROR)
+    assert hospital.is_missing() or hospital.has(RIGHT)
