@@ -74,6 +74,7 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [Quotas, and nothing too large](quotas-and-sizes.md): what one hospital may write.
 - [Loss by content](loss-by-content.md): recognising lost rows inside a stay that went on, and the scrub.
 - [A member that forgets](a-member-that-forgets.md): etcd after a wipe or a restore.
+- [How can a few hospitals guard the ledger for all?](keepers.md) Quorums of keepers that meet in two.
 - [Rot and rollbacks at the hubs](rot-and-rollbacks.md): mend in place, seal the end, and ask the peers.
 - [What becomes of a chart while its draft waits?](setting-a-chart-aside.md) It is kept and unlearned, and the fence waits for that.
 - [What may a data feed say of other hospitals' patients?](a-token-speaks-for-its-hospital.md) Nothing, and its links are judged when somebody is erased.

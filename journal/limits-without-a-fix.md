@@ -11,6 +11,8 @@ So keep hubs and mirrors apart, and keep the requests and the records at their s
 
 ## The only copies are at hospitals that a recovery leaves out
 
+Since [the keepers](keepers.md), this concerns only a federation of two hospitals, or one that loses most keepers' disks together with the ledger.
+
 A hospital whose peers are all down still has its requests acknowledged, since an erasure must not wait for them. Until one of them is back, only the ledger and that hospital have such a request.
 If the ledger is lost just then, and operators recover `--without` that hospital, the others have the same bytes as if it had never been sent. The same holds for a link that only two hospitals saved, if one is left out and the other has lost its disk too, which nobody can tell from its having missed the link.
 
