@@ -6,6 +6,7 @@ import shutil
 import sqlite3
 import subprocess
 import tarfile
+import zlib
 from contextlib import closing
 from pathlib import Path
 
@@ -378,7 +379,39 @@ def test_a_site_that_cannot_open_its_trail_erases_but_tells_nothing_from_it(fede
     assert "DSR-1" in [each.get("reference") for each in net.persist("site-1", "/v1/erasures")["erasures"]]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/rotten_deposit_refuses_erasures.md")
+def test_a_damaged_deposit_hides_no_other_and_lifts_no_limit(federation) -> None:
+    net = federation(1, "--lease", "1s")
+    set_limit(net, 2000)
+    net.start()
+    for case, patients in (("EARLIER", ["first"]), ("DAMAGED", [f"many-{number}" for number in range(1999)])):
+        net.persist("site-1", "/v1/erasures?wait=complete", json={"patient_ids": patients, "reference": case})
+    net.lose_disk("site-1")
+    # The long list's deposit is by far the longest stretch of the ledger that does not compress.
+    segment = max((net.folder / "hub-1/data/ledger/archive").glob("*.log"), key=lambda path: path.stat().st_size)
+    sound = segment.read_bytes()
+    place = 8000 + max(range(0, len(sound), 1000), key=lambda at: len(zlib.compress(sound[at : at + 16000])))
+
+    def overwrite(six_bytes: bytes) -> None:
+        with open(segment, "r+b") as file:
+            file.seek(place)
+            file.write(six_bytes)
+
+    def cases() -> list[str | None]:
+        found = net.persist("site-1", "/v1/erasures/find", json={"patient_ids": ["first", "many-0"]})
+        return [erasure["reference"] for erasure in found["erasures"]]
+
+    overwrite(b"rotten")
+    for _ in range(2):
+        net.start("site-1")
+        assert cases() == ["EARLIER", None]
+        assert net.call("site-1", "/v1/erasures", json={"patient_ids": ["one-more"]}).status_code == 409
+        net.kill("site-1")
+    net.start("site-1")
+    assert cases() == ["EARLIER", None]
+    overwrite(sound[place : place + 6])
+    eventually(lambda: cases() == ["EARLIER", "DAMAGED"])
+
+
 def test_a_damaged_deposit_keeps_no_emptied_site_from_taking_requests(federation):
     net = federation(1, "--lease", "1s")
     set_limit(net, 5)

@@ -3,6 +3,25 @@ rule_files: [alerts.yml]
 evaluation_interval: 30s
 
 tests:
+  - name: an addendum opens, and then passes its deadline
+    interval: 1m
+    input_series:
+      - {series: 'tamsin_addenda_open{instance="a"}', values: 0 2 2}
+      - {series: 'tamsin_addenda_overdue{instance="a"}', values: 0 0 1}
+    alert_rule_test:
+      - {alertname: TamsinAddendumOpen, eval_time: 0m, exp_alerts: []}
+      - alertname: TamsinAddendumOpen
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "Records of erased patients have turned up. Open addenda: 2."}
+      - {alertname: TamsinAddendumOverdue, eval_time: 1m, exp_alerts: []}
+      - alertname: TamsinAddendumOverdue
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Addenda past their 72 hours: 1."}
+
   - name: deadlines
     interval: 1m
     input_series:

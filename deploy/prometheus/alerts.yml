@@ -14,6 +14,18 @@ groups:
         annotations:
           summary: "Erasures past their 72 hours: {{ $value }}."
 
+      - alert: TamsinAddendumOpen
+        expr: max(tamsin_addenda_open) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Records of erased patients have turned up. Open addenda: {{ $value }}."
+
+      - alert: TamsinAddendumOverdue
+        expr: max(tamsin_addenda_overdue) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Addenda past their 72 hours: {{ $value }}."
+
       - alert: TamsinNoLease
         expr: tamsin_serving == 0
         for: 1m

@@ -1,5 +1,6 @@
 // One request: how it looks in a list, and in full.
 
+import { caveat, hasOpenAddendum, supplement } from "./addenda.js";
 import { beforeAndAfter } from "./chain.js";
 import { callout, download, duration, facts, fold, h, meter, moment, openDialog, plural, show } from "./dom.js";
 import { draftLink } from "./draft.js";
@@ -16,9 +17,10 @@ const STANDINGS = {
 };
 
 /** A person of whom a linked identifier is still held is never shown as simply erased. */
-export function standing({ state, outcome, drafts, unfinished }) {
+export function standing(erasure) {
+  const { state, outcome, drafts, unfinished } = erasure;
   const [tone, name] = STANDINGS[outcome ?? state];
-  const rest = drafts?.length ? "a linked id waits in a draft" : unfinished?.length ? "a linked id is still being erased" : null;
+  const rest = drafts?.length ? "a linked id waits in a draft" : unfinished?.length ? "a linked id is still being erased" : caveat(erasure);
   return rest ? h("span.chip.warn", `${name}, but ${rest}`) : h(`span.chip.${tone}`, name);
 }
 
@@ -32,7 +34,7 @@ export function standingAndDelay(erasure, network) {
   return h("div.chips", standing(erasure), erasure.waiting_for.slice(0, HOSPITALS_SHOWN).map(holder), more > 0 && h("span.chip", `and ${more} more`));
 }
 
-export const isWhole = (erasure) => erasure?.state === "complete" && !erasure.drafts?.length && !erasure.unfinished?.length;
+export const isWhole = (erasure) => erasure?.state === "complete" && !erasure.drafts?.length && !erasure.unfinished?.length && !hasOpenAddendum(erasure);
 
 export const link = (id) =>
   h("button.quiet", { "data-key": id, "aria-label": `Request ${id}`, onclick: () => showErasure(id) }, h("code", id.slice(0, 12)));
@@ -73,9 +75,10 @@ function showErasure(id) {
   let certified;
   keepFresh(signal, async () => {
     const erasure = await ask(`/v1/erasures/${id}`);
-    show(summary, h("p", standing(erasure)), remainder(erasure), erasure.outcome === "not_found" ? nobodyHeld() : steps(erasure), delay(erasure), particulars(erasure));
+    show(summary, h("p", standing(erasure)), remainder(erasure), supplement(erasure),
+      erasure.outcome === "not_found" ? !erasure.addenda && nobodyHeld() : steps(erasure), delay(erasure), particulars(erasure));
     // A recovery or a later link can change who held the patient, so that is fetched again.
-    const standsOn = JSON.stringify([erasure.state, erasure.drafts, erasure.unfinished]);
+    const standsOn = JSON.stringify([erasure.state, erasure.drafts, erasure.unfinished, erasure.addenda]);
     if (erasure.state !== "complete" || standsOn === certified) return;
     const { holders } = await ask(`/v1/erasures/${id}/holders`);
     show(proof, heldAt(holders), certificateButtons(id));

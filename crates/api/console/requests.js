@@ -11,6 +11,7 @@ const SEARCH_HINT = "Patient, case or request id";
 export function requestsPage(signal) {
   const tiles = h("div.tiles");
   const list = h("div.stack");
+  const addenda = h("div", { hidden: true });
   const message = h("p.error", { role: "alert" });
   const words = h("input", { type: "search", "aria-label": SEARCH_HINT, placeholder: SEARCH_HINT, autocomplete: "off", spellcheck: "false" });
   // What the list answers: no `text` for all the requests, or else a search, which has `found` once the site has answered it.
@@ -24,6 +25,7 @@ export function requestsPage(signal) {
       : !text && ask(`/v1/erasures?offset=${offset}&limit=${PAGE_SIZE}`);
     const [network, status, answer] = await Promise.all([ask("/v1/network"), ask("/v1/status"), page]);
     show(tiles, backlogTiles(network, status));
+    await showAddenda(addenda, network);
     if (asked !== view || !answer) return;
     const known = found && isInDoubt(found) ? [] : answer.erasures.filter(Boolean);
     const nothing = found ? nothingFound(found) : "No erasure has been requested yet.";
@@ -76,8 +78,20 @@ export function requestsPage(signal) {
   return [
     h("div.heading", h("h1", "Erasure requests"), h("p.note", "Across the whole network. Each is due 72 hours after it was accepted.")),
     tiles,
+    addenda,
     h("section.card", h("div.toolbar", h("form", { role: "search", onsubmit }, words, h("button", "Search")), exporter("/v1/erasures/export", "erasures", message)), message, list),
   ];
+}
+
+/** These requests are closed, so the main list would bury them. */
+async function showAddenda(place, network) {
+  const { addenda_open, addenda_overdue } = network.backlog;
+  place.hidden = !addenda_open;
+  if (place.hidden) return show(place);
+  const { erasures } = await ask(`/v1/addenda?limit=${PAGE_SIZE}`);
+  show(place, h("section.card", h("h2", "Records of erased patients have turned up"),
+    h("p.note", `Addenda: ${count(addenda_open)} open, ${count(addenda_overdue)} overdue. Each has 72 hours of its own, and the oldest come first.`),
+    rows(erasures, network)));
 }
 
 function backlogTiles({ backlog, as_of }, { drafts }) {

@@ -28,6 +28,7 @@ const FILES: &[(&str, &str, &str)] = &[
     ("", PAGE, include_str!("../console/index.html")),
     embed!("console.css", "text/css; charset=utf-8"),
     embed!("icon.svg", "image/svg+xml"),
+    embed!("addenda.js", SCRIPT),
     embed!("chain.js", SCRIPT),
     embed!("dom.js", SCRIPT),
     embed!("draft.js", SCRIPT),

@@ -2,6 +2,9 @@
 //!
 //! Any site takes back from there what its disk has lost. The ledger takes a deposit only where the
 //! site believes that its deposits stand, so after any failure it is enough to ask again.
+//!
+//! A deposit whose entry is damaged is passed over. The site goes on with the others, and takes that
+//! one back once the ledger has been mended.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -9,9 +12,10 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use axum::body::Bytes;
-use tamsin_office::{Office, Undeposited};
+use tamsin_client::shapes::Timestamp;
+use tamsin_office::{Office, Undeposited, Unread};
 use tamsin_protocol::sealing::{open_batches, seal_batch};
-use tamsin_protocol::trail::{Deposit, Deposited};
+use tamsin_protocol::trail::{DamagedDeposit, Deposit, Deposited};
 use tamsin_protocol::{Answer, LogIndex, Query};
 use tamsin_site::{Error, Site};
 use tokio::sync::{Mutex, MutexGuard};
@@ -33,6 +37,8 @@ struct Standing {
     unsent: VecDeque<Deposit>,
     /// What the ledger lacks besides.
     undeposited: Undeposited,
+    /// The deposits that the trail may lack, because the ledger could not read them.
+    damaged: Vec<DamagedDeposit>,
 }
 
 /// How far a fetch has come. Over a narrow link, one that began again after each failure might never end.
@@ -42,6 +48,7 @@ struct Progress {
     /// The latest deposit that it lacks, or 0.
     next: LogIndex,
     pieces: Vec<Bytes>,
+    damaged: Vec<DamagedDeposit>,
 }
 
 /// Counts the tries at depositing, so that all who wait at one moment can share one.
@@ -95,7 +102,13 @@ impl Deposits {
     pub async fn fetch(&self) -> Result<()> {
         self.to_the_end(async |this| {
             let mut standing = this.standing.lock().await;
-            *standing = Some(this.compare(standing.clone()).await?);
+            let mut known = standing.clone();
+            if let Some(Standing { damaged, .. }) = &known
+                && this.is_any_mended(damaged).await?
+            {
+                known = None;
+            }
+            *standing = Some(this.compare(known).await?);
             Ok(())
         })
         .await
@@ -183,19 +196,31 @@ impl Deposits {
         if let Some(known) = known.filter(|known| known.deposited == deposited) {
             return Ok(known);
         }
-        let undeposited = match self.office.undeposited(deposited.prefix).await? {
-            Some(undeposited) => undeposited,
+        let (undeposited, damaged) = match self.office.undeposited(deposited.prefix).await? {
+            Some(undeposited) => (undeposited, Vec::new()),
             None => {
-                let batches = self.batches(deposited).await?;
-                self.office.take_back(batches).await?
+                let (batches, damaged) = self.batches(deposited).await?;
+                (self.office.take_back(batches).await?, damaged)
             }
         };
+        self.office.do_without(unread(&damaged));
         self.has_fetched.store(true, Ordering::SeqCst);
         Ok(Standing {
             deposited,
             unsent: VecDeque::new(),
             undeposited,
+            damaged,
         })
+    }
+
+    async fn is_any_mended(&self, damaged: &[DamagedDeposit]) -> Result<bool> {
+        for deposit in damaged {
+            let answer = self.site.ask(Query::Deposits(deposit.log_index)).await?;
+            if !matches!(answer, Answer::DamagedDeposit(_)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     async fn send(&self, standing: &mut Standing) -> Result<()> {
@@ -213,7 +238,8 @@ impl Deposits {
             let Some(batch) = self.office.next_batch(undeposited, after.prefix).await? else {
                 return Ok(());
             };
-            let mut pieces = seal_batch(&self.site.config().secret, &batch.bytes).into_iter();
+            let secret = &self.site.config().secret;
+            let mut pieces = seal_batch(secret, &batch.bytes, batch.has_requests).into_iter();
             while let Some(piece) = pieces.next() {
                 let prefix = if pieces.len() == 0 {
                     batch.prefix
@@ -237,18 +263,24 @@ impl Deposits {
         }
     }
 
-    /// Those of all the deposits up to `deposited`.
-    async fn batches(&self, deposited: Deposited) -> Result<Vec<Vec<u8>>> {
+    /// The batches of all the deposits up to `deposited`, and the deposits that cannot be read.
+    async fn batches(&self, deposited: Deposited) -> Result<(Vec<Vec<u8>>, Vec<DamagedDeposit>)> {
         let mut kept = self.progress.lock().await;
         kept.take_if(|progress| progress.deposited != deposited);
         let progress = kept.get_or_insert_with(|| Progress {
             deposited,
             next: deposited.log_index,
             pieces: Vec::new(),
+            damaged: Vec::new(),
         });
         while progress.next > 0 {
             let deposits = match self.site.ask(Query::Deposits(progress.next)).await? {
                 Answer::Deposits(deposits) => deposits,
+                Answer::DamagedDeposit(damaged) if damaged.earlier < progress.next => {
+                    progress.next = damaged.earlier;
+                    progress.damaged.push(damaged);
+                    continue;
+                }
                 other => return Err(other.into()),
             };
             let earlier = deposits.last().map(|oldest| oldest.after.log_index);
@@ -260,10 +292,21 @@ impl Deposits {
             progress.pieces.extend(pieces);
         }
         let pieces = std::mem::take(&mut progress.pieces);
+        let damaged = std::mem::take(&mut progress.damaged);
         *kept = None;
         let secret = self.site.config().secret;
-        Ok(pools::bulk(move || open_batches(&secret, pieces)).await)
+        let batches = pools::bulk(move || open_batches(&secret, pieces)).await;
+        Ok((batches, damaged))
     }
+}
+
+/// What the office must know of the `damaged` deposits. Their ages are put on this site's clock,
+/// by which limits are counted.
+fn unread(damaged: &[DamagedDeposit]) -> Option<Unread> {
+    let with_requests = damaged.iter().filter(|deposit| deposit.may_have_requests);
+    let age_ms = with_requests.map(|deposit| deposit.age_ms).min();
+    let requests_until = age_ms.map(|age_ms| Timestamp(Timestamp::now().0.saturating_sub(age_ms)));
+    (!damaged.is_empty()).then_some(Unread { requests_until })
 }
 
 #[cfg(test)]

@@ -6,6 +6,7 @@
 
 mod admission;
 mod app;
+mod askers;
 mod authors;
 mod console;
 mod deposits;

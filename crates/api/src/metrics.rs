@@ -143,6 +143,16 @@ impl Scrape {
             backlog.overdue,
         );
         self.gauge(
+            "addenda_open",
+            "Holders that turned up after an erasure was complete, and have yet to finish erasing",
+            backlog.addenda_open,
+        );
+        self.gauge(
+            "addenda_overdue",
+            "Open addenda past their own 72 hours",
+            backlog.addenda_overdue,
+        );
+        self.gauge(
             "oldest_open_erasure_seconds",
             "Age of the oldest open erasure",
             oldest_ms / 1000,

@@ -1,5 +1,5 @@
-//! Tells the privacy office's own systems when erasures complete or are at risk, and when drafts
-//! wait, signed as Standard Webhooks says.
+//! Tells the privacy office's own systems when erasures complete, are at risk or gain addenda, and
+//! when drafts wait, signed as Standard Webhooks says.
 //!
 //! Nothing is queued. The ledger already lists erasures in order of acceptance and of completion,
 //! so the site keeps a bookmark in each list and moves it once the receiver has answered. A crash,
@@ -45,6 +45,8 @@ struct Bookmarks {
     format: u32,
     complete: Option<Bookmark>,
     at_risk: Option<Bookmark>,
+    addendum_opened: Option<Bookmark>,
+    addendum_complete: Option<Bookmark>,
 }
 
 pub struct Notifier {
@@ -97,6 +99,8 @@ impl Notifier {
             let rounds = [
                 self.deliver(at_risk).await,
                 self.deliver(Feed::Complete).await,
+                self.deliver(Feed::AddendumOpened).await,
+                self.deliver(Feed::AddendumComplete).await,
                 self.announce_drafts().await,
             ];
             let failure = rounds.iter().find_map(|round| round.as_ref().err());
@@ -126,9 +130,11 @@ impl Notifier {
         };
         let kind = match feed {
             Feed::Complete => Happening::Complete,
-            _ => Happening::AtRisk,
+            Feed::OpenFor(_) => Happening::AtRisk,
+            Feed::AddendumOpened => Happening::AddendumOpened,
+            Feed::AddendumComplete => Happening::AddendumComplete,
         };
-        let show = |status| shown(&self.app.office, status);
+        let show = |status| shown(&self.app, status);
         let notice = Notice {
             erasures: erasures.iter().map(show).collect(),
             ..self.notice(kind)
@@ -199,7 +205,9 @@ impl Notifier {
     fn bookmark(&mut self, feed: Feed) -> &mut Option<Bookmark> {
         match feed {
             Feed::Complete => &mut self.bookmarks.complete,
-            _ => &mut self.bookmarks.at_risk,
+            Feed::OpenFor(_) => &mut self.bookmarks.at_risk,
+            Feed::AddendumOpened => &mut self.bookmarks.addendum_opened,
+            Feed::AddendumComplete => &mut self.bookmarks.addendum_complete,
         }
     }
 
@@ -208,7 +216,12 @@ impl Notifier {
         // the receiver does not drop it as a duplicate.
         let erasures = notice.erasures.iter().flat_map(|erasure| erasure.id.0);
         let drafts = notice.drafts.iter().flat_map(|draft| draft.id.bytes());
-        let ids: Vec<u8> = erasures.chain(drafts).collect();
+        // Nor may the notice of an erasure's second addendum pass for a duplicate of the first's.
+        let addenda = notice.erasures.iter().flat_map(|erasure| &erasure.addenda);
+        let addenda = addenda.flat_map(|addendum| {
+            json(&(&addendum.site, addendum.accepted_at, addendum.completed_at))
+        });
+        let ids: Vec<u8> = erasures.chain(drafts).chain(addenda).collect();
         let id = Digest::of(
             "tamsin webhook 1",
             &[notice.site.as_bytes(), &json(&notice.kind), &ids],
@@ -257,7 +270,7 @@ fn read_key(path: &Path) -> Result<Hmac<Sha256>, Error> {
         .ok_or_else(|| unusable(path, "expected what `openssl rand -base64 32` prints"))
 }
 
-/// A file that is missing or torn counts as the start of both lists.
+/// A file that is missing or torn counts as the start of every list.
 fn read_bookmarks(path: &Path) -> Result<Bookmarks, Error> {
     let saved: serde_json::Value = read(path)
         .ok()

@@ -1,7 +1,7 @@
 //! Answers to sites' queries. The rules hand a query over only after a ledger write that followed
 //! it.
 
-use tamsin_ledger::Ledger;
+use tamsin_ledger::{Error as LedgerError, Ledger};
 use tamsin_node::clock;
 use tamsin_protocol::hub::Hub;
 use tamsin_protocol::{
@@ -143,6 +143,10 @@ impl Question {
                 let (page, total) = overview().page(offset, limit);
                 Ok(Some(Answer::Page(page, total)))
             }
+            &Query::OpenAddenda { offset, limit } => {
+                let (page, total) = overview().open_addenda(offset, limit);
+                Ok(Some(Answer::Page(page, total)))
+            }
             Query::Received { accepted_ms, start } => Ok(Some(Answer::Received(
                 overview().received(accepted_ms, *start),
             ))),
@@ -192,7 +196,16 @@ fn deposits(
         && deposits.len() < DEPOSITS_MAX
         && read_bytes < DEPOSITS_READ_BYTES
     {
-        let bytes = ledger.archived(log_index)?;
+        let bytes = match ledger.archived(log_index) {
+            Err(LedgerError::Damaged { .. } | LedgerError::Lost { .. }) => {
+                if !deposits.is_empty() {
+                    break;
+                }
+                let damaged = state.damaged_deposit(asker, log_index, clock::wall_ms());
+                return Ok(damaged.map(Answer::DamagedDeposit));
+            }
+            other => other?,
+        };
         read_bytes += bytes.len();
         let if_own = |event| match event {
             Event::Deposit { site, deposit } if site == asker => Some(deposit),

@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, HashSet};
 use std::sync::{Arc, Mutex};
 
+use tamsin_client::shapes::Timestamp;
 use tamsin_protocol::trail::TrailPrefix;
 use tokio::sync::oneshot;
 
@@ -12,7 +13,7 @@ use crate::chronicle::Chronicle;
 use crate::database::Row;
 use crate::replicas::Replicas;
 use crate::writer::Task;
-use crate::{Error, Office, lock};
+use crate::{Action, Error, Office, lock};
 
 /// The first byte of every batch.
 const FORMAT: u8 = 1;
@@ -24,10 +25,19 @@ pub struct Undeposited {
     except: Arc<HashSet<i64>>,
 }
 
+/// That the ledger cannot give back some of the deposits, because their entries are damaged.
+#[derive(Clone, Copy)]
+pub struct Unread {
+    /// No request to erase in those deposits is later than this. Nothing if they have none.
+    pub requests_until: Option<Timestamp>,
+}
+
 /// Some events for the ledger to keep.
 pub struct Batch {
     /// The events, which are not encrypted yet.
     pub bytes: Vec<u8>,
+    /// Whether any of them may count against somebody's limit.
+    pub has_requests: bool,
     /// What the ledger has once it has them.
     pub prefix: TrailPrefix,
     /// What it then lacks.
@@ -45,6 +55,12 @@ impl Office {
             replicas.read(|_| Ok(()))
         })
         .await
+    }
+
+    /// Notes which deposits the trail must do without for now, if any. While those may have requests
+    /// that count against a limit, every new request needs a second person.
+    pub fn do_without(&self, unread: Option<Unread>) {
+        lock(&self.register).unread = unread;
     }
 
     /// What a ledger with this `prefix` lacks. Nothing if the trail has other events up to there,
@@ -75,6 +91,7 @@ impl Office {
         undeposited: Undeposited,
         prefix: TrailPrefix,
     ) -> Result<Option<Batch>, Error> {
+        let is_partial = lock(&self.register).unread.is_some();
         self.with_replicas(move |replicas| {
             replicas.write()?;
             let Undeposited { after, except } = undeposited;
@@ -89,11 +106,13 @@ impl Office {
             }
             // A prefix never shrinks, or an old backup could pass for having all that is deposited.
             let reached = match last_id >= prefix.last_id {
+                true if is_partial => unmatched(prefix_through(replicas, last_id)),
                 true => prefix_through(replicas, last_id),
                 false => prefix,
             };
             let is_news = !rows.is_empty() || reached != prefix;
             Ok(is_news.then(|| Batch {
+                has_requests: rows.iter().any(may_be_request),
                 bytes: postcard::to_stdvec(&(FORMAT, rows)).expect("rows are plain data"),
                 prefix: reached,
                 is_last: later().next_back() <= Some(last_id),
@@ -120,6 +139,7 @@ impl Office {
             let meanwhile = register.meanwhile.take().unwrap_or_default();
             _ = reply.send(rebuilt.and_then(|mut rebuilt| {
                 meanwhile.iter().for_each(|event| rebuilt.apply(event));
+                rebuilt.unread = register.unread;
                 *register = rebuilt;
                 let except = Arc::new(except);
                 written.map(|()| Undeposited { after: 0, except })
@@ -139,6 +159,23 @@ impl Office {
     ) -> Result<T, Error> {
         self.ask(|reply| Task::With(Box::new(|replicas| _ = reply.send(work(replicas)))))
             .await
+    }
+}
+
+fn may_be_request(row: &Row) -> bool {
+    let action = row.event().map(|event| event.action);
+    matches!(
+        action,
+        Err(_) | Ok(Action::ErasureRequested | Action::DraftApproved)
+    )
+}
+
+/// A prefix that no trail has. The ledger has events that this trail lacks, so the site must go on
+/// asking for the deposits at every start, until it has read them all.
+fn unmatched(prefix: TrailPrefix) -> TrailPrefix {
+    TrailPrefix {
+        digest: !prefix.digest,
+        ..prefix
     }
 }
 

@@ -25,7 +25,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
 
 use chronicle::Chronicle;
 use database::Span;
-pub use deposits::{Batch, Undeposited};
+pub use deposits::{Batch, Undeposited, Unread};
 pub use error::Error;
 pub use patients::Patients;
 use register::Register;
@@ -158,7 +158,12 @@ impl Office {
 
     /// What an operator should know about the trail's disks, if anything.
     pub fn trouble(&self) -> Option<String> {
-        self.trouble.borrow().clone()
+        let unread = lock(&self.register).unread.map(|_| {
+            "a damaged entry of the ledger has part of this site's audit trail, so some requests \
+             may lack their references, and new ones may need a second person; mend the hub's ledger"
+                .to_owned()
+        });
+        self.trouble.borrow().clone().or(unread)
     }
 
     fn append(&self, register: &mut Register, event: Event, urgency: Urgency) {
@@ -237,6 +242,16 @@ impl Office {
     /// The requests that this site took for an erasure, oldest first.
     pub fn requests(&self, id: Pseudonym) -> Vec<Request> {
         lock(&self.register).requests(id).cloned().collect()
+    }
+
+    /// Every request that this site took in a period, once for each identifier that it named.
+    pub fn requests_within(&self, period_ms: &Range<u64>) -> Vec<(Pseudonym, Arc<Request>)> {
+        let register = lock(&self.register);
+        let taken = register.taken.iter();
+        let within = taken.filter(|(request, _)| period_ms.contains(&request.requested_at.0));
+        within
+            .flat_map(|(request, named)| named.iter().map(|&id| (id, Arc::clone(request))))
+            .collect()
     }
 
     /// The lists that still need somebody, with their ids, oldest first.

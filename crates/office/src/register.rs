@@ -9,7 +9,7 @@ use tamsin_client::shapes::{Action, Event, Request, Timestamp};
 use tamsin_node::Approval;
 use tamsin_protocol::Pseudonym;
 
-use crate::Patients;
+use crate::{Patients, Unread};
 
 /// An erasure shows this many of its requests. The trail has them all.
 const REQUESTS_SHOWN_MAX: usize = 16;
@@ -55,6 +55,10 @@ pub enum ListStage {
 #[derive(Default)]
 pub(crate) struct Register {
     pub approval: Option<Approval>,
+    /// See [`Office::do_without`](crate::Office::do_without).
+    pub unread: Option<Unread>,
+    /// Every request, with the identifiers that it named, in the order of the trail.
+    pub taken: Vec<(Arc<Request>, Vec<Pseudonym>)>,
     /// While another register is being built to replace this one, the events that it will lack.
     pub meanwhile: Option<Vec<Event>>,
     /// Nearly every erasure is asked for once, so the first request has a map of its own.
@@ -107,7 +111,7 @@ impl Register {
         match (event.action, list) {
             (Action::ErasureRequested, _) => {
                 self.count_against(who, event.at, &event.pseudonyms);
-                self.attribute(&event.pseudonyms, Arc::new(request()));
+                self.take(event, Arc::new(request()));
             }
             (Action::DraftOpened, None) => {
                 let list = List {
@@ -122,7 +126,7 @@ impl Register {
                 (list.stage, list.patients) = (ListStage::Approved, Patients::of(event));
                 list.request.approved_by = Some(who.clone());
                 let request = Arc::new(list.request.clone());
-                self.attribute(&event.pseudonyms, request);
+                self.take(event, request);
             }
             (Action::DraftApproved, None) => self.approve_links(event, request()),
             (Action::ApprovalOvertaken, None) => self.retract_approval(event),
@@ -172,7 +176,7 @@ impl Register {
         } else {
             self.uncounted.extend(self.new_among(&event.pseudonyms));
         }
-        self.attribute(&event.pseudonyms, Arc::clone(&request));
+        self.take(event, Arc::clone(&request));
         if let Some(id) = event.draft.clone() {
             let approval = self.approved_links.entry(id);
             approval.or_insert((Patients::of(event), request));
@@ -193,6 +197,8 @@ impl Register {
             return;
         }
         self.approved_links.remove(id);
+        self.taken
+            .retain(|(other, _)| !Arc::ptr_eq(other, &request));
         for &pseudonym in patients.all() {
             let first = self.first.remove(&pseudonym);
             let later = self.later.remove(&pseudonym).unwrap_or_default();
@@ -219,7 +225,10 @@ impl Register {
         let new = self.new_among(list).len() as u64;
         let lately = self.erased_alone.get(who).into_iter().flatten();
         let lately = lately.filter(|(at, _)| is_within(approval, *at, now));
-        new > 0 && new + lately.map(|(_, count)| count).sum::<u64>() > approval.above
+        let is_over = new + lately.map(|(_, count)| count).sum::<u64>() > approval.above;
+        let unread_until = self.unread.and_then(|unread| unread.requests_until);
+        let may_be_over = unread_until.is_some_and(|until| is_within(approval, until, now));
+        new > 0 && (is_over || may_be_over)
     }
 
     fn new_among(&self, list: &[Pseudonym]) -> HashSet<Pseudonym> {
@@ -231,6 +240,14 @@ impl Register {
     /// The lists that still need somebody, oldest first.
     pub(crate) fn open_lists(&self) -> impl Iterator<Item = (&String, &List)> {
         self.lists.iter().filter(|(_, list)| list.is_open())
+    }
+
+    fn take(&mut self, event: &Event, request: Arc<Request>) {
+        let mut seen = HashSet::new();
+        let mut named = Patients::of(event).asked().to_vec();
+        named.retain(|&pseudonym| seen.insert(pseudonym));
+        self.taken.push((Arc::clone(&request), named));
+        self.attribute(&event.pseudonyms, request);
     }
 
     fn attribute(&mut self, pseudonyms: &[Pseudonym], request: Arc<Request>) {

@@ -17,6 +17,14 @@ pub trait Content: Serialize + DeserializeOwned {
     /// Names the kind and the version of its layout.
     const FORMAT: &str;
 
+    /// Every layout that is read as this kind.
+    const FORMATS: &[&str] = &[Self::FORMAT];
+
+    /// Which of those this document has.
+    fn format(&self) -> &'static str {
+        Self::FORMAT
+    }
+
     /// The hospitals' approvals of the sites that are not founders.
     fn membership(&self) -> &[Record];
 
@@ -48,7 +56,7 @@ impl<T: Content> Signed<T> {
     pub fn new(content: T, origin: &str, issuer: SiteId, key: &impl Signer<Signature>) -> Self {
         let signature = key.sign(&Self::statement(origin, issuer, &content));
         Self {
-            format: T::FORMAT.into(),
+            format: content.format().into(),
             origin: origin.into(),
             issuer,
             content,
@@ -65,7 +73,10 @@ impl<T: Content> Signed<T> {
     pub fn parse(json: &[u8]) -> Result<Self, Invalid> {
         let malformed = |problem: serde_json::Error| Invalid::Malformed(problem.to_string());
         let format = format_of(json)?;
-        require(format == T::FORMAT, Invalid::Format(format))?;
+        require(
+            T::FORMATS.contains(&format.as_str()),
+            Invalid::Format(format),
+        )?;
         let document: Self = serde_json::from_slice(json).map_err(malformed)?;
         // Signatures cover the parsed value. Whatever parsing dropped or filled in, at any depth,
         // shows here.
@@ -86,6 +97,7 @@ impl<T: Content> Signed<T> {
             signature,
             ..
         } = self;
+        require(self.format == content.format(), Invalid::Uncovered)?;
         require(*origin == trust.origin, Invalid::Origin(origin.clone()))?;
         let decided = trust.governance().replay(content.membership())?;
         require(
@@ -105,7 +117,7 @@ impl<T: Content> Signed<T> {
     }
 
     fn statement(origin: &str, issuer: SiteId, content: &T) -> Vec<u8> {
-        encode(&(T::FORMAT, origin, issuer, content))
+        encode(&(content.format(), origin, issuer, content))
     }
 }
 

@@ -20,6 +20,10 @@ pub struct Explanation {
     pub recovered: bool,
     /// Whether an identifier that is linked to the erased person is not erased yet.
     pub identifiers_remain: bool,
+    /// Whether a holder that turned up after the completion has yet to finish erasing.
+    pub addenda_open: bool,
+    /// Hospitals that had lost records and could not say whose.
+    pub unsure_sites: Vec<String>,
     /// Whether the time of completion is the issuer's word, as in certificates of earlier releases.
     pub completion_on_trust: bool,
     /// Whether an audit of every shard could not judge the contribution, or the checkpoints kept.

@@ -18,7 +18,7 @@ mod story;
 mod verify;
 
 pub use archive::{Source, Unprovable};
-pub use certificate::{Certificate, Evidence, PRINT_STYLE, Summary};
+pub use certificate::{AddendumSummary, Certificate, Evidence, PRINT_STYLE, Summary};
 pub use document::{Content, Signed};
 pub use encoding::decode;
 pub use explanation::Explanation;

@@ -12,9 +12,9 @@ use crate::runs::RunNews;
 use crate::systems::Declaration;
 use crate::trail::{Deposit, TrailMark};
 use crate::{
-    Admission, Attestation, Commitment, Completion, Configuration, Coverage, Digest, Endorsement,
-    LogIndex, Manifest, Millis, Origin, PairRemark, PatientLink, Position, Pseudonym, Seal,
-    SignedHead, SiteId, Slot, TrainingPlan,
+    Admission, Attestation, Commitment, Completion, CompletionDetail, Configuration, Coverage,
+    Digest, Endorsement, LogIndex, Manifest, Millis, Origin, PairRemark, PatientLink, Position,
+    Pseudonym, Seal, SignedHead, SiteId, Slot, TrainingPlan,
 };
 
 /// The first byte of every entry.
@@ -248,7 +248,7 @@ pub enum Event {
     Judge(usize),
     /// A site has given back receipts which say that hospitals held these erased identifiers.
     WereHeld(Vec<Pseudonym>),
-    /// Only earlier releases wrote this, for what is now [`Event::Remarks`]. It reopens no erasure.
+    /// Only earlier releases wrote this, for what is now [`Event::Remarks`]. It changes no person.
     EarlierRemarks(Vec<PairRemark>),
     /// Some of the audit trail of `site`, which only that site can read.
     Deposit { site: SiteId, deposit: Deposit },
@@ -270,6 +270,8 @@ pub enum Event {
     /// A survey has not heard these members, and the keepers have shown that nothing which was reported
     /// is lost. Their rosters are known. Entries that nobody was told of may have granted them leases.
     Absent(Vec<SiteId>),
+    /// A site has given back more of what lost entries said of complete erasures.
+    CompletionDetails(Vec<CompletionDetail>),
 }
 
 /// The terms on which a federation starts.

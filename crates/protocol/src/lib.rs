@@ -5,6 +5,7 @@
 //! messages and the time as arguments, and hand back things to send and to save, so the daemons and
 //! the simulator run the very same rules.
 
+mod addendum;
 mod admission;
 mod budget;
 mod configuration;
@@ -34,6 +35,7 @@ pub mod systems;
 pub mod trail;
 mod version;
 
+pub use addendum::{Addendum, CompletionDetail, LateHolding};
 pub use admission::{Admission, Application, Denial, Invitation, Succession, Ticket};
 pub use budget::{Budget, Overrun};
 pub use configuration::{Configuration, SignedConfiguration};
@@ -63,10 +65,10 @@ pub use query::{Answer, Progress, Query, Wanted};
 pub use receipt::{KeyPrefix, Receipt, ReceiptKey, ReceiptTag, Subject, Turn};
 pub use remark::{PairRemark, Remark};
 pub use slot::{Coverage, Slot};
-pub use state::{Erasure, Erasures, Member, State};
+pub use state::{Erasure, Erasures, Fence, Member, State};
 pub use statement::{
     Attestation, Attested, Claim, Commitment, Endorsement, RosterSignature, SignedHead, Signer,
     Work,
 };
-pub use status::{Completion, CompletionTimes, ErasureStatus, Finding, RosterStatus, Stage};
+pub use status::{Asker, Completion, CompletionTimes, ErasureStatus, Finding, RosterStatus, Stage};
 pub use version::{Presence, Provenance, Version};

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::governance::OpenProposal;
 use crate::overview::{Backlog, Bookmark, Feed, Keepers, Network, Received};
 use crate::sealing::{Sample, Sampling};
-use crate::trail::{Deposit, Deposited, TrailPage, TrailPlace};
+use crate::trail::{DamagedDeposit, Deposit, Deposited, TrailPage, TrailPlace};
 use crate::{
     Digest, ErasureStatus, LogIndex, Manifest, Millis, PatientLink, Position, Preview, Pseudonym,
     SiteId, Stage, WaitingLink,
@@ -59,6 +59,13 @@ pub enum Query {
     Network,
     /// Part of the list of all erasures, the most pressing first.
     Page {
+        /// How many to skip.
+        offset: u64,
+        /// How many to give.
+        limit: u32,
+    },
+    /// Part of the list of open addenda. It is answered with [`Answer::Page`].
+    OpenAddenda {
         /// How many to skip.
         offset: u64,
         /// How many to give.
@@ -164,6 +171,8 @@ pub enum Answer {
     Deposited(Deposited),
     /// Newest first.
     Deposits(Vec<Deposit>),
+    /// To [`Query::Deposits`], if the entry that it names is damaged.
+    DamagedDeposit(DamagedDeposit),
     /// In the encoding of the proof crate, which the rules need not read.
     Proof(Bytes),
     /// The erasure is not complete.

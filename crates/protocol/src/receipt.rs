@@ -13,7 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::encoding::encode;
 use crate::governance::Membership;
 use crate::{
-    Completion, ErasureRequest, Origin, PairRemark, PatientLink, Pseudonym, Remark, SiteId,
+    Completion, CompletionDetail, ErasureRequest, Origin, PairRemark, PatientLink, Pseudonym,
+    Remark, SiteId,
 };
 
 /// What a receipt is for.
@@ -31,6 +32,8 @@ pub enum Subject {
     Held(Pseudonym),
     /// Something noted on a pair of identifiers.
     Remark(PairRemark),
+    /// More about an erasure that was complete.
+    Detail(CompletionDetail),
 }
 
 impl Subject {
@@ -54,6 +57,7 @@ impl Subject {
             Self::Request(request) | Self::Attributed(request, _) => request.asked_at.as_mut(),
             Self::Link(link) => Some(&mut link.author.site),
             Self::Completion(completion) => completion.holder.as_mut(),
+            Self::Detail(detail) => detail.site_mut(),
             Self::Remark(PairRemark {
                 remark: Remark::Repeated { site, .. },
                 ..
@@ -84,9 +88,11 @@ impl Receipt {
     pub fn request(&self) -> Option<ErasureRequest> {
         match self.subject {
             Subject::Request(request) | Subject::Attributed(request, _) => Some(request),
-            Subject::Link(_) | Subject::Completion(_) | Subject::Held(_) | Subject::Remark(_) => {
-                None
-            }
+            Subject::Link(_)
+            | Subject::Completion(_)
+            | Subject::Detail(_)
+            | Subject::Held(_)
+            | Subject::Remark(_) => None,
         }
     }
 

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Claim, Position, Pseudonym, Seal, SiteId};
+use crate::{Addendum, Claim, Digest, Position, Pseudonym, Seal, SiteId, Tag};
 
 /// How far an erasure has come. It only moves forward.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -16,7 +16,7 @@ pub enum Stage {
 }
 
 /// What a complete erasure found.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Finding {
     /// Some hospital held the person, and has erased them.
@@ -30,10 +30,16 @@ pub enum Finding {
 pub struct ErasureStatus {
     /// The identifier, and the erasure's id.
     pub pseudonym: Pseudonym,
+    /// Whose request caused it.
+    pub asker: Asker,
     /// How far it has come.
     pub stage: Stage,
     /// What it found, once it is complete.
     pub outcome: Option<Finding>,
+    /// The hospitals that could not say whom they had lost when it became complete.
+    pub unsure: Vec<SiteId>,
+    /// The holders that have turned up since then, oldest first.
+    pub addenda: Vec<Addendum>,
     /// How many identifiers it covers.
     pub identifiers: u32,
     /// The first few drafts in which a linked identifier waits, and so is not erased.
@@ -56,6 +62,26 @@ pub struct ErasureStatus {
     pub completed_ms: Option<u64>,
     /// While it only takes its steps again after a recovery, when it was complete before.
     pub earlier_completed_ms: Option<u64>,
+}
+
+/// Lets a site tell the request that caused an erasure from those that only asked for it again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Asker {
+    /// The site that took that request.
+    pub site: SiteId,
+    /// The identifier that the request named, if that was another one of the same person.
+    pub erased_with: Option<Pseudonym>,
+    /// See [`Asker::mark`]. Earlier releases did not record who had asked.
+    pub mark: Option<[u8; 8]>,
+}
+
+impl Asker {
+    /// Stands for `requester`. It differs for each erasure, so that other sites cannot tell which
+    /// requests came from one person.
+    pub fn mark(erasure: Pseudonym, requester: Tag) -> [u8; 8] {
+        let digest = Digest::of("tamsin asker 1", &[&erasure.0, &requester.0]);
+        std::array::from_fn(|index| digest.0[index])
+    }
 }
 
 /// Where one pseudonym of a roster stands.

@@ -83,8 +83,7 @@ pub struct Deposited {
     pub prefix: TrailPrefix,
 }
 
-/// Some of a trail, for the ledger to keep. Each names the one before it, so a hub need remember
-/// only a site's last.
+/// Some of a trail, for the ledger to keep. Each names the one before it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Deposit {
     /// The ledger takes it only if the site's deposits stand here.
@@ -98,4 +97,25 @@ pub struct Deposit {
 impl Deposit {
     /// The most that a piece may take.
     pub const BYTES_MAX: usize = 512 << 10;
+
+    /// Begins each piece of a batch that has no request to erase. Hubs see the requests anyway.
+    pub(crate) const WITHOUT_REQUESTS: [u8; 8] = *b"routine\0";
+
+    /// Whether its events may count against somebody's limit.
+    pub(crate) fn may_have_requests(&self) -> bool {
+        !self.piece.starts_with(&Self::WITHOUT_REQUESTS)
+    }
+}
+
+/// What a hub still knows of a deposit whose entry it cannot read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DamagedDeposit {
+    /// That entry.
+    pub log_index: LogIndex,
+    /// The entry that has the site's deposit before this one, or zero.
+    pub earlier: LogIndex,
+    /// How long ago it was written.
+    pub age_ms: u64,
+    /// Whether its events may count against somebody's limit.
+    pub may_have_requests: bool,
 }

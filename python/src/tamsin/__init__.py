@@ -4,6 +4,7 @@ Nothing here imports a numerical library, so that a worker can configure them be
 """
 
 from tamsin.client import (
+    Addendum,
     ApprovalRequired,
     Client,
     DraftsRefused,
@@ -21,6 +22,7 @@ from tamsin.client import (
 from tamsin.learner import Learner, Slice
 
 __all__ = [
+    "Addendum",
     "ApprovalRequired",
     "Client",
     "DraftsRefused",

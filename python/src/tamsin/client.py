@@ -110,6 +110,17 @@ class Predictions:
 
 
 @dataclass(frozen=True)
+class Addendum:
+    """The work of a hospital that turned out to hold the patient after the erasure was complete."""
+
+    site: str
+    state: State
+    accepted_at: datetime
+    due_at: datetime
+    completed_at: datetime | None
+
+
+@dataclass(frozen=True)
 class Erasure:
     """`outcome` is "not_found" if nobody held the id. Only the site that took the request knows who asked."""
 
@@ -125,6 +136,10 @@ class Erasure:
     """Drafts in which a further identifier of the person waits, and so is not erased."""
     unfinished: list[str]
     """Later erasures of further identifiers of the person, which are not complete yet."""
+    addenda: list[Addendum] = field(default_factory=list)
+    """Holders that turned up after it was complete. They change neither its state nor its outcome."""
+    unsure_sites: list[str] = field(default_factory=list)
+    """Hospitals that had lost records when it became complete, and could not say whose."""
 
 
 @dataclass(frozen=True)
@@ -352,12 +367,23 @@ class Client:
                 found["requested_by"],
                 found.get("drafts", []),
                 found.get("unfinished", []),
+                [
+                    Addendum(
+                        late["site"],
+                        late["state"],
+                        datetime.fromisoformat(late["accepted_at"]),
+                        datetime.fromisoformat(late["due_at"]),
+                        late["completed_at"] and datetime.fromisoformat(late["completed_at"]),
+                    )
+                    for late in found.get("addenda", [])
+                ],
+                found.get("unsure_sites", []),
             )
             for found in self._in_batches("/v1/erasures/lookup", "ids", ids)
         ]
 
     def wait(self, ids: Sequence[str], *, state: State = "complete", timeout: float = 600) -> list[Erasure]:
-        """Returns once every erasure has reached `state`. For "complete", so have those in its `unfinished`."""
+        """Returns once every erasure has reached `state`. For "complete", so have its `unfinished` and `addenda`."""
         for _ in _polls(timeout):
             erasures = [erasure for erasure in self.erasures(ids) if erasure]
             if len(erasures) < len(ids):
@@ -483,7 +509,8 @@ def verify(certificate: bytes, trust: str | Path, *, program: str | Path = "tams
 
 
 def _has_reached(erasure: Erasure, state: State) -> bool:
-    if state == "complete" and erasure.unfinished:
+    has_open_addendum = any(addendum.state != "complete" for addendum in erasure.addenda)
+    if state == "complete" and (erasure.unfinished or has_open_addendum):
         return False
     return _STATES.index(erasure.state) >= _STATES.index(state)
 

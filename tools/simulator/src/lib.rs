@@ -10,6 +10,7 @@
 //! A seed decides the scenario and every event in it, so it replays a failure exactly.
 
 mod chronology;
+mod completions;
 mod dice;
 mod disk;
 mod disk_faults;

@@ -12,6 +12,7 @@ use tamsin_protocol::{
     State,
 };
 
+use crate::completions::{self, Completions};
 use crate::disk::Disk;
 use crate::keepers::{Copies, Guarded};
 use crate::persons::{LinkViolation, Persons};
@@ -45,6 +46,10 @@ pub enum Violation {
         "the erasure of {0:?} was purged or complete and is so no longer, though the ledger lost nothing"
     )]
     Reopened(Patients),
+    #[error("the completion of {0:?}, or a complete addendum to it, has changed")]
+    CompletionChanged(Patients),
+    #[error("an addendum to the erasure of {0:?} names a hospital that never listed them")]
+    FalseAddendum(Patients),
     #[error("{0} stopped serving, though only a minority of hubs was lost")]
     Refuses(SiteId),
     #[error("a hub acted on a rolled-back ledger, though {0} was there to tell it so")]
@@ -145,6 +150,7 @@ pub(crate) struct Oracle {
     pub ledger: State,
     /// What it says of each erasure.
     in_ledger: Told,
+    completions: Completions,
     /// What the ledger has said that must still hold.
     pub promised: Told,
     /// What it said after each entry.
@@ -203,6 +209,7 @@ impl Oracle {
         Self {
             ledger: State::new(&scenario.genesis()),
             in_ledger: Told::default(),
+            completions: Completions::default(),
             promised: Told::default(),
             said_at: Vec::new(),
             reportable: Told::default(),
@@ -241,6 +248,12 @@ impl Oracle {
         let erasures = self.ledger.erasures().all().iter();
         let statuses = Vec::from_iter(erasures.filter_map(|&(id, _)| self.ledger.status(id)));
         self.in_ledger = Told::of(statuses.iter());
+        let changed = self.completions.changed(&statuses);
+        self.forbid(changed, Violation::CompletionChanged);
+        let falsely_named = completions::with_false_addenda(&self.ledger, &statuses);
+        self.forbid(falsely_named, Violation::FalseAddendum);
+        self.ever.add(self.in_ledger);
+        completions::qualify(&mut self.in_ledger, &self.ledger, &statuses);
         self.said_at.push(self.in_ledger);
         let is_wrong = |status: &&ErasureStatus| match (status.purged_ms, status.completed_ms) {
             (Some(purged), completed) => {
@@ -265,6 +278,7 @@ impl Oracle {
         self.persons.roll_back();
         (self.ledger, self.rolled_back, self.heard) = (State::new(genesis), true, false);
         self.in_ledger = Told::default();
+        self.completions = Completions::default();
         self.waiting = Patients::default();
         self.said_at.clear();
         self.guarded.roll_back(entries.len() as u64);
@@ -343,7 +357,7 @@ impl Oracle {
             (before.fenced - grown) - after.fenced,
             Violation::WrongStatus,
         );
-        // An erasure that has gained a holder is open again. Only a rollback can have hidden one.
+        // An erasure that has gained a holder has an open addendum. Only a rollback can have hidden one.
         let (reopened, doubted) = (
             before.complete - after.complete,
             before.purged - after.purged,

@@ -344,13 +344,19 @@ impl Persons {
     }
 
     /// Whether the link was made before an unreviewed request for its first end, and that
-    /// erasure is not fenced yet and has the other end refused.
+    /// erasure has the other end refused. It must be unfenced, or say that the person is unfinished.
     fn is_yet_to_cross(&self, ledger: &State, way @ [from, to]: Ends) -> bool {
         let cause = self.erased[&from].cause;
         let mut words = self.links.ways().filter(|(other, _)| *other == way);
         cause.shown_at_most == EVERYONE
             && words.any(|(_, Standing { word, .. })| !word.late && word.at.is_before(cause.at))
-            && ledger.erasures().stage(from) == Some(Stage::Accepted)
+            && ledger
+                .status(from)
+                .is_some_and(|status| match status.stage {
+                    Stage::Accepted => true,
+                    Stage::Fenced => false,
+                    Stage::Complete => !status.unfinished.is_empty(),
+                })
             && ledger.held_back(&[to]) == [to]
     }
 

@@ -10,7 +10,6 @@ use serde::{Deserialize, Serialize};
 use tamsin_client::shapes::{
     self, DEADLINE_MS, Erasure, ErasurePage, Erasures, Lookup, Receipt, Receipts, Timestamp,
 };
-use tamsin_office::Office;
 use tamsin_protocol::overview::PAGE_MAX;
 use tamsin_protocol::{Answer, ErasureOrder, ErasureStatus, Pseudonym, Query};
 use utoipa::IntoParams;
@@ -18,9 +17,9 @@ use utoipa::IntoParams;
 use crate::admission::Pass;
 use crate::app::App;
 use crate::extract::{Named, Object, Params, limit_ids};
-use crate::pools;
 use crate::problem::{Refusal, Result};
 use crate::review::link_draft_id;
+use crate::{askers, pools};
 
 const WAIT_MAX: Duration = Duration::from_secs(30);
 
@@ -134,9 +133,7 @@ pub async fn lookup(
             .iter()
             .map(|pseudonym| pseudonym.and_then(|_| found.next().flatten()));
         Erasures {
-            erasures: statuses
-                .map(|status| Some(shown(&app.office, &status?)))
-                .collect(),
+            erasures: statuses.map(|status| Some(shown(&app, &status?))).collect(),
         }
     };
     Ok(reply(ids.len(), erasures).await)
@@ -163,22 +160,36 @@ pub async fn list(
     State(app): State<App>,
     Params(window): Params<Window>,
 ) -> Result<Json<ErasurePage>> {
+    let (offset, limit) = window.bounds();
+    page(&app, Query::Page { offset, limit }).await
+}
+
+/// List the complete erasures that have an open addendum, once for each, oldest first
+#[utoipa::path(
+    get, path = "/v1/addenda", tag = "erasures", params(Window),
+    responses((status = 200, description = "One page.", body = ErasurePage))
+)]
+pub async fn addenda(
+    State(app): State<App>,
+    Params(window): Params<Window>,
+) -> Result<Json<ErasurePage>> {
+    let (offset, limit) = window.bounds();
+    page(&app, Query::OpenAddenda { offset, limit }).await
+}
+
+impl Window {
+    fn bounds(&self) -> (u64, u32) {
+        let limit = self.limit.unwrap_or(100).min(PAGE_MAX.into());
+        (self.offset, limit as u32)
+    }
+}
+
+async fn page(app: &App, query: Query) -> Result<Json<ErasurePage>> {
     app.deposits.ensure_fetched().await?;
-    let limit = window.limit.unwrap_or(100).min(PAGE_MAX.into()) as u32;
-    match app
-        .site
-        .ask(Query::Page {
-            offset: window.offset,
-            limit,
-        })
-        .await?
-    {
+    match app.site.ask(query).await? {
         Answer::Page(page, total) => Ok(Json(ErasurePage {
             total,
-            erasures: page
-                .iter()
-                .map(|status| shown(&app.office, status))
-                .collect(),
+            erasures: page.iter().map(|status| shown(app, status)).collect(),
         })),
         other => Err(other.into()),
     }
@@ -194,7 +205,7 @@ async fn reply<T: Serialize>(count: usize, body: impl FnOnce() -> T + Send + 'st
 }
 
 /// An erasure as the ledger has it, with the requests for it that this site took.
-pub fn shown(office: &Office, status: &ErasureStatus) -> Erasure {
+pub fn shown(app: &App, status: &ErasureStatus) -> Erasure {
     let reasons = [
         (
             "removed from the federation, and yet to attest",
@@ -218,8 +229,8 @@ pub fn shown(office: &Office, status: &ErasureStatus) -> Erasure {
                     .join(", ")
             )
         });
-    let mut requests = office.requests(status.pseudonym).into_iter();
-    let (reference, requested_by, approved_by) = match requests.next() {
+    let (cause, later_requests) = askers::requests_for(app, status);
+    let (reference, requested_by, approved_by) = match cause {
         Some(first) => (first.reference, Some(first.requested_by), first.approved_by),
         None => (None, None, None),
     };
@@ -241,6 +252,8 @@ pub fn shown(office: &Office, status: &ErasureStatus) -> Erasure {
         reference,
         requested_by,
         approved_by,
-        later_requests: requests.collect(),
+        later_requests,
+        unsure_sites: status.unsure.iter().map(ToString::to_string).collect(),
+        addenda: status.addenda.iter().map(Into::into).collect(),
     }
 }

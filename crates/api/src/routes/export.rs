@@ -1,22 +1,20 @@
 //! The account of a period. The hub gives it a page at a time, so that no erasure waits for it.
 
-use std::ops::Range;
+use std::collections::BTreeMap;
 
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use serde::Deserialize;
 use tamsin_client::shapes::{Account, DEADLINE_MS, Erasure, Outcome, Percentiles, Timestamp};
 use tamsin_office::{Action, Event};
-use tamsin_protocol::{Answer, Query};
-use tamsin_site::Error;
 use utoipa::{IntoParams, ToSchema};
 
-use super::erasures::shown;
+use super::export_lines::{Kind, Line, pages};
 use crate::app::App;
 use crate::extract::{Params, Who};
 use crate::problem::Result;
@@ -25,7 +23,8 @@ use crate::{period, spreadsheet};
 
 const COLUMNS: &str = "id,state,accepted_at,fenced_at,completed_at,due_at,wait_ms,late,waiting_for,\
                        outcome,purged_at,reference,requested_by,approved_by,later_references,\
-                       linked_not_erased\n";
+                       linked_not_erased,kind,asked_at_site,late_holder,addenda,unsure_sites,\
+                       requested_by_name,approved_by_name\n";
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -48,9 +47,6 @@ enum Format {
     Csv,
 }
 
-/// The hub's time, and some erasures.
-type Page = (Timestamp, Vec<Erasure>);
-
 /// Account for the requests that were received in a period
 #[utoipa::path(
     get, path = "/v1/erasures/export", tag = "erasures", params(Period),
@@ -66,51 +62,57 @@ pub async fn export(
     let event = Event::new(Action::Exported, &caller.name).detail(&detail);
     app.office.record_if_room(event).await?;
     app.deposits.ensure_fetched().await?;
+    let people = app.office.people();
     let mut pages = Box::pin(pages(app, period_ms));
     // Once the reply has begun, a failure can only cut it short. One at the start should be a
     // proper refusal.
     let first = pages.try_next().await?;
+    let now = first.as_ref().and_then(|&(as_of, _)| as_of);
+    let now = now.unwrap_or_else(Timestamp::now);
     let mut pages = stream::iter(first.map(Ok)).chain(pages);
     if let Some(Format::Csv) = format {
-        let lines = pages.map_ok(|(now, erasures)| {
-            erasures
+        let lines = pages.map_ok(move |(_, lines)| {
+            lines
                 .iter()
-                .map(|erasure| line(erasure, now))
+                .map(|line| csv_line(line, now, &people))
                 .collect::<String>()
         });
         let body = Body::from_stream(stream::iter([Ok(COLUMNS.to_owned())]).chain(lines));
         return Ok(([(CONTENT_TYPE, "text/csv")], body).into_response());
     }
     let mut tally = Tally::default();
-    while let Some(page) = pages.try_next().await? {
-        tally.add(page);
+    while let Some((_, lines)) = pages.try_next().await? {
+        tally.add_lines(now, lines);
     }
     Ok(Json(tally.account(from, to)).into_response())
 }
 
-fn pages(app: App, accepted_ms: Range<u64>) -> impl Stream<Item = Result<Page, Error>> {
-    stream::try_unfold(Some(0), move |start| {
-        let (app, accepted_ms) = (app.clone(), accepted_ms.clone());
-        async move {
-            let Some(start) = start else { return Ok(None) };
-            match app.site.ask(Query::Received { accepted_ms, start }).await? {
-                Answer::Received(page) => Ok(Some((
-                    (
-                        Timestamp(page.as_of_ms),
-                        page.erasures
-                            .iter()
-                            .map(|status| shown(&app.office, status))
-                            .collect(),
-                    ),
-                    page.next,
-                ))),
-                other => Err(other.into()),
-            }
-        }
-    })
+/// `people` says what those who signed in are called.
+fn csv_line(line: &Line, now: Timestamp, people: &BTreeMap<String, String>) -> String {
+    let Line {
+        kind,
+        site,
+        erasure,
+    } = line;
+    let kind_and_sites = match kind {
+        Kind::Request => format!("request,{site},"),
+        Kind::Repeat => format!("repeat,{site},"),
+        Kind::Addendum => format!("addendum,,{site}"),
+    };
+    let addenda = erasure.addenda.iter();
+    let addenda = addenda
+        .map(|addendum| format!("{}:{}", addendum.site, addendum.state))
+        .join(" ");
+    let [requester, approver] = [&erasure.requested_by, &erasure.approved_by].map(|who| {
+        let name = who.as_ref().map(|who| people.get(who).unwrap_or(who));
+        spreadsheet::cell(name.map_or("", String::as_str))
+    });
+    let (progress, unsure) = (progress_cells(erasure, now), erasure.unsure_sites.join(" "));
+    format!("{progress},{kind_and_sites},{addenda},{unsure},{requester},{approver}\n")
 }
 
-fn line(erasure: &Erasure, now: Timestamp) -> String {
+/// The cells from `id` to `linked_not_erased`.
+fn progress_cells(erasure: &Erasure, now: Timestamp) -> String {
     let Erasure {
         id,
         state,
@@ -139,7 +141,7 @@ fn line(erasure: &Erasure, now: Timestamp) -> String {
     .map(|text| spreadsheet::cell(text.as_deref().unwrap_or_default()));
     format!(
         "{id},{state},{accepted_at},{fenced_at},{completed_at},{due_at},{wait_ms},{late},{sites},\
-         {outcome},{purged_at},{reference},{requested_by},{approved_by},{later},{left}\n"
+         {outcome},{purged_at},{reference},{requested_by},{approved_by},{later},{left}"
     )
 }
 
@@ -161,10 +163,30 @@ struct Tally {
     completed_late: u64,
     overdue: u64,
     waits_ms: Vec<u64>,
+    repeated: u64,
+    addenda: u64,
+    addenda_open: u64,
+    addenda_late: u64,
 }
 
 impl Tally {
-    fn add(&mut self, (now, erasures): Page) {
+    fn add_lines(&mut self, now: Timestamp, lines: Vec<Line>) {
+        let mut requests = Vec::new();
+        for Line { kind, erasure, .. } in lines {
+            match kind {
+                Kind::Request => requests.push(erasure),
+                Kind::Repeat => self.repeated += 1,
+                Kind::Addendum => {
+                    self.addenda += 1;
+                    self.addenda_open += u64::from(erasure.completed_at.is_none());
+                    self.addenda_late += u64::from(erasure.is_late(now));
+                }
+            }
+        }
+        self.add((now, requests));
+    }
+
+    fn add(&mut self, (now, erasures): (Timestamp, Vec<Erasure>)) {
         self.as_of_ms = now.0;
         for erasure in erasures {
             self.received += 1;
@@ -198,6 +220,10 @@ impl Tally {
             completed_late,
             overdue,
             waits_ms,
+            repeated,
+            addenda,
+            addenda_open,
+            addenda_late,
         } = self;
         let (as_of, completed) = (Timestamp(as_of_ms), waits_ms.len() as u64);
         Account {
@@ -210,6 +236,10 @@ impl Tally {
             not_found,
             completed_late,
             overdue,
+            repeated,
+            addenda,
+            addenda_open,
+            addenda_late,
             waits: Percentiles::of(waits_ms),
         }
     }
@@ -245,6 +275,8 @@ mod tests {
             drafts: Vec::new(),
             unfinished: Vec::new(),
             later_requests: Vec::new(),
+            addenda: Vec::new(),
+            unsure_sites: Vec::new(),
         }
     }
 
@@ -300,7 +332,8 @@ mod tests {
             })
         );
         assert!(
-            line(&erasure(10, None), now).ends_with("Z,,1970-01-04T00:00:00.010Z,,true,,,,,,,,\n")
+            progress_cells(&erasure(10, None), now)
+                .ends_with("Z,,1970-01-04T00:00:00.010Z,,true,,,,,,,,")
         );
     }
 }

@@ -6,6 +6,7 @@ mod decisions;
 pub mod drafts;
 pub mod erasures;
 mod export;
+mod export_lines;
 pub mod follower;
 mod lineage;
 mod links;
@@ -55,7 +56,7 @@ pub fn lanes() -> Vec<(Lane, OpenApiRouter<App>)> {
         lane!(&[Erase], 256 => preview::preview, drafts::approve, drafts::cancel),
         lane!(&[Erase], 4 => decisions::approve_many, decisions::cancel_many),
         lane!(&[Erase, Audit], 2048 =>
-            erasures::list, erasures::erasure, erasures::lookup, preview::find,
+            erasures::list, erasures::addenda, erasures::erasure, erasures::lookup, preview::find,
             drafts::list, drafts::draft,
             records::placements, records::missing,
             lineage::version, lineage::contribution, lineage::shards, lineage::chain,

@@ -71,7 +71,7 @@ pub async fn preview(
                     hospitals: person.holders,
                     records: engine.records(id),
                     placements: places.iter().map(records::shown).collect(),
-                    erasure: erasure.map(|status| shown(&app.office, &status)),
+                    erasure: erasure.map(|status| shown(&app, &status)),
                 },
             )
             .collect();
@@ -114,7 +114,7 @@ pub async fn find(
     let statuses = app.site.lookup(pseudonyms).await?;
     pass.make_room_for(&statuses).await?;
     let gather = move || {
-        let show = |status| shown(&app.office, &status);
+        let show = |status| shown(&app, &status);
         let erasures = statuses.into_iter().map(|one| one.map(show)).collect();
         Json(Erasures { erasures }).into_response()
     };

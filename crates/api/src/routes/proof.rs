@@ -64,10 +64,27 @@ pub async fn printable(
     let (people, hospitals) = (app.office.people(), app.site.names().await?);
     let name_of = |who: String| people.get(&who).cloned().unwrap_or(who);
     let mut notes = Vec::new();
-    for request in app.office.requests(id) {
+    let status = app.site.lookup(vec![id]).await?.pop().flatten();
+    let requests = status.map(|status| crate::askers::requests_for(&app, &status));
+    let (cause, repeats) = requests.unwrap_or_default();
+    if let Some(request) = cause {
         notes.extend(request.reference.map(|text| ("Case reference", text)));
         notes.push(("Requested by", name_of(request.requested_by)));
         notes.extend(request.approved_by.map(|who| ("Approved by", name_of(who))));
+    }
+    for repeat in repeats {
+        let (who, when) = (name_of(repeat.requested_by), repeat.requested_at);
+        notes.push(("Asked again by", format!("{who}, at {when}")));
+        notes.extend(
+            repeat
+                .reference
+                .map(|text| ("Case reference of that request", text)),
+        );
+        notes.extend(
+            repeat
+                .approved_by
+                .map(|who| ("That request was approved by", name_of(who))),
+        );
     }
     let write = move |certificate: &Signed<Certificate>, explanation: &Explanation| {
         certificate.printable(explanation, &notes, &hospitals)

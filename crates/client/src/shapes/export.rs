@@ -27,6 +27,19 @@ pub struct Account {
     pub completed_late: u64,
     /// Those that are still open after their 72 hours, or after those of their draft.
     pub overdue: u64,
+    /// Further requests that this hospital took in the period, for patients whom another request
+    /// erases. The figures above do not count them.
+    #[serde(default)]
+    pub repeated: u64,
+    /// Addenda that were opened in the period, whenever their erasures were requested.
+    #[serde(default)]
+    pub addenda: u64,
+    /// Those of them that are not complete.
+    #[serde(default)]
+    pub addenda_open: u64,
+    /// Those of them that have missed their own 72 hours, whether or not they are complete by now.
+    #[serde(default)]
+    pub addenda_late: u64,
     /// From accepted to complete; null if none is.
     pub waits: Option<Percentiles>,
 }

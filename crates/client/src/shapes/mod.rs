@@ -1,6 +1,7 @@
 //! The JSON that a site takes and gives. The server, the client and the OpenAPI document all come
 //! from here.
 
+mod addenda;
 mod decisions;
 mod export;
 mod links;
@@ -20,6 +21,7 @@ pub use tamsin_protocol::overview::DEADLINE_MS;
 use tamsin_protocol::{Digest, Finding, HospitalName, Pseudonym, ShardId, Stage};
 use utoipa::ToSchema;
 
+pub use self::addenda::Addendum;
 pub use self::decisions::*;
 pub use self::export::*;
 pub use self::links::*;
@@ -261,6 +263,14 @@ pub struct Erasure {
     pub purged_at: Option<Timestamp>,
     /// Whether anybody was found; null until it is complete.
     pub outcome: Option<Outcome>,
+    /// The hospitals that had lost records when it became complete, and could not say whose. A
+    /// backup of theirs may have the patient, even if the outcome is `not_found`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unsure_sites: Vec<String>,
+    /// The holders that turned up after it was complete, oldest first. One that is not complete
+    /// may still have the patient, whatever `state` says.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub addenda: Vec<Addendum>,
     /// How many identifiers the person had. All are erased.
     pub identifiers: u32,
     /// The first few drafts in which a further identifier of the person waits. That identifier is
@@ -272,7 +282,7 @@ pub struct Erasure {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<String>)]
     pub unfinished: Vec<Pseudonym>,
-    /// The case reference of the first request that this site took; null at other sites.
+    /// The case reference of the request that caused it; null at sites that did not take that request.
     pub reference: Option<String>,
     /// Who sent that request; null at other sites.
     pub requested_by: Option<String>,

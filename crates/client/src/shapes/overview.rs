@@ -146,6 +146,12 @@ pub struct Backlog {
     pub complete: u64,
     /// When the oldest open one was accepted.
     pub oldest_accepted_at: Option<Timestamp>,
+    /// Addenda to complete erasures that are not complete themselves.
+    #[serde(default)]
+    pub addenda_open: u64,
+    /// Those of them that are past their own 72 hours.
+    #[serde(default)]
+    pub addenda_overdue: u64,
 }
 
 /// Whether a site takes part.
@@ -195,7 +201,7 @@ pub struct SiteOverview {
     pub share_serving: f64,
     /// Its shards in the newest version.
     pub shards: ShardCounts,
-    /// Erasures that wait for it.
+    /// Erasures and addenda that wait for it.
     pub erasures_owed: u64,
     /// Whether the ledger is sure whom it holds.
     pub roster: RosterState,
@@ -285,6 +291,12 @@ pub enum Happening {
     /// The erasures have been open for long enough that they may run late.
     #[serde(rename = "erasure.at_risk")]
     AtRisk,
+    /// The erasures were complete, and a further holder of each has turned up.
+    #[serde(rename = "addendum.opened")]
+    AddendumOpened,
+    /// Such a holder has purged and retrained, and the erasures' certificates now show that.
+    #[serde(rename = "addendum.complete")]
+    AddendumComplete,
     /// Drafts wait for somebody to approve or cancel them.
     #[serde(rename = "draft.waiting")]
     DraftWaiting,

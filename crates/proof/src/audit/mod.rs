@@ -358,6 +358,8 @@ impl Report {
             silent: Vec::new(),
             recovered: false,
             identifiers_remain: false,
+            addenda_open: false,
+            unsure_sites: Vec::new(),
             completion_on_trust: false,
             members_on_trust: self.members_on_trust,
             checks_skipped,

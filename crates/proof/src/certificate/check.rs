@@ -6,8 +6,8 @@ use std::sync::{Mutex, PoisonError};
 use serde::Serialize;
 use tamsin_founding::Trust;
 use tamsin_protocol::{
-    Attestation, Claim, Digest, ErasureRequest, Fact, Header, LogIndex, Pseudonym, Retirement,
-    SiteId, Work,
+    Attestation, Claim, Digest, ErasureRequest, Fact, Finding, Header, LogIndex, Pseudonym,
+    Retirement, SiteId, Work,
 };
 use tamsin_transparency::{verify_consistency, verify_inclusion};
 
@@ -54,8 +54,16 @@ impl Evidence {
         let hub = hubs.find(|hub| self.head.is_by(hub, &trust.origin));
         let hub = hub.ok_or(Invalid::UnsignedHead)?;
         let is_signed = |steps| {
-            let (id, head) = (self.id, self.head.head);
-            self.remainder.is_by(hub, Subject { id, head, steps })
+            let (id, head, supplement) = (self.id, self.head.head, self.supplement.as_ref());
+            self.remainder.is_by(
+                hub,
+                Subject {
+                    id,
+                    head,
+                    steps,
+                    supplement,
+                },
+            )
         };
         let first_fence = self
             .first_fence
@@ -74,11 +82,16 @@ impl Evidence {
 
         self.check_person()?;
 
-        let mut holders = self.holders.iter();
+        let mut holders = self.holders.iter().peekable();
         for (site, identifier, requested) in self.check_rosters(issuer, trust)? {
-            let holder = holders
-                .next()
-                .filter(|holder| (holder.site, holder.identifier) == (site, identifier));
+            let holder =
+                holders.next_if(|holder| (holder.site, holder.identifier) == (site, identifier));
+            // A roster gains an erased patient only after the ledger has lost entries, and the sites
+            // sign the epoch. So a hub cannot pass off a holder that is merely silent as a late one.
+            let may_be_late = self.head.head.epoch > 0 || self.has_late_holder(site, identifier);
+            if holder.is_none() && may_be_late && self.has_addendum(site, identifier) {
+                continue;
+            }
             self.check_holder(holder.ok_or(Invalid::Unattested(site))?, requested, trust)?;
         }
         require(
@@ -87,13 +100,24 @@ impl Evidence {
         )?;
 
         match &self.clearing {
-            Some(clearing) => self.check_clearing(clearing, trust)?,
+            Some(clearing) => {
+                self.check_clearing(clearing, trust)?;
+                let slots = self
+                    .holders
+                    .iter()
+                    .map(|holder| holder.slot.place.log_index());
+                require(
+                    slots.max() == Some(clearing.version_place.log_index()),
+                    Invalid::Unproven("the version is the first with every holder clean"),
+                )?;
+            }
             None => require(
                 self.holders.is_empty(),
                 Invalid::Unproven("a clean version was published"),
             )?,
         }
         self.check_completion()?;
+        self.check_supplement(trust)?;
         self.check_history()?;
         Ok(dating)
     }
@@ -135,6 +159,37 @@ impl Evidence {
             };
             self.find("the request", &fact, &shown.place)
         })
+    }
+
+    /// That each complete addendum has its holder's signature and a fence of its own.
+    fn check_supplement(&self, trust: &Trust) -> Result<(), Invalid> {
+        let Some(supplement) = &self.supplement else {
+            return Ok(());
+        };
+        for late in &supplement.late_holders {
+            self.check_holder(&late.holder, late.owed_since, trust)?;
+            self.check_clearing(&late.clearing, trust)?;
+            require(
+                late.holder.slot.place.log_index() <= late.clearing.version_place.log_index(),
+                Invalid::Unproven("a late holder was clean before its fence"),
+            )?;
+        }
+        // Only a lost ledger can have taken a holder's signature with it.
+        let may_lack_proofs = self.head.head.epoch > 0;
+        for addendum in &supplement.addenda {
+            let mut identifiers = addendum.identifiers.iter();
+            let is_proven = identifiers.all(|&id| self.has_late_holder(addendum.site, id));
+            require(
+                is_proven || may_lack_proofs || addendum.completed_ms.is_none(),
+                Invalid::Unattested(addendum.site),
+            )?;
+        }
+        let mut holders = self.holders.iter();
+        require(
+            supplement.outcome == Finding::Erased
+                || holders.all(|holder| self.has_addendum(holder.site, holder.identifier)),
+            Invalid::Unproven("nobody held the patient"),
+        )
     }
 
     fn check_completion(&self) -> Result<(), Invalid> {
@@ -290,16 +345,6 @@ impl Evidence {
             version_place,
         )?;
         let cleared = Some(version_place.log_index());
-        let last_slot = self
-            .holders
-            .iter()
-            .map(|holder| holder.slot.place.log_index())
-            .max();
-        require(
-            last_slot == cleared,
-            Invalid::Unproven("the version is the first with every holder clean"),
-        )?;
-
         self.find(
             "the fence",
             &Fact::Fence {

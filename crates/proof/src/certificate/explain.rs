@@ -64,6 +64,7 @@ impl Certificate {
         if let Some(clearing) = &evidence.clearing {
             self.explain_clearing(clearing, &mut checked, &mut trusted);
         }
+        self.explain_supplement(&mut checked, &mut trusted);
         if !silent.is_empty() {
             trusted.push(format!(
                 "{} did not answer when this was issued. That the rosters shown for them are their \
@@ -102,6 +103,9 @@ impl Certificate {
         if let Some(not_found) = summary.not_found() {
             verdict = format!("{verdict} {not_found}");
         }
+        for sentence in self.supplementary_sentences() {
+            verdict = format!("{verdict} {sentence}");
+        }
         if *recovered {
             verdict = format!("{verdict} {RECOVERED}");
         }
@@ -112,6 +116,10 @@ impl Certificate {
             silent,
             recovered: *recovered,
             identifiers_remain: summary.identifiers_remain,
+            addenda_open: evidence
+                .addenda()
+                .any(|addendum| addendum.completed_ms.is_none()),
+            unsure_sites: summary.unsure_sites.clone(),
             completion_on_trust: dating == Dating::ByIssuer,
             members_on_trust: false,
             checks_skipped: false,
@@ -128,7 +136,8 @@ impl Certificate {
         let unfinished = left.unfinished.iter().map(|id| {
             format!("A linked identifier is NOT erased yet: its erasure {id} is under way.")
         });
-        let elsewhere = (left.found && self.summary.holders.is_empty()).then(|| {
+        let is_found = self.summary.outcome == Finding::Erased;
+        let elsewhere = (is_found && self.summary.holders.is_empty()).then(|| {
             let linked = "under an identifier that was linked later, and whose erasure has a \
                           certificate of its own";
             match self.summary.recovered {
@@ -234,7 +243,12 @@ impl Summary {
             _ if self.identifiers_remain => "the identifiers that were erased",
             _ => "this identifier, or any linked to it",
         };
-        let finding = match self.recovered {
+        if self.outcome == Finding::NotFound && !self.addenda.is_empty() {
+            return Some(format!(
+                "At that time no hospital was known to hold {what}."
+            ));
+        }
+        let finding = match self.recovered || !self.unsure_sites.is_empty() {
             false => format!("Nobody held {what}, so no record was erased."),
             true => format!("Nobody held {what}, as far as is still known."),
         };
@@ -243,7 +257,15 @@ impl Summary {
     }
 
     fn held_by(&self) -> String {
-        match (self.holders.join(", "), self.recovered) {
+        if !self.addenda.is_empty() {
+            let named = self.holders.iter().map(|holder| format!("{holder}, "));
+            return named.collect::<String>()
+                + "the hospitals of the addenda, and no other that is known";
+        }
+        match (
+            self.holders.join(", "),
+            self.recovered || !self.unsure_sites.is_empty(),
+        ) {
             (holders, true) if holders.is_empty() => {
                 "none of them, as far as is still known".into()
             }
@@ -255,7 +277,7 @@ impl Summary {
 }
 
 impl Holder {
-    fn explain(&self, is_linked: bool) -> String {
+    pub(super) fn explain(&self, is_linked: bool) -> String {
         let records = match is_linked {
             true => format!("the records under {}", self.identifier),
             false => "the patient's records".into(),

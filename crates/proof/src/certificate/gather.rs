@@ -3,13 +3,14 @@
 use ed25519_dalek::SigningKey;
 use tamsin_protocol::hub::RosterSnapshot;
 use tamsin_protocol::{
-    Attestation, Claim, Digest, Fact, Header, LogIndex, Pseudonym, Remainder, Retirement, SiteId,
-    State, Work,
+    Addendum, Attestation, Claim, Digest, Fact, Fence, Finding, Header, LogIndex, Pseudonym,
+    Remainder, Retirement, SiteId, State, Work,
 };
 
 use super::{
-    Attested, CleanSlot, Clearing, EarlyPurge, ErasureRequest, Evidence, Holder, Included, Person,
-    Place, RosterExcerpt, SignedRemainder, Subject, Word,
+    Attested, CleanSlot, Clearing, EarlyPurge, ErasureRequest, Evidence, Holder, Included,
+    LateHolder, Person, Place, RosterExcerpt, SignedRemainder, Subject, Supplement, Word,
+    plain_outcome,
 };
 use crate::archive::{Archive, Opened, Stub, Unprovable};
 
@@ -29,6 +30,67 @@ pub(crate) struct ErasureEntries {
     completed: Stub,
     /// What is left of the person, and the log index at which that was so.
     remainder: (LogIndex, Remainder),
+    supplement: Option<SupplementEntries>,
+}
+
+/// The same for a [`Supplement`].
+struct SupplementEntries {
+    outcome: Finding,
+    unsure: Vec<SiteId>,
+    addenda: Vec<Addendum>,
+    late_holdings: Vec<LateEntries>,
+}
+
+struct LateEntries {
+    owed_since: LogIndex,
+    holding: Holding,
+    clearing: (Stub, Stub),
+}
+
+impl SupplementEntries {
+    fn new(state: &State, pseudonym: Pseudonym) -> Option<Self> {
+        let (erasures, status) = (state.erasures(), state.status(pseudonym)?);
+        let mut late_holdings = Vec::new();
+        for (late, fence) in state.proven_late_holdings(pseudonym) {
+            let fences = erasures.fences(late.identifier);
+            let before = fences.take_while(|&other| other != fence).last();
+            let accepted = erasures.get(late.identifier)?.accepted;
+            late_holdings.push(LateEntries {
+                owed_since: before.map_or(accepted, |before| before.fenced),
+                holding: Holding::new(state, late.site, late.identifier, fence)?,
+                clearing: (
+                    Stub::new(state, fence.cleared),
+                    Stub::new(state, fence.fenced),
+                ),
+            });
+        }
+        Some(Self {
+            outcome: status.outcome?,
+            unsure: status.unsure,
+            addenda: status.addenda,
+            late_holdings,
+        })
+    }
+
+    fn gather(
+        &self,
+        archive: &mut Archive,
+        roster_snapshot: &RosterSnapshot,
+    ) -> Result<Supplement, Unprovable> {
+        let late_holders = self.late_holdings.iter().map(|late| {
+            Ok(LateHolder {
+                owed_since: late.owed_since,
+                holder: late.holding.holder(archive, roster_snapshot)?,
+                clearing: Clearing::gather(late.clearing, archive, roster_snapshot)?,
+            })
+        });
+        Ok(Supplement {
+            outcome: self.outcome,
+            unsure: self.unsure.clone(),
+            addenda: self.addenda.clone(),
+            late_holders: late_holders.collect::<Result<_, _>>()?,
+        })
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -64,41 +126,54 @@ impl ErasureEntries {
         for identifier in [pseudonym].into_iter().chain(others) {
             let erasure = erasures.get(identifier)?;
             first_fenced = erasure.first_fenced.max(first_fenced);
-            if erasure.first_fenced > erasure.cleared {
+            // Later fences and attestations belong to addenda.
+            let fences = erasures.fences(identifier);
+            let fence = fences
+                .take_while(|fence| fence.fenced <= own.completed)
+                .last()?;
+            if erasure.first_fenced > fence.cleared {
                 delayed = erasure.first_fenced.max(delayed);
             }
             let entry = stub(erasure.accepted);
             accepted.push(Accepted { identifier, entry });
             for (site, attested) in erasures.attestations(identifier) {
-                let (included, _) = state.member(site)?.slot_at(erasure.cleared)?;
-                let [attested, included] = [attested, included].map(stub);
-                holdings.push(Holding {
-                    site,
-                    identifier,
-                    purged: erasures.early_purge(site, identifier).map(stub),
-                    attested,
-                    included,
-                });
-                (cleared, fenced) = (erasure.cleared.max(cleared), erasure.fenced.max(fenced));
+                if attested <= own.completed {
+                    holdings.push(Holding::new(state, site, identifier, fence)?);
+                    (cleared, fenced) = (fence.cleared.max(cleared), fence.fenced.max(fenced));
+                }
             }
         }
         holdings.sort_by_key(|holding| holding.site);
+        let left = state.remainder(pseudonym);
+        let supplement = Some(SupplementEntries::new(state, pseudonym)?).filter(|supplement| {
+            !(supplement.addenda.is_empty() && supplement.unsure.is_empty())
+                || supplement.outcome != plain_outcome(!holdings.is_empty(), &left)
+        });
+        let shows_first_fence = first_fenced < fenced || delayed > fenced || supplement.is_some();
         Some(Self {
             own: accepted.remove(0),
             person: person.map(|(log_index, identifiers)| (stub(log_index), identifiers)),
             others: accepted,
             clearing: (!holdings.is_empty()).then(|| (stub(cleared), stub(fenced))),
             holdings,
-            first_fence: (first_fenced < fenced || delayed > fenced).then(|| stub(first_fenced)),
+            first_fence: shows_first_fence.then(|| stub(first_fenced)),
             completed: stub(own.completed),
-            remainder: (state.last_index(), state.remainder(pseudonym)),
+            remainder: (state.last_index(), left),
+            supplement,
         })
     }
 
     /// The log index that a snapshot must reach to have them all.
     pub(crate) fn last_index(&self) -> LogIndex {
         let listed = self.person.as_ref().map_or(0, |(entry, _)| entry.log_index);
-        self.completed.log_index.max(listed)
+        let late = self
+            .supplement
+            .iter()
+            .flat_map(|supplement| &supplement.late_holdings);
+        let late = late.flat_map(|late| [late.holding.attested, late.clearing.1]);
+        late.fold(self.completed.log_index.max(listed), |last, entry| {
+            last.max(entry.log_index)
+        })
     }
 
     /// The evidence of the erasure, which was complete when `roster_snapshot` was taken.
@@ -126,7 +201,12 @@ impl ErasureEntries {
                 .map(|accepted| site.roster.prove(&accepted.identifier.0))
                 .collect(),
         });
+        let supplement = self.supplement.as_ref();
+        let supplement = supplement
+            .map(|entries| entries.gather(archive, roster_snapshot))
+            .transpose()?;
         let subject = Subject {
+            supplement: supplement.as_ref(),
             id,
             head: head.head,
             steps: Some((
@@ -154,6 +234,7 @@ impl ErasureEntries {
             holders,
             history: Default::default(),
             first_fence: first_fence.map(|header| included(roster_snapshot, header)),
+            supplement,
         };
         for size in evidence
             .earlier_heads()
@@ -224,6 +305,21 @@ impl Accepted {
 }
 
 impl Holding {
+    /// Nothing, unless `site` has attested its retraining.
+    fn new(state: &State, site: SiteId, identifier: Pseudonym, fence: Fence) -> Option<Self> {
+        let (erasures, stub) = (state.erasures(), |log_index| Stub::new(state, log_index));
+        let mut attestations = erasures.attestations(identifier);
+        let (_, attested) = attestations.find(|&(attester, _)| attester == site)?;
+        let (included, _) = state.member(site)?.slot_at(fence.cleared)?;
+        Some(Self {
+            site,
+            identifier,
+            purged: erasures.early_purge(site, identifier).map(stub),
+            attested: stub(attested),
+            included: stub(included),
+        })
+    }
+
     /// The attestation of `claim` in `entry`, with the patient's list of checkpoints or its digest.
     fn attestation(
         &self,

@@ -9,6 +9,7 @@ mod gather;
 #[cfg(test)]
 mod person_tests;
 mod print;
+mod supplement;
 #[cfg(test)]
 mod tests;
 
@@ -18,6 +19,8 @@ use ed25519_dalek::{Signature, Signer as _, SigningKey, VerifyingKey};
 pub(crate) use gather::ErasureEntries;
 pub use print::PRINT_STYLE;
 use serde::{Deserialize, Deserializer, Serialize};
+pub use supplement::AddendumSummary;
+use supplement::{LateHolder, Supplement};
 use tamsin_founding::Trust;
 use tamsin_protocol::governance::Record;
 use tamsin_protocol::{
@@ -30,6 +33,8 @@ use crate::encoding::encode;
 use crate::explanation::{names, timestamp};
 use crate::invalid::require;
 use crate::{Content, Explanation, Invalid};
+
+const FORMAT_WITH_SUPPLEMENT: &str = "tamsin certificate 5";
 
 /// Proof that one erasure is complete.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -68,6 +73,12 @@ pub struct Summary {
     pub recovered: bool,
     /// The first version that owes nothing to the patient. With no holder, none ever did.
     pub first_clean_version: Option<Digest>,
+    /// The holders that turned up after the completion, oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub addenda: Vec<AddendumSummary>,
+    /// The hospitals that had lost records at the time of the completion, and could not say whose.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unsure_sites: Vec<String>,
 }
 
 /// What the ledger and the sites say of one erasure.
@@ -101,17 +112,27 @@ pub struct Evidence {
     pub history: BTreeMap<u64, Vec<Hash>>,
     /// The entry that first fenced it, if a holder turned up later and `clearing` had to be written
     /// again, or if the fence waited for a chart in a draft to be set aside.
-    /// It stays last and is left out if absent, so that earlier certificates keep their bytes.
+    /// It is left out if absent, so that earlier certificates keep their bytes.
     #[serde(
         default,
         skip_serializing_if = "Option::is_none",
         deserialize_with = "if_present"
     )]
     pub first_fence: Option<Included>,
+    /// Only format 5 has this. `first_fence` is then present too, since the binary encoding knows
+    /// fields only by their order.
+    #[serde(
+        default,
+        skip_serializing_if = "Option::is_none",
+        deserialize_with = "if_present"
+    )]
+    pub supplement: Option<Supplement>,
 }
 
 /// The hub's signature covers the field, so one that is damaged cannot pass for absent.
-fn if_present<'de, D: Deserializer<'de>>(input: D) -> Result<Option<Included>, D::Error> {
+fn if_present<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    input: D,
+) -> Result<Option<T>, D::Error> {
     Ok(Option::deserialize(input).unwrap_or(None))
 }
 
@@ -177,6 +198,18 @@ impl SignedRemainder {
 
     fn statement(subject: Subject, as_of: LogIndex, left: &Remainder) -> Vec<u8> {
         let Subject { id, head, .. } = subject;
+        if let Some(supplement) = subject.supplement {
+            let steps = subject.steps;
+            return encode(&(
+                "tamsin remainder 3",
+                id,
+                as_of,
+                left,
+                head,
+                steps,
+                supplement,
+            ));
+        }
         match subject.steps {
             Some(steps) => encode(&("tamsin remainder 2", id, as_of, left, head, steps)),
             None => encode(&("tamsin remainder 1", id, as_of, left, head)),
@@ -186,12 +219,13 @@ impl SignedRemainder {
 
 /// The erasure of which a [`SignedRemainder`] speaks.
 #[derive(Clone, Copy)]
-struct Subject {
+struct Subject<'a> {
     id: Pseudonym,
     head: Head,
     /// The entry that completed it, and [`Evidence::first_fence`]. Hubs of earlier releases signed
     /// neither.
     steps: Option<(LogIndex, Option<LogIndex>)>,
+    supplement: Option<&'a Supplement>,
 }
 
 /// Who vouches for the entry that a certificate shows as the completion.
@@ -366,10 +400,12 @@ impl Evidence {
         let departures = self
             .clearing
             .iter()
+            .chain(self.late_holders().map(|late| &late.clearing))
             .flat_map(|clearing| &clearing.departures);
         let attestations = self
             .holders
             .iter()
+            .chain(self.late_holders().map(|late| &late.holder))
             .flat_map(|holder| holder.attestations().map(|it| (holder.site, it.head)));
         departures
             .map(|departure| (departure.site, departure.cosigned.head))
@@ -400,13 +436,15 @@ impl Evidence {
             request.restored || request.place.entry.header.epoch != completion.epoch
         };
         let left = &self.remainder.left;
+        let (outcome, unsure) = match &self.supplement {
+            Some(supplement) => (supplement.outcome, supplement.unsure.clone()),
+            None => (plain_outcome(!holders.is_empty(), left), Vec::new()),
+        };
         Summary {
             id: self.id,
-            outcome: if holders.is_empty() && !left.found {
-                Finding::NotFound
-            } else {
-                Finding::Erased
-            },
+            outcome,
+            addenda: self.addenda().map(Into::into).collect(),
+            unsure_sites: names(unsure),
             identifiers: requests().count() as u32,
             identifiers_remain: !(left.drafts.is_empty() && left.unfinished.is_empty()),
             accepted_at: timestamp(accepted_ms),
@@ -417,6 +455,14 @@ impl Evidence {
             recovered: requests().any(is_recovered),
             first_clean_version: self.clearing.as_ref().map(|clearing| clearing.version),
         }
+    }
+}
+
+/// The outcome that a certificate without a [`Supplement`] shows.
+fn plain_outcome(has_holders: bool, left: &Remainder) -> Finding {
+    match has_holders || left.found {
+        true => Finding::Erased,
+        false => Finding::NotFound,
     }
 }
 
@@ -431,6 +477,14 @@ impl From<Evidence> for Certificate {
 
 impl Content for Certificate {
     const FORMAT: &str = "tamsin certificate 4";
+    const FORMATS: &[&str] = &[Self::FORMAT, FORMAT_WITH_SUPPLEMENT];
+
+    fn format(&self) -> &'static str {
+        match self.evidence.supplement {
+            Some(_) => FORMAT_WITH_SUPPLEMENT,
+            None => Self::FORMAT,
+        }
+    }
 
     fn membership(&self) -> &[Record] {
         &self.evidence.membership

@@ -28,9 +28,11 @@ impl Signed<Certificate> {
         let Certificate { summary, evidence } = &self.content;
         let not_found = summary.not_found();
         let title = match not_found {
+            _ if explanation.addenda_open => "Certificate of erasure: an addendum is not complete",
             _ if summary.identifiers_remain => {
                 "Certificate of erasure: a linked identifier remains"
             }
+            _ if !summary.addenda.is_empty() => "Certificate of erasure, with an addendum",
             None => "Certificate of erasure",
             Some(_) => "Certificate of erasure: nobody held this identifier",
         };
@@ -62,6 +64,9 @@ impl Signed<Certificate> {
                         "The hospitals' own medical records are not affected."
                     }
                     @if let Some(remainder) = self.content.remainder() { p { strong { (named(&remainder)) } } }
+                    @for sentence in self.content.supplementary_sentences() {
+                        p { strong { (named(&sentence)) } }
+                    }
                     @if summary.recovered { p { (RECOVERED) } }
                     dl {
                         dt { "Patient (to be filled in by hand)" } dd.blank {}

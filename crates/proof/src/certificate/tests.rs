@@ -101,6 +101,56 @@ fn the_time_of_the_fence_is_that_of_the_status_when_a_holder_has_turned_up() {
 }
 
 #[test]
+fn a_late_holder_is_an_addendum_that_no_issuer_can_leave_out() {
+    let mut story = story();
+    let first = Certificate::from(evidence());
+    assert_eq!(first.format(), "tamsin certificate 4");
+    let vouches = SITES.map(|site| Event::Vouch { site });
+    story.write(
+        [Event::Halt { epoch: 1 }]
+            .into_iter()
+            .chain(vouches)
+            .chain([Event::Resume]),
+    );
+    story.enrol(SITES[1], [SHARED]);
+    let fetch = |story: &Story| story.evidence(SHARED, &story.roster_snapshot(&SITES));
+    let explanation = judge(fetch(&story)).unwrap();
+    assert!(explanation.addenda_open && explanation.verdict.contains("NOT finished"));
+
+    story.publish_clean(SITES[1]);
+    story.fence([]);
+    story.attest(SITES[1]);
+    let mut evidence = fetch(&story);
+    assert!(!judge(evidence.clone()).unwrap().addenda_open);
+    assert!(evidence.has_late_holder(SITES[1], patient(SHARED)));
+    let mut summary = evidence.summary();
+    assert_eq!(summary.addenda.remove(0).site, "site-2");
+    assert_eq!(summary, first.summary);
+    evidence.supplement = None;
+    assert!(judge(evidence).is_err());
+}
+
+#[test]
+fn a_hospital_that_may_have_lost_anyone_is_named_for_good() {
+    let (mut story, site) = (Story::new(), SITES[2]);
+    story.write([Event::UnknownLoss { site, stands: true }]);
+    story.request([UNKNOWN]);
+    story.write([Event::UnknownLoss {
+        site,
+        stands: false,
+    }]);
+    story.request([SHARED]);
+    let fetch = |number| story.evidence(number, &story.roster_snapshot(&SITES));
+    assert_eq!(judge(fetch(UNKNOWN)).unwrap().unsure_sites, ["site-3"]);
+    assert_eq!(judge(fetch(SHARED)).unwrap().unsure_sites, [""; 0]);
+    let stripped = Evidence {
+        supplement: None,
+        ..fetch(UNKNOWN)
+    };
+    assert!(judge(stripped).is_err());
+}
+
+#[test]
 fn there_is_no_evidence_until_the_last_holder_attests() {
     let mut story = cleared();
     story.fence([]);

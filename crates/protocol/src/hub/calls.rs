@@ -77,7 +77,7 @@ impl EntryBuilder<'_> {
                 pseudonyms,
                 commitment,
             } => {
-                // Or any member could open every erasure again, by claiming to hold its patient.
+                // Or any member could give every erasure an addendum, by claiming to hold its patient.
                 let is_settled = |&id: &Pseudonym| {
                     !self.unnoted.contains(&site) && !self.state.erasures().may_turn_up(site, id)
                 };
@@ -196,7 +196,7 @@ impl EntryBuilder<'_> {
 
     fn restore(&mut self, site: SiteId, receipts: Vec<Receipt>) -> Outcome {
         let (mut requests, mut links, mut completions) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut held, mut remarks) = (Vec::new(), Vec::new());
+        let (mut held, mut remarks, mut details) = (Vec::new(), Vec::new(), Vec::new());
         for receipt in receipts {
             match self
                 .receipt_key
@@ -208,6 +208,7 @@ impl EntryBuilder<'_> {
                 }
                 Some(Subject::Link(link)) => links.push(link),
                 Some(Subject::Completion(completion)) => completions.push(completion),
+                Some(Subject::Detail(detail)) => details.push(detail),
                 Some(Subject::Held(pseudonym)) => held.push(pseudonym),
                 Some(Subject::Remark(remark)) => remarks.push(remark),
                 None => {}
@@ -223,7 +224,12 @@ impl EntryBuilder<'_> {
             self.events.push(Event::WereHeld(held));
         }
         self.restore_links(remarks, links);
-        self.restore_requests(site, requests)
+        self.restore_requests(site, requests)?;
+        details.retain(|&detail| self.state.lacks_detail(detail));
+        if !details.is_empty() {
+            self.events.push(Event::CompletionDetails(details));
+        }
+        Ok(())
     }
 
     fn refuse_the_erased(&self, pseudonyms: &[Pseudonym]) -> Outcome {

@@ -46,6 +46,10 @@ pub struct Backlog {
     pub complete: u64,
     /// When the oldest open one was accepted.
     pub oldest_accepted_ms: Option<u64>,
+    /// The addenda to complete erasures that are not complete themselves.
+    pub addenda_open: u64,
+    /// Those of them that are past their own deadlines.
+    pub addenda_overdue: u64,
 }
 
 /// The hospitals that keep copies of the ledger.
@@ -76,7 +80,7 @@ pub struct Standing {
     pub patients: u64,
     /// Its place in the newest version.
     pub slot: Slot,
-    /// How many erasures wait for it.
+    /// How many erasures and addenda wait for it.
     pub owed: u64,
     /// Whether the ledger is sure to have its whole roster.
     pub roster_known: bool,
@@ -117,6 +121,10 @@ pub enum Feed {
     Complete,
     /// Those still open after this long, oldest first.
     OpenFor(Millis),
+    /// Those that have gained an addendum, once for each.
+    AddendumOpened,
+    /// Those of which an addendum has become complete, once for each.
+    AddendumComplete,
 }
 
 /// The last erasure that a reader took from a [`Feed`].
@@ -125,7 +133,7 @@ pub struct Bookmark {
     /// The ledger when it was read. In a history without this head, the lists are different ones.
     head: Head,
     erasure: Age,
-    /// How many erasures were ahead of it in [`Feed::Complete`].
+    /// How many erasures were ahead of it, in a feed that only grows at its end.
     place: usize,
 }
 
@@ -193,8 +201,13 @@ impl<'a> Overview<'a> {
 
     /// Erasures, counted.
     pub fn backlog(&self) -> Backlog {
-        let erasures = self.state.erasures();
+        let (erasures, addenda) = (self.state.erasures(), &self.state.addenda().open);
+        let ages_ms = addenda
+            .iter()
+            .map(|(accepted_ms, ..)| self.wall_ms.saturating_sub(*accepted_ms));
         Backlog {
+            addenda_open: addenda.len() as u64,
+            addenda_overdue: ages_ms.take_while(|&age_ms| age_ms >= DEADLINE_MS).count() as u64,
             as_of_ms: self.wall_ms,
             open: erasures.open_indexes().len() as u64,
             overdue: self.open_for(DEADLINE_MS).count() as u64,
@@ -221,8 +234,12 @@ impl<'a> Overview<'a> {
     /// This goes through every open erasure, and the recent ones.
     pub fn counts(&self) -> Counts {
         let owed = |(site, _)| (site, self.state.erasures().owed_indexes(site).len() as u64);
+        let mut owed: BTreeMap<SiteId, u64> = self.state.members().map(owed).collect();
+        for &(.., site) in &self.state.addenda().open {
+            *owed.entry(site).or_default() += 1;
+        }
         Counts {
-            owed: self.state.members().map(owed).collect(),
+            owed,
             blocked: self.blocked().len() as u64,
             waits: self.waits(),
         }
@@ -262,6 +279,17 @@ impl<'a> Overview<'a> {
         (page.collect(), (open.len() + completed.len()) as u64)
     }
 
+    /// Part of the list of open addenda, oldest first, each as its erasure; and that list's length.
+    pub fn open_addenda(&self, offset: u64, limit: u32) -> (Vec<ErasureStatus>, u64) {
+        let open = &self.state.addenda().open;
+        let rest = open
+            .iter()
+            .skip(usize::try_from(offset).unwrap_or(usize::MAX));
+        let page = rest.take(limit.min(PAGE_MAX) as usize);
+        let page = page.filter_map(|&(_, erasure, _)| self.state.status(erasure));
+        (page.collect(), open.len() as u64)
+    }
+
     /// The next erasures of a feed, and the bookmark of the last. A bookmark that does not fit
     /// counts as none.
     pub fn feed(
@@ -283,6 +311,19 @@ impl<'a> Overview<'a> {
                     places.map(|place| completed[place] as usize).collect(),
                 )
             }
+            Feed::AddendumOpened | Feed::AddendumComplete => {
+                let (erasures, addenda) = (self.state.erasures(), self.state.addenda());
+                let list = match feed {
+                    Feed::AddendumOpened => &addenda.opened,
+                    _ => &addenda.closed,
+                };
+                let start = after.map_or(0, |after| after.place.saturating_add(1));
+                let places = (start..list.len()).take(limit);
+                (
+                    start,
+                    places.map(|place| erasures.index_of(list[place])).collect(),
+                )
+            }
             Feed::OpenFor(age_ms) => {
                 // An erasure can be opened behind the bookmark, as when a site gives it back.
                 let opened = self.state.erasures().open_by_age();
@@ -302,8 +343,8 @@ impl<'a> Overview<'a> {
         (statuses.collect(), bookmark)
     }
 
-    /// Whether the complete erasures up to `bookmark` are still those that its reader was given. One
-    /// that opens again leaves the list, and later joins its end.
+    /// Whether the complete erasures up to `bookmark` are still those that its reader was given.
+    /// Earlier releases moved an erasure to the end of the list when it gained a holder.
     fn keeps_its_place(&self, bookmark: &Bookmark) -> bool {
         let (_, index) = bookmark.erasure;
         let found = self
@@ -364,10 +405,7 @@ impl<'a> Overview<'a> {
         let recent: Vec<(u64, Millis)> = latest
             .map(|&index| {
                 let (pseudonym, erasure) = self.at(index as usize);
-                let completed_ms = match self.state.earlier_completion(pseudonym) {
-                    Some(times) => times.completed_ms,
-                    None => self.state.time_ms(erasure.completed).unwrap_or(0),
-                };
+                let completed_ms = self.state.completed_ms(pseudonym).unwrap_or(0);
                 (
                     completed_ms,
                     completed_ms.saturating_sub(erasure.accepted_ms),

@@ -18,12 +18,16 @@ const CONTENT_BYTES_MAX: usize = Deposit::BYTES_MAX / 4;
 type Piece = (Digest, u32, Vec<u8>);
 
 /// Cuts a batch into pieces that each fit a [`Deposit`], and encrypts them with the site's secret.
-pub fn seal_batch(secret: &Key, batch: &[u8]) -> Vec<Bytes> {
+pub fn seal_batch(secret: &Key, batch: &[u8], has_requests: bool) -> Vec<Bytes> {
     let name = name_of(batch);
     let seal = |(content, number): (&[u8], u32)| {
         let mut plain = encode(&(name, number, content));
         plain.resize(plain.len().next_multiple_of(PADDING_BYTES), 0);
-        let salt = Digest::of("tamsin deposit salt 1", &[secret, &plain]).0;
+        let mut salt = Digest::of("tamsin deposit salt 1", &[secret, &plain]).0;
+        if !has_requests {
+            // The 24 bytes that remain still give each piece a key of its own.
+            salt[..Deposit::WITHOUT_REQUESTS.len()].copy_from_slice(&Deposit::WITHOUT_REQUESTS);
+        }
         Bytes::from([&salt[..], &encrypt(&key(secret, &salt), &plain)].concat())
     };
     batch.chunks(CONTENT_BYTES_MAX).zip(0..).map(seal).collect()
@@ -61,7 +65,7 @@ mod tests {
     #[test]
     fn a_batch_opens_only_whole_and_only_at_its_own_site() {
         let batch = b"DSR-42".repeat(Deposit::BYTES_MAX / 2);
-        let mut pieces = seal_batch(&[1; 32], &batch);
+        let mut pieces = seal_batch(&[1; 32], &batch, false);
         for piece in &pieces {
             assert!(piece.len() <= Deposit::BYTES_MAX);
             assert!(!piece.windows(6).any(|bytes| bytes == b"DSR-42"));
@@ -75,7 +79,7 @@ mod tests {
 
     #[test]
     fn a_piece_hides_how_long_a_name_is() {
-        let size = |name: &[u8]| seal_batch(&[1; 32], name)[0].len();
+        let size = |name: &[u8]| seal_batch(&[1; 32], name, true)[0].len();
         assert_eq!(size(b"ann"), size(b"bartholomew"));
     }
 }

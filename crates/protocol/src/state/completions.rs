@@ -1,128 +1,152 @@
-//! When an erasure was complete, if the ledger has since lost that.
+//! A completion never changes, even if the ledger loses it.
 //!
-//! A recovered erasure takes its steps again, which must not make it late. Sites therefore keep a
-//! hub's receipt for each [`Completion`], and give it back. A receipt never completes anything. It
-//! only supplies the times, and only while receipts cover every identifier and every holder that
-//! the erasure has now.
+//! Its outcome is fixed in the entry that completes it, and a holder that it does not cover gets an
+//! [addendum](super::addenda). Sites keep a hub's receipt for each [`Completion`], and give it back
+//! to a ledger that has lost entries. A receipt never completes anything: the erasure takes its steps
+//! again, so that it has a certificate. But it ends with the receipt's times and outcome.
 
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
+use serde::{Deserialize, Serialize};
 
 use super::State;
-use crate::{Completion, CompletionTimes, Pseudonym, SiteId};
+use super::addenda::Moment;
+use super::paged::Map;
+use super::previews::Remainders;
+use crate::{
+    Completion, CompletionDetail, CompletionTimes, Finding, LogIndex, Pseudonym, SiteId, Subject,
+};
 
+/// What sites have given back of the erasures that were complete in lost entries.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct EarlierCompletions {
+    /// The earliest times for each identifier and holder.
+    times: Map<(Pseudonym, Option<SiteId>), CompletionTimes>,
+    /// See [`CompletionDetail::Outcome`].
+    outcomes: Map<Pseudonym, Finding>,
+    /// See [`CompletionDetail::Unsure`].
+    unsure: Map<(u64, SiteId), ()>,
+}
+
+impl EarlierCompletions {
+    fn unsure_at(&self, completed_ms: u64) -> impl Iterator<Item = SiteId> {
+        let later = self.unsure.starting_at((completed_ms, SiteId(0)));
+        later.map_while(move |((time_ms, site), ())| (time_ms == completed_ms).then_some(site))
+    }
+
+    fn of(&self, pseudonym: Pseudonym) -> impl Iterator<Item = (Option<SiteId>, CompletionTimes)> {
+        let entries = self.times.starting_at((pseudonym, None));
+        entries.map_while(move |((found, holder), times)| {
+            (found == pseudonym).then_some((holder, times))
+        })
+    }
+}
+
+/// Taking back what the ledger has lost.
 impl State {
     pub(super) fn restore_completion(&mut self, completion: Completion) {
-        if self.lacks_completion(&completion) {
+        if self.is_earliest(&completion) {
             let key = (completion.pseudonym, completion.holder);
-            self.earlier_completions.insert(key, completion.times);
+            self.earlier_completions.times.insert(key, completion.times);
         }
     }
 
-    /// The holders and the persons of these erasures are settled, so it can be told which of them
-    /// were complete in a lost history.
-    pub(super) fn note_earlier_completions(&mut self, pseudonyms: &[Pseudonym]) {
-        for &pseudonym in pseudonyms {
-            if self.earlier_completion(pseudonym).is_some() {
-                self.erasures.stop_aging(pseudonym);
+    pub(super) fn restore_detail(&mut self, now: Moment, detail: CompletionDetail) {
+        if !self.lacks_detail(detail) {
+            return;
+        }
+        let earlier = &mut self.earlier_completions;
+        match detail {
+            CompletionDetail::Outcome(id, outcome) => earlier.outcomes.insert(id, outcome),
+            CompletionDetail::Unsure { completed_ms, site } => {
+                earlier.unsure.insert((completed_ms, site), ());
+            }
+            CompletionDetail::Addendum(holding, times) => {
+                self.restore_addendum(now, holding, times);
             }
         }
     }
 
-    /// Whether `completion` is earlier than any that the ledger knows of.
+    /// Whether the ledger should take `completion` back. One that it has reported itself stands.
     pub(crate) fn lacks_completion(&self, completion: &Completion) -> bool {
+        !self.erasures.is_complete(completion.pseudonym) && self.is_earliest(completion)
+    }
+
+    /// Whether the ledger should take `detail` back.
+    pub(crate) fn lacks_detail(&self, detail: CompletionDetail) -> bool {
+        let earlier = &self.earlier_completions;
+        match detail {
+            CompletionDetail::Outcome(id, _) => earlier.outcomes.get(id).is_none(),
+            CompletionDetail::Unsure { completed_ms, site } => {
+                earlier.unsure.get((completed_ms, site)).is_none()
+            }
+            CompletionDetail::Addendum(holding, times) => self.addenda.lacks(holding, times),
+        }
+    }
+
+    /// Whether `completion` is earlier than any that the ledger knows of.
+    fn is_earliest(&self, completion: &Completion) -> bool {
         let key = (completion.pseudonym, completion.holder);
-        let restored_ms = self
-            .earlier_completions
-            .get(key)
-            .map(|times| times.completed_ms);
+        let restored = self.earlier_completions.times.get(key);
+        let restored_ms = restored.map(|times| times.completed_ms);
         let erasure = self.erasures.get(completion.pseudonym);
         let written_ms = erasure.and_then(|erasure| self.time_ms(erasure.completed));
         let mut known_ms = restored_ms.into_iter().chain(written_ms);
         known_ms.all(|known_ms| completion.times.completed_ms < known_ms)
     }
 
-    /// When the erasure of `pseudonym` was complete in a lost history, unless it has gained a holder
-    /// or an identifier since. Identifiers that later requests erased do not count as gained.
+    /// When the erasure of `pseudonym` was first complete in a lost history.
     pub(crate) fn earlier_completion(&self, pseudonym: Pseudonym) -> Option<CompletionTimes> {
-        let mut latest = self.earlier_completion_at_every_holder(pseudonym)?;
-        let accepted_ms = self.erasures.get(pseudonym)?.accepted_ms;
-        for &(member, erasure) in self.erasures.members(pseudonym) {
-            // The ledger takes no receipt for an erasure whose completion it has not lost.
-            let was_kept = self
-                .time_ms(erasure.completed)
-                .is_some_and(|completed_ms| completed_ms <= latest.completed_ms);
-            if member == pseudonym || erasure.accepted_ms > accepted_ms || was_kept {
-                continue;
-            }
-            let times = self.earlier_completion_at_every_holder(member)?;
-            if erasure.accepted_ms == accepted_ms {
-                latest = latest.max(times);
-            }
-        }
-        Some(latest)
+        let completions = self.earlier_completions.of(pseudonym);
+        completions.map(|(_, times)| times).min()
     }
 
-    fn earlier_completion_at_every_holder(&self, pseudonym: Pseudonym) -> Option<CompletionTimes> {
-        let first = self
-            .earlier_completions_of(pseudonym)
-            .map(|(_, times)| times)
-            .min()?;
-        self.holders_of(pseudonym)
-            .try_fold(first, |latest, holder| {
-                let times = self.earlier_completions.get((pseudonym, Some(holder)))?;
-                Some(latest.max(times))
-            })
-    }
-
-    fn earlier_completions_of(
-        &self,
-        pseudonym: Pseudonym,
-    ) -> impl Iterator<Item = (Option<SiteId>, CompletionTimes)> {
-        let entries = self.earlier_completions.starting_at((pseudonym, None));
-        entries.map_while(move |((found, holder), times)| {
-            (found == pseudonym).then_some((holder, times))
-        })
-    }
-
-    /// The completions of `pseudonym` that sites have given back. Those sites may drop their copies, so
-    /// the keepers need these even while the erasure is taking its steps again.
-    pub(super) fn given_back_of(
-        &self,
-        pseudonym: Pseudonym,
-    ) -> impl Iterator<Item = crate::Subject> {
-        let completions = self.earlier_completions_of(pseudonym);
-        completions.map(move |(holder, times)| {
-            crate::Subject::Completion(Completion {
-                pseudonym,
-                holder,
-                times,
-            })
-        })
+    /// What sites have given back of the completion of `pseudonym`. Those sites may drop their copies,
+    /// so the keepers need these even while the erasure is taking its steps again.
+    pub(super) fn given_back_of(&self, pseudonym: Pseudonym) -> impl Iterator<Item = Subject> {
+        let outcome = self.earlier_completions.outcomes.get(pseudonym);
+        let outcome = outcome.map(|outcome| CompletionDetail::Outcome(pseudonym, outcome));
+        let earlier = self.earlier_completion(pseudonym).into_iter();
+        let unsure = earlier.flat_map(move |CompletionTimes { completed_ms, .. }| {
+            let sites = self.earlier_completions.unsure_at(completed_ms);
+            sites.map(move |site| CompletionDetail::Unsure { completed_ms, site })
+        });
+        let details = self
+            .addendum_details(pseudonym)
+            .chain(outcome)
+            .chain(unsure);
+        let completions = self.earlier_completions.of(pseudonym);
+        let completions = completions.map(move |(holder, times)| Completion {
+            pseudonym,
+            holder,
+            times,
+        });
+        details
+            .map(Subject::Detail)
+            .chain(completions.map(Subject::Completion))
     }
 
     /// Whether a hospital held `pseudonym` in a lost history. It may have lost its disk since.
     pub(super) fn was_held_earlier(&self, pseudonym: Pseudonym) -> bool {
-        let mut completions = self.earlier_completions_of(pseudonym);
+        let mut completions = self.earlier_completions.of(pseudonym);
         self.held_earlier.get(pseudonym).is_some()
             || completions.any(|(holder, _)| holder.is_some())
     }
 
-    /// The same, in any history.
+    /// Whether a hospital held `pseudonym` in any history.
     pub(crate) fn was_ever_held(&self, pseudonym: Pseudonym) -> bool {
         self.holders_of(pseudonym).next().is_some() || self.was_held_earlier(pseudonym)
     }
 
-    fn holders_of(&self, pseudonym: Pseudonym) -> impl Iterator<Item = SiteId> {
+    pub(super) fn holders_of(&self, pseudonym: Pseudonym) -> impl Iterator<Item = SiteId> {
         let attested = self.erasures.attestations(pseudonym).map(|(site, _)| site);
         attested.chain(self.erasures.waiting_for(pseudonym))
     }
 
-    /// One for each holder of each complete identifier of these persons, or one without a holder.
-    /// Identifiers that earlier requests erased are included, because [`Self::earlier_completion`]
-    /// needs their receipts too.
-    pub(crate) fn completions(&self, erased: Vec<Pseudonym>) -> Vec<Completion> {
+    /// What sites keep of the complete identifiers of these persons. Identifiers that earlier requests
+    /// erased are included, or their holders would later seem to have turned up since.
+    pub(crate) fn completion_subjects(&self, erased: Vec<Pseudonym>) -> Vec<Subject> {
         let mut seen = BTreeSet::new();
         let persons = erased.into_iter().filter(|&pseudonym| {
             let person = self.erasures.person_number(pseudonym);
@@ -130,28 +154,180 @@ impl State {
         });
         let members = persons.flat_map(|pseudonym| self.erasures.members(pseudonym));
         let pseudonyms = members.map(|&(member, _)| member).unique().collect_vec();
-        let mut completions = Vec::new();
+        let (mut subjects, mut unsure) = (Vec::new(), BTreeSet::new());
         for status in self.statuses(&pseudonyms).into_iter().flatten() {
-            let (Some(completed_ms), Some(purged_ms), Some(fenced_ms)) =
-                (status.completed_ms, status.purged_ms, status.fenced_ms)
-            else {
+            let pseudonym = status.pseudonym;
+            // The details come first, so that whoever has a completion has them too.
+            subjects.extend(self.addendum_details(pseudonym).map(Subject::Detail));
+            let (Some(completed_ms), Some(purged_ms), Some(fenced_ms), Some(outcome)) = (
+                status.completed_ms,
+                status.purged_ms,
+                status.fenced_ms,
+                status.outcome,
+            ) else {
                 continue;
             };
-            let mut holders: Vec<_> = self.holders_of(status.pseudonym).map(Some).collect();
+            for site in status.unsure {
+                if unsure.insert((completed_ms, site)) {
+                    let detail = CompletionDetail::Unsure { completed_ms, site };
+                    subjects.push(Subject::Detail(detail));
+                }
+            }
+            let holders = self.holders_of(pseudonym);
+            let in_time = holders.filter(|&site| !self.addenda.has_own(pseudonym, site));
+            let mut holders: Vec<_> = in_time.map(Some).collect();
             if holders.is_empty() {
                 holders.push(None);
+                let detail = CompletionDetail::Outcome(pseudonym, outcome);
+                subjects.push(Subject::Detail(detail));
             }
-            completions.extend(holders.into_iter().map(|holder| Completion {
-                pseudonym: status.pseudonym,
-                holder,
-                times: CompletionTimes {
-                    completed_ms,
-                    purged_ms,
-                    fenced_ms,
-                },
+            let times = CompletionTimes {
+                completed_ms,
+                purged_ms,
+                fenced_ms,
+            };
+            subjects.extend(holders.into_iter().map(|holder| {
+                Subject::Completion(Completion {
+                    pseudonym,
+                    holder,
+                    times,
+                })
             }));
         }
-        completions
+        subjects
+    }
+}
+
+/// What a completion says, and whom it covers.
+impl State {
+    /// Fixes the outcome of each erasure that the entry being applied has completed.
+    pub(super) fn conclude(&mut self, now: Moment, completions_before: usize) {
+        let completed = self.erasures.completed_after(completions_before);
+        let lacks_outcome = |&pseudonym: &Pseudonym| {
+            let erasure = self.erasures.get(pseudonym);
+            erasure.is_some_and(|erasure| erasure.completed == now.log_index)
+        };
+        let completed = completed.filter(lacks_outcome).collect_vec();
+        let mut remainders = Remainders::new(self);
+        let outcome = |&pseudonym: &Pseudonym| self.find_outcome(pseudonym, &mut remainders);
+        let outcomes = completed.iter().map(outcome).collect_vec();
+        for (&pseudonym, outcome) in completed.iter().zip(outcomes) {
+            self.erasures.set_outcome(pseudonym, outcome);
+        }
+        // Its receipts may have come back only after its holders were assigned.
+        if self.epoch() > 0 {
+            self.find_late_holders(now, &completed);
+        }
+    }
+
+    fn find_outcome(&self, pseudonym: Pseudonym, remainders: &mut Remainders) -> Finding {
+        if let Some(outcome) = self.earlier_completions.outcomes.get(pseudonym) {
+            return outcome;
+        }
+        let members = self.erasures.members(pseudonym);
+        let mut members = members.map(|&(member, _)| member);
+        let is_found = match self.earlier_completion(pseudonym) {
+            Some(_) => members.any(|member| {
+                let is_covered = |site| self.covers(pseudonym, member, site);
+                self.was_held_earlier(member) || self.holders_of(member).any(is_covered)
+            }),
+            None => {
+                members.clone().any(|member| self.was_ever_held(member))
+                    || remainders.of(members).found
+            }
+        };
+        match is_found {
+            true => Finding::Erased,
+            false => Finding::NotFound,
+        }
+    }
+
+    /// Opens an addendum for each holder of these erasures' persons that a completion does not cover.
+    pub(super) fn find_late_holders(&mut self, now: Moment, erased: &[Pseudonym]) {
+        for &erasure in erased {
+            let was_complete = self.earlier_completion(erasure).is_some();
+            // In a halt, the receipts that cover a holder may be yet to come.
+            if !self.erasures.is_assigned(erasure) {
+                continue;
+            } else if was_complete {
+                self.erasures.stop_aging(erasure);
+            } else if !self.erasures.is_complete(erasure) {
+                continue;
+            }
+            let members = self.erasures.members(erasure).map(|&(member, _)| member);
+            self.open_addenda_among(now, erasure, &members.collect_vec());
+        }
+    }
+
+    /// A request of its own has erased further identifiers of this person. An earlier erasure that
+    /// found nobody names their holders, or it would go on saying that the person was never held.
+    pub(super) fn amend_those_not_found(&mut self, now: Moment, person: &[Pseudonym]) {
+        for &member in person {
+            let outcome = self
+                .erasures
+                .get(member)
+                .and_then(|erasure| erasure.outcome);
+            if outcome == Some(Finding::NotFound) {
+                self.open_addenda_among(now, member, person);
+            }
+        }
+    }
+
+    fn open_addenda_among(&mut self, now: Moment, erasure: Pseudonym, identifiers: &[Pseudonym]) {
+        for &identifier in identifiers {
+            for site in self.holders_of(identifier).collect_vec() {
+                if !self.covers(erasure, identifier, site) {
+                    self.open_addendum(now, erasure, site, identifier);
+                }
+            }
+        }
+    }
+
+    /// Whether `site` had attested for `identifier` as part of the first completion of `erasure`.
+    fn covers(&self, erasure: Pseudonym, identifier: Pseudonym, site: SiteId) -> bool {
+        let (Some(own), Some(other)) = (self.erasures.get(erasure), self.erasures.get(identifier))
+        else {
+            return false;
+        };
+        let had_attested_by = |log_index: LogIndex| {
+            let mut attestations = self.erasures.attestations(identifier);
+            attestations.any(|(attester, attested)| attester == site && attested <= log_index)
+        };
+        let Some(earlier) = self.earlier_completion(erasure) else {
+            let mut person = self.erasures.covered_members(erasure);
+            return had_attested_by(own.completed) && person.any(|(id, _)| *id == identifier);
+        };
+        let is_of_earlier_request = other.accepted_ms < own.accepted_ms;
+        let receipt = self.earlier_completions.times.get((identifier, Some(site)));
+        // The ledger takes no receipt for an erasure whose completion it has not lost.
+        let kept_ms = self.time_ms(other.completed);
+        let was_kept = kept_ms.is_some_and(|kept_ms| kept_ms <= earlier.completed_ms)
+            && self.earlier_completion(identifier).is_none();
+        match receipt {
+            Some(times) => is_of_earlier_request || times.completed_ms <= earlier.completed_ms,
+            None if was_kept && had_attested_by(other.completed) => true,
+            // If that holder was late for this erasure too, a receipt of its own says so.
+            None => is_of_earlier_request && self.addenda.has_own(identifier, site),
+        }
+    }
+
+    /// When the erasure of `pseudonym` was first complete, in any history.
+    pub(crate) fn completed_ms(&self, pseudonym: Pseudonym) -> Option<u64> {
+        let erasure = self.erasures.get(pseudonym)?;
+        let written_ms = self.time_ms(erasure.completed);
+        match self.earlier_completion(pseudonym) {
+            Some(times) => Some(times.completed_ms),
+            None => written_ms.map(|written_ms| written_ms.max(erasure.accepted_ms)),
+        }
+    }
+
+    /// The hospitals that could not say whom they had lost when the erasure of `pseudonym` was first
+    /// complete. It became so in this ledger at `completed`.
+    pub(super) fn unsure_sites(&self, pseudonym: Pseudonym, completed: LogIndex) -> Vec<SiteId> {
+        let Some(CompletionTimes { completed_ms, .. }) = self.earlier_completion(pseudonym) else {
+            return self.unknown_losses.as_of(completed);
+        };
+        self.earlier_completions.unsure_at(completed_ms).collect()
     }
 }
 

@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use super::paged::Map;
 use super::persons::Persons;
 use crate::{
-    Attestation, Claim, ErasureRequest, LogIndex, Origin, Position, Pseudonym, RosterStatus, Seal,
-    SiteId, Stage, Tag,
+    Attestation, Claim, ErasureRequest, Finding, LogIndex, Origin, Position, Pseudonym,
+    RosterStatus, Seal, SiteId, Stage, Tag,
 };
 
 /// A range is asked for by the first digits of an id, which few erasures share.
@@ -51,8 +51,20 @@ pub struct Erasure {
     pub fenced: LogIndex,
     /// Where that was first so. A holder that turns up later has the steps taken again for its proof.
     pub first_fenced: LogIndex,
-    /// Every identifier of the person is fenced, and every holder has attested.
+    /// Every identifier of the person is fenced, and every holder has attested. Once set, it never
+    /// changes.
     pub completed: LogIndex,
+    /// What it had found by then.
+    pub outcome: Option<Finding>,
+}
+
+/// One round in which the versions that owed something to an identifier went out of service.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Fence {
+    /// See [`Erasure::cleared`].
+    pub cleared: LogIndex,
+    /// See [`Erasure::fenced`].
+    pub fenced: LogIndex,
 }
 
 impl Erasure {
@@ -97,7 +109,7 @@ pub struct Erasures {
     open_linked: BTreeSet<usize>,
     /// The indexes of those that were asked for and are complete, in order of completion.
     completed: Vector<u32>,
-    /// The index of each erasure that became complete, asked for or not, oldest first.
+    /// The index of each erasure that became complete or whose addenda changed, oldest first.
     completions: Vector<u32>,
     /// Those of `open_by_age` that may not have been complete in a lost history. After a recovery,
     /// the others are nearly all, and counting the overdue must not go through them.
@@ -132,6 +144,10 @@ pub struct Erasures {
     /// For each erasure whose fence waits for charts to be [set aside](super::set_aside), for how
     /// many orders to their holders it waits.
     fence_delays: BTreeMap<usize, u32>,
+    /// Where an erasure was fenced before it gained a holder, and where it had been cleared for that.
+    earlier_fences: Map<(u32, LogIndex), LogIndex>,
+    /// Those that the entry being applied has fenced.
+    newly_fenced: Vec<Pseudonym>,
     /// Cleared but not fenced, oldest first.
     unfenced: VecDeque<usize>,
     /// Those that have taken a step, and wait for an [`Event::Judge`](crate::Event::Judge).
@@ -142,10 +158,15 @@ pub struct Erasures {
 }
 
 impl Erasures {
-    /// Only a site that restores its roster can enrol patients who are erased. Their erasures gain
-    /// a holder, and are open again if they were complete.
-    pub(super) fn enrol(&mut self, log_index: LogIndex, site: SiteId, pseudonyms: &[Pseudonym]) {
-        let mut reopened = Vec::new();
+    /// Only a site that restores its roster can enrol patients who are erased. It then owes their
+    /// erasures. Returns all the erasures whose persons have gained a holder in this way.
+    pub(super) fn enrol(
+        &mut self,
+        log_index: LogIndex,
+        site: SiteId,
+        pseudonyms: &[Pseudonym],
+    ) -> Vec<Pseudonym> {
+        let mut gained = Vec::new();
         for &pseudonym in pseudonyms {
             if self.holders.get((pseudonym, site)).is_some() || self.has_attested(site, pseudonym) {
                 continue;
@@ -153,23 +174,23 @@ impl Erasures {
             self.holders.insert((pseudonym, site), None);
             if self.is_assigned(pseudonym) {
                 let index = self.index_of(pseudonym);
+                if let Some(fence) = self.current_fence(index) {
+                    let key = (index as u32, fence.fenced);
+                    self.earlier_fences.insert(key, fence.cleared);
+                }
                 self.add_pending(log_index, site, index);
-                reopened.push(index);
+                gained.push(index);
             }
         }
-        self.reopen(log_index, &self.persons.dependents(reopened.into_iter()));
+        let erasures = self.persons.dependents(gained.into_iter());
+        erasures.iter().map(|&index| self.all[index].0).collect()
     }
 
-    /// These identifiers have gained links, so those that are erased may have more to wait for.
-    pub(super) fn doubt_persons(
-        &mut self,
-        log_index: LogIndex,
-        pseudonyms: impl Iterator<Item = Pseudonym>,
-    ) {
+    /// These identifiers have gained links, so the persons of those that are erased may grow.
+    pub(super) fn doubt_persons(&mut self, pseudonyms: impl Iterator<Item = Pseudonym>) {
         let erased = pseudonyms.filter_map(|pseudonym| self.indexes.get(pseudonym));
         let doubted = self.persons.dependents(erased.map(|index| index as usize));
         doubted.iter().for_each(|&index| self.doubt_person(index));
-        self.reopen(log_index, &doubted);
     }
 
     fn doubt_person(&mut self, index: usize) {
@@ -180,6 +201,11 @@ impl Erasures {
 
     pub(super) fn resolve(&mut self, log_index: LogIndex, identifiers: &[Pseudonym]) {
         let members: Vec<usize> = identifiers.iter().map(|&id| self.index_of(id)).collect();
+        for &index in &members {
+            if self.all[index].1.completed != 0 {
+                self.persons.keep_covered(index);
+            }
+        }
         self.persons.resolve(log_index, &members);
         for &index in &members {
             let position = self.all[index].1.position;
@@ -188,32 +214,27 @@ impl Erasures {
         self.complete_if_done(log_index, members);
     }
 
-    fn reopen(&mut self, log_index: LogIndex, indexes: &BTreeSet<usize>) {
-        let mut any_was_complete = false;
-        for &index in indexes {
-            self.all[index].1.completed = 0;
-            any_was_complete |= self.set_open(log_index, index);
-        }
-        if any_was_complete {
-            self.completed
-                .retain(|&index| !self.open.contains(&(index as usize)));
-        }
-    }
-
-    /// Returns whether it was not open before.
-    fn set_open(&mut self, log_index: LogIndex, index: usize) -> bool {
+    fn set_open(&mut self, log_index: LogIndex, index: usize) {
         if self.all[index].1.asked {
             self.open_by_age.insert(self.age(index), log_index);
             self.aging.insert(self.age(index));
         }
-        self.open_set(index).insert(index)
+        self.open_set(index).insert(index);
     }
 
-    /// The erasure of `pseudonym` was complete before. It ages again if it gains a holder or a link.
+    /// The erasure of `pseudonym` was complete in a lost history, and so cannot become overdue.
     pub(super) fn stop_aging(&mut self, pseudonym: Pseudonym) {
-        if self.is_resolved(pseudonym) {
-            self.aging.remove(&self.age(self.index_of(pseudonym)));
-        }
+        self.aging.remove(&self.age(self.index_of(pseudonym)));
+    }
+
+    pub(super) fn set_outcome(&mut self, pseudonym: Pseudonym, outcome: Finding) {
+        let index = self.index_of(pseudonym);
+        self.all[index].1.outcome.get_or_insert(outcome);
+    }
+
+    /// An addendum of `pseudonym` has changed, so sites need new copies of its completion.
+    pub(super) fn note_amendment(&mut self, pseudonym: Pseudonym) {
+        self.completions.extend(self.indexes.get(pseudonym));
     }
 
     /// The open erasures that were asked for, oldest first, without most of those that only take
@@ -311,6 +332,7 @@ impl Erasures {
             fenced: 0,
             first_fenced: 0,
             completed: 0,
+            outcome: None,
         };
         self.all.push_back((request.pseudonym, erasure));
         self.changes.push_back(index as u32);
@@ -421,8 +443,19 @@ impl Erasures {
 
     fn fence_unless_delayed(&mut self, log_index: LogIndex, index: usize) {
         if !self.fence_delays.contains_key(&index) {
-            self.all[index].1.fence(log_index);
+            self.mark_fenced(log_index, index);
         }
+    }
+
+    fn mark_fenced(&mut self, log_index: LogIndex, index: usize) {
+        let (pseudonym, erasure) = &mut self.all[index];
+        erasure.fence(log_index);
+        self.newly_fenced.push(*pseudonym);
+    }
+
+    /// The identifiers that have been fenced since the last call.
+    pub(super) fn take_newly_fenced(&mut self) -> Vec<Pseudonym> {
+        std::mem::take(&mut self.newly_fenced)
     }
 
     /// The slot of `site` is not clean until the site has acted on the entry at `log_index`.
@@ -565,7 +598,7 @@ impl Erasures {
         self.unheard.contains_key(&site)
     }
 
-    fn index_of(&self, pseudonym: Pseudonym) -> usize {
+    pub(crate) fn index_of(&self, pseudonym: Pseudonym) -> usize {
         self.indexes
             .get(pseudonym)
             .expect("only accepted erasures take steps") as usize
@@ -653,12 +686,59 @@ impl Erasures {
         })
     }
 
-    /// The identifiers that were erased together with `pseudonym`, itself among them, and where the
-    /// ledger says so; nothing if it was erased alone.
+    pub(crate) fn is_complete(&self, pseudonym: Pseudonym) -> bool {
+        let erasure = self.get(pseudonym);
+        erasure.is_some_and(|erasure| erasure.completed != 0)
+    }
+
+    /// The fences of `pseudonym` so far, oldest first. A holder that turns up after one needs another.
+    pub fn fences(&self, pseudonym: Pseudonym) -> impl Iterator<Item = Fence> {
+        self.indexes.get(pseudonym).into_iter().flat_map(|index| {
+            let earlier = self.earlier_fences.starting_at((index, 0));
+            let earlier = earlier.map_while(move |((found, fenced), cleared)| {
+                (found == index).then_some(Fence { cleared, fenced })
+            });
+            earlier.chain(self.current_fence(index as usize))
+        })
+    }
+
+    /// The place among [`Self::fences`] of the one that covers all the present holders, or will.
+    pub(super) fn round(&self, pseudonym: Pseudonym) -> usize {
+        let index = self.indexes.get(pseudonym);
+        let current = index.and_then(|index| self.current_fence(index as usize));
+        self.fences(pseudonym).count() - usize::from(current.is_some())
+    }
+
+    fn current_fence(&self, index: usize) -> Option<Fence> {
+        let Erasure {
+            cleared, fenced, ..
+        } = self.all[index].1;
+        let stands = fenced != 0 && cleared <= fenced && !self.tainted_slots.contains_key(&index);
+        stands.then_some(Fence { cleared, fenced })
+    }
+
+    /// The identifiers that the completion of `pseudonym` covers, itself among them, and where the
+    /// ledger lists them; nothing if it was erased alone.
     pub fn person(&self, pseudonym: Pseudonym) -> Option<(LogIndex, Vec<Pseudonym>)> {
-        let written_at = (self.persons).written_at(self.indexes.get(pseudonym)? as usize)?;
-        let identifiers = self.members(pseudonym).map(|&(member, _)| member);
+        let written_at = self.persons.written_at(self.covered_number(pseudonym)?);
+        let identifiers = self.covered_members(pseudonym).map(|&(member, _)| member);
         Some((written_at, identifiers.collect()))
+    }
+
+    /// Like [`Self::members`], but without those that the person gained after it was complete.
+    pub(super) fn covered_members(
+        &self,
+        pseudonym: Pseudonym,
+    ) -> impl Iterator<Item = &(Pseudonym, Erasure)> + Clone {
+        let index = self.indexes.get(pseudonym).into_iter();
+        let members = index.flat_map(|index| self.persons.covered_members(index as usize));
+        members.map(|index| &self.all[index])
+    }
+
+    /// Tells apart the lists that [`Self::covered_members`] gives.
+    pub(super) fn covered_number(&self, pseudonym: Pseudonym) -> Option<u32> {
+        let index = self.indexes.get(pseudonym)?;
+        self.persons.covered_number(index as usize)
     }
 
     /// The same for all erasures of one person, and nothing for one that stands alone.
@@ -672,7 +752,7 @@ impl Erasures {
     }
 
     /// The erasures that this one waits for, itself among them.
-    pub(super) fn members(
+    pub fn members(
         &self,
         pseudonym: Pseudonym,
     ) -> impl Iterator<Item = &(Pseudonym, Erasure)> + Clone {
@@ -741,7 +821,7 @@ impl Erasures {
     }
 
     /// Whether all the person's identifiers and holders are known, but for unknown rosters.
-    pub(super) fn is_resolved(&self, pseudonym: Pseudonym) -> bool {
+    pub fn is_resolved(&self, pseudonym: Pseudonym) -> bool {
         (self.member_indexes(pseudonym))
             .all(|index| index < self.assigned && !self.persons.unresolved().contains(&index))
     }
@@ -802,11 +882,19 @@ impl Erasures {
         self.purges.get((self.indexes.get(pseudonym)?, site))
     }
 
-    /// For each holder of `pseudonym`, where it first attested anything, if it has.
-    pub(super) fn purges(&self, pseudonym: Pseudonym) -> impl Iterator<Item = Option<LogIndex>> {
+    /// For each holder of `pseudonym`, where it first attested anything, if it has. For an erasure
+    /// that was `completed`, only the holders that had retrained by then count.
+    pub(super) fn purges(
+        &self,
+        pseudonym: Pseudonym,
+        completed: LogIndex,
+    ) -> impl Iterator<Item = Option<LogIndex>> {
         let waiting = self.waiting_for(pseudonym).map(|site| (site, None));
-        let retrained = (self.attestations(pseudonym)).map(|(site, at)| (site, Some(at)));
-        (waiting.chain(retrained)).map(move |(site, at)| self.early_purge(site, pseudonym).or(at))
+        let retrained = self.attestations(pseudonym);
+        let holders = waiting.chain(retrained.map(|(site, at)| (site, Some(at))));
+        holders
+            .filter(move |(_, at)| completed == 0 || at.is_some_and(|at| at <= completed))
+            .map(move |(site, at)| self.early_purge(site, pseudonym).or(at))
     }
 
     /// The sites that have enrolled `pseudonym` and not attested their retraining.
@@ -825,7 +913,7 @@ impl Erasures {
         }
     }
 
-    fn has_attested(&self, site: SiteId, pseudonym: Pseudonym) -> bool {
+    pub(super) fn has_attested(&self, site: SiteId, pseudonym: Pseudonym) -> bool {
         self.attestations(pseudonym)
             .any(|(attester, _)| attester == site)
     }

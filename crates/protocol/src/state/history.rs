@@ -74,8 +74,7 @@ impl State {
             completed.push(pseudonym);
             reach.completions += 1;
         }
-        let completions = self.completions(completed);
-        subjects.extend(completions.into_iter().map(Subject::Completion));
+        subjects.extend(self.completion_subjects(completed));
         (subjects, reach)
     }
 }

@@ -35,6 +35,8 @@ pub struct Member {
     pub runs: BTreeSet<String>,
     /// How much of that trail the ledger keeps.
     pub deposited: Deposited,
+    /// The log index of each of its deposits, and whether that may have requests to erase.
+    pub(super) deposits: Spool<(LogIndex, bool)>,
     /// Its acceptance of the latest epoch that it has recovered into.
     pub endorsement: Option<Endorsement>,
 }

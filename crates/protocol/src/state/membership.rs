@@ -81,6 +81,7 @@ impl State {
             trail: Default::default(),
             runs: Default::default(),
             deposited: Default::default(),
+            deposits: Spool::default(),
             endorsement: None,
         });
         SiteId(self.members.len() as u16)

@@ -1,5 +1,6 @@
 //! What the ledger adds up to. Every hub computes the same state from the same entries.
 
+mod addenda;
 mod completions;
 mod drafts;
 mod erasures;
@@ -22,13 +23,16 @@ mod retractions;
 mod set_aside;
 mod timeline;
 mod trail;
+mod unsure;
 mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use addenda::{Addenda, Moment};
+use completions::EarlierCompletions;
 pub(crate) use erasures::{Age, STEP_ERASURES};
-pub use erasures::{Erasure, Erasures};
+pub use erasures::{Erasure, Erasures, Fence};
 use imbl::OrdMap;
 use keepers::Guards;
 pub(crate) use keepers::{Guard, is_quorum, meets_every_quorum, quorum_of};
@@ -43,15 +47,16 @@ use serde::{Deserialize, Serialize};
 use set_aside::SetAside;
 use tamsin_transparency::{Branch, Hash, Head, Shelf, Spool, Tree};
 use timeline::as_of;
+use unsure::UnknownLosses;
 use versions::Versions;
 
 use crate::governance::{Governance, OpenProposal, Record};
 use crate::systems::Declarations;
 use crate::trail::Deposited;
 use crate::{
-    CompletionTimes, Digest, Entry, ErasureRequest, Event, Fact, Genesis, Header, Incarnation,
-    LogIndex, Millis, PairRemark, PatientLink, Position, Provenance, Pseudonym, Publication,
-    Remark, SiteId, SlotChange, TrainingPlans,
+    Digest, Entry, ErasureRequest, Event, Fact, Genesis, Header, Incarnation, LogIndex, Millis,
+    PairRemark, PatientLink, Position, Provenance, Pseudonym, Publication, Remark, SiteId,
+    SlotChange, TrainingPlans,
 };
 
 /// Why a leader listens to the members before it acts.
@@ -81,8 +86,8 @@ pub struct State {
     invitations: BTreeMap<[u8; 32], Invited>,
     incarnations: BTreeSet<Incarnation>,
     erasures: Erasures,
-    /// The earliest [`Completion`](crate::Completion) given back for each identifier and holder.
-    earlier_completions: Map<(Pseudonym, Option<SiteId>), CompletionTimes>,
+    addenda: Addenda,
+    earlier_completions: EarlierCompletions,
     /// The erased identifiers that hospitals held in a lost history.
     held_earlier: Map<Pseudonym, ()>,
     links: Links,
@@ -116,8 +121,7 @@ pub struct State {
     /// The sites that have been [absent](Event::Absent) since a cold start.
     absent: BTreeSet<SiteId>,
     guards: Guards,
-    /// The sites that lost records together with the ledger, until their operators write those off.
-    unknown_losses: BTreeSet<SiteId>,
+    unknown_losses: UnknownLosses,
     tree: Tree,
     times_ms: Spool<u64>,
     /// Each log index at which [`Header::rosters`] changed, and to what.
@@ -144,7 +148,8 @@ impl State {
             invitations: BTreeMap::new(),
             incarnations: BTreeSet::new(),
             erasures: Erasures::default(),
-            earlier_completions: Map::default(),
+            addenda: Addenda::default(),
+            earlier_completions: EarlierCompletions::default(),
             held_earlier: Map::default(),
             links: Links::default(),
             fresh_retractions: OrdMap::new(),
@@ -164,7 +169,7 @@ impl State {
             unheard_at: 0,
             absent: BTreeSet::new(),
             guards: Guards::default(),
-            unknown_losses: BTreeSet::new(),
+            unknown_losses: UnknownLosses::default(),
             tree: Tree::default(),
             times_ms: Spool::default(),
             rosters_roots: Spool::default(),
@@ -182,6 +187,12 @@ impl State {
     /// Applies the next entry.
     pub fn apply(&mut self, entry: &Entry) {
         let log_index = self.last_index() + 1;
+        let now = Moment {
+            log_index,
+            time_ms: entry.time_ms,
+        };
+        let (_, completions_before) = self.erasures.changes_counted();
+        let rosters_unknown_before = self.erasures.unknown_rosters().len();
         // The root of all rosters is recomputed only when an event may have changed one.
         let mut rosters = self.header.map(|header| header.rosters);
         self.set_aside.begin_entry();
@@ -192,10 +203,16 @@ impl State {
             ) {
                 rosters = None;
             }
-            self.apply_event(log_index, event);
+            self.apply_event(now, event);
             self.guards.note(log_index, event);
         }
         self.settle_set_aside(log_index);
+        if self.erasures.unknown_rosters().len() != rosters_unknown_before {
+            self.confirm_addenda(now);
+        }
+        let fenced = self.erasures.take_newly_fenced();
+        self.settle_addenda(now, fenced.into_iter());
+        self.conclude(now, completions_before);
         self.expire_invitations(entry.time_ms);
         let facts = entry.facts();
         let fact_tree: Tree = facts.iter().map(Fact::leaf).collect();
@@ -232,10 +249,12 @@ impl State {
         self.versions.shelve(shelf);
         for member in &mut self.members {
             member.contributions.shelve(shelf);
+            member.deposits.shelve(shelf);
         }
     }
 
-    fn apply_event(&mut self, log_index: LogIndex, event: &Event) {
+    fn apply_event(&mut self, now: Moment, event: &Event) {
+        let log_index = now.log_index;
         match event {
             // The ledger's genesis overrules this hub's own settings.
             Event::Genesis(genesis) => *self = Self::new(genesis),
@@ -256,7 +275,8 @@ impl State {
                         .collect::<Vec<_>>(),
                 );
                 member.commitment = Some(*commitment);
-                self.erasures.enrol(log_index, *site, pseudonyms);
+                let gained = self.erasures.enrol(log_index, *site, pseudonyms);
+                self.find_late_holders(now, &gained);
                 self.reconsider_enrolled(pseudonyms);
             }
             Event::Confirm { site, seals } => {
@@ -281,7 +301,8 @@ impl State {
             Event::Attribute(origins) => self.erasures.attribute(origins),
             Event::Person(identifiers) => {
                 self.erasures.resolve(log_index, identifiers);
-                self.note_earlier_completions(identifiers);
+                self.find_late_holders(now, identifiers);
+                self.amend_those_not_found(now, identifiers);
             }
             Event::Link(links) => self.link(log_index, links),
             Event::ShowDrafts { site, links } => self.show_drafts(log_index, *site, links),
@@ -292,6 +313,13 @@ impl State {
                 for &completion in completions {
                     self.restore_completion(completion);
                 }
+            }
+            Event::CompletionDetails(details) => {
+                for &detail in details {
+                    self.restore_detail(now, detail);
+                }
+                self.confirm_addenda(now);
+                self.note_given_back(details.iter().filter_map(|detail| detail.erasure()));
             }
             Event::WereHeld(pseudonyms) => {
                 self.note_given_back(pseudonyms.iter().copied());
@@ -307,6 +335,7 @@ impl State {
             }
             Event::Attest { site, attestation } => {
                 self.erasures.attest(log_index, *site, attestation);
+                self.settle_addenda(now, attestation.pseudonyms());
             }
             Event::Reconfigure { site, change } => self.reconfigure(*site, change),
             Event::Admit(admission) => _ = self.record(&Record::Admission(admission.clone())),
@@ -321,21 +350,27 @@ impl State {
             }
             Event::Assign(count) => {
                 self.erasures.judges_in_steps = true;
-                self.assign_restored(log_index, *count);
+                self.assign_restored(now, *count);
             }
             Event::Judge(count) => self.erasures.judge(log_index, *count),
-            Event::Resume => self.resume(log_index),
+            Event::Resume => self.resume(now),
             Event::BeginSettingAside => self.begin_setting_aside(),
             Event::MarkTrail { site, mark } => self.member_mut(*site).trail = *mark,
             Event::NoteRuns { site, news } => news.apply(&mut self.member_mut(*site).runs),
             Event::Deposit { site, deposit } => {
                 let prefix = deposit.prefix;
-                self.member_mut(*site).deposited = Deposited { log_index, prefix };
+                let member = self.member_mut(*site);
+                member.deposited = Deposited { log_index, prefix };
+                member
+                    .deposits
+                    .push((log_index, deposit.may_have_requests()));
             }
             Event::Survey => self.begin_survey(log_index, self.survey.unwrap_or(Survey::Cold)),
             Event::Restored => self.begin_survey(log_index, Survey::Restored),
             Event::Surveyed { unheard } => self.end_survey(log_index, unheard),
-            Event::UnknownLoss { site, stands } => self.note_unknown_loss(*site, *stands),
+            Event::UnknownLoss { site, stands } => {
+                self.unknown_losses.note(log_index, *site, *stands)
+            }
             Event::Absent(sites) => self.note_absent(sites),
             Event::Keepers(keepers) => self.name_keepers(log_index, keepers),
             Event::HandedOver => self.guards.former = None,
@@ -404,8 +439,7 @@ impl State {
             }
         }
         if !overtaken.is_empty() {
-            self.erasures
-                .doubt_persons(log_index, overtaken.into_iter());
+            self.erasures.doubt_persons(overtaken.into_iter());
         }
     }
 
@@ -442,8 +476,7 @@ impl State {
             self.reconsider(&link.ends);
             self.last_position = self.last_position.join(link.position);
         }
-        self.erasures
-            .doubt_persons(log_index, overtaken.into_iter());
+        self.erasures.doubt_persons(overtaken.into_iter());
     }
 
     fn publish(&mut self, log_index: LogIndex, publication: &Publication) {

@@ -18,6 +18,8 @@ pub(super) struct Persons {
     all: Vector<(LogIndex, Vec<u32>)>,
     /// Each erasure's person, as an index in `all`.
     of: Map<u32, u32>,
+    /// What that was at their completion, for the erasures whose persons have grown since.
+    covered: Map<u32, Option<u32>>,
     /// Each erasure, with every person that lists it. A request that follows a late link lists the
     /// earlier erasures too, and those keep their own person.
     listings: Map<(u32, u32), ()>,
@@ -49,18 +51,40 @@ impl Persons {
         self.all.push_back((log_index, members));
     }
 
-    /// Where the person of this erasure was written down, unless it stands alone.
-    pub(super) fn written_at(&self, index: usize) -> Option<LogIndex> {
-        Some(self.person(index)?.0)
+    /// Call this before a complete erasure is resolved again, to keep the person that it had.
+    pub(super) fn keep_covered(&mut self, index: usize) {
+        if self.unresolved.contains(&index) {
+            self.covered
+                .insert(index as u32, self.covered_number(index));
+        }
+    }
+
+    /// The person of this erasure when it became complete, or now if it is open.
+    pub(super) fn covered_number(&self, index: usize) -> Option<u32> {
+        let kept = self.covered.get(index as u32);
+        kept.unwrap_or_else(|| self.number(index))
+    }
+
+    pub(super) fn covered_members(&self, index: usize) -> impl Iterator<Item = usize> + Clone {
+        self.members_of(self.covered_number(index), index)
+    }
+
+    /// Where the person with this number was written down.
+    pub(super) fn written_at(&self, person: u32) -> LogIndex {
+        self.all[person as usize].0
     }
 
     pub(super) fn is_linked(&self, index: usize) -> bool {
-        self.person(index).is_some() || self.unresolved.contains(&index)
+        self.number(index).is_some() || self.unresolved.contains(&index)
     }
 
     /// The erasures that this one waits for, itself among them.
     pub(super) fn members(&self, index: usize) -> impl Iterator<Item = usize> + Clone {
-        let members = self.person(index).map(|(_, members)| members);
+        self.members_of(self.number(index), index)
+    }
+
+    fn members_of(&self, person: Option<u32>, index: usize) -> impl Iterator<Item = usize> + Clone {
+        let members = person.map(|person| &self.all[person as usize].1);
         let alone = members.is_none().then_some(index);
         let members = members.into_iter().flatten();
         members.map(|&member| member as usize).chain(alone)
@@ -87,9 +111,5 @@ impl Persons {
     /// Tells persons apart. An erasure that stands alone has none.
     pub(super) fn number(&self, index: usize) -> Option<u32> {
         self.of.get(index as u32)
-    }
-
-    fn person(&self, index: usize) -> Option<&(LogIndex, Vec<u32>)> {
-        Some(&self.all[self.number(index)? as usize])
     }
 }

@@ -51,19 +51,23 @@ impl<'a> Remainders<'a> {
         }
         let (links, erasures) = (&self.state.links, &self.state.erasures);
         links.neighbours(pseudonym).next()?;
-        let mut drafts = Vec::new();
+        let (mut drafts, mut unfinished) = (Vec::new(), Vec::new());
         let erased = links.graph().walk(pseudonym, |from, to| {
             let is_erased = erasures.get(to).is_some();
             if !is_erased && !self.state.is_yet_to_cross(from, to) {
                 drafts.extend(links.pair(ends(from, to)).lists().map(|link| link.position));
+            } else if !is_erased && erasures.is_complete(from) {
+                // A recovery has brought this link back, and the leader has yet to follow it.
+                unfinished.push(to);
             }
             is_erased
         });
         let is_open = |member: &Pseudonym| erasures.get(*member).is_some_and(|e| e.completed == 0);
         let was_held = |member: &Pseudonym| erasures.attestations(*member).next().is_some();
+        unfinished.extend(erased.iter().copied().filter(is_open));
         let remainder = Rc::new(Remainder {
             drafts: first_few(drafts.into_iter()),
-            unfinished: erased.iter().copied().filter(is_open).collect(),
+            unfinished,
             found: erased.iter().any(was_held),
         });
         let shared = erased

@@ -9,6 +9,7 @@
 
 use std::collections::BTreeSet;
 
+use super::addenda::Moment;
 use super::timeline::as_of;
 use super::{State, Survey};
 use crate::governance::Governance;
@@ -92,13 +93,6 @@ impl State {
         self.absent.contains(&site)
     }
 
-    pub(super) fn note_unknown_loss(&mut self, site: SiteId, stands: bool) {
-        match stands {
-            true => self.unknown_losses.insert(site),
-            false => self.unknown_losses.remove(&site),
-        };
-    }
-
     /// See [`Memory::has_unknown_loss`](crate::site::Memory).
     pub(crate) fn has_unknown_loss(&self, site: SiteId) -> bool {
         self.unknown_losses.contains(&site)
@@ -142,17 +136,18 @@ impl State {
             .for_each(|awaited| _ = awaited.remove(&site));
     }
 
-    pub(super) fn resume(&mut self, log_index: LogIndex) {
+    pub(super) fn resume(&mut self, now: Moment) {
         self.halt = None;
-        self.assign_restored(log_index, self.erasures.unassigned());
+        self.assign_restored(now, self.erasures.unassigned());
+        self.confirm_addenda(now);
     }
 
-    pub(super) fn assign_restored(&mut self, log_index: LogIndex, count: usize) {
+    pub(super) fn assign_restored(&mut self, now: Moment, count: usize) {
         let all = self.erasures.all();
         let waiting = all.len() - self.erasures.unassigned()..all.len();
         let pseudonyms = Vec::from_iter(waiting.take(count).map(|index| all[index].0));
-        self.erasures.assign_some(log_index, count);
-        self.note_earlier_completions(&pseudonyms);
+        self.erasures.assign_some(now.log_index, count);
+        self.find_late_holders(now, &pseudonyms);
     }
 
     /// Admissions, removals and declarations only add up, and the later choice of model wins, so

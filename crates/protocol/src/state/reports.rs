@@ -6,7 +6,7 @@ use itertools::Itertools;
 
 use super::State;
 use super::previews::Remainders;
-use crate::{ErasureStatus, Finding, Pseudonym, Remainder, RosterStatus, SiteId, Stage};
+use crate::{Asker, ErasureStatus, Pseudonym, Remainder, RosterStatus, SiteId, Stage};
 
 impl State {
     /// What a client is told of the erasure of `pseudonym`, and so of its whole person.
@@ -16,12 +16,22 @@ impl State {
 
     /// What is left of the person whom the erasure of `pseudonym` belongs to.
     pub fn remainder(&self, pseudonym: Pseudonym) -> Remainder {
-        let members = self.erasures.members(pseudonym);
+        let members = self.erasures.covered_members(pseudonym);
         let mut members = members.map(|&(member, _)| member);
         let mut remainder = Remainders::new(self).of(members.clone());
         // Its holders may have lost their disks together with the ledger.
         remainder.found |= members.any(|member| self.was_held_earlier(member));
         remainder
+    }
+
+    fn asker(&self, pseudonym: Pseudonym) -> Option<Asker> {
+        let erasure = self.erasures.get(pseudonym)?;
+        let origin = self.erasures.origin(pseudonym);
+        Some(Asker {
+            site: erasure.asked_at,
+            erased_with: origin.and_then(|origin| origin.erased_with),
+            mark: origin.map(|origin| Asker::mark(pseudonym, origin.requester)),
+        })
     }
 
     fn status_with(
@@ -31,10 +41,13 @@ impl State {
     ) -> Option<ErasureStatus> {
         let erasures = &self.erasures;
         let (erasure, stage) = (erasures.get(pseudonym)?, erasures.stage(pseudonym)?);
-        let (person, is_open) = (erasures.members(pseudonym), stage < Stage::Complete);
+        let (person, is_open) = (erasures.covered_members(pseudonym), stage < Stage::Complete);
         let unknown = erasures.unknown_holders(pseudonym).filter(|_| is_open);
         let unknown: Vec<SiteId> = unknown.collect();
+        let addenda = self.addenda_of(pseudonym);
+        let is_late = |site: &SiteId| addenda.iter().any(|addendum| addendum.site == *site);
         let holders = (person.clone()).flat_map(|&(member, _)| erasures.waiting_for(member));
+        let holders = holders.filter(|site| is_open || !is_late(site));
         let waiting_for: Vec<SiteId> = holders.chain(unknown.clone()).sorted().dedup().collect();
         assert!(
             is_open || waiting_for.is_empty(),
@@ -45,7 +58,8 @@ impl State {
         let time_ms = |log_index| Some(self.time_ms(log_index)?.max(erasure.accepted_ms));
         let fenced = person.clone().map(|(_, member)| member.first_fenced).max();
         let fenced_ms = fenced.filter(|_| stage >= Stage::Fenced).and_then(time_ms);
-        let purges = (person.clone()).flat_map(|&(member, _)| erasures.purges(member));
+        let purges =
+            (person.clone()).flat_map(|&(member, _)| erasures.purges(member, erasure.completed));
         let purges: Option<Vec<_>> = purges.collect();
         let purges = purges.filter(|_| unknown.is_empty() && erasures.is_resolved(pseudonym));
         let last_purge = purges.map(|purges| purges.into_iter().max());
@@ -53,19 +67,15 @@ impl State {
         let completed_ms =
             time_ms(erasure.completed).and_then(|ms| fenced_ms.max(purged_ms).max(Some(ms)));
         let remainder = remainders.of(person.clone().map(|&(member, _)| member));
-        let was_held = person
-            .clone()
-            .any(|&(member, _)| self.was_held_earlier(member));
-        let finding = match remainder.found || was_held || last_purge.flatten().is_some() {
-            true => Finding::Erased,
-            false => Finding::NotFound,
-        };
         let earlier = self.earlier_completion(pseudonym);
         let removed = waiting_for.iter().filter(|&&site| !self.belongs(site));
         Some(ErasureStatus {
             pseudonym,
+            asker: self.asker(pseudonym)?,
             stage,
-            outcome: (!is_open).then_some(finding),
+            outcome: erasure.outcome,
+            unsure: self.unsure_sites(pseudonym, erasure.completed),
+            addenda,
             identifiers: person.count() as u32,
             drafts: remainder.drafts,
             unfinished: remainder.unfinished,
@@ -84,16 +94,23 @@ impl State {
     pub fn statuses(&self, pseudonyms: &[Pseudonym]) -> Vec<Option<ErasureStatus>> {
         let (mut found, mut remainders) = (BTreeMap::new(), Remainders::new(self));
         let status = |&pseudonym| {
-            let Some(person) = self.erasures.person_number(pseudonym) else {
+            let person = self.erasures.covered_number(pseudonym);
+            let Some(person) = person.filter(|_| !self.addenda.has_any(pseudonym)) else {
                 return self.status_with(pseudonym, &mut remainders);
             };
             let own = self.erasures.get(pseudonym)?;
             let steps = (own.accepted, own.accepted_ms, own.completed);
-            let alike = found.entry((person, steps));
+            let alike = found.entry((
+                person,
+                steps,
+                own.outcome,
+                self.earlier_completion(pseudonym),
+            ));
             let status = alike.or_insert_with(|| self.status_with(pseudonym, &mut remainders));
             let status = status.clone()?;
             Some(ErasureStatus {
                 pseudonym,
+                asker: self.asker(pseudonym)?,
                 ..status
             })
         };

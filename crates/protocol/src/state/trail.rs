@@ -1,13 +1,31 @@
 //! Finding the erasures that a site's audit trail should show.
 
+use super::timeline::as_of;
 use super::{Erasure, State};
-use crate::trail::{TrailItem, TrailPage, TrailPlace};
-use crate::{Pseudonym, SiteId};
+use crate::trail::{DamagedDeposit, TrailItem, TrailPage, TrailPlace};
+use crate::{LogIndex, Pseudonym, SiteId};
 
 /// One page looks at this many erasures, on the thread that also accepts new ones.
 const SEARCHED_MAX: usize = 5000;
 
 impl State {
+    /// What is known of the deposit that `site` made at `log_index`, without reading that entry.
+    pub fn damaged_deposit(
+        &self,
+        site: SiteId,
+        log_index: LogIndex,
+        wall_ms: u64,
+    ) -> Option<DamagedDeposit> {
+        let deposits = &self.member(site)?.deposits;
+        let (found, may_have_requests) = as_of(deposits, log_index)?;
+        (found == log_index).then_some(DamagedDeposit {
+            log_index,
+            earlier: as_of(deposits, found - 1).map_or(0, |(earlier, _)| earlier),
+            age_ms: wall_ms.saturating_sub(self.time_ms(found)?),
+            may_have_requests,
+        })
+    }
+
     /// The erasures `after` a place that concern `site`. A recovery may reorder erasures and add
     /// holders, so a place in another epoch counts as the start.
     pub fn trail_page(&self, site: SiteId, after: Option<TrailPlace>) -> Option<TrailPage> {

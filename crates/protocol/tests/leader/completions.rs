@@ -1,4 +1,4 @@
-//! An erasure that was complete keeps its times when the ledger is lost, unless it was not done.
+//! An erasure that was complete keeps its times when the ledger is lost, and so do its addenda.
 
 use tamsin_protocol::overview::DEADLINE_MS;
 use tamsin_protocol::*;
@@ -84,13 +84,28 @@ fn a_site_that_was_away_gets_its_receipt_with_its_welcome() {
 }
 
 #[test]
-fn the_earlier_times_do_not_stand_once_another_holder_turns_up() {
+fn a_holder_that_a_lost_completion_lacked_gets_an_addendum_that_outlives_the_ledger_too() {
     let lost = completed();
     let mut script = recovered(&lost, lost.receipts(BYSTANDER), &BOTH);
-    assert_eq!(overdue_in_four_days(&script), 1);
+    assert_eq!(overdue_in_four_days(&script), 0);
+    let backlog = script.hub.overview(script.now, u64::MAX).backlog();
+    assert_eq!(backlog.addenda_overdue, 1);
     script.pass(10 * LEASE_MS, &BOTH);
     finish(&mut script, &BOTH);
-    assert!(times(&script)[2] > times(&lost)[2]);
+    assert_eq!(times(&script), times(&lost));
+    let addenda = script.hub.state().addenda_of(PATIENT);
+    let shown = addenda
+        .iter()
+        .map(|addendum| (addendum.site.0, addendum.stage()));
+    assert!(shown.eq([(BYSTANDER, Stage::Complete)]));
+
+    for holders in [&BOTH[..], &[HOLDER]] {
+        let mut again = recovered(&script, script.receipts(BYSTANDER), holders);
+        again.pass(10 * LEASE_MS, &BOTH);
+        finish(&mut again, holders);
+        assert_eq!(times(&again), times(&lost));
+        assert_eq!(again.hub.state().addenda_of(PATIENT), addenda);
+    }
 }
 
 #[test]
@@ -108,7 +123,7 @@ fn a_holder_that_lost_its_disk_too_changes_neither_the_times_nor_the_outcome() {
 }
 
 #[test]
-fn the_earlier_times_do_not_stand_once_the_erasure_gains_an_identifier() {
+fn the_earlier_times_stand_when_the_erasure_gains_an_identifier() {
     let mut other_history = Script::founded(2);
     other_history.call(HOLDER, add(&[&[PATIENT, UNHELD]]));
     // This history has another link before the request, so that the first link precedes it too.
@@ -119,7 +134,7 @@ fn the_earlier_times_do_not_stand_once_the_erasure_gains_an_identifier() {
     let mut script = recovered(&lost, kept.concat(), &[]);
     script.pass(LEASE_MS, &BOTH);
     assert_eq!(script.status(PATIENT).unwrap().identifiers, 2);
-    assert!(times(&script)[2] > times(&lost)[2]);
+    assert_eq!(times(&script), times(&lost));
 }
 
 #[test]

@@ -281,7 +281,12 @@ fn the_outcome_is_the_whole_persons() {
     );
     script.retrain(HOLDER);
     script.attest(HOLDER);
-    assert_eq!(said(&script, UNHELD), (Finding::Erased, vec![], vec![]));
+    assert_eq!(said(&script, UNHELD), (Finding::NotFound, vec![], vec![]));
+    let addenda = script.status(UNHELD).unwrap().addenda;
+    let shown = addenda
+        .iter()
+        .map(|addendum| (addendum.site.0, addendum.stage()));
+    assert!(shown.eq([(HOLDER, Stage::Complete)]));
 
     let draft = script.link_late(HOLDER, &[PATIENT, STRANGER]);
     script.call(HOLDER, approve(draft, &[]));

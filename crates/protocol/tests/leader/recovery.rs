@@ -78,32 +78,6 @@ fn a_founder_that_has_never_been_heard_may_hold_anyone() {
 }
 
 #[test]
-fn a_complete_erasure_opens_again_when_a_holder_turns_up() {
-    // The holder's disk was empty when it vouched, and a backup of it is found later.
-    let (mut script, memory) = recovered_without_the_holder();
-    script.hello(HOLDER, 0, None);
-    vouch(&mut script, HOLDER, &[]);
-    script.erase();
-    assert_eq!(script.stage(), Stage::Complete);
-    script.show(memory);
-    script.restore(HOLDER, PATIENT);
-    vouch(&mut script, HOLDER, &[]);
-    assert_eq!(script.stage(), Stage::Fenced);
-    assert_eq!(script.hub.overview(script.now, 0).backlog().complete, 0);
-    script.attest(HOLDER);
-    script.pass(2 * LEASE_MS, &[HOLDER, BYSTANDER]);
-    assert_eq!(
-        (
-            script.stage(),
-            script.hub.overview(script.now, 0).backlog().complete
-        ),
-        (Stage::Complete, 1)
-    );
-}
-
-/// A known issue: see `journal/found_backup_moves_erasure_times.md`.
-#[test]
-#[should_panic(expected = "the erasure has other times than it was first complete with")]
 fn an_erasure_keeps_its_times_when_a_holder_turns_up() {
     let (mut script, memory) = recovered_without_the_holder();
     script.hello(HOLDER, 0, None);
@@ -114,23 +88,25 @@ fn an_erasure_keeps_its_times_when_a_holder_turns_up() {
 
     script.pass(LEASE_MS, &[HOLDER, BYSTANDER]);
     script.show(memory);
-    if script.restore(HOLDER, PATIENT) == Some(Reply::Done) {
-        vouch(&mut script, HOLDER, &[]);
-        script.attest(HOLDER);
-    }
+    assert_eq!(script.restore(HOLDER, PATIENT), Some(Reply::Done));
+    vouch(&mut script, HOLDER, &[]);
+    let addenda = |script: &Script| {
+        let mut status = script.hub.state().status(PATIENT).unwrap();
+        let addenda = std::mem::take(&mut status.addenda);
+        assert_eq!(status, first);
+        let backlog = script.hub.overview(script.now, u64::MAX).backlog();
+        assert_eq!((backlog.complete, backlog.overdue), (1, 0));
+        let addenda = addenda
+            .iter()
+            .map(|addendum| (addendum.site.0, addendum.stage()));
+        (Vec::from_iter(addenda), backlog.addenda_overdue)
+    };
+    assert_eq!(addenda(&script), (vec![(HOLDER, Stage::Accepted)], 1));
     script.pass(2 * LEASE_MS, &[HOLDER, BYSTANDER]);
-    let last = script.hub.state().status(PATIENT).unwrap();
-    assert_eq!(
-        last.outcome,
-        Some(Finding::Erased),
-        "a patient who was held is said not to have been found"
-    );
-    assert_eq!(last.fenced_ms, first.fenced_ms);
-    assert_eq!(
-        (last.purged_ms, last.completed_ms),
-        (first.purged_ms, first.completed_ms),
-        "the erasure has other times than it was first complete with"
-    );
+    assert_eq!(addenda(&script), (vec![(HOLDER, Stage::Fenced)], 1));
+    script.attest(HOLDER);
+    script.pass(2 * LEASE_MS, &[HOLDER, BYSTANDER]);
+    assert_eq!(addenda(&script), (vec![(HOLDER, Stage::Complete)], 0));
 }
 
 #[test]
@@ -423,9 +399,7 @@ fn forms_that_two_histories_declared_are_both_kept() {
     assert!(kept.map(|(declaration, _)| declaration).eq([&any, &upper]));
 }
 
-/// A known issue: see `journal/lost_head_reopens_erasures.md`.
 #[test]
-#[should_panic(expected = "a member that never held the patient opened its erasure again")]
 fn a_member_that_kept_a_lost_head_cannot_open_an_erasure_again() {
     let (mut script, memory) = recovered_without_the_holder();
     script.show(memory.clone());
@@ -439,6 +413,13 @@ fn a_member_that_kept_a_lost_head_cannot_open_an_erasure_again() {
     assert!(
         stage(&script) == Stage::Complete,
         "a member that never held the patient opened its erasure again"
+    );
+    let addenda = script.hub.state().addenda_of(stranger);
+    assert!(
+        addenda
+            .iter()
+            .map(|addendum| addendum.site)
+            .eq([SiteId(HOLDER)])
     );
 }
 

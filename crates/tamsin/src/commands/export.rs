@@ -74,6 +74,10 @@ pub async fn run(
         overdue,
         waits,
         as_of,
+        repeated,
+        addenda,
+        addenda_open,
+        addenda_late,
         ..
     } = account;
     let (from, to, as_of) = (local(from)?, local(to)?, local(as_of)?);
@@ -85,6 +89,14 @@ pub async fn run(
     if with_drafts > 0 {
         println!(
             "  in drafts  {with_drafts} of those have a linked identifier that waits for a decision"
+        );
+    }
+    if repeated > 0 {
+        println!("  repeated   {repeated} more were taken here for patients already asked for");
+    }
+    if addenda > 0 {
+        println!(
+            "  addenda    {addenda} ({addenda_open} open, {addenda_late} past their 72 hours)"
         );
     }
     if let Some(Percentiles {

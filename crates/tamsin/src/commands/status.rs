@@ -115,6 +115,12 @@ fn network_concerns(network: &Network) -> Vec<String> {
             span(DEADLINE_MS.saturating_sub(age_ms))
         ));
     }
+    if network.backlog.addenda_open > 0 {
+        concerns.push(format!(
+            "Records of erased patients have turned up. Addenda that are open: {}, and overdue: {}.",
+            network.backlog.addenda_open, network.backlog.addenda_overdue
+        ));
+    }
     for SiteOverview {
         site,
         name,
@@ -339,6 +345,8 @@ mod tests {
                 open: 2,
                 overdue,
                 blocked: 0,
+                addenda_open: 0,
+                addenda_overdue: 0,
                 complete: 0,
                 oldest_accepted_at,
             };

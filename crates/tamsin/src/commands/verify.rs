@@ -21,7 +21,8 @@ pub struct Args {
     trust: PathBuf,
     /// Also fail if any hospital was silent, so that the hub had to speak for its roster; if the
     /// ledger has lost part of the erasure's history; if a linked identifier is not erased yet; if
-    /// the time of completion is only the issuer's word; or if an audit passed only in part
+    /// an addendum is open; if a hospital could not say whom it had lost; if the time of completion is only
+    /// the issuer's word; or if an audit passed only in part
     // Off by default. It catches a hub that calls a holder unreachable, which looks the same as a
     // hospital that is down; how often that matters was not measured. It is off because a true
     // certificate must verify while a bystander is down. Turn it on for an audit or a dispute, with
@@ -96,6 +97,15 @@ fn verify(file: &Path, trust: &Trust, &Args { strict, json, .. }: &Args) -> Resu
     ensure!(
         !(strict && explanation.identifiers_remain),
         "an identifier that is linked to this person is not erased yet"
+    );
+    ensure!(
+        !(strict && explanation.addenda_open),
+        "a hospital that turned out to hold this patient has not finished erasing them"
+    );
+    ensure!(
+        !strict || explanation.unsure_sites.is_empty(),
+        "{} had lost records, and could not say whether this patient's were among them",
+        explanation.unsure_sites.join(", ")
     );
     ensure!(
         !(strict && explanation.completion_on_trust),

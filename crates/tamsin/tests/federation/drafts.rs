@@ -539,12 +539,18 @@ async fn status_preview_and_certificate_say_that_a_linked_identifier_waits() -> 
     approve(elsewhere, &drafts[0], None).await?;
     let late = link(cluster.site(2), &["B", "unheld"]).await?.erasures[0].id;
     for erasure in complete(elsewhere, &[id, late]).await? {
+        // The first keeps the outcome that it was complete with, and names the holder beside it.
+        let (outcome, addenda) = if erasure.id == id {
+            (Outcome::NotFound, 1)
+        } else {
+            (Outcome::Erased, 0)
+        };
         assert_eq!(
-            (erasure.outcome, erasure.drafts),
-            (Some(Outcome::Erased), vec![])
+            (erasure.outcome, erasure.drafts, erasure.addenda.len()),
+            (Some(outcome), vec![], addenda)
         );
         let (certificate, summary) = certify(erasure.id).await?;
-        assert_eq!(summary["outcome"], "erased");
+        assert_eq!(summary["outcome"], outcome.to_string());
         verify(certificate, " --strict").succeeds();
     }
     Ok(())

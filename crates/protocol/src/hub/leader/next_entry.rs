@@ -337,6 +337,7 @@ fn answering_bytes(entry: &EntryBuilder, site: SiteId, call: &Call) -> usize {
             | Query::Proposals
             | Query::Sampling(Sampling::Fetch(_))
             | Query::Page { .. }
+            | Query::OpenAddenda { .. }
             | Query::Feed { .. }
             | Query::Received { .. }
             | Query::Trail(_)

@@ -205,6 +205,14 @@ fn line(erasure: &Erasure, names: &BTreeMap<String, String>, is_for_person: bool
     for draft in &erasure.drafts {
         line += &format!(", but a linked identifier waits in draft {draft}");
     }
+    if !erasure.unsure_sites.is_empty() && erasure.outcome == Some(Outcome::NotFound) {
+        let unsure = hospitals(&erasure.unsure_sites, names);
+        line += &format!(", though {unsure} had lost records and could not say whose");
+    }
+    for addendum in &erasure.addenda {
+        let (holder, state) = (hospitals([&addendum.site], names), addendum.state);
+        line += &format!("; records turned up later at {holder}, whose addendum is {state}");
+    }
     for other in &erasure.unfinished {
         line += &format!(", but a linked identifier is still being erased as {other}");
     }
@@ -212,6 +220,12 @@ fn line(erasure: &Erasure, names: &BTreeMap<String, String>, is_for_person: bool
         line += &format!(", waiting for {}", hospitals(&erasure.waiting_for, names));
     }
     line.extend(erasure.reason.as_ref().map(|reason| format!(" ({reason})")));
+    let mut cases = erasure.later_requests.iter().rev();
+    if let Some((case, who)) =
+        cases.find_map(|later| Some((later.reference.as_ref()?, &later.requested_by)))
+    {
+        line += &format!("  [{case}, asked again by {who}]");
+    }
     // A script that uses no references gets two plain columns.
     match (&erasure.requested_by, &erasure.reference) {
         (Some(who), Some(reference)) => line + &format!("  [{reference}, asked by {who}]"),
@@ -220,9 +234,14 @@ fn line(erasure: &Erasure, names: &BTreeMap<String, String>, is_for_person: bool
     }
 }
 
-/// A person is not complete while a linked identifier is still being erased.
+/// A person is not complete while a linked identifier is still being erased, or an addendum is open.
 fn has_reached(erasure: &Erasure, wanted: State) -> bool {
-    erasure.state >= wanted && (wanted < State::Complete || erasure.unfinished.is_empty())
+    erasure.state >= wanted
+        && erasure
+            .addenda
+            .iter()
+            .all(|addendum| addendum.state >= wanted)
+        && (wanted < State::Complete || erasure.unfinished.is_empty())
 }
 
 fn require_reached(
@@ -239,7 +258,14 @@ fn require_reached(
     }
     let awaited: BTreeSet<_> = behind
         .iter()
-        .flat_map(|erasure| &erasure.waiting_for)
+        .flat_map(|erasure| {
+            let open = erasure
+                .addenda
+                .iter()
+                .filter(|addendum| addendum.state < wait);
+            open.map(|addendum| &addendum.site)
+                .chain(&erasure.waiting_for)
+        })
         .collect();
     let (count, awaited) = (behind.len(), hospitals(awaited, names));
     Err(Exit::TryAgain(format!(

@@ -1,0 +1,149 @@
+//! What a certificate says beside the completion: the holders that turned up later, and the
+//! hospitals that may yet do so.
+//!
+//! Few certificates have any of this. The others keep format 4 byte for byte, so that the verifiers
+//! of earlier releases go on accepting them, and refuse those that they would misread.
+
+use serde::{Deserialize, Serialize};
+use tamsin_protocol::overview::DEADLINE_MS;
+use tamsin_protocol::{Addendum, Finding, LogIndex, Pseudonym, SiteId, Stage};
+
+use super::{Certificate, Clearing, Evidence, Holder};
+use crate::explanation::timestamp;
+
+/// The hub signs all of this together with the [remainder](super::SignedRemainder), so the issuer
+/// can neither change it nor leave it out.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Supplement {
+    /// What the erasure had found when it became complete.
+    pub(super) outcome: Finding,
+    /// The hospitals that could not say at that time whom they had lost.
+    pub(super) unsure: Vec<SiteId>,
+    pub(super) addenda: Vec<Addendum>,
+    /// The proofs of the complete addenda, unless the ledger has lost them.
+    pub(super) late_holders: Vec<LateHolder>,
+}
+
+/// What one hospital did about one identifier of an addendum.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct LateHolder {
+    /// The entry through which the hospital's contribution must be clean, at the least.
+    pub(super) owed_since: LogIndex,
+    pub(super) holder: Holder,
+    pub(super) clearing: Clearing,
+}
+
+/// An addendum, as the status of its erasure shows it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AddendumSummary {
+    /// The hospital that turned up as a holder after the erasure was complete.
+    pub site: String,
+    /// `accepted`, `fenced` or `complete`.
+    pub state: String,
+    /// When the ledger learned of that holder.
+    pub accepted_at: String,
+    /// 72 hours later.
+    pub due_at: String,
+    /// When predictions stopped using what that hospital had learned from the patient.
+    pub fenced_at: Option<String>,
+    /// When that hospital had signed that the records and the checkpoints were gone.
+    pub purged_at: Option<String>,
+    /// When it had also retrained.
+    pub completed_at: Option<String>,
+}
+
+impl From<&Addendum> for AddendumSummary {
+    fn from(addendum: &Addendum) -> Self {
+        let state = match addendum.stage() {
+            Stage::Accepted => "accepted",
+            Stage::Fenced => "fenced",
+            Stage::Complete => "complete",
+        };
+        Self {
+            site: addendum.site.to_string(),
+            state: state.into(),
+            accepted_at: timestamp(addendum.accepted_ms),
+            due_at: timestamp(addendum.accepted_ms.saturating_add(DEADLINE_MS)),
+            fenced_at: addendum.fenced_ms.map(timestamp),
+            purged_at: addendum.purged_ms.map(timestamp),
+            completed_at: addendum.completed_ms.map(timestamp),
+        }
+    }
+}
+
+impl Evidence {
+    pub(super) fn addenda(&self) -> impl Iterator<Item = &Addendum> {
+        self.supplement
+            .iter()
+            .flat_map(|supplement| &supplement.addenda)
+    }
+
+    pub(super) fn late_holders(&self) -> impl Iterator<Item = &LateHolder> {
+        self.supplement
+            .iter()
+            .flat_map(|supplement| &supplement.late_holders)
+    }
+
+    /// Whether an addendum names `site` as a holder of `identifier`.
+    pub(super) fn has_addendum(&self, site: SiteId, identifier: Pseudonym) -> bool {
+        self.addenda()
+            .any(|addendum| addendum.site == site && addendum.identifiers.contains(&identifier))
+    }
+
+    /// Whether that hospital's own signature on its addendum is here too.
+    pub(super) fn has_late_holder(&self, site: SiteId, identifier: Pseudonym) -> bool {
+        self.late_holders()
+            .any(|late| (late.holder.site, late.holder.identifier) == (site, identifier))
+    }
+}
+
+impl Certificate {
+    /// The sentences that the verdict and the printed page add for the supplement.
+    pub(super) fn supplementary_sentences(&self) -> Vec<String> {
+        let addenda = self.summary.addenda.iter().map(|addendum| {
+            let progress = match &addendum.completed_at {
+                Some(completed_at) => format!("It had erased them by {completed_at}."),
+                None => format!(
+                    "It has NOT finished erasing them, which is due by {}.",
+                    addendum.due_at
+                ),
+            };
+            format!(
+                "Addendum: at {}, after the erasure was complete, {} turned out to hold the \
+                 patient's records. {progress}",
+                addendum.accepted_at, addendum.site
+            )
+        });
+        let unsure = &self.summary.unsure_sites;
+        let unsure = (!unsure.is_empty()).then(|| {
+            format!(
+                "{} had lost records and could not say whose, so a backup there may have the \
+                 patient. If one is restored, they are erased from it under an addendum.",
+                unsure.join(", ")
+            )
+        });
+        addenda.chain(unsure).collect()
+    }
+
+    pub(super) fn explain_supplement(&self, checked: &mut Vec<String>, trusted: &mut Vec<String>) {
+        let evidence = &self.evidence;
+        for LateHolder { holder, .. } in evidence.late_holders() {
+            let work = holder.explain(holder.identifier != evidence.id);
+            checked.push(format!("Addendum: {work}"));
+        }
+        for addendum in evidence.addenda() {
+            let site = addendum.site;
+            trusted.push(format!(
+                "The hub signed that {site} turned up only after the erasure was complete."
+            ));
+            let mut identifiers = addendum.identifiers.iter();
+            let is_proven = identifiers.all(|&id| evidence.has_late_holder(site, id));
+            if addendum.completed_ms.is_some() && !is_proven {
+                trusted.push(format!(
+                    "The hub signed that the addendum of {site} is complete. That hospital has \
+                     since lost its disk together with the ledger, and no longer lists the patient."
+                ));
+            }
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! What stands beside a completion, which itself never changes.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{CompletionTimes, Finding, Pseudonym, SiteId, Stage};
+
+/// The part that one hospital plays in an erasure that was complete before it turned up as a holder.
+/// Times are since 1970.
+///
+/// Certificates contain this, so a change to any field needs a new format of those.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Addendum {
+    /// The hospital.
+    pub site: SiteId,
+    /// The identifiers of the person under which it held records.
+    pub identifiers: Vec<Pseudonym>,
+    /// When the ledger learned of this holder. The addendum's deadline runs from then.
+    pub accepted_ms: u64,
+    /// When predictions stopped using what this hospital had learned from the patient.
+    pub fenced_ms: Option<u64>,
+    /// When the hospital attested that it had purged.
+    pub purged_ms: Option<u64>,
+    /// When it was fenced, and the hospital had also attested its retraining.
+    pub completed_ms: Option<u64>,
+}
+
+impl Addendum {
+    /// How far it has come.
+    pub fn stage(&self) -> Stage {
+        match (self.completed_ms, self.fenced_ms) {
+            (Some(_), _) => Stage::Complete,
+            (None, Some(_)) => Stage::Fenced,
+            (None, None) => Stage::Accepted,
+        }
+    }
+}
+
+/// One identifier of an [`Addendum`]. Those of one addendum differ only in the last field, and so
+/// sort together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LateHolding {
+    /// The id of the erasure that was complete.
+    pub erasure: Pseudonym,
+    /// The hospital that turned up.
+    pub site: SiteId,
+    /// See [`Addendum::accepted_ms`].
+    pub accepted_ms: u64,
+    /// The identifier under which that hospital held the person.
+    pub identifier: Pseudonym,
+}
+
+/// What a ledger needs besides the [`Completion`](crate::Completion)s in order to give the same
+/// answers about a complete erasure after it has lost entries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum CompletionDetail {
+    /// The outcome of the erasure of an identifier that nobody held.
+    Outcome(Pseudonym, Finding),
+    /// `site` could not say whom it had lost when the erasures with exactly this time of completion
+    /// became complete. One receipt thus serves a whole storm.
+    Unsure { completed_ms: u64, site: SiteId },
+    /// Part of an addendum, with its times if it was complete.
+    Addendum(LateHolding, Option<CompletionTimes>),
+}
+
+impl CompletionDetail {
+    /// The erasure that it speaks of, unless it speaks of many.
+    pub(crate) fn erasure(&self) -> Option<Pseudonym> {
+        match *self {
+            Self::Outcome(erasure, _) | Self::Addendum(LateHolding { erasure, .. }, _) => {
+                Some(erasure)
+            }
+            Self::Unsure { .. } => None,
+        }
+    }
+
+    /// The hospital that it speaks of.
+    pub(crate) fn site_mut(&mut self) -> Option<&mut SiteId> {
+        match self {
+            Self::Outcome(..) => None,
+            Self::Unsure { site, .. } | Self::Addendum(LateHolding { site, .. }, _) => Some(site),
+        }
+    }
+}

@@ -1,0 +1,84 @@
+"""A completion never changes, and every request has its own line, as clients see them."""
+
+import csv
+import json
+import shutil
+from collections.abc import Callable
+from pathlib import Path
+
+from federation import Federation, eventually, tamsin
+from test_operations import Receiver, receiver, subscribe  # noqa: F401
+
+from tamsin import Client
+
+
+def exported(net: Federation, site: str, since: str = "2000-01-01T00:00:00Z") -> list[dict[str, str]]:
+    path = f"/v1/erasures/export?from={since}&to=2100-01-01T00:00:00Z&format=csv"
+    text = eventually(lambda: (reply := net.call(site, path)).ok and reply.content.decode("utf-8-sig"))
+    return list(csv.DictReader(text.splitlines()))
+
+
+def test_a_backup_that_turns_up_adds_to_a_completion_and_changes_nothing(
+    federation: Callable[..., Federation],
+    receiver: Receiver,  # noqa: F811
+    tmp_path: Path,
+) -> None:
+    net = federation(3, "--lease", "1s")
+    subscribe(net, receiver)
+    net.start().load("site-2", ["lost", "other"])
+    net.settle()
+    net.kill("site-2")
+    net.kill("hub-1")
+    shutil.move(net.folder / "site-2/data", tmp_path / "backup")
+    shutil.rmtree(net.folder / "hub-1/data")
+    net.start("hub-1", "site-2")
+    tamsin("recover", net.folder)
+    (erasure,) = net.erase("site-1", ["lost"], wait="complete")
+    first = net.persist("site-1", f"/v1/erasures/{erasure}")
+    assert (first["outcome"], first["unsure_sites"]) == ("not_found", ["site-2"])
+
+    net.kill("site-2")
+    shutil.rmtree(net.folder / "site-2/data")
+    shutil.copytree(tmp_path / "backup", net.folder / "site-2/data")
+    net.start("site-2")
+
+    def complete_addenda() -> list[dict[str, str]]:
+        status = net.persist("site-1", f"/v1/erasures/{erasure}")
+        addenda = status.pop("addenda", [])
+        assert status == first
+        return [addendum for addendum in addenda if addendum["state"] == "complete"]
+
+    (addendum,) = eventually(complete_addenda)
+    assert addendum["site"] == "site-2"
+    assert first["completed_at"] < addendum["accepted_at"] <= addendum["completed_at"] < addendum["due_at"]
+    assert net.persist("site-2", "/v1/placements", json={"patient_ids": ["lost"]})["placements"] == [[]]
+    for kind in ("addendum.opened", "addendum.complete"):
+        assert eventually(lambda kind=kind: receiver.told(kind))[0]["id"] == erasure
+    (found,) = Client.from_cluster(net.folder).wait([erasure])
+    assert ([late.site for late in found.addenda], found.unsure_sites) == (["site-2"], ["site-2"])
+
+    certificate = net.persist("site-3", f"/v1/erasures/{erasure}/certificate")
+    summary = certificate["content"]["summary"]
+    assert summary["addenda"] == [addendum]
+    for field in ("outcome", "unsure_sites", "accepted_at", "fenced_at", "purged_at", "completed_at"):
+        assert summary[field] == first[field]
+    (tmp_path / "certificate.json").write_text(json.dumps(certificate))
+    tamsin("verify", tmp_path / "certificate.json", "--trust", net.folder / "trust.json")
+    assert [(line["kind"], line["late_holder"], line["accepted_at"]) for line in exported(net, "site-1")] == [
+        ("request", "", first["accepted_at"]),
+        ("addendum", "site-2", addendum["accepted_at"]),
+    ]
+
+
+def test_every_request_has_its_own_line_in_its_own_period(federation: Callable[..., Federation]) -> None:
+    net = federation(2).start()
+    cases = [f"LATER-{number}" for number in range(20)]
+    for site, case in [("site-2", "FIRST"), *(("site-1", case) for case in cases)]:
+        net.persist(site, "/v1/erasures?wait=complete", json={"patient_ids": ["patient"], "reference": case})
+    first, *repeats = exported(net, "site-1")
+    assert (first["asked_at_site"], first["reference"], first["requested_by"]) == ("site-2", "", "")
+    assert list(dict.fromkeys(line["reference"] for line in repeats)) == cases
+    assert all(line["kind"] == "repeat" and line["accepted_at"] > first["accepted_at"] for line in repeats)
+    assert exported(net, "site-1", since=repeats[0]["accepted_at"]) == repeats
+    assert exported(net, "site-2")[0]["reference"] == "FIRST"
+    assert net.persist("site-1", f"/v1/erasures/{first['id']}")["reference"] is None

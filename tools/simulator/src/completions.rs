@@ -1,0 +1,88 @@
+//! That a completion never changes, and what it still claims while it has addenda.
+
+use std::collections::BTreeMap;
+
+use tamsin_protocol::{Addendum, ErasureStatus, Pseudonym, Stage, State};
+
+use crate::Patients;
+use crate::oracle::Told;
+
+/// What this history of the ledger last said of each complete erasure.
+#[derive(Default)]
+pub(crate) struct Completions(BTreeMap<Pseudonym, ErasureStatus>);
+
+impl Completions {
+    /// The erasures of which `statuses` take back something that was final.
+    pub fn changed(&mut self, statuses: &[ErasureStatus]) -> Patients {
+        let has_changed = |now: &&ErasureStatus| {
+            let before = self.0.get(&now.pseudonym);
+            before.is_some_and(|before| !upholds(now, before))
+        };
+        let changed = statuses.iter().filter(has_changed);
+        let changed = changed.map(|status| status.pseudonym).collect();
+        for status in statuses {
+            if status.stage == Stage::Complete && self.0.get(&status.pseudonym) != Some(status) {
+                self.0.insert(status.pseudonym, status.clone());
+            }
+        }
+        changed
+    }
+}
+
+fn upholds(now: &ErasureStatus, before: &ErasureStatus) -> bool {
+    let verdict = |status: &ErasureStatus| {
+        let times = [status.fenced_ms, status.purged_ms, status.completed_ms];
+        (status.stage, status.outcome, status.accepted_ms, times)
+    };
+    let is_kept = |old: &Addendum| old.completed_ms.is_none() || now.addenda.contains(old);
+    verdict(now) == verdict(before)
+        && now.unsure == before.unsure
+        && before.addenda.iter().all(is_kept)
+}
+
+/// The erasures that have an addendum for an identifier which its hospital's roster lacks. Only a
+/// lost ledger can excuse that, and only until the hospital has given its roster back.
+pub(crate) fn with_false_addenda(ledger: &State, statuses: &[ErasureStatus]) -> Patients {
+    let is_false = |addendum: &Addendum| {
+        let roster = ledger.member(addendum.site).map(|member| &member.roster);
+        let mut identifiers = addendum.identifiers.iter();
+        let is_listed = identifiers.any(|id| roster.is_some_and(|roster| roster.contains(&id.0)));
+        let may_be_restored = addendum.completed_ms.is_some()
+            || ledger.is_halted()
+            || !ledger.knows_roster(addendum.site);
+        !is_listed && !may_be_restored
+    };
+    let wrong = statuses
+        .iter()
+        .filter(|status| status.addenda.iter().any(is_false));
+    wrong.map(|status| status.pseudonym).collect()
+}
+
+/// Takes out of `told` what a complete erasure's own status says is still being done, for a holder
+/// or an identifier that it has gained. The rest is held to the same promises as any completion.
+pub(crate) fn qualify(told: &mut Told, ledger: &State, statuses: &[ErasureStatus]) {
+    let erasures = ledger.erasures();
+    for status in statuses
+        .iter()
+        .filter(|status| status.stage == Stage::Complete)
+    {
+        let patient: Patients = [status.pseudonym].into_iter().collect();
+        let members = || erasures.members(status.pseudonym);
+        let is_member = |id: &Pseudonym| members().any(|(member, _)| member == id);
+        let has_open_addendum = status.addenda.iter().any(|addendum| {
+            addendum.completed_ms.is_none() && addendum.identifiers.iter().any(is_member)
+        });
+        let has_grown = !erasures.is_resolved(status.pseudonym)
+            || members().count() > status.identifiers as usize;
+        let is_growing = has_grown && !status.unfinished.is_empty();
+        if has_open_addendum || is_growing {
+            told.purged -= patient;
+            told.complete -= patient;
+        }
+        let is_fenced = erasures.is_resolved(status.pseudonym)
+            && members().all(|&(member, _)| erasures.stage(member) >= Some(Stage::Fenced));
+        if is_growing && !is_fenced {
+            told.fenced -= patient;
+        }
+    }
+}
