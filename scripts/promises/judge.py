@@ -320,6 +320,12 @@ def times_agree(h):
             same = all(first.setdefault((p, h.epoch(e), key), r[key]) == r[key] for key in TIMES if r.get(key))
             ordered = not completed or bool(fenced and purged) and accepted <= min(fenced, purged) and max(fenced, purged) <= completed
             yield same and ordered, e, f"{p} has {[r.get(key) for key in TIMES]}, and had {[first.get((p, h.epoch(e), key)) for key in TIMES]}"
+    for e, p, r in h.said:
+        for late in (r or {}).get("addenda", []):
+            accepted, fenced, purged, completed = (late[key] for key in TIMES)
+            same = not completed or first.setdefault((p, late["site"], accepted), late) == late
+            ordered = not completed or bool(fenced and purged) and accepted <= min(fenced, purged) and max(fenced, purged) <= completed
+            yield same and ordered and bool(completed) == (late["state"] == "complete"), e, f"{p} has the addendum {late}"
     ended = {}  # An erasure that had long been complete when the ledger was lost ends with the times that it had.
     for e, p, r in sorted(h.said, key=lambda said: said[0]["t1"]):
         if r and r["state"] == "complete" and "due_at" in r and e["op"] != "certificate" and h.kin[p] == h.person[p]:
@@ -334,7 +340,8 @@ def outcome(h):
             held = any(h.held(q, min(h.must[p], h.complete[p])) or h.held(q, h.complete[p]) for q in h.person[p])  # A loss after the request changes nothing.
             sent = any(t < h.must[q] for q in h.kin[p] for t in h.sent_to[q].values())
             right = [None] if r["state"] != "complete" else ["erased"] if held else ["erased", "not_found"] if sent else ["not_found"]
-            yield r.get("outcome") in right, e, f"{p} has the outcome {r.get('outcome')}, not {right}"
+            # An addendum says that the person was held, so it is judged as the outcome `erased` is.
+            yield ("erased" if r.get("addenda") else r.get("outcome")) in right, e, f"{p} has the outcome {r.get('outcome')}, not {right}"
 
 @promise(9)
 def records_gone(h):
@@ -482,7 +489,8 @@ def certified(h):
         elif e["status"] == 200:
             least = set() if e["got"]["recovered"] else {site for q in h.person[p] for site in h.held(q, e["t1"])}
             most = {site for q in h.kin[p] for site, time in h.sent_to[q].items() if time < h.must[q]}
-            yield least <= set(e["got"]["holders"]) <= most, e, f"the holders of {p} are at least {sorted(least)}, and at most {sorted(most)}"
+            named = set(e["got"]["holders"]) | {late["site"] for late in e["got"].get("addenda", [])}
+            yield least <= named <= most, e, f"the holders of {p} are at least {sorted(least)}, and at most {sorted(most)}"
 
 @promise(46)
 def forgery_fails(h):

@@ -1,5 +1,7 @@
 //! Where an erasure stands, as clients and sites are told.
 
+use std::borrow::Cow;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Addendum, Claim, Digest, Position, Pseudonym, Seal, SiteId, Tag};
@@ -60,8 +62,28 @@ pub struct ErasureStatus {
     pub purged_ms: Option<u64>,
     /// When it was complete.
     pub completed_ms: Option<u64>,
-    /// While it only takes its steps again after a recovery, when it was complete before.
-    pub earlier_completed_ms: Option<u64>,
+    /// While it only takes its steps again after a recovery, how it was complete before.
+    pub earlier_completion: Option<(CompletionTimes, Finding)>,
+}
+
+impl ErasureStatus {
+    /// What clients are told. A completion stands while a recovered ledger is proving it again.
+    pub fn as_reported(&self) -> Cow<'_, Self> {
+        let Some((times, outcome)) = self.earlier_completion else {
+            return Cow::Borrowed(self);
+        };
+        Cow::Owned(Self {
+            stage: Stage::Complete,
+            outcome: Some(outcome),
+            waiting_for: Vec::new(),
+            removed: Vec::new(),
+            unknown: Vec::new(),
+            fenced_ms: Some(times.fenced_ms),
+            purged_ms: Some(times.purged_ms),
+            completed_ms: Some(times.completed_ms),
+            ..self.clone()
+        })
+    }
 }
 
 /// Lets a site tell the request that caused an erasure from those that only asked for it again.

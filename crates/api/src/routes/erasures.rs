@@ -65,7 +65,7 @@ pub async fn accepted(statuses: Vec<ErasureStatus>) -> Response {
 pub fn receipt(status: &ErasureStatus) -> Receipt {
     Receipt {
         id: status.pseudonym,
-        state: status.stage.into(),
+        state: status.as_reported().stage.into(),
         drafts: status.drafts.iter().copied().map(link_draft_id).collect(),
         unfinished: status.unfinished.clone(),
     }
@@ -86,7 +86,7 @@ pub async fn erasure(State(app): State<App>, Named(id): Named<Pseudonym>) -> Res
         require_every_member_heard(&app).await?;
     }
     Ok(Json(shown(
-        &app.office,
+        &app,
         &status.ok_or(Refusal::Unknown("erasure"))?,
     )))
 }
@@ -206,6 +206,7 @@ async fn reply<T: Serialize>(count: usize, body: impl FnOnce() -> T + Send + 'st
 
 /// An erasure as the ledger has it, with the requests for it that this site took.
 pub fn shown(app: &App, status: &ErasureStatus) -> Erasure {
+    let status = &*status.as_reported();
     let reasons = [
         (
             "removed from the federation, and yet to attest",
@@ -242,7 +243,9 @@ pub fn shown(app: &App, status: &ErasureStatus) -> Erasure {
         accepted_at: Timestamp(status.accepted_ms),
         fenced_at: status.fenced_ms.map(Timestamp),
         completed_at: status.completed_ms.map(Timestamp),
-        earlier_completed_at: status.earlier_completed_ms.map(Timestamp),
+        earlier_completed_at: status
+            .earlier_completion
+            .map(|(times, _)| Timestamp(times.completed_ms)),
         due_at: Timestamp(status.accepted_ms + DEADLINE_MS),
         purged_at: status.purged_ms.map(Timestamp),
         outcome: status.outcome.map(Into::into),

@@ -9,13 +9,15 @@ use serde_json::json;
 use tamsin_office::{Action, Event};
 use tamsin_proof::audit::Challenge;
 use tamsin_proof::{Certificate, Explanation, Signed};
-use tamsin_protocol::{LogIndex, Pseudonym, Wanted};
+use tamsin_protocol::{LogIndex, Millis, Pseudonym, Query, Stage, Wanted};
 use utoipa::IntoParams;
 
 use crate::app::App;
 use crate::extract::{self, Named, Params, Who};
 use crate::pools;
 use crate::problem::Result;
+
+const NEW_PROOF_PATIENCE_MS: Millis = 5_000;
 
 /// Get the certificate of a complete erasure
 ///
@@ -132,7 +134,11 @@ async fn issue(
     id: Pseudonym,
     write: impl FnOnce(&Signed<Certificate>, &Explanation) -> String + Send + 'static,
 ) -> Result<String> {
-    let evidence = app.site.proof(Wanted::Certificate(id)).await;
+    let mut evidence = app.site.proof(Wanted::Certificate(id)).await;
+    if let Err(tamsin_site::Error::NotComplete) = evidence {
+        await_new_proof(&app, id).await?;
+        evidence = app.site.proof(Wanted::Certificate(id)).await;
+    }
     if let Err(tamsin_site::Error::NotFound) = evidence {
         super::erasures::require_every_member_heard(&app).await?;
     }
@@ -146,6 +152,33 @@ async fn issue(
     let event = Event::new(action, who).about(vec![id]);
     app.office.note(event);
     Ok(text)
+}
+
+/// An erasure whose completion the ledger has lost stays complete, but has a certificate only once
+/// its holders have attested again. Waits a little for that, and refuses one that is really open.
+async fn await_new_proof(app: &App, id: Pseudonym) -> Result<(), tamsin_site::Error> {
+    let status = app.site.lookup(vec![id]).await?.pop().flatten();
+    if status.is_none_or(|status| status.as_reported().stage < Stage::Complete) {
+        return Err(tamsin_site::Error::NotComplete);
+    }
+    let query = Query::Erasures {
+        pseudonyms: vec![id],
+        wait: Some((Stage::Complete, NEW_PROOF_PATIENCE_MS)),
+    };
+    match app.site.ask(query).await? {
+        Answer::Erasures(found)
+            if found
+                .iter()
+                .flatten()
+                .any(|status| status.stage == Stage::Complete) =>
+        {
+            Ok(())
+        }
+        _ => Err(tamsin_site::Error::unavailable(
+            "this erasure is complete, but the ledger has lost its proof and waits for hospitals \
+             to give that again; `tamsin status` names them",
+        )),
+    }
 }
 
 #[derive(Deserialize, IntoParams)]

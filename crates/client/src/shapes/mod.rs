@@ -253,8 +253,8 @@ pub struct Erasure {
     pub fenced_at: Option<Timestamp>,
     /// When it became complete.
     pub completed_at: Option<Timestamp>,
-    /// Present while it only takes its steps again after a loss of the ledger: when it was complete
-    /// before. `completed_at` will then have this time.
+    /// Present, and the same as `completed_at`, while a ledger that was lost is proving this
+    /// completion again. Its certificate gets 503 meanwhile.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub earlier_completed_at: Option<Timestamp>,
     /// 72 hours after `accepted_at`.

@@ -220,7 +220,11 @@ impl State {
         }
     }
 
-    fn find_outcome(&self, pseudonym: Pseudonym, remainders: &mut Remainders) -> Finding {
+    pub(super) fn find_outcome(
+        &self,
+        pseudonym: Pseudonym,
+        remainders: &mut Remainders,
+    ) -> Finding {
         if let Some(outcome) = self.earlier_completions.outcomes.get(pseudonym) {
             return outcome;
         }

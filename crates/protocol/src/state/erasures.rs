@@ -497,9 +497,9 @@ impl Erasures {
             if let Some(delays @ 2..) = self.fence_delays.remove(&index) {
                 self.fence_delays.insert(index, delays - 1);
             } else if index < self.assigned && !self.tainted_slots.contains_key(&index) {
-                let erasure = &mut self.all[index].1;
+                let erasure = self.all[index].1;
                 if erasure.fenced < erasure.cleared {
-                    erasure.fence(log_index);
+                    self.mark_fenced(log_index, index);
                 }
                 stepped.push(index);
             }

@@ -86,7 +86,9 @@ impl State {
             fenced_ms: fenced_ms.map(|ms| earlier.map_or(ms, |times| times.fenced_ms)),
             purged_ms: purged_ms.map(|ms| earlier.map_or(ms, |times| times.purged_ms)),
             completed_ms: completed_ms.map(|ms| earlier.map_or(ms, |times| times.completed_ms)),
-            earlier_completed_ms: earlier.filter(|_| is_open).map(|times| times.completed_ms),
+            earlier_completion: earlier
+                .filter(|_| is_open)
+                .map(|times| (times, self.find_outcome(pseudonym, remainders))),
         })
     }
 

@@ -281,10 +281,13 @@ impl Recorder {
         struct Erasure {
             state: State,
             outcome: Option<Outcome>,
+            addenda: Option<serde::de::IgnoredAny>,
         }
         let request = |client| async move {
             let erasure: Erasure = Client::get(client, &format!("/v1/erasures/{id}")).await?;
-            Ok((erasure.state, erasure.outcome))
+            // An addendum says that the person was held, so it is judged as `erased` is.
+            let outcome = erasure.addenda.and(Some(Outcome::Erased));
+            Ok((erasure.state, outcome.or(erasure.outcome)))
         };
         self.call(site, request, |reply| Exchange::Outcome(id, reply))
             .await;
@@ -448,9 +451,14 @@ fn read_certificate(file: &[u8]) -> serde_json::Result<Certified> {
         .map(|it| it.checkpoint)
         .collect();
     let recovered = document["content"]["summary"]["recovered"] == true;
+    let mut sites: Vec<_> = holders.iter().map(|holder| holder.site).collect();
+    let addenda = document["content"]["evidence"]["supplement"]["addenda"].as_array();
+    for addendum in addenda.into_iter().flatten() {
+        sites.extend(Site::deserialize(&addendum["site"]));
+    }
     Ok(Certified {
         id,
-        holders: holders.iter().map(|holder| holder.site).collect(),
+        holders: sites,
         retired,
         recovered,
     })
