@@ -80,6 +80,7 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [What may a data feed say of other hospitals' patients?](a-token-speaks-for-its-hospital.md) Nothing, and its links are judged when somebody is erased.
 - [Years of requests](years-of-requests.md): a hub's memory and restart at five million.
 - [Libraries or handwork](libraries-or-handwork.md): what we gave up to libraries, and why a map and the etcd messages stay ours.
+- [What happens to a complete erasure when a holder turns up?](a-completion-never-changes.md)
 
 ## Proof and security
 
@@ -134,7 +135,6 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [The system `MRN` joined two hospitals' patients](fhir_local_system_name_joins_hospitals.md)
 - [Two loads joined two strangers who had had one number](split_export_joins_strangers.md)
 - [Two moved numbers stayed joined without a word once the series had started afresh](moved_numbers_stay_joined_after_fresh_export.md)
-- [A backup that turned up gave a complete erasure new times](found_backup_moves_erasure_times.md)
 - [An abandoned mirror changes a row that was since sent unchanged](attack-on-stored-records.md#what-stays-open)
 - [A storm cost eleven points, in silence](storm_loses_accuracy_silently.md)
 - [A load with a bad id was applied in part, and some tables were passed over](load_applies_part_of_bad_input.md)
@@ -142,8 +142,6 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [One large message on a narrow link outlasted a lease](large_message_outlasts_a_lease.md)
 - [A holder whose offer waited for narrow links stayed in service](queued_holder_stays_in_service.md)
 - [A hub never caught up over a narrow link](hub_never_catches_up_on_slow_link.md)
-- [A member that kept a lost head can open erasures again](lost_head_reopens_erasures.md)
-- [One damaged deposit keeps an emptied site from taking requests](rotten_deposit_refuses_erasures.md)
 - [`records_missing` stayed true after a full resend](records_missing_never_clears.md)
 - [Which limits have no fix, and why?](limits-without-a-fix.md)
 
@@ -178,6 +176,9 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 
 ### Fixed
 
+- [A backup that turned up gave a complete erasure new times](found_backup_moves_erasure_times.md)
+- [A member that kept a lost head can open erasures again](lost_head_reopens_erasures.md)
+- [One damaged deposit keeps an emptied site from taking requests](rotten_deposit_refuses_erasures.md)
 - [A load token could learn which other hospital has a patient](load_token_still_learns_who_is_where.md)
 - [Requests that were taken back onto a nearly full disk had only one copy](taken_back_trail_has_one_copy.md)
 - [A pause of the leader stopped an erasure's clock](paused_hub_serves_erased_patient.md)

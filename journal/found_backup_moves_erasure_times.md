@@ -1,6 +1,6 @@
 # A backup that turned up gave a complete erasure new times
 
-**This is open.** It breaks [promise 7](../docs/promises.md), and the state steps back from `complete` to `fenced` meanwhile. No patient is left anywhere.
+**This was fixed by [addenda](a-completion-never-changes.md).** The rest of this page is as it stood before. It breaks [promise 7](../docs/promises.md), and the state steps back from `complete` to `fenced` meanwhile. No patient is left anywhere.
 
 **Who found it.** A tester of the core, with `scripts/promises` (seed 64002, the `mlp` learner, one hub). After `lose-ledger-and-site` and then `restore-site`, one erasure's `purged_at` and `completed_at` were nine seconds later than before.
 Its `accepted_at` and `fenced_at` stayed. That run's record was not kept. These steps give the same change on real processes:

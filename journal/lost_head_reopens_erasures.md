@@ -1,6 +1,6 @@
 # A member that kept a lost head can open erasures again
 
-**This is open.** It takes a member that lies, and a ledger that has really lost entries.
+**This was fixed by [addenda](a-completion-never-changes.md).** The rest of this page is as it stood before. It takes a member that lies, and a ledger that has really lost entries.
 
 **How it shows.** After a recovery, a member shows a head from the lost history and claims to hold erased patients. Their erasures go back to `fenced`, and wait for its attestation, even if it is removed.
 No erased patient serves again, and certificates that were fetched earlier stay valid.

@@ -1,6 +1,6 @@
 # One damaged deposit keeps an emptied site from taking requests
 
-**Who found it.** A tester who attacked [the fix of the forgotten limit](limit_forgotten_after_restore.md), which brought it about. It is open.
+**Who found it.** A tester who attacked [the fix of the forgotten limit](limit_forgotten_after_restore.md), which brought it about. It [has since been fixed](a-completion-never-changes.md#a-damaged-deposit), and the rest of this page is as it stood before.
 
 **How it shows.** A ledger entry with one of a site's deposits is damaged at every hub, as at a lone one, and that site then loses `data/`. It answers 503 about erasures and to every request under a limit,
 and sends no webhook. The 503 names the damage. Predictions go on, and other hospitals take requests.

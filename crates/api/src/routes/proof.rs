@@ -9,7 +9,7 @@ use serde_json::json;
 use tamsin_office::{Action, Event};
 use tamsin_proof::audit::Challenge;
 use tamsin_proof::{Certificate, Explanation, Signed};
-use tamsin_protocol::{LogIndex, Millis, Pseudonym, Query, Stage, Wanted};
+use tamsin_protocol::{Answer, LogIndex, Millis, Pseudonym, Query, Stage, Wanted};
 use utoipa::IntoParams;
 
 use crate::app::App;
