@@ -116,11 +116,13 @@ fn a_bookmark_of_a_lost_history_skips_nothing_although_its_erasure_keeps_its_pla
     });
     let (_, bookmark) = read(&lost, Feed::Complete, None);
     let (due, _) = read(&script, Feed::Complete, Some(bookmark));
-    assert_eq!(due, [STRANGER, UNHELD]);
+    assert_eq!(due, [STRANGER]);
+    assert_eq!(read(&script, Feed::AddendumOpened, None).0, [ALIAS, UNHELD]);
+    assert_eq!(read(&script, Feed::AddendumComplete, None).0, [UNHELD]);
 }
 
 #[test]
-fn a_bookmark_skips_nothing_when_its_erasure_opens_again_and_regains_its_place() {
+fn a_bookmark_skips_nothing_when_its_erasure_gains_an_addendum() {
     let mut script = Script::new();
     script.call(HOLDER, Call::erase([ALIAS, UNHELD]));
     let (_, bookmark) = read(&script, Feed::Complete, None);

@@ -93,7 +93,11 @@ fn a_bookmark_from_a_lost_history_counts_for_nothing() {
     script.said.clear();
     script.bookmarks = lost.bookmarks;
     script.hello(BYSTANDER, 0, None);
-    assert_eq!(sealed(&script, BYSTANDER), 4, "requests and completions");
+    assert_eq!(
+        sealed(&script, BYSTANDER),
+        6,
+        "requests, completions and outcomes"
+    );
 }
 
 #[test]
@@ -313,7 +317,7 @@ fn and_if_only_the_site_that_took_it_has_it_and_its_holder_is_first_to_give_it_b
     script.call(1, Call::RestoreRequests(first));
     assert_eq!(script.status(ALIAS), None);
     script.call(2, Call::RestoreRequests(lost.readable(2)));
-    assert_eq!(script.status(PATIENT).unwrap().identifiers, 3);
+    assert_eq!(script.hub.state().erasures().members(PATIENT).count(), 3);
 }
 
 #[test]
@@ -420,7 +424,7 @@ fn neither_a_welcome_nor_a_removal_makes_the_leader_go_through_the_history_at_on
         largest_step(&mut script) <= 2 * 16_384,
         "two stretches at most"
     );
-    assert_eq!(sealed(&script, 2), 3 * EACH as usize);
+    assert_eq!(sealed(&script, 2), 4 * EACH as usize);
 }
 
 #[test]
@@ -437,7 +441,7 @@ fn members_that_fetch_the_history_one_after_the_other_share_its_sealing() {
 
     // Sealed anew, the later request would have shared a batch with the others.
     let names = |site| Vec::from_iter(script.copies(site).iter().map(|copy| copy.name).unique());
-    assert_eq!(sealed(&script, 1), 10_002);
+    assert_eq!(sealed(&script, 1), 15_003);
     assert_eq!(names(1), names(2));
 }
 
@@ -453,7 +457,7 @@ fn a_new_leader_goes_on_from_the_last_page_that_was_saved() {
     let mut script = Script::started(2, &lost.entries, false);
     script.bookmarks.insert(2, first.next);
     (1..=2).for_each(|site| script.hello(site, 0, None));
-    assert_eq!(count(&first.copies) + sealed(&script, 2), 10_000);
+    assert_eq!(count(&first.copies) + sealed(&script, 2), 15_000);
 }
 
 #[test]

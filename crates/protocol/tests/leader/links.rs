@@ -195,14 +195,26 @@ fn a_link_that_comes_back_after_the_erasure_was_accepted_extends_it() {
     script.retrain(HOLDER);
     script.attest(HOLDER);
     script.call(BYSTANDER, Call::RestoreRequests(lost.receipts(BYSTANDER)));
-    assert_eq!(script.stage(), Stage::Accepted, "the alias still serves");
     assert_eq!(
-        script.status(PATIENT).unwrap().waiting_for,
-        [SiteId(BYSTANDER)]
+        addenda(&script, PATIENT),
+        [(BYSTANDER, Stage::Accepted)],
+        "the alias still serves"
     );
+    assert_eq!(script.status(PATIENT).unwrap().unfinished, [ALIAS]);
     script.retrain(BYSTANDER);
     script.purge(BYSTANDER, ALIAS);
-    assert_eq!(script.stage(), Stage::Complete);
+    assert_eq!(addenda(&script, PATIENT), [(BYSTANDER, Stage::Complete)]);
+}
+
+/// The hospital and the stage of each addendum to an erasure, which must be complete.
+fn addenda(script: &Script, erasure: Pseudonym) -> Vec<(u16, Stage)> {
+    let status = script.status(erasure).unwrap();
+    assert_eq!(status.stage, Stage::Complete);
+    status
+        .addenda
+        .iter()
+        .map(|addendum| (addendum.site.0, addendum.stage()))
+        .collect()
 }
 
 #[test]
@@ -266,19 +278,18 @@ fn every_member_keeps_what_a_removed_hospital_gives_back() {
 }
 
 #[test]
-fn an_erasure_is_not_fenced_while_an_identifier_whose_link_came_back_still_serves() {
+fn an_addendum_is_not_fenced_while_an_identifier_whose_link_came_back_still_serves() {
     let mut lost = with_alias();
     lost.call(HOLDER, add(&[&[UNHELD, ALIAS]]));
     let mut script = with_alias();
     script.call(HOLDER, Call::erase([UNHELD, ALIAS]));
     script.call(BYSTANDER, Call::RestoreRequests(lost.receipts(BYSTANDER)));
-    let statuses = script.hub.state().statuses(&[UNHELD, ALIAS]);
-    let stages = Vec::from_iter(statuses.iter().flatten().map(|status| status.stage));
-    assert_eq!(stages, [Stage::Accepted; 2]);
+    assert_eq!(script.status(ALIAS).unwrap().stage, Stage::Accepted);
+    assert_eq!(addenda(&script, UNHELD), [(BYSTANDER, Stage::Accepted)]);
 }
 
 #[test]
-fn an_erasure_is_not_fenced_by_the_very_entry_that_brings_a_link_back() {
+fn a_person_is_unfinished_from_the_very_entry_that_brings_a_link_back() {
     let mut lost = with_alias();
     lost.call(HOLDER, add(&[&[UNHELD, ALIAS]]));
     let mut script = with_alias();
@@ -289,7 +300,7 @@ fn an_erasure_is_not_fenced_by_the_very_entry_that_brings_a_link_back() {
         script.hub.receive(script.now, HOLDER.into(), message);
     }
     script.write_once();
-    assert_eq!(script.status(UNHELD).unwrap().stage, Stage::Accepted);
+    assert_eq!(script.status(UNHELD).unwrap().unfinished, [ALIAS]);
 }
 
 #[test]

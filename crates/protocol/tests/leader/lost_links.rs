@@ -271,7 +271,7 @@ fn a_link_from_a_time_of_doubt_is_older_than_any_request_since_the_hubs_started(
     for receipt in lost.receipts(HOLDER) {
         script.call(HOLDER, Call::RestoreRequests(vec![receipt]));
     }
-    assert_eq!(script.status(PATIENT).unwrap().identifiers, 3);
+    assert_eq!(script.hub.state().erasures().members(PATIENT).count(), 3);
 
     // The link may have been made between the request and that restart.
     after_a_restart.call(HOLDER, Call::RestoreRequests(lost.receipts(HOLDER)));

@@ -88,7 +88,11 @@ async fn who_asked_survives_a_kill_and_the_loss_of_either_disk() -> Result<()> {
     assert!(str::from_utf8(&page)?.contains("<dd>=DSR-42</dd><dt>Requested by</dt><dd>ann"));
     tamsin(cluster.dir(), "export site-1 --csv out.csv").succeeds();
     let csv = std::fs::read_to_string(cluster.dir().join("out.csv"))?;
-    assert!(csv.ends_with("Z,'=DSR-42,ann,,DSR-43,\n"), "{csv}");
+    assert!(csv.contains("Z,'=DSR-42,ann,,DSR-43,,request,"), "{csv}");
+    assert!(
+        csv.ends_with("Z,DSR-43,admin,,,,repeat,site-1,,,,admin,\n"),
+        "{csv}"
+    );
     Ok(())
 }
 
