@@ -24,6 +24,9 @@ They are keyed by the exact time of the completion instead, which a whole entry 
 **After a lost ledger the status stays `complete`.** We first meant to let it repeat its steps, as promise 3 allows. An outside check then saw 43 lookups step back in one run. The other way out was 503 for such lookups, but one
 hospital that a recovery leaves out would then block every list and export. So only the certificate waits.
 
+**A wrong guess.** We took a holder that a lost completion had covered to be never late. The simulator broke that in about one seed of 2,000: such a holder can lose its disk, vouch for nobody, and then restore
+a backup from before the erasure. It owes the work again, and so gets an addendum too.
+
 **Most certificates keep their format.** Only one with an addendum or an unsure hospital has format 5. The verifiers of earlier releases thus accept what they understand, and refuse what they would misread.
 The hub signs the supplement in the same statement as the completion, so an issuer cannot strip it and pass the rest off as format 4.
 

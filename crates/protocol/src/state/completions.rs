@@ -25,14 +25,17 @@ pub(super) struct EarlierCompletions {
     times: Map<(Pseudonym, Option<SiteId>), CompletionTimes>,
     /// See [`CompletionDetail::Outcome`].
     outcomes: Map<Pseudonym, Finding>,
-    /// See [`CompletionDetail::Unsure`].
-    unsure: Map<(u64, SiteId), ()>,
+    /// See [`CompletionDetail::Unsure`]. Each has the log index at which it came back.
+    unsure: Map<(u64, SiteId), LogIndex>,
 }
 
 impl EarlierCompletions {
-    fn unsure_at(&self, completed_ms: u64) -> impl Iterator<Item = SiteId> {
+    /// The unsure sites of a lost completion, as far as the entries `through` a log index show them.
+    fn unsure_at(&self, completed_ms: u64, through: LogIndex) -> impl Iterator<Item = SiteId> {
         let later = self.unsure.starting_at((completed_ms, SiteId(0)));
-        later.map_while(move |((time_ms, site), ())| (time_ms == completed_ms).then_some(site))
+        later
+            .take_while(move |&((time_ms, _), _)| time_ms == completed_ms)
+            .filter_map(move |((_, site), returned)| (returned <= through).then_some(site))
     }
 
     fn of(&self, pseudonym: Pseudonym) -> impl Iterator<Item = (Option<SiteId>, CompletionTimes)> {
@@ -60,7 +63,7 @@ impl State {
         match detail {
             CompletionDetail::Outcome(id, outcome) => earlier.outcomes.insert(id, outcome),
             CompletionDetail::Unsure { completed_ms, site } => {
-                earlier.unsure.insert((completed_ms, site), ());
+                earlier.unsure.insert((completed_ms, site), now.log_index);
             }
             CompletionDetail::Addendum(holding, times) => {
                 self.restore_addendum(now, holding, times);
@@ -109,7 +112,9 @@ impl State {
         let outcome = outcome.map(|outcome| CompletionDetail::Outcome(pseudonym, outcome));
         let earlier = self.earlier_completion(pseudonym).into_iter();
         let unsure = earlier.flat_map(move |CompletionTimes { completed_ms, .. }| {
-            let sites = self.earlier_completions.unsure_at(completed_ms);
+            let sites = self
+                .earlier_completions
+                .unsure_at(completed_ms, LogIndex::MAX);
             sites.map(move |site| CompletionDetail::Unsure { completed_ms, site })
         });
         let details = self
@@ -297,9 +302,13 @@ impl State {
             let mut attestations = self.erasures.attestations(identifier);
             attestations.any(|(attester, attested)| attester == site && attested <= log_index)
         };
+        // Even a holder that a lost completion covered is late if a backup has brought the patient back.
+        if own.completed != 0 && !had_attested_by(own.completed) {
+            return false;
+        }
         let Some(earlier) = self.earlier_completion(erasure) else {
             let mut person = self.erasures.covered_members(erasure);
-            return had_attested_by(own.completed) && person.any(|(id, _)| *id == identifier);
+            return person.any(|(id, _)| *id == identifier);
         };
         let is_of_earlier_request = other.accepted_ms < own.accepted_ms;
         let receipt = self.earlier_completions.times.get((identifier, Some(site)));
@@ -331,7 +340,14 @@ impl State {
         let Some(CompletionTimes { completed_ms, .. }) = self.earlier_completion(pseudonym) else {
             return self.unknown_losses.as_of(completed);
         };
-        self.earlier_completions.unsure_at(completed_ms).collect()
+        let through = if completed == 0 {
+            LogIndex::MAX
+        } else {
+            completed
+        };
+        self.earlier_completions
+            .unsure_at(completed_ms, through)
+            .collect()
     }
 }
 

@@ -123,6 +123,19 @@ fn a_holder_that_lost_its_disk_too_changes_neither_the_times_nor_the_outcome() {
 }
 
 #[test]
+fn a_holder_that_had_attested_in_a_lost_history_gets_an_addendum_when_its_backup_turns_up() {
+    let lost = completed();
+    let mut script = recovered(&lost, lost.receipts(BYSTANDER), &[]);
+    script.show(lost.memory(HOLDER));
+    script.restore(HOLDER, PATIENT);
+    assert_eq!(times(&script), times(&lost));
+    assert_eq!(
+        script.hub.state().addenda_of(PATIENT)[0].site,
+        SiteId(HOLDER)
+    );
+}
+
+#[test]
 fn the_earlier_times_stand_when_the_erasure_gains_an_identifier() {
     let mut other_history = Script::founded(2);
     other_history.call(HOLDER, add(&[&[PATIENT, UNHELD]]));
