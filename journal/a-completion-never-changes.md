@@ -18,7 +18,7 @@ These were argued, and only the last was built.
 **Addenda follow from the ledger.** No event opens one. The holder's own signed roster does, so a liar can name only itself, and the ledgers of earlier releases need no migration.
 The holder owes the same purge, fence and attestation as any other. All that the rules had to keep besides was each earlier fence, and the person as it was, for the certificate.
 
-**They outlive the ledger.** Keepers save each addendum, the outcome of an identifier that nobody held, and the unsure hospitals. A receipt for each erasure and unsure hospital would be 5 million for a storm of 50,000 and 100 such hospitals.
+**They outlive the ledger.** Keepers save each addendum, each completion's outcome and time of acceptance (three receipts for an erasure that found nobody, where there were two), and the unsure hospitals. A receipt for each erasure and unsure hospital would be 5 million for a storm of 50,000 and 100 such hospitals.
 They are keyed by the exact time of the completion instead, which a whole entry shares. Periods of doubt would be smaller still, but would let a clock decide.
 
 **After a lost ledger the status stays `complete`.** We first meant to let it repeat its steps, as promise 3 allows. An outside check then saw 43 lookups step back in one run. The other way out was 503 for such lookups, but one

@@ -54,8 +54,9 @@ pub struct LateHolding {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum CompletionDetail {
-    /// The outcome of the erasure of an identifier that nobody held.
-    Outcome(Pseudonym, Finding),
+    /// The outcome of an erasure, and the time of acceptance that it was complete with. An earlier
+    /// request, which nobody was told of, may come back from another history.
+    Outcome(Pseudonym, (Finding, u64)),
     /// `site` could not say whom it had lost when the erasures with exactly this time of completion
     /// became complete. One receipt thus serves a whole storm.
     Unsure { completed_ms: u64, site: SiteId },

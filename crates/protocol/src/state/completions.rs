@@ -24,7 +24,7 @@ pub(super) struct EarlierCompletions {
     /// The earliest times for each identifier and holder.
     times: Map<(Pseudonym, Option<SiteId>), CompletionTimes>,
     /// See [`CompletionDetail::Outcome`].
-    outcomes: Map<Pseudonym, Finding>,
+    outcomes: Map<Pseudonym, (Finding, u64)>,
     /// See [`CompletionDetail::Unsure`]. Each has the log index at which it came back.
     unsure: Map<(u64, SiteId), LogIndex>,
 }
@@ -80,7 +80,9 @@ impl State {
     pub(crate) fn lacks_detail(&self, detail: CompletionDetail) -> bool {
         let earlier = &self.earlier_completions;
         match detail {
-            CompletionDetail::Outcome(id, _) => earlier.outcomes.get(id).is_none(),
+            CompletionDetail::Outcome(id, _) => {
+                earlier.outcomes.get(id).is_none() && !self.erasures.is_complete(id)
+            }
             CompletionDetail::Unsure { completed_ms, site } => {
                 earlier.unsure.get((completed_ms, site)).is_none()
             }
@@ -103,6 +105,13 @@ impl State {
     pub(crate) fn earlier_completion(&self, pseudonym: Pseudonym) -> Option<CompletionTimes> {
         let completions = self.earlier_completions.of(pseudonym);
         completions.map(|(_, times)| times).min()
+    }
+
+    /// The outcome and the time of acceptance with which it was complete then.
+    pub(super) fn earlier_outcome(&self, pseudonym: Pseudonym) -> Option<(Finding, u64)> {
+        let completed_ms = self.earlier_completion(pseudonym)?.completed_ms;
+        let outcome = self.earlier_completions.outcomes.get(pseudonym);
+        outcome.filter(|&(_, accepted_ms)| accepted_ms <= completed_ms)
     }
 
     /// What sites have given back of the completion of `pseudonym`. Those sites may drop their copies,
@@ -183,9 +192,9 @@ impl State {
             let mut holders: Vec<_> = in_time.map(Some).collect();
             if holders.is_empty() {
                 holders.push(None);
-                let detail = CompletionDetail::Outcome(pseudonym, outcome);
-                subjects.push(Subject::Detail(detail));
             }
+            let detail = CompletionDetail::Outcome(pseudonym, (outcome, status.accepted_ms));
+            subjects.push(Subject::Detail(detail));
             let times = CompletionTimes {
                 completed_ms,
                 purged_ms,
@@ -230,9 +239,10 @@ impl State {
         pseudonym: Pseudonym,
         remainders: &mut Remainders,
     ) -> Finding {
-        if let Some(outcome) = self.earlier_completions.outcomes.get(pseudonym) {
+        if let Some((outcome, _)) = self.earlier_outcome(pseudonym) {
             return outcome;
         }
+        // The receipts of earlier releases name the holders, but not the outcome.
         let members = self.erasures.members(pseudonym);
         let mut members = members.map(|&(member, _)| member);
         let is_found = match self.earlier_completion(pseudonym) {

@@ -82,7 +82,9 @@ impl State {
             removed: removed.copied().collect(),
             unknown,
             waiting_for,
-            accepted_ms: erasure.accepted_ms,
+            accepted_ms: self
+                .earlier_outcome(pseudonym)
+                .map_or(erasure.accepted_ms, |(_, accepted_ms)| accepted_ms),
             fenced_ms: fenced_ms.map(|ms| earlier.map_or(ms, |times| times.fenced_ms)),
             purged_ms: purged_ms.map(|ms| earlier.map_or(ms, |times| times.purged_ms)),
             completed_ms: completed_ms.map(|ms| earlier.map_or(ms, |times| times.completed_ms)),

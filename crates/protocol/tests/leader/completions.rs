@@ -136,6 +136,26 @@ fn a_holder_that_had_attested_in_a_lost_history_gets_an_addendum_when_its_backup
 }
 
 #[test]
+fn an_earlier_request_that_returns_does_not_move_the_acceptance_of_a_complete_erasure() {
+    let mut unconfirmed = Script::new();
+    unconfirmed.erase();
+    let mut script = Script::founded(2);
+    script.pass(10 * LEASE_MS, &BOTH);
+    script.erase();
+    let accepted_ms = |script: &Script| script.status(PATIENT).unwrap().accepted_ms;
+    let reported_ms = accepted_ms(&script);
+    assert!(accepted_ms(&unconfirmed) < reported_ms);
+    script.call(HOLDER, Call::RestoreRequests(unconfirmed.receipts(HOLDER)));
+    assert_eq!(accepted_ms(&script), reported_ms);
+
+    let both = [unconfirmed.receipts(HOLDER), script.receipts(HOLDER)];
+    assert_eq!(
+        accepted_ms(&recovered(&script, both.concat(), &[])),
+        reported_ms
+    );
+}
+
+#[test]
 fn the_earlier_times_stand_when_the_erasure_gains_an_identifier() {
     let mut other_history = Script::founded(2);
     other_history.call(HOLDER, add(&[&[PATIENT, UNHELD]]));
