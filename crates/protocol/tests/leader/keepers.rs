@@ -378,3 +378,16 @@ fn keepers_are_spread_over_the_groups_that_fail_together() {
     script.pass(20_000, &sites(1..=SITES));
     assert_eq!(keepers(&script), chosen);
 }
+
+#[test]
+fn a_hospital_that_once_failed_to_save_a_page_can_still_become_a_keeper() {
+    let mut script = Script::founded(8);
+    script.stalled.insert(8);
+    script.bookmarks.remove(&8);
+    script.hello(8, 0, None);
+    script.stalled.clear();
+    script.say(8, ToHub::Kept(None));
+    script.hub.disconnect(1);
+    script.pass(11_000, &sites(2..=8));
+    assert_eq!(keepers(&script), sites(2..=8));
+}

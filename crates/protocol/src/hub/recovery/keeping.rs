@@ -98,6 +98,10 @@ impl Keeping {
         if let Some(saver) = self.savers.get_mut(&site) {
             saver.bookmark = bookmark.filter(|bookmark| state.has_bookmark(bookmark));
             saver.unsaved.take_if(|(end, _)| Some(*end) == bookmark);
+            if saver.unsaved.is_some() {
+                // It is not sound until it has saved a page, so it gets one even without news.
+                (saver.needs_head, saver.has_dropped) = (true, false);
+            }
             (saver.takes_pages, saver.wants_page) = (true, true);
         }
     }
