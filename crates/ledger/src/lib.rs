@@ -25,7 +25,9 @@ pub use error::Error;
 use etcd::Etcd;
 pub use scrub::Integrity;
 pub use settings::{Address, Backend, External, Member, Settings, Tls};
-pub use stamp::{is_stamped_current, keep_stamping, revoke as revoke_stamp, stamp_as_current};
+pub use stamp::{
+    has_copied_stamp, is_stamped_current, keep_stamping, revoke as revoke_stamp, stamp_as_current,
+};
 pub use witness::{WitnessFile, open_in_memory};
 
 /// The longest entry that a ledger accepts. A longer one gets [`Error::TooLarge`], and nothing is

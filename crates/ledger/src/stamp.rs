@@ -44,6 +44,11 @@ pub fn is_stamped_current(dir: &Path) -> bool {
     read(dir).is_some()
 }
 
+/// Whether `dir` has a stamp that is not its own, as after a restore. A revoked stamp is simply gone.
+pub fn has_copied_stamp(dir: &Path) -> bool {
+    dir.join(NAME).exists() && !is_stamped_current(dir)
+}
+
 /// Marks `dir` as the one in use. A copy is known for one even if it is written over the original,
 /// provided that this has been called since it was taken.
 pub fn stamp_as_current(dir: &Path) -> Result<(), Error> {

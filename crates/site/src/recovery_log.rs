@@ -110,6 +110,10 @@ impl RecoveryLog {
         let open = || {
             let (mut recovery_log, mut memory) = Self::open_in(&dir, witness)?;
             memory.witnessed = recovery_log.confirmed.witnessed_head();
+            // A backup that has no stamp for the recovery log leaves the present one in place.
+            if tamsin_ledger::has_copied_stamp(data_dir) {
+                tamsin_ledger::revoke_stamp(&dir).map_err(io::Error::other)?;
+            }
             if !recovery_log.confirmed.is_witnessed() {
                 // The stamp goes first, so that the doubt outlasts a restart.
                 tamsin_ledger::revoke_stamp(data_dir).map_err(io::Error::other)?;
@@ -336,6 +340,24 @@ pub(crate) mod tests {
         let mut bytes = fs::read(path).unwrap();
         bytes[offset] ^= 1;
         fs::write(path, bytes).unwrap();
+    }
+
+    /// The backup is from before the recovery log had a stamp, so unpacking it leaves that one alone.
+    #[test]
+    fn an_earlier_releases_backup_is_known_for_one_when_it_is_unpacked_over_the_folder() {
+        let dir = tempfile::tempdir().unwrap();
+        let (dir, stamp) = (dir.path(), dir.path().join("stamp"));
+        let may_have_forgotten = || start(dir).unwrap().1.may_have_forgotten;
+        start(dir).unwrap().0.save(head(1), &[], true).unwrap();
+        tamsin_ledger::stamp_as_current(dir).unwrap();
+        let backup = fs::read(&stamp).unwrap();
+        fs::hard_link(&stamp, dir.join("keeps the inode in use")).unwrap();
+
+        tamsin_ledger::stamp_as_current(&dir.join(FOLDER)).unwrap();
+        assert!(!may_have_forgotten(), "a reboot is no restore");
+        tamsin_ledger::stamp_as_current(dir).unwrap();
+        fs::write(&stamp, backup).unwrap();
+        assert!(may_have_forgotten() && may_have_forgotten());
     }
 
     #[test]
