@@ -28,7 +28,7 @@ pub async fn run(app: App) {
     let mut marks = app.office.marks();
     loop {
         marks.mark_unchanged();
-        match witness(&app).await {
+        match mark(&app, false).await {
             // A removed hospital still follows its patients, but may add nothing to the ledger.
             Ok(()) | Err(Refusal::Site(Error::Removed)) => {
                 sleep(MARK_PERIOD).await;
@@ -40,8 +40,15 @@ pub async fn run(app: App) {
     }
 }
 
-/// Returns once the ledger knows of all that is durable in the trail, and so would show its loss.
+/// Returns once the ledger knows of all that is durable in the trail, and so would show its loss, and
+/// the keepers would show the ledger's.
 pub async fn witness(app: &App) -> Result<()> {
+    mark(app, true).await
+}
+
+/// The ledger may have a mark that no keeper has saved. Only the reply to a mark says that they have,
+/// and so the caller may have it sent `even_if_known`.
+async fn mark(app: &App, even_if_known: bool) -> Result<()> {
     // Held to the end, so that an older mark never overtakes a newer one.
     let mut place = app.trail_place.lock().await;
     let witnessed = catch_up(app, &mut place).await?;
@@ -49,7 +56,7 @@ pub async fn witness(app: &App) -> Result<()> {
     let mark = *app.office.marks().borrow();
     // Events that cannot be deposited, as when the quota is used up, must still be missed.
     app.deposits.deposit().await;
-    if mark != witnessed {
+    if even_if_known || mark != witnessed {
         app.site.mark_trail(mark).await?;
     }
     Ok(())

@@ -249,6 +249,22 @@ async fn cancel_while_the_hub_is_down(setting: &str) -> Result<()> {
 }
 
 #[tokio::test]
+async fn no_try_at_cancelling_a_list_is_confirmed_until_the_keepers_would_miss_it() -> Result<()> {
+    let cluster = hospitals_with(3, Some(0), MIRROR_IN_DATA).await?;
+    let ann = caller(&cluster, 1, "ann", Role::Erase)?;
+    let refused = ann.erase(&ids(&["A"]), State::Accepted).await.unwrap_err();
+    let id = refused.draft().unwrap();
+    cluster.kill("site-2");
+    cluster.kill("site-3");
+    for _ in 0..2 {
+        assert_eq!(refusal(ann.cancel_draft(id).await), "unavailable");
+    }
+    cluster.start("site-2")?;
+    retry(PATIENCE, || ann.cancel_draft(id)).await?;
+    Ok(())
+}
+
+#[tokio::test]
 async fn the_cancellation_of_a_links_draft_is_safe_to_send_again() {
     cancel_twice(false).await;
 }
