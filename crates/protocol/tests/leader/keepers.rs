@@ -391,3 +391,24 @@ fn a_hospital_that_once_failed_to_save_a_page_can_still_become_a_keeper() {
     script.pass(11_000, &sites(2..=8));
     assert_eq!(keepers(&script), sites(2..=8));
 }
+
+#[test]
+fn hospitals_that_are_gone_for_good_can_be_removed_if_the_hubs_wait_for_all_sites() {
+    for waits_for_all_sites in [false, true] {
+        let (past, mut hub) = (Script::founded(7), hub(1, 1, 7, false));
+        hub.take_precautions(Precautions {
+            waits_for_all_sites,
+            ..Precautions::default()
+        });
+        let mut script = Script::of(hub, &past.entries);
+        (1..=7).for_each(|site| script.show(hello_of(&past, site)));
+        script.stalled.extend(3..=7);
+        for site in (3..=7).rev() {
+            assert_eq!(script.call(1, Call::erase([PATIENT])), None);
+            let (proposal, _) = script.propose(1, removal(site));
+            (2..site).for_each(|other| _ = script.approve(other, proposal));
+        }
+        let reply = script.call(1, Call::erase([PATIENT]));
+        assert_eq!(reply.is_some(), waits_for_all_sites, "{reply:?}");
+    }
+}

@@ -101,7 +101,7 @@ impl LeaderState {
             deferred: Vec::new(),
             meanwhile: None,
             leases_in_turn_until: 0,
-            keeping: Keeping::new(settings.receipt_key),
+            keeping: Keeping::new(settings.receipt_key, precautions),
             confirmations: Confirmations::default(),
             naming: Naming::new(&precautions.fail_together),
             taken_back: HashSet::new(),

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 
 use itertools::Itertools;
 
+use super::Precautions;
 use super::pages::Pages;
 use crate::hub::settings::GRACE_MS;
 use crate::state::{is_quorum, quorum_of};
@@ -64,14 +65,17 @@ pub(in crate::hub) struct Keeping {
     pages: Pages,
     /// How far a quorum of keepers has saved the history.
     pub(super) kept: Mark,
+    /// See [`Precautions::waits_for_all_sites`].
+    waits_for_all_sites: bool,
 }
 
 impl Keeping {
-    pub(in crate::hub) fn new(key: ReceiptKey) -> Self {
+    pub(in crate::hub) fn new(key: ReceiptKey, precautions: &Precautions) -> Self {
         Self {
             savers: BTreeMap::new(),
             pages: Pages::new(key),
             kept: Mark::default(),
+            waits_for_all_sites: precautions.waits_for_all_sites,
         }
     }
 
@@ -122,11 +126,18 @@ impl Keeping {
     }
 
     /// Whether the former guard has saved the naming of the current one.
+    ///
+    /// If every survey hears every member, those that have not been removed are enough, however few.
+    /// That is the only way on for a federation of which half the hospitals are gone for good.
     pub(super) fn is_handed_over(&self, state: &State) -> bool {
         let guards = state.guards();
         let has_naming = |site| self.saved_by(site).size >= guards.named_at;
         guards.former.as_ref().is_none_or(|former| {
-            is_quorum(&former.keepers, has_naming) || is_quorum(&former.members, has_naming)
+            let remaining = former.members.iter().filter(|&&site| state.belongs(site));
+            let mut words = remaining.map(|&site| has_naming(site));
+            is_quorum(&former.keepers, has_naming)
+                || is_quorum(&former.members, has_naming)
+                || (self.waits_for_all_sites && words.all_equal_value() == Ok(true))
         })
     }
 
