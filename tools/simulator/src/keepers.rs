@@ -147,6 +147,10 @@ impl Guarded {
                 } => Some((*site, pseudonyms.iter().copied().collect())),
                 Event::Erase { .. }
                 | Event::Link(_)
+                | Event::Admit(_)
+                | Event::Enact(_)
+                | Event::Reconfigure { .. }
+                | Event::Confirm { .. }
                 | Event::Fence { .. }
                 | Event::Attest { .. } => None,
                 Event::Halt { .. } | Event::Surveyed { .. } => {

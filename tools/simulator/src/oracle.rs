@@ -464,7 +464,8 @@ impl Oracle {
                 let replaced = replaced.filter(|site| !keepers.contains(site));
                 counts.replaced_keepers += replaced.count() as u64;
             }
-            Event::Absent(_) => {
+            // A halt takes back all that any site has, whether or not it was reported.
+            Event::Absent(_) if !self.ledger.is_halted() => {
                 counts.starts_by_keepers += 1;
                 let mut binding = self.reportable;
                 binding.add(self.in_ledger);

@@ -348,7 +348,10 @@ async fn a_site_that_is_alone_after_a_cold_start_names_the_others_and_can_go_on(
     hubs_wait_for(region.site(1), "site-2,site-3").await?;
     let patients = &region.held_by(&[1])[..1];
     let reply = region.site(1).erase(patients, State::Accepted).await;
-    assert!(reply.is_err(), "a request is acknowledged with one copy");
+    assert!(
+        matches!(&reply, Err(tamsin_client::Error::Refused { problem, .. }) if problem.status == 503),
+        "{reply:?}"
+    );
 
     tamsin(region.dir(), "recover site-1 --without site-2,site-3").succeeds();
     eventually("the site to serve", PATIENCE, || async {
