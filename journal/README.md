@@ -173,6 +173,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [A third attack, on audits that erasures wait for, and on memory](third-attack-on-custody.md)
 - [A third attack on links, and a second reading of the model's new allowances](third-attack-on-links.md)
 - [A third attack, on leases that overtake](third-attack-on-leases.md)
+- [An attack on the keepers](attack-on-the-keepers.md)
 
 ### Fixed
 
