@@ -22,6 +22,20 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "Addenda past their 72 hours: 1."}
 
+  - name: an addendum opens and ends between two scrapes, and a recovery then gives both back
+    interval: 1m
+    input_series:
+      - {series: 'tamsin_addenda_total{instance="a"}', values: 1x70 2x70 0 2x70}
+    alert_rule_test:
+      - {alertname: TamsinAddendumAdded, eval_time: 70m, exp_alerts: []}
+      - alertname: TamsinAddendumAdded
+        eval_time: 72m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "Records of erased patients have turned up. New addenda in the last hour: 1."}
+      - {alertname: TamsinAddendumAdded, eval_time: 144m, exp_alerts: []}
+      - {alertname: TamsinAddendumAdded, eval_time: 202m, exp_alerts: []}
+
   - name: deadlines
     interval: 1m
     input_series:

@@ -20,6 +20,13 @@ groups:
         annotations:
           summary: "Records of erased patients have turned up. Open addenda: {{ $value }}."
 
+      # Most addenda open and end between two scrapes.
+      - alert: TamsinAddendumAdded
+        expr: max(tamsin_addenda_total) - max(max_over_time(tamsin_addenda_total[1d] offset 1h)) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Records of erased patients have turned up. New addenda in the last hour: {{ $value }}."
+
       - alert: TamsinAddendumOverdue
         expr: max(tamsin_addenda_overdue) > 0
         labels: {severity: critical}

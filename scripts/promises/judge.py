@@ -325,6 +325,7 @@ def times_agree(h):
             accepted, fenced, purged, completed = (late[key] for key in TIMES)
             same = not completed or first.setdefault((p, late["site"], accepted), late) == late
             ordered = not completed or bool(fenced and purged) and accepted <= min(fenced, purged) and max(fenced, purged) <= completed
+            yield may_have_addenda(h, e, p), e, f"{p} has an addendum, though nothing could hide a holder"
             yield same and ordered and bool(completed) == (late["state"] == "complete"), e, f"{p} has the addendum {late}"
     ended = {}  # An erasure that had long been complete when the ledger was lost ends with the times that it had.
     for e, p, r in sorted(h.said, key=lambda said: said[0]["t1"]):
@@ -333,6 +334,10 @@ def times_agree(h):
             if h.epoch(before) < h.epoch(e) and before["t1"] + h.grace < h.losses[h.epoch(before)]:
                 yield times == had, e, f"{p} was purged and complete at {had} before the ledger was lost, and now at {times}"
 
+def may_have_addenda(h: History, e: dict, p: str) -> bool:
+    """Only a lost ledger or a link that came too late for the request can hide a holder."""
+    return h.epoch(e) > 0 or h.kin[p] != h.person[p]
+
 @promise(8)
 def outcome(h):
     for e, p, r in h.said:
@@ -340,8 +345,9 @@ def outcome(h):
             held = any(h.held(q, min(h.must[p], h.complete[p])) or h.held(q, h.complete[p]) for q in h.person[p])  # A loss after the request changes nothing.
             sent = any(t < h.must[q] for q in h.kin[p] for t in h.sent_to[q].values())
             right = [None] if r["state"] != "complete" else ["erased"] if held else ["erased", "not_found"] if sent else ["not_found"]
-            # An addendum says that the person was held, so it is judged as the outcome `erased` is.
-            yield ("erased" if r.get("addenda") else r.get("outcome")) in right, e, f"{p} has the outcome {r.get('outcome')}, not {right}"
+            # An addendum says that the person was held, so with one `not_found` is judged as `erased` is.
+            is_amended = r.get("outcome") == "not_found" and r.get("addenda") and may_have_addenda(h, e, p)
+            yield ("erased" if is_amended else r.get("outcome")) in right, e, f"{p} has the outcome {r.get('outcome')}, not {right}"
 
 @promise(9)
 def records_gone(h):
@@ -489,7 +495,7 @@ def certified(h):
         elif e["status"] == 200:
             least = set() if e["got"]["recovered"] else {site for q in h.person[p] for site in h.held(q, e["t1"])}
             most = {site for q in h.kin[p] for site, time in h.sent_to[q].items() if time < h.must[q]}
-            named = set(e["got"]["holders"]) | {late["site"] for late in e["got"].get("addenda", [])}
+            named = set(e["got"]["holders"]) | {late["site"] for late in e["got"].get("addenda", []) if may_have_addenda(h, e, p)}
             yield least <= named <= most, e, f"the holders of {p} are at least {sorted(least)}, and at most {sorted(most)}"
 
 @promise(46)

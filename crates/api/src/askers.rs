@@ -16,12 +16,17 @@ pub fn cause_of(app: &App, status: &ErasureStatus) -> Option<Request> {
         let mark = || Asker::mark(status.pseudonym, app.site.tag_of(who));
         asker.mark.is_none_or(|recorded| recorded == mark())
     };
-    let mut requests = app.office.requests(asked_for).into_iter();
-    let first = requests.find(|request| {
+    let accepted_at = Timestamp(status.accepted_ms);
+    let requests = app.office.requests(asked_for).into_iter();
+    let own = requests.filter(|request| {
         is_asker(&request.requested_by) || request.approved_by.iter().any(is_asker)
+    });
+    // A request that was turned down may still have taken effect, but not after the next one was made.
+    let first = own.reduce(|first, next| {
+        let has_failed = app.office.was_unconfirmed(&first) && next.requested_at <= accepted_at;
+        if has_failed { next } else { first }
     })?;
     // The same person may have asked again after the trail had lost their first request.
-    let accepted_at = Timestamp(status.accepted_ms);
     let may_be_repeat =
         first.requested_at > accepted_at && app.office.may_lack_request(asked_for, accepted_at);
     (!may_be_repeat).then_some(first)

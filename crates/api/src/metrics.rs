@@ -142,6 +142,11 @@ impl Scrape {
             "Open erasures past their 72 hours",
             backlog.overdue,
         );
+        self.counter(
+            "addenda",
+            "Holders that have ever turned up after an erasure was complete",
+            backlog.addenda,
+        );
         self.gauge(
             "addenda_open",
             "Holders that turned up after an erasure was complete, and have yet to finish erasing",

@@ -244,6 +244,25 @@ impl Office {
         lock(&self.register).requests(id).cloned().collect()
     }
 
+    /// Notes that `who` was told to send a request again. Retries add no further event.
+    pub fn note_unconfirmed(&self, who: &str, reference: Option<String>) {
+        let mut register = lock(&self.register);
+        if !register
+            .unconfirmed
+            .contains(&(who.into(), reference.clone()))
+        {
+            let mut event = Event::new(Action::RequestUnconfirmed, who);
+            event.reference = reference;
+            self.append(&mut register, event, Urgency::Routine);
+        }
+    }
+
+    /// Whether that has happened to a request with this asker and reference.
+    pub fn was_unconfirmed(&self, request: &Request) -> bool {
+        let case = (request.requested_by.clone(), request.reference.clone());
+        lock(&self.register).unconfirmed.contains(&case)
+    }
+
     /// Every request that this site took in a period, once for each identifier that it named.
     pub fn requests_within(&self, period_ms: &Range<u64>) -> Vec<(Pseudonym, Arc<Request>)> {
         let register = lock(&self.register);

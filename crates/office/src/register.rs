@@ -59,6 +59,8 @@ pub(crate) struct Register {
     pub unread: Option<Unread>,
     /// Every request, with the identifiers that it named, in the order of the trail.
     pub taken: Vec<(Arc<Request>, Vec<Pseudonym>)>,
+    /// The asker and the reference of each [`Action::RequestUnconfirmed`].
+    pub unconfirmed: HashSet<(String, Option<String>)>,
     /// While another register is being built to replace this one, the events that it will lack.
     pub meanwhile: Option<Vec<Event>>,
     /// Nearly every erasure is asked for once, so the first request has a map of its own.
@@ -112,6 +114,10 @@ impl Register {
             (Action::ErasureRequested, _) => {
                 self.count_against(who, event.at, &event.pseudonyms);
                 self.take(event, Arc::new(request()));
+            }
+            (Action::RequestUnconfirmed, _) => {
+                let case = (who.clone(), event.reference.clone());
+                self.unconfirmed.insert(case);
             }
             (Action::DraftOpened, None) => {
                 let list = List {

@@ -266,6 +266,8 @@ pub enum Outcome {
     Erased,
     /// None held any of their ids.
     NotFound,
+    /// None was known to, and an addendum says that one has turned up.
+    FoundLater,
 }
 
 /// A prediction.

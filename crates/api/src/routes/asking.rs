@@ -57,7 +57,7 @@ pub async fn erase(
     // Kept before the outcome is known: a request whose sender hangs up may still take effect.
     let ruling = app
         .office
-        .request(&caller.name, reference, patients.clone())?;
+        .request(&caller.name, reference.clone(), patients.clone())?;
     let kept = app.office.sync().await.and(counted);
     if let Ruling::Draft(id) = ruling {
         kept?;
@@ -71,7 +71,8 @@ pub async fn erase(
         app.site.erase(orders, None).await?;
         return Err(error.into());
     }
-    acknowledge(&app, orders, options).await
+    let reply = acknowledge(&app, orders, options).await;
+    reply.inspect_err(|_| app.office.note_unconfirmed(&caller.name, reference))
 }
 
 async fn log(who: &str, pseudonyms: &[Pseudonym]) {

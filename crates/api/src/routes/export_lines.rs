@@ -56,7 +56,10 @@ fn requests(app: App, accepted_ms: Range<u64>) -> impl Stream<Item = Result<Page
                 Answer::Received(page) => page,
                 other => return Err(other.into()),
             };
-            let lines = page.erasures.iter().map(|status| Line {
+            // Whoever names an identifier after it went with a linked one makes a repeat.
+            let erasures = page.erasures.iter();
+            let caused = erasures.filter(|status| status.asker.erased_with.is_none());
+            let lines = caused.map(|status| Line {
                 kind: Kind::Request,
                 site: status.asker.site,
                 erasure: shown(&app, status),
@@ -83,7 +86,8 @@ fn repeats(app: App, period_ms: Range<u64>) -> impl Stream<Item = Result<Page, E
                     .filter_map(|((_, request), status)| {
                         // Without a status, the request was never accepted, and its sender was told so.
                         let status = status?;
-                        let is_cause = askers::cause_of(&app, &status).as_ref() == Some(&**request);
+                        let is_cause = status.asker.erased_with.is_none()
+                            && askers::cause_of(&app, &status).as_ref() == Some(&**request);
                         (!is_cause).then(|| Line {
                             kind: Kind::Repeat,
                             site: app.site.config().id,

@@ -211,6 +211,8 @@ pub enum Action {
     RequestsSearched,
     /// Someone saw which hospitals held an erased patient, without taking the certificate.
     RequestOpened,
+    /// The ledger did not confirm a request of this person under this reference, and they were told so.
+    RequestUnconfirmed,
 }
 
 impl fmt::Display for Action {

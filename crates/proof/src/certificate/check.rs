@@ -88,7 +88,9 @@ impl Evidence {
                 holders.next_if(|holder| (holder.site, holder.identifier) == (site, identifier));
             // A roster gains an erased patient only after the ledger has lost entries, and the sites
             // sign the epoch. So a hub cannot pass off a holder that is merely silent as a late one.
-            let may_be_late = self.head.head.epoch > 0 || self.has_late_holder(site, identifier);
+            // Nor can it call that holder's work finished without the holder's signature.
+            let is_at_work = self.head.head.epoch > 0 && self.has_open_addendum(site, identifier);
+            let may_be_late = is_at_work || self.has_late_holder(site, identifier);
             if holder.is_none() && may_be_late && self.has_addendum(site, identifier) {
                 continue;
             }

@@ -52,8 +52,15 @@ impl SupplementEntries {
         let (erasures, status) = (state.erasures(), state.status(pseudonym)?);
         let mut late_holdings = Vec::new();
         for (late, fence) in state.proven_late_holdings(pseudonym) {
+            // A holder that is late only for a linked erasure did its work before any earlier fence.
+            let own = state.addenda_of(late.identifier);
+            let has_turned_up = own.iter().any(|addendum| {
+                addendum.site == late.site && addendum.identifiers.contains(&late.identifier)
+            });
             let fences = erasures.fences(late.identifier);
-            let before = fences.take_while(|&other| other != fence).last();
+            let before = fences
+                .take_while(|&other| has_turned_up && other != fence)
+                .last();
             let accepted = erasures.get(late.identifier)?.accepted;
             late_holdings.push(LateEntries {
                 owed_since: before.map_or(accepted, |before| before.fenced),

@@ -84,10 +84,21 @@ impl Evidence {
             .flat_map(|supplement| &supplement.late_holders)
     }
 
+    fn addenda_of(&self, site: SiteId, identifier: Pseudonym) -> impl Iterator<Item = &Addendum> {
+        self.addenda().filter(move |addendum| {
+            addendum.site == site && addendum.identifiers.contains(&identifier)
+        })
+    }
+
     /// Whether an addendum names `site` as a holder of `identifier`.
     pub(super) fn has_addendum(&self, site: SiteId, identifier: Pseudonym) -> bool {
-        self.addenda()
-            .any(|addendum| addendum.site == site && addendum.identifiers.contains(&identifier))
+        self.addenda_of(site, identifier).next().is_some()
+    }
+
+    /// Whether such an addendum is not complete.
+    pub(super) fn has_open_addendum(&self, site: SiteId, identifier: Pseudonym) -> bool {
+        self.addenda_of(site, identifier)
+            .any(|addendum| addendum.completed_ms.is_none())
     }
 
     /// Whether that hospital's own signature on its addendum is here too.

@@ -1,7 +1,7 @@
 //! What a certificate shows, and that a forged one is refused.
 
 use serde_json::{from_value, to_value, to_vec};
-use tamsin_protocol::{Claim, Event};
+use tamsin_protocol::{Claim, CompletionDetail, CompletionTimes, Event, LateHolding};
 use tamsin_transparency::Roster;
 
 use super::*;
@@ -102,17 +102,9 @@ fn the_time_of_the_fence_is_that_of_the_status_when_a_holder_has_turned_up() {
 
 #[test]
 fn a_late_holder_is_an_addendum_that_no_issuer_can_leave_out() {
-    let mut story = story();
+    let mut story = with_open_addendum();
     let first = Certificate::from(evidence());
     assert_eq!(first.format(), "tamsin certificate 4");
-    let vouches = SITES.map(|site| Event::Vouch { site });
-    story.write(
-        [Event::Halt { epoch: 1 }]
-            .into_iter()
-            .chain(vouches)
-            .chain([Event::Resume]),
-    );
-    story.enrol(SITES[1], [SHARED]);
     let fetch = |story: &Story| story.evidence(SHARED, &story.roster_snapshot(&SITES));
     let explanation = judge(fetch(&story)).unwrap();
     assert!(explanation.addenda_open && explanation.verdict.contains("NOT finished"));
@@ -128,6 +120,48 @@ fn a_late_holder_is_an_addendum_that_no_issuer_can_leave_out() {
     assert_eq!(summary, first.summary);
     evidence.supplement = None;
     assert!(judge(evidence).is_err());
+}
+
+/// Site 2 has turned up as a holder of [`SHARED`] after a recovery, and has done nothing yet.
+fn with_open_addendum() -> Story {
+    let mut story = story();
+    let vouches = SITES.map(|site| Event::Vouch { site });
+    story.write([&[Event::Halt { epoch: 1 }], &vouches[..], &[Event::Resume]].concat());
+    story.enrol(SITES[1], [SHARED]);
+    story
+}
+
+#[test]
+fn no_hub_can_complete_the_addendum_of_a_hospital_that_lists_the_patient() {
+    let mut story = with_open_addendum();
+    let accepted_ms = story.state.addenda_of(patient(SHARED))[0].accepted_ms;
+    let holding = LateHolding {
+        erasure: patient(SHARED),
+        site: SITES[1],
+        accepted_ms,
+        identifier: patient(SHARED),
+    };
+    let times = CompletionTimes {
+        completed_ms: accepted_ms,
+        purged_ms: accepted_ms,
+        fenced_ms: accepted_ms,
+    };
+    let lie = CompletionDetail::Addendum(holding, Some(times));
+    story.write([Event::CompletionDetails(vec![lie])]);
+    let verdict = judge(story.evidence(SHARED, &story.roster_snapshot(&SITES)));
+    assert!(matches!(verdict, Err(Invalid::Unattested(site)) if site == SITES[1]));
+}
+
+#[test]
+fn a_not_found_that_is_linked_to_a_patient_with_an_addendum_proves_all_their_holders() {
+    let mut story = with_open_addendum();
+    story.publish_clean(SITES[1]);
+    story.fence([]);
+    story.attest(SITES[1]);
+    story.write([Event::Person(vec![patient(SHARED), patient(UNKNOWN)])]);
+    let evidence = story.evidence(UNKNOWN, &story.roster_snapshot(&SITES));
+    assert_eq!(evidence.late_holders().count(), 3);
+    judge(evidence).unwrap();
 }
 
 #[test]

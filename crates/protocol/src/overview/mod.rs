@@ -50,6 +50,8 @@ pub struct Backlog {
     pub addenda_open: u64,
     /// Those of them that are past their own deadlines.
     pub addenda_overdue: u64,
+    /// How many addenda there have ever been.
+    pub addenda: u64,
 }
 
 /// The hospitals that keep copies of the ledger.
@@ -206,6 +208,7 @@ impl<'a> Overview<'a> {
             .iter()
             .map(|(accepted_ms, ..)| self.wall_ms.saturating_sub(*accepted_ms));
         Backlog {
+            addenda: self.state.addenda().opened.len() as u64,
             addenda_open: addenda.len() as u64,
             addenda_overdue: ages_ms.take_while(|&age_ms| age_ms >= DEADLINE_MS).count() as u64,
             as_of_ms: self.wall_ms,

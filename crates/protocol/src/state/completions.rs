@@ -15,7 +15,8 @@ use super::addenda::Moment;
 use super::paged::Map;
 use super::previews::Remainders;
 use crate::{
-    Completion, CompletionDetail, CompletionTimes, Finding, LogIndex, Pseudonym, SiteId, Subject,
+    Completion, CompletionDetail, CompletionTimes, Finding, LogIndex, PatientLink, Pseudonym,
+    SiteId, Subject,
 };
 
 /// What sites have given back of the erasures that were complete in lost entries.
@@ -288,6 +289,19 @@ impl State {
                 .and_then(|erasure| erasure.outcome);
             if outcome == Some(Finding::NotFound) {
                 self.open_addenda_among(now, member, person);
+            }
+        }
+    }
+
+    /// The same for links whose ends were both erased already, and so lead to no further request.
+    pub(super) fn amend_those_linked(&mut self, now: Moment, links: &[PatientLink]) {
+        let mut seen = BTreeSet::new();
+        for link in links {
+            let is_erased = |end| self.erasures.is_assigned(end);
+            if link.ends.into_iter().all(is_erased) && !seen.contains(&link.ends[0]) {
+                let person = self.links.graph().walk(link.ends[0], |_, to| is_erased(to));
+                self.amend_those_not_found(now, &person.iter().copied().collect_vec());
+                seen.extend(person);
             }
         }
     }

@@ -364,8 +364,11 @@ impl Erasures {
             .iter()
             .flat_map(|&(count, origin)| repeat_n(origin, count));
         for (index, origin) in (0..self.all.len()).rev().zip(origins.rev()) {
-            self.all[index].1.requester = origin.map(|origin| origin.requester);
-            if let Some(cause) = origin.and_then(|origin| origin.erased_with) {
+            let erasure = &mut self.all[index].1;
+            erasure.requester = origin.map(|origin| origin.requester);
+            // One list can name two identifiers of a person. It has then asked for each.
+            let is_named_too = erasure.asked && !erasure.restored;
+            if !is_named_too && let Some(cause) = origin.and_then(|origin| origin.erased_with) {
                 self.causes.insert(index as u32, cause);
             }
         }

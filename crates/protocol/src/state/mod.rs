@@ -304,7 +304,10 @@ impl State {
                 self.find_late_holders(now, identifiers);
                 self.amend_those_not_found(now, identifiers);
             }
-            Event::Link(links) => self.link(log_index, links),
+            Event::Link(links) => {
+                self.link(log_index, links);
+                self.amend_those_linked(now, links);
+            }
             Event::ShowDrafts { site, links } => self.show_drafts(log_index, *site, links),
             Event::EarlierRemarks(remarks) => self.remark(log_index, remarks),
             Event::Remarks(remarks) => self.reorder(log_index, remarks),

@@ -294,6 +294,21 @@ fn the_outcome_is_the_whole_persons() {
 }
 
 #[test]
+fn a_link_between_two_erased_identifiers_amends_the_one_that_was_not_found() {
+    let mut script = Script::new();
+    script.call(HOLDER, Call::erase([UNHELD, PATIENT]));
+    script.call(HOLDER, add(&[&[UNHELD, PATIENT]]));
+    let said = |script: &Script| {
+        let addenda = script.status(UNHELD).unwrap().addenda.into_iter();
+        Vec::from_iter(addenda.map(|addendum| (addendum.site.0, addendum.completed_ms.is_some())))
+    };
+    assert_eq!(said(&script), [(HOLDER, false)]);
+    script.retrain(HOLDER);
+    script.attest(HOLDER);
+    assert_eq!(said(&script), [(HOLDER, true)]);
+}
+
+#[test]
 fn a_link_that_is_sent_again_still_names_the_request_that_it_opened() {
     for action in [LinkAction::Add, LinkAction::Restore] {
         let mut script = with_alias();

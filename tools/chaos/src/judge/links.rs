@@ -173,12 +173,15 @@ fn outcomes_are_true(history: &History, verdict: &mut Verdict) {
         let Some(&patient) = patients.get(id) else {
             continue;
         };
+        let may_be_found = history.possible_holders(patient).next().is_some();
+        let may_be_missed = history
+            .holders_of_person(patient)
+            .all(|holder| history.may_have_forgotten(holder, span.1));
         let is_true = match outcome {
             None => true,
-            Some(Outcome::Erased) => history.possible_holders(patient).next().is_some(),
-            Some(Outcome::NotFound) => history
-                .holders_of_person(patient)
-                .all(|holder| history.may_have_forgotten(holder, span.1)),
+            Some(Outcome::Erased) => may_be_found,
+            Some(Outcome::NotFound) => may_be_missed,
+            Some(Outcome::FoundLater) => may_be_found && may_be_missed,
         };
         let kept = is_true && outcome.is_some() == (*state == State::Complete);
         verdict.check(Promise::Outcome, kept, || {

@@ -285,9 +285,11 @@ impl Recorder {
         }
         let request = |client| async move {
             let erasure: Erasure = Client::get(client, &format!("/v1/erasures/{id}")).await?;
-            // An addendum says that the person was held, so it is judged as `erased` is.
-            let outcome = erasure.addenda.and(Some(Outcome::Erased));
-            Ok((erasure.state, outcome.or(erasure.outcome)))
+            let outcome = match (erasure.outcome, erasure.addenda) {
+                (Some(Outcome::NotFound), Some(_)) => Some(Outcome::FoundLater),
+                (outcome, _) => outcome,
+            };
+            Ok((erasure.state, outcome))
         };
         self.call(site, request, |reply| Exchange::Outcome(id, reply))
             .await;
