@@ -145,7 +145,7 @@ impl Scrape {
         self.counter(
             "addenda",
             "Holders that have ever turned up after an erasure was complete",
-            backlog.addenda,
+            backlog.addenda.into(),
         );
         self.gauge(
             "addenda_open",

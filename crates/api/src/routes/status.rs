@@ -247,8 +247,8 @@ pub async fn network(State(app): State<App>) -> Result<Json<Network>> {
         backlog: Backlog {
             open: backlog.open,
             overdue: backlog.overdue,
-            addenda_open: backlog.addenda_open,
-            addenda_overdue: backlog.addenda_overdue,
+            addenda_open: backlog.addenda_open.into(),
+            addenda_overdue: backlog.addenda_overdue.into(),
             blocked: network.blocked,
             complete: backlog.complete,
             oldest_accepted_at: backlog.oldest_accepted_ms.map(Timestamp),

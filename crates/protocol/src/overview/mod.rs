@@ -47,11 +47,11 @@ pub struct Backlog {
     /// When the oldest open one was accepted.
     pub oldest_accepted_ms: Option<u64>,
     /// The addenda to complete erasures that are not complete themselves.
-    pub addenda_open: u64,
+    pub addenda_open: u32,
     /// Those of them that are past their own deadlines.
-    pub addenda_overdue: u64,
+    pub addenda_overdue: u32,
     /// How many addenda there have ever been.
-    pub addenda: u64,
+    pub addenda: u32,
 }
 
 /// The hospitals that keep copies of the ledger.
@@ -208,9 +208,9 @@ impl<'a> Overview<'a> {
             .iter()
             .map(|(accepted_ms, ..)| self.wall_ms.saturating_sub(*accepted_ms));
         Backlog {
-            addenda: self.state.addenda().opened.len() as u64,
-            addenda_open: addenda.len() as u64,
-            addenda_overdue: ages_ms.take_while(|&age_ms| age_ms >= DEADLINE_MS).count() as u64,
+            addenda: self.state.addenda().opened.len() as u32,
+            addenda_open: addenda.len() as u32,
+            addenda_overdue: ages_ms.take_while(|&age_ms| age_ms >= DEADLINE_MS).count() as u32,
             as_of_ms: self.wall_ms,
             open: erasures.open_indexes().len() as u64,
             overdue: self.open_for(DEADLINE_MS).count() as u64,

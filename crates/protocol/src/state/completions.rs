@@ -295,6 +295,10 @@ impl State {
 
     /// The same for links whose ends were both erased already, and so lead to no further request.
     pub(super) fn amend_those_linked(&mut self, now: Moment, links: &[PatientLink]) {
+        // A link that comes back to a halted ledger is followed by the receipts of its addenda.
+        if self.is_halted() {
+            return;
+        }
         let mut seen = BTreeSet::new();
         for link in links {
             let is_erased = |end| self.erasures.is_assigned(end);

@@ -116,9 +116,7 @@ fn a_bookmark_of_a_lost_history_skips_nothing_although_its_erasure_keeps_its_pla
     });
     let (_, bookmark) = read(&lost, Feed::Complete, None);
     let (due, _) = read(&script, Feed::Complete, Some(bookmark));
-    assert_eq!(due, [STRANGER]);
-    assert_eq!(read(&script, Feed::AddendumOpened, None).0, [ALIAS, UNHELD]);
-    assert_eq!(read(&script, Feed::AddendumComplete, None).0, [UNHELD]);
+    assert_eq!(due, [STRANGER, UNHELD]);
 }
 
 #[test]
@@ -145,5 +143,7 @@ fn a_bookmark_skips_nothing_when_its_erasure_gains_an_addendum() {
     script.retrain(HOLDER);
     script.purge(HOLDER, UNHELD);
     let (due, _) = read(&script, Feed::Complete, Some(bookmark));
-    assert_eq!(due, [STRANGER, UNHELD]);
+    assert_eq!(due, [STRANGER]);
+    assert_eq!(read(&script, Feed::AddendumOpened, None).0, [ALIAS, UNHELD]);
+    assert_eq!(read(&script, Feed::AddendumComplete, None).0, [UNHELD]);
 }
