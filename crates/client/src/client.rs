@@ -259,26 +259,20 @@ impl Client {
             .await
     }
 
-    /// The rows, counted from 1, whose numbers are linked to another id in the system of their first.
-    pub async fn check_links(&self, rows: &[Vec<PatientId>]) -> Result<Vec<u64>, Error> {
-        let check: LinkCheck = self.post("/v1/links/check", &exposed_links(rows)).await?;
-        Ok(check.anothers)
+    /// Replaces what this hospital has said of each chart, and returns once that is durable.
+    pub async fn assert_charts(&self, charts: &Charts) -> Result<ChartsReply, Error> {
+        self.post("/v1/charts", charts).await
+    }
+
+    /// Fixes the forms of these built-in systems, as their first use would.
+    pub async fn use_systems(&self, names: Vec<String>) -> Result<Systems, Error> {
+        self.post("/v1/systems/use", &SystemNames { names }).await
     }
 
     /// Withdraws such links. The site answers 409 if an end of one is erased.
     pub async fn withdraw_links(&self, persons: &[Vec<PatientId>]) -> Result<WithdrawReply, Error> {
         self.post("/v1/links/withdraw", &exposed_links(persons))
             .await
-    }
-
-    /// Takes back what the lists that name each row's first id have said of its other ids. The reply
-    /// has the rows in which two of those others are still one person.
-    pub async fn withdraw_through_first(
-        &self,
-        rows: &[Vec<PatientId>],
-    ) -> Result<WithdrawReply, Error> {
-        let path = "/v1/links/withdraw?through_first=true";
-        self.post(path, &exposed_links(rows)).await
     }
 
     /// One erasure's progress.

@@ -13,7 +13,7 @@ use tamsin_records::{Row, Stay};
 use crate::chart::{Chart, label};
 use crate::download::Download;
 use crate::error::ChartError;
-use crate::identity::{Doubts, Fault, Identity, LeftOut, Linked, identities};
+use crate::identity::{Doubts, Fault, Identity, LeftOut, identities};
 use crate::labels::{LabelledStay, Labels, read_labels};
 use crate::mapping::Mapping;
 use crate::naming::Naming;
@@ -158,7 +158,7 @@ pub fn read_export(
     let labels = read_labels(labels_file)?;
     let mut server = Server::new(mapping, &labels);
     let mut pasts = vec![Past::new(); labels.stays.len()];
-    let (mut linked, mut newest) = (Linked::new(), (Vec::new(), LeftOut::default()));
+    let mut newest = (Vec::new(), LeftOut::default());
     let (mut gaps, mut begins_with_increment) = (Vec::new(), false);
     let mut admitted = vec![None; labels.stays.len()];
     let mut as_of = None;
@@ -173,7 +173,7 @@ pub fn read_export(
         gaps.extend(download.gaps());
         as_of = download.as_of().map(SystemTime::from);
         begins_with_increment |= number == 0 && download.is_increment();
-        newest = identities(&server.patients, naming, &mut linked);
+        newest = identities(&server.patients, naming);
         let sorting = Sorting::new(&server, &labels, judge(&server, &newest.0, naming));
         admitted = add_versions(&server, &labels, &sorting, &mut pasts);
     }

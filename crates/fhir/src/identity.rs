@@ -1,8 +1,8 @@
 //! Which of a Patient's identifiers and links say who the person is.
 //!
-//! A wrong link erases a stranger for good, while a missing one can still be added. So whatever may
-//! belong to two people is left out, and counted, so that somebody can look. What is left out
-//! although it plainly names the person, as a merge does, is a [`Fault`] as well.
+//! Whether two Patients with one number are one person is for the hubs to judge, since only they see
+//! every hospital's charts. Here, whatever is no person's number is left out, and counted. What is left
+//! out although it plainly names the person, as a merge does, is a [`Fault`] as well.
 //!
 //! Every id is compared under the federation's name for its system, `Patient.id` included.
 
@@ -11,7 +11,8 @@ use std::fmt;
 use std::path::Path;
 use std::sync::Arc;
 
-use tamsin_records::{NotAnId, is_padded};
+use jiff::Timestamp;
+use tamsin_records::{NotAnId, is_padding};
 
 use crate::naming::{Identifier, Naming};
 use crate::resources::{self, Patient, PatientLink, Target};
@@ -34,12 +35,18 @@ pub struct Identity {
     pub id: String,
     /// The charts that its links say are the same person's.
     pub same_as: Vec<Identifier>,
-    /// Those of its identifiers that are this person's alone. Former ones are among them, since
-    /// records may still lie under a number that a merge has retired.
+    /// Its numbers. Retired ones are among them, since records may still lie under those.
     pub identifiers: Vec<Identifier>,
-    /// The ids and identifiers that an earlier load may have linked and this one does not, each with
-    /// a version that had them. The Patient has lost them, shares them now, or is deleted.
-    pub dropped: Vec<Identity>,
+    /// The numbers and merges that only its earlier versions had. A deleted Patient has only these.
+    pub former: Vec<Identifier>,
+    /// Its `gender`.
+    pub sex: Option<String>,
+    /// Its `birthDate`.
+    pub birth_date: Option<String>,
+    /// Its `multipleBirthInteger`.
+    pub birth_order: Option<u32>,
+    /// When the server last changed it, if it says.
+    pub updated: Option<Timestamp>,
     /// What earlier releases made of its unclear systems, and of its merges from other servers. They
     /// took each name at its word, so these may be strangers' identifiers.
     pub misread: Vec<Identifier>,
@@ -53,15 +60,12 @@ pub enum Doubt {
     Impersonal,
     Temporary,
     Placeholder,
-    Shared,
     OtherServer,
     LocalSystem,
     ForeignSystem,
-    Padded,
     AnothersId,
     UnreadLink,
     AmbiguousLink,
-    LinkedBefore,
 }
 
 impl fmt::Display for Doubt {
@@ -71,15 +75,12 @@ impl fmt::Display for Doubt {
             Self::Impersonal => "the number of an account, a visit or an insurance policy",
             Self::Temporary => "temporary, so it may be given out again",
             Self::Placeholder => "a placeholder",
-            Self::Shared => "carried by Patients who may be different people",
             Self::OtherServer => "a link that may lead to another server",
             Self::LocalSystem => "a name that another hospital may use for its own numbers",
             Self::ForeignSystem => "a system that another hospital has declared",
-            Self::Padded => "a value that begins or ends with a space",
             Self::AnothersId => "this Patient's number is another's Patient.id",
             Self::UnreadLink => "a link that does not say which Patient is the same person",
             Self::AmbiguousLink => "a link by an identifier that may be several people's",
-            Self::LinkedBefore => "a number that is linked to another Patient already",
         })
     }
 }
@@ -132,15 +133,10 @@ pub(crate) struct Located {
     pub former: Vec<Located>,
 }
 
-/// Each Patient's id with each identifier that the exports read so far would have linked to it.
-pub(crate) type Linked = HashSet<(String, Identifier)>;
-
-/// The identities of `patients`, which are keyed by their ids. Call this after each export, with
-/// the same `linked`.
+/// The identities of `patients`, which are keyed by their ids.
 pub(crate) fn identities(
     patients: &BTreeMap<String, Located>,
     naming: &Naming,
-    linked: &mut Linked,
 ) -> (Vec<Identity>, LeftOut) {
     let (reader, mut left_out) = (Reader { patients, naming }, LeftOut::default());
     let mut identities: Vec<Identity> = patients
@@ -149,35 +145,18 @@ pub(crate) fn identities(
         .collect();
     let mut charts = Charts::new(patients);
     let ambiguous = reader.merge(&identities, &mut charts);
-    let shared = reader.shared(&identities, &charts);
+    let strangers = reader.strangers_ids(&identities, &charts);
 
     for identity in &mut identities {
         let targets = identity.same_as.extract_if(.., |id| ambiguous.contains(id));
         let mut unsure = Vec::from_iter(targets.map(|id| (id, Doubt::AmbiguousLink)));
-        let is_unsure = |id: &mut Identifier| shared.contains_key(id) || ambiguous.contains(id);
-        for id in identity.identifiers.extract_if(.., is_unsure) {
-            let doubt = shared.get(&id).copied().unwrap_or(Doubt::Shared);
-            unsure.push((id, doubt));
-        }
+        let numbers = identity
+            .identifiers
+            .extract_if(.., |id| strangers.contains(id));
+        unsure.extend(numbers.map(|id| (id, Doubt::AnothersId)));
         for (id, doubt) in unsure {
-            match doubt {
-                Doubt::Shared => left_out.count(doubt, &id.system),
-                _ => left_out.fault(identity, doubt, &id.system),
-            }
-            if linked.contains(&(identity.id.clone(), id.clone())) {
-                identity.dropped.push(Identity {
-                    path: Arc::clone(&identity.path),
-                    line: identity.line,
-                    id: identity.id.clone(),
-                    same_as: Vec::new(),
-                    identifiers: vec![id],
-                    dropped: Vec::new(),
-                    misread: Vec::new(),
-                });
-            }
+            left_out.fault(identity, doubt, &id.system);
         }
-        let kept = identity.same_as.iter().chain(&identity.identifiers);
-        linked.extend(kept.map(|identifier| (identity.id.clone(), identifier.clone())));
     }
     (identities, left_out)
 }
@@ -202,7 +181,14 @@ impl Reader<'_> {
             id: id.into(),
             same_as: Vec::new(),
             identifiers: Vec::new(),
-            dropped: Vec::new(),
+            former: Vec::new(),
+            sex: located.patient.gender.clone(),
+            birth_date: located.patient.birth_date.clone(),
+            birth_order: located
+                .patient
+                .multiple_birth_integer
+                .and_then(|order| order.try_into().ok()),
+            updated: located.version.updated,
             misread: self.misread(&located.patient),
         };
         let own = self.naming.resource(id);
@@ -233,7 +219,7 @@ impl Reader<'_> {
             match self.personal(identifier) {
                 Ok(personal) if personal == own || identity.has(&personal) => {}
                 Ok(personal) => identity.identifiers.push(personal),
-                Err(doubt @ (Doubt::LocalSystem | Doubt::ForeignSystem | Doubt::Padded)) => {
+                Err(doubt @ (Doubt::LocalSystem | Doubt::ForeignSystem)) => {
                     left_out.fault(&identity, doubt, system)
                 }
                 Err(doubt) => left_out.count(doubt, system),
@@ -242,12 +228,10 @@ impl Reader<'_> {
         for former in &located.former {
             let mut former = self.identity(id, former, &mut LeftOut::default());
             identity.misread.append(&mut former.misread);
-            for later in identity.dropped.iter().chain([&identity]) {
-                former.same_as.retain(|id| !later.has(id));
-                former.identifiers.retain(|id| !later.has(id));
-            }
-            if !former.same_as.is_empty() || !former.identifiers.is_empty() {
-                identity.dropped.push(former);
+            for id in former.same_as.into_iter().chain(former.identifiers) {
+                if !identity.has(&id) && !identity.former.contains(&id) {
+                    identity.former.push(id);
+                }
             }
         }
         identity
@@ -337,15 +321,19 @@ impl Reader<'_> {
     fn personal(&self, given: &resources::Identifier) -> Result<Identifier, Doubt> {
         let name = given.system.as_deref().filter(|name| !name.is_empty());
         let name = name.ok_or(Doubt::NoSystem)?;
-        let value = given.value.clone().unwrap_or_default();
+        // Some vendors pad a number to a fixed width, and people ask for it without the spaces.
+        let value = given
+            .value
+            .as_deref()
+            .unwrap_or_default()
+            .trim_matches(is_padding)
+            .to_owned();
         if given.types().any(|code| IMPERSONAL_TYPES.contains(&code)) {
             Err(Doubt::Impersonal)
         } else if given.purpose.as_deref() == Some("temp") {
             Err(Doubt::Temporary)
         } else if NotAnId::of(&value).is_some() {
             Err(Doubt::Placeholder)
-        } else if is_padded(&format!("|{value}")) {
-            Err(Doubt::Padded)
         } else {
             let doubt = match self.naming.foreign.contains(name) && name.contains(':') {
                 true => Doubt::ForeignSystem,
@@ -369,7 +357,7 @@ impl Reader<'_> {
     }
 
     /// Joins the `charts` that links say are one person's. Returns the identifiers by which links
-    /// name a chart in vain, since the Patients who carry them may be different people.
+    /// name a chart in vain, since that chart has them only as temporary or impersonal numbers.
     fn merge(&self, identities: &[Identity], charts: &mut Charts) -> HashSet<Identifier> {
         let (by_id, by_identifier): (Vec<_>, Vec<_>) = self
             .owners(identities)
@@ -402,19 +390,23 @@ impl Reader<'_> {
         for (id, owners) in clear {
             charts.join(&[&owners, carriers_of(&id)].concat());
         }
-        ambiguous.into_iter().map(|(id, _)| id).collect()
+        ambiguous
+            .into_iter()
+            .map(|(id, _)| id)
+            .filter(|id| unlinked.contains(id))
+            .collect()
     }
 
-    /// The identifiers that would join Patients who may be different people.
-    fn shared(&self, identities: &[Identity], charts: &Charts) -> HashMap<Identifier, Doubt> {
+    /// The numbers that are also the `id` of a Patient who may be somebody else. A request for such a
+    /// number would erase that Patient's records, since they lie under it.
+    fn strangers_ids(&self, identities: &[Identity], charts: &Charts) -> HashSet<Identifier> {
         let owners = self.owners(identities);
         let judge = |(id, mut carriers): (Identifier, Vec<usize>)| {
             let owners = owners
                 .get(&id)
-                .filter(|_| id.system == self.naming.id_system());
-            carriers.extend(owners.and_then(|owners| owners.first()));
-            let doubt = owners.map_or(Doubt::Shared, |_| Doubt::AnothersId);
-            (!charts.are_one_person(&carriers)).then_some((id, doubt))
+                .filter(|_| id.system == self.naming.id_system())?;
+            carriers.extend(owners.first());
+            (!charts.are_one_person(&carriers)).then_some(id)
         };
         carriers(identities).into_iter().filter_map(judge).collect()
     }

@@ -145,9 +145,9 @@ pub struct Patient {
     /// The server's id for the patient.
     pub id: Option<String>,
     pub(crate) gender: Option<String>,
-    birth_date: Option<String>,
+    pub(crate) birth_date: Option<String>,
     multiple_birth_boolean: Option<bool>,
-    multiple_birth_integer: Option<i64>,
+    pub(crate) multiple_birth_integer: Option<i64>,
     #[serde(default)]
     pub(crate) identifier: Vec<Identifier>,
     #[serde(default)]

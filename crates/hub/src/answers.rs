@@ -120,9 +120,6 @@ impl Question {
                 let answers = pairs.iter().map(|&pair| state.is_withdrawn(pair));
                 Ok(Some(Answer::Withdrawn(answers.collect())))
             }
-            Query::Anothers(pairs) => {
-                Ok(Some(Answer::Anothers(state.are_anothers(self.site, pairs))))
-            }
             Query::Within(range) => Ok(Some(Answer::Within(state.erasures().within(range)))),
             &Query::Trail(after) => Ok(state.trail_page(self.site, after).map(Answer::Trail)),
             Query::Deposited => {

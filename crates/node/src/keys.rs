@@ -25,6 +25,19 @@ impl PseudonymKey {
         tag
     }
 
+    /// What hubs are given in place of one trait of a chart that carries `number`, such as its sex.
+    pub fn trait_tag(&self, number: Pseudonym, place: u8, value: &str) -> Tag {
+        let mut tag = Tag::default();
+        // No text has the byte 0xFD either.
+        blake3::Hasher::new_keyed(&self.0)
+            .update(&[0xFD, place])
+            .update(&number.0)
+            .update(value.as_bytes())
+            .finalize_xof()
+            .fill(&mut tag.0);
+        tag
+    }
+
     /// The pseudonym by which the whole federation knows this value of this identifier system.
     pub fn pseudonym(&self, system: &str, value: &str) -> Pseudonym {
         let mut pseudonym = Pseudonym::default();

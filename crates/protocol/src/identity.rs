@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, ErasureStatus, LogIndex, Position, Pseudonym, SiteId, Tag};
+use crate::{Assertion, Digest, ErasureStatus, LogIndex, Position, Pseudonym, SiteId, Tag};
 
 /// The most identifiers that links may join. A placeholder such as `UNKNOWN`, or a family's
 /// insurance number, would otherwise make one person of a whole ward.
@@ -93,12 +93,23 @@ pub enum LinkState {
     Restored,
     /// Its list was wrong. Other lists that had joined the same two still do.
     Cancelled,
+    /// One end is a chart that carries the other, or once did. Such a word is always
+    /// [late](PatientLink::late), since it is only [evidence](crate::Evidence).
+    Carried,
 }
 
 impl PatientLink {
     /// Whether it says that the two ends are one person.
     pub fn holds(&self) -> bool {
-        matches!(self.state, LinkState::Made | LinkState::Restored)
+        matches!(
+            self.state,
+            LinkState::Made | LinkState::Restored | LinkState::Carried
+        )
+    }
+
+    /// Whether its sender has caused its draft, rather than whoever asked for the erased end.
+    pub fn came_late(&self) -> bool {
+        self.late && (self.state != LinkState::Carried || self.list.late)
     }
 
     /// Whether an erasure of one end, at `position`, takes the other end with it.
@@ -214,10 +225,8 @@ pub enum LinkAction {
     Cancel(Vec<PatientLink>),
     /// As [`Self::Add`], for links that an erasure needs first. They may use the quota kept for erasures.
     AddForErasure(Vec<Vec<Identifier>>),
-    /// For every two identifiers after the first of a row, cancels the lists that joined them and
-    /// also name that first one. Other lists that name the two still join them. It must come before
-    /// the links to the first one are withdrawn, since those are what shows the lists.
-    CancelThrough(Vec<Vec<Identifier>>),
+    /// Replaces what the sender's hospital has said of each of these charts.
+    Assert(Vec<Assertion>),
 }
 
 impl LinkChange {
@@ -241,12 +250,12 @@ impl LinkChange {
         match &self.action {
             LinkAction::Add(lists)
             | LinkAction::AddForErasure(lists)
-            | LinkAction::CancelThrough(lists)
             | LinkAction::Restore(lists)
             | LinkAction::Withdraw(lists) => {
                 lists.iter().map(|list| Self::links_in(list).max(1)).sum()
             }
             LinkAction::Cancel(links) => links.len(),
+            LinkAction::Assert(charts) => charts.iter().map(|chart| 1 + chart.others.len()).sum(),
         }
     }
 
@@ -255,12 +264,14 @@ impl LinkChange {
         match &self.action {
             LinkAction::Add(lists)
             | LinkAction::AddForErasure(lists)
-            | LinkAction::CancelThrough(lists)
             | LinkAction::Restore(lists)
             | LinkAction::Withdraw(lists) => {
                 lists.iter().flatten().map(|end| end.pseudonym).collect()
             }
             LinkAction::Cancel(links) => links.iter().flat_map(|link| link.ends).collect(),
+            LinkAction::Assert(charts) => {
+                Vec::from_iter(charts.iter().map(|each| each.chart.identifier.pseudonym))
+            }
         }
     }
 }
@@ -274,8 +285,13 @@ pub struct Linked {
     pub waiting: Vec<WaitingLink>,
     /// The lists that were skipped, because a link in them was withdrawn.
     pub withdrawn: Vec<usize>,
-    /// The withdrawn lists of which some identifiers are still one person through other links.
+    /// The withdrawn lists of which some identifiers are still one person through other links, or the
+    /// charts that a link still joins to a former number.
     pub still_linked: Vec<usize>,
+    /// The charts' words that wait in drafts which only a person may decide. They are not in `waiting`.
+    pub doubtful: Vec<WaitingLink>,
+    /// The charts with a number that was left out, since too many of the hospital's charts carry it.
+    pub crowded: Vec<usize>,
 }
 
 /// Why a [`LinkChange`] or an [`ErasureOrder`] was refused.

@@ -8,6 +8,7 @@
 mod addendum;
 mod admission;
 mod budget;
+mod chart;
 mod configuration;
 mod copies;
 mod encoding;
@@ -38,6 +39,7 @@ mod version;
 pub use addendum::{Addendum, CompletionDetail, LateHolding};
 pub use admission::{Admission, Application, Denial, Invitation, Succession, Ticket};
 pub use budget::{Budget, Overrun};
+pub use chart::{Asserted, Assertion, CARRIERS_MAX, Evidence, Relation, Traits};
 pub use configuration::{Configuration, SignedConfiguration};
 pub use copies::{Bookmark, CopyName, Page, RESTORED_BYTES, Reach, SealedCopies};
 pub use encoding::encoded_bytes;

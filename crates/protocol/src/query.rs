@@ -105,8 +105,6 @@ pub enum Query {
     LostSpellings,
     /// Whether a link between each of these two identifiers would be skipped as withdrawn.
     Withdrawn(Vec<[Pseudonym; 2]>),
-    /// See [`State::are_anothers`](crate::State::are_anothers).
-    Anothers(Vec<(crate::Identifier, Pseudonym)>),
 }
 
 /// The proofs that a hub gives.
@@ -185,6 +183,4 @@ pub enum Answer {
     LostSpellings(Vec<SiteId>),
     /// In the order asked.
     Withdrawn(Vec<bool>),
-    /// In the order asked.
-    Anothers(Vec<bool>),
 }

@@ -9,7 +9,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Position, Pseudonym, SiteId};
+use crate::{Evidence, Position, Pseudonym, SiteId};
 
 /// A [`Remark`], and the pair that it is on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,6 +74,10 @@ pub enum Remark {
     Limited { list: [u8; 4], position: Position },
     /// That word was found to join charts of other hospitals, so it only ever leads to a draft.
     Bridges { list: [u8; 4], position: Position },
+    /// One end is a chart, and a hospital has said what the other end is to it.
+    Evidence(Evidence),
+    /// The request at `request` was found to cross between this chart and its number.
+    Crossed { request: Position },
 }
 
 impl Remark {
@@ -115,6 +119,10 @@ impl Remark {
                     position: p,
                 },
             ) => list == l && p.precedes(position),
+            (Self::Evidence(one), Self::Evidence(other)) => {
+                (one.chart_is_lesser, one.hospital) == (other.chart_is_lesser, other.hospital)
+                    && one >= other
+            }
             _ => self == other,
         }
     }

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::SiteId;
 use crate::governance::Governance;
+use crate::{SiteId, Tag};
 
 /// The system that bare ids are in, where the hospitals share one numbering.
 pub const SHARED: &str = "shared";
@@ -17,6 +17,9 @@ const NAME_BYTES_MAX: usize = 128;
 const PATTERN_BYTES_MAX: usize = 256;
 /// How many names one hospital may add to the built-in ones. Every hello carries them all.
 pub const NAMES_A_SITE_MAX: usize = 8;
+/// How many [unconfirmed](Meaning::Unconfirmed) systems it may add besides. Large vendors' exports have
+/// dozens.
+pub const UNCONFIRMED_A_SITE_MAX: usize = 64;
 
 /// What the name of a system means, for good.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -30,10 +33,13 @@ pub struct Declaration {
 /// What a name is declared to be.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Meaning {
-    /// A system, whose values have this form.
+    /// A system in which each value names one person, and has this form.
     System(Form),
     /// Another name for this system, such as the URI by which FHIR knows a hospital's own.
     SameAs(String),
+    /// A system that takes any value, and may number families or policies. Its numbers join no two
+    /// charts until it is also declared as a [`Self::System`]. Charts name it by this tag.
+    Unconfirmed(Tag),
 }
 
 /// What a system's values look like. The default allows any.
@@ -106,8 +112,31 @@ impl Declarations {
     }
 
     fn meanings<'a>(&'a self, name: &'a str) -> impl Iterator<Item = &'a Meaning> {
-        let named = self.0.keys().filter(move |known| known.name == name);
-        named.map(|known| &known.meaning)
+        // No meaning sorts before a system that takes any value.
+        let from_name = self.0.range(Declaration::by_use(name)..);
+        from_name.map_while(move |(known, _)| (known.name == name).then_some(&known.meaning))
+    }
+
+    /// Whether `name` was first declared as [unconfirmed](Meaning::Unconfirmed), whatever came later.
+    pub fn began_unconfirmed(&self, name: &str) -> bool {
+        self.meanings(name)
+            .any(|meaning| matches!(meaning, Meaning::Unconfirmed(_)))
+    }
+
+    /// Whether nobody has said yet that a value of the system `name` names one person.
+    pub fn joins_nobody(&self, name: &str) -> bool {
+        self.began_unconfirmed(name)
+            && !self
+                .meanings(name)
+                .any(|meaning| matches!(meaning, Meaning::System(_)))
+    }
+
+    /// Whether the system with this tag began unconfirmed, and has been declared to name a person.
+    pub(crate) fn is_confirmed(&self, system: Tag) -> bool {
+        let mut all = self.0.keys();
+        all.any(|known| {
+            known.meaning == Meaning::Unconfirmed(system) && !self.joins_nobody(&known.name)
+        })
     }
 
     /// Why `by` may not add `new`. Hospitals' systems go by their permanent names here.
@@ -124,15 +153,22 @@ impl Declarations {
         };
         let is_anothers = |name| is_a_hospitals(name) && !is_system_of(by, name);
         let is_system = |name| {
-            let has_form = |meaning: &Meaning| matches!(meaning, Meaning::System(_));
+            let has_form = |meaning: &Meaning| !matches!(meaning, Meaning::SameAs(_));
             name == SHARED || is_a_hospitals(name) || self.meanings(name).any(has_form)
         };
-        let added = self
+        let is_unconfirmed = |known: &Declaration| matches!(known.meaning, Meaning::Unconfirmed(_));
+        let own = self
             .iter()
             .filter(|&(known, site)| site == by && !is_built_in(&known.name));
+        let (unconfirmed, mut added): (Vec<_>, Vec<_>) =
+            own.partition(|(known, _)| is_unconfirmed(known));
+        added.retain(|(known, _)| !self.began_unconfirmed(&known.name));
         Some(match &new.meaning {
             _ if !new.is_well_named() => {
                 "a system's name is 1 to 128 ASCII characters without spaces or `|`"
+            }
+            Meaning::System(form) if *form == Form::default() && self.joins_nobody(&new.name) => {
+                return None;
             }
             _ if self.meanings(&new.name).next().is_some() => {
                 "that system has been declared otherwise, or has been used, and never changes"
@@ -147,7 +183,14 @@ impl Declarations {
             // Anyone may name a patient of a hospital that has declared nothing.
             _ if new.is_by_use() => return None,
             _ if is_anothers(&new.name) => "a hospital's own system is declared at that hospital",
-            _ if !is_built_in(&new.name) && added.count() >= NAMES_A_SITE_MAX => {
+            Meaning::Unconfirmed(_) if is_built_in(&new.name) => {
+                "an id in a built-in system always names a person"
+            }
+            Meaning::Unconfirmed(_) if unconfirmed.len() >= UNCONFIRMED_A_SITE_MAX => {
+                "a hospital may declare at most 64 systems that join nobody"
+            }
+            Meaning::Unconfirmed(_) => return None,
+            _ if !is_built_in(&new.name) && added.len() >= NAMES_A_SITE_MAX => {
                 "a hospital may declare at most 8 names besides its own"
             }
             Meaning::System(form)

@@ -6,7 +6,7 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
-use tamsin_protocol::systems::{Declaration, Meaning};
+use tamsin_protocol::systems::{Declaration, Meaning, is_built_in};
 use tamsin_protocol::{ConfigChange, Identifier, Preview, Pseudonym, Tag};
 use tamsin_records::{NotAnId, PatientId};
 use tokio::task::coop::consume_budget;
@@ -42,12 +42,7 @@ impl Site {
             return Ok(identified.pseudonyms);
         }
         for name in &identified.undeclared {
-            let declare = ConfigChange::Declare(Declaration::by_use(name));
-            match self.reconfigure(declare).await {
-                // If another form came first, the hub has told of it ahead of its refusal.
-                Ok(()) | Err(Error::Invalid(_)) => {}
-                Err(error) => return Err(error),
-            }
+            self.declare_by_use(name).await?;
         }
         let identified = self.check(ids).await?;
         match identified.undeclared.first() {
@@ -56,6 +51,35 @@ impl Site {
                 "the ledger has yet to take note of the system {name}"
             ))),
         }
+    }
+
+    async fn declare_by_use(&self, system: &str) -> Result<(), Error> {
+        match self
+            .reconfigure(ConfigChange::Declare(Declaration::by_use(system)))
+            .await
+        {
+            // If another form came first, the hub has told of it ahead of its refusal.
+            Ok(()) | Err(Error::Invalid(_)) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Fixes the forms of the systems of `ids` as their first use would, whatever their values are.
+    pub async fn fix_forms(&self, ids: &[PatientId]) -> Result<(), Error> {
+        let systems = self.systems().await?;
+        let mut names = BTreeSet::new();
+        for (row, id) in ids.iter().enumerate() {
+            names.insert(
+                systems
+                    .key(id)
+                    .0
+                    .ok_or(Refused(row, Refusal::UnknownSystem))?,
+            );
+        }
+        for name in names.into_iter().filter(|name| is_built_in(name)) {
+            self.declare_by_use(name).await?;
+        }
+        Ok(())
     }
 
     /// Earlier releases stored ids with outer spaces, or such as `412345.0`, and those must stay
@@ -150,6 +174,10 @@ impl Site {
                 &mut declaration.name
             }
             Meaning::SameAs(system) => system,
+            Meaning::Unconfirmed(tag) => {
+                *tag = self.config.pseudonym_key.tag(&declaration.name);
+                &mut declaration.name
+            }
         };
         let systems = self.systems().await?;
         if systems.rules_out(system) {

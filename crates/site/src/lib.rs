@@ -8,6 +8,7 @@ mod arriving;
 mod audit;
 mod candidate;
 mod changeover;
+mod charts;
 mod combining;
 mod confirmed;
 mod copy_log;
@@ -42,6 +43,7 @@ use std::time::Duration;
 
 use arc_swap::{ArcSwap, ArcSwapOption};
 pub use candidate::Trial;
+pub use charts::Demographics;
 pub use combining::LeftOut;
 use driver::Driver;
 pub use driver::stand_in_for;

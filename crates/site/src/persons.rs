@@ -30,8 +30,22 @@ impl Site {
             let refusal = LinkRefusal::TooMany;
             return Err(Error::Link { row, refusal });
         }
+        let weight = |list: &Vec<Identifier>| LinkChange::links_in(list).max(1);
+        self.send_in_batches(who, is_limited, action, lists, weight)
+            .await
+    }
+
+    /// Sends `rows` in as many calls as they need. Each counts as `weight` links.
+    pub(crate) async fn send_in_batches<Row: Clone>(
+        &self,
+        who: &str,
+        is_limited: bool,
+        action: fn(Vec<Row>) -> LinkAction,
+        rows: &[Row],
+        weight: fn(&Row) -> usize,
+    ) -> Result<Linked, Error> {
         let (mut all, mut first) = (Linked::default(), 0);
-        for some in batches(lists, CALL_LINKS, |list| LinkChange::links_in(list).max(1)) {
+        for some in batches(rows, CALL_LINKS, weight) {
             let change = LinkChange::new(self.tag_of(who), action(some.to_vec()));
             let linked = self
                 .send_links(LinkChange {
@@ -49,6 +63,8 @@ impl Site {
             let in_whole = |row: usize| first + row;
             all.erasures.extend(linked.erasures);
             all.waiting.extend(linked.waiting);
+            all.doubtful.extend(linked.doubtful);
+            all.crowded.extend(linked.crowded.into_iter().map(in_whole));
             all.withdrawn
                 .extend(linked.withdrawn.into_iter().map(in_whole));
             all.still_linked
@@ -141,21 +157,6 @@ impl Site {
         for some in pairs.chunks(CALL_PATIENTS_MAX / 2) {
             match self.ask(Query::Withdrawn(some.to_vec())).await? {
                 Answer::Withdrawn(answers) if answers.len() == some.len() => all.extend(answers),
-                other => return Err(other.into()),
-            }
-        }
-        Ok(all)
-    }
-
-    /// For each chart and number, whether the number is linked to another chart of that system.
-    pub async fn are_anothers(
-        &self,
-        pairs: &[(Identifier, Pseudonym)],
-    ) -> Result<Vec<bool>, Error> {
-        let mut all = Vec::new();
-        for some in pairs.chunks(CALL_LINKS.min(CALL_PATIENTS_MAX / 2)) {
-            match self.ask(Query::Anothers(some.to_vec())).await? {
-                Answer::Anothers(answers) if answers.len() == some.len() => all.extend(answers),
                 other => return Err(other.into()),
             }
         }

@@ -220,16 +220,20 @@ impl Links {
     }
 
     fn blame(&self, batch: &Range<usize>, error: Error) -> anyhow::Error {
-        if let Error::Refused { problem, .. } = &error
-            && let Some(row) = problem.row
-            && let Some(person) = self.at(batch, row)
-        {
-            let rule = problem.detail.trim_start_matches(&format!("row {row}: "));
-            return anyhow::anyhow!(
-                "{}: {rule}; earlier lines may have taken effect, and it is safe to run again",
-                person.place()
-            );
-        }
-        anyhow::Error::from(error).context("not all links were sent; it is safe to run again")
+        blame(error, |row| self.at(batch, row).map(Person::place))
     }
+}
+
+/// Tells a site's refusal of a row in terms of the file, which `place_of` knows.
+pub fn blame(error: Error, place_of: impl Fn(u64) -> Option<String>) -> anyhow::Error {
+    if let Error::Refused { problem, .. } = &error
+        && let Some(row) = problem.row
+        && let Some(place) = place_of(row)
+    {
+        let rule = problem.detail.trim_start_matches(&format!("row {row}: "));
+        return anyhow::anyhow!(
+            "{place}: {rule}; earlier lines may have taken effect, and it is safe to run again"
+        );
+    }
+    anyhow::Error::from(error).context("not all links were sent; it is safe to run again")
 }

@@ -9,6 +9,7 @@
 //!
 //! A seed decides the scenario and every event in it, so it replays a failure exactly.
 
+mod charts;
 mod chronology;
 mod completions;
 mod dice;
@@ -46,7 +47,7 @@ pub use faults::Fault;
 pub use oracle::Violation;
 pub use patients::Patients;
 pub use persons::LinkViolation;
-pub use scenario::{FIRST_KEEPERS_SEED, Scenario};
+pub use scenario::{FIRST_CHARTS_SEED, FIRST_KEEPERS_SEED, Scenario};
 use world::World;
 
 /// How much happened, which shows that passing was not trivial.
@@ -78,6 +79,10 @@ pub struct Counts {
     pub intrusions: u64,
     /// Identifiers that were erased because another of their person was.
     pub linked: u64,
+    /// Charts that were erased because of a number that they carried.
+    pub crossed_charts: u64,
+    /// Charts that were left in a draft instead.
+    pub drafted_charts: u64,
     /// Identifiers that were erased because an officer approved their draft.
     pub approvals: u64,
     /// Approvals and cancellations that were refused, because another decision came first.
@@ -111,6 +116,8 @@ impl std::ops::AddAssign for Counts {
         self.contests += other.contests;
         self.intrusions += other.intrusions;
         self.linked += other.linked;
+        self.crossed_charts += other.crossed_charts;
+        self.drafted_charts += other.drafted_charts;
         self.approvals += other.approvals;
         self.overtaken += other.overtaken;
         self.misordered_withdrawals += other.misordered_withdrawals;

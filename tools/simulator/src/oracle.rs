@@ -231,7 +231,7 @@ impl Oracle {
             removed: vec![false; scenario.sites],
             given_up: vec![false; scenario.sites],
             owed_configuration: None,
-            persons: Persons::default(),
+            persons: Persons::new(scenario.charts),
             rolled_back: false,
             witness: None,
             violation: None,

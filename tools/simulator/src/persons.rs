@@ -8,6 +8,8 @@
 //! - Any other identifier that is linked to an erased one must be in a draft, which a member's
 //!   office lists and the status names. One that must be erased and is not yet must be refused.
 //!
+//! Where hospitals assert charts in place of links, [another model](crate::charts) takes over.
+//!
 //! The other promises are about single identifiers, and are checked against disks and models.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,6 +19,7 @@ use tamsin_protocol::{
     SiteId, Stage, State, Tag,
 };
 
+use crate::charts::Charts;
 use crate::chronology::Moment;
 use crate::links::{Ends, Links, Standing};
 use crate::oracle::Told;
@@ -82,6 +85,7 @@ pub(crate) struct Persons {
     order: u64,
     history: u32,
     links: Links,
+    charts: Option<Charts>,
     /// The orders that may yet reach the ledger, and whom any order has ever named.
     orders: Vec<(SiteId, ErasureOrder)>,
     asked: Patients,
@@ -112,6 +116,13 @@ fn closure(mut patients: Patients, ways: &[Ends]) -> Patients {
 }
 
 impl Persons {
+    pub fn new(has_charts: bool) -> Self {
+        Self {
+            charts: has_charts.then(Charts::default),
+            ..Self::default()
+        }
+    }
+
     fn now(&mut self) -> Moment {
         self.order += 1;
         Moment {
@@ -144,16 +155,29 @@ impl Persons {
 
     pub fn send(&mut self, change: &mut LinkChange) {
         let now = self.now();
+        if self.charts.is_some() {
+            // The call's number stands for its author, so that the copies of its words can be counted.
+            return change
+                .author
+                .0
+                .copy_from_slice(&now.order.to_be_bytes()[2..]);
+        }
         self.links.send(change, now);
     }
 
     pub fn confirm(&mut self, call: Tag, reply: &Linked, saved: &[PatientLink]) -> Verdict {
+        if self.charts.is_some() {
+            return Ok(());
+        }
         let now = self.now();
         let ever_erased = self.causes.keys().map(|&(id, _)| id).collect();
         self.links.confirm(call, reply, saved, ever_erased, now)
     }
 
     pub fn show(&mut self, links: &[PatientLink]) -> Verdict {
+        if self.charts.is_some() {
+            return Ok(());
+        }
         self.links.show(links)
     }
 
@@ -166,6 +190,9 @@ impl Persons {
     }
 
     pub fn follow(&mut self, event: &Event) -> Verdict {
+        if let Some(charts) = &mut self.charts {
+            return charts.follow(event, self.asked);
+        }
         match event {
             Event::Link(links) => links.iter().try_for_each(|&link| self.link(link)),
             Event::Remarks(remarks) => {
@@ -208,6 +235,9 @@ impl Persons {
     /// restoration that it stands through, or a remark on its order, if it was made before the
     /// request. Only they may stop being fenced.
     pub fn grown_since(&self, order: u64) -> Patients {
+        if let Some(charts) = self.charts.as_ref().filter(|_| self.history > 0) {
+            return charts.erased();
+        }
         let is_reached =
             |([from, _], standing @ Standing { word, since, .. }): &(Ends, Standing)| {
                 let has_returned =
@@ -364,6 +394,9 @@ impl Persons {
     /// erasure [is yet to cross](Self::is_yet_to_cross), and no others. The status
     /// of every erased identifier of that person must say that a draft waits.
     pub fn check_drafts(&mut self, ledger: &State) -> Verdict {
+        if let Some(charts) = &mut self.charts {
+            return charts.check(ledger);
+        }
         self.links.compare(ledger)?;
         let erased = self.all_erased();
         let blurred = self.due_ways(Moment::is_blurred_with).into_iter();
@@ -409,6 +442,9 @@ impl Persons {
     /// The identifiers that must be out of the model while the drafts of these `erased` ones wait:
     /// those that are linked to any of them, and those that approving would erase too.
     pub fn waiting_on(&self, erased: Patients) -> Patients {
+        if let Some(charts) = &self.charts {
+            return charts.waiting_on(erased);
+        }
         let all_erased = self.all_erased();
         let leads_on = |([from, to], standing): &(Ends, Standing)| {
             let is_late = standing.word.late || self.links.is_contested(standing);

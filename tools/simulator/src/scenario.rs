@@ -14,6 +14,8 @@ use crate::dice::Dice;
 const SITES_MAX: usize = 12;
 /// The seeds from this one on aim their faults at the keepers.
 pub const FIRST_KEEPERS_SEED: u64 = 100_000_000;
+/// The seeds from this one on have charts with typing errors and shared numbers instead.
+pub const FIRST_CHARTS_SEED: u64 = 200_000_000;
 pub(crate) const ORIGIN: &str = "simulation";
 
 /// What is simulated. Times are the longest of their kind; each instance is drawn at random.
@@ -42,6 +44,8 @@ pub struct Scenario {
     pub approvals: Option<NonZeroU16>,
     /// Whether clients link identifiers: in every second run of ten thousand seeds.
     pub links: bool,
+    /// Whether hospitals assert their charts' numbers, in place of sending links.
+    pub charts: bool,
     /// Whether removed hospitals try to do more than attest.
     pub hostile: bool,
     /// A message's time on the network, or to or from the ledger.
@@ -85,7 +89,8 @@ impl Scenario {
             request_gap_ms: dice.pick(&[400, 1_000, 2_000]),
             reconfigures: dice.one_in(4),
             approvals: (seed % 5 != 3).then_some(NonZeroU16::MIN),
-            links: seed / 10_000 % 2 == 1,
+            links: seed / 10_000 % 2 == 1 && seed < FIRST_CHARTS_SEED,
+            charts: seed >= FIRST_CHARTS_SEED,
             hostile: dice.one_in(2),
             latency_ms: dice.pick(&[2, 40, 150]),
             narrow: false,
@@ -100,7 +105,15 @@ impl Scenario {
             fault_ms: dice.pick(&[1_000, 6_000, 12_000]),
             always_serving: false,
         };
-        if seed >= FIRST_KEEPERS_SEED {
+        let scenario = match scenario.charts {
+            true => Self {
+                patients: 64,
+                request_gap_ms: 400,
+                ..scenario
+            },
+            false => scenario,
+        };
+        if (FIRST_KEEPERS_SEED..FIRST_CHARTS_SEED).contains(&seed) {
             scenario.striking_keepers(&mut dice)
         } else if dice.one_in(16) {
             scenario.losing_a_minority()

@@ -3,6 +3,7 @@
 use tamsin_protocol::site::{ClientRequest, Disk as _};
 use tamsin_protocol::{Millis, Query};
 
+use crate::charts;
 use crate::disk::Disk;
 use crate::env::{Env, Event, Node};
 use crate::hub::HubProcess;
@@ -153,6 +154,10 @@ impl<'t> World<'t> {
         let few = (one | Patients(dice.bits() & dice.bits() & dice.bits())) & everyone;
         let request = match dice.within(0..=19) {
             _ if scenario.links && dice.one_in(2) => officers::draw_request(&mut self.env),
+            _ if scenario.charts && !dice.one_in(3) => charts::draw_request(dice, site),
+            0..=7 if scenario.charts => {
+                ClientRequest::Enrol((few & charts::CHARTS).pseudonyms().collect())
+            }
             0..=7 => ClientRequest::Enrol(few.pseudonyms().collect()),
             8..=11 => ClientRequest::Erase(one.pseudonyms().map(Into::into).collect()),
             12 => ClientRequest::Erase(few.pseudonyms().map(Into::into).collect()),
@@ -214,7 +219,13 @@ impl<'t> World<'t> {
         let everyone = members.fold(Patients::default(), |everyone, site| {
             everyone | self.disks[site].held
         });
-        let everyone = everyone - oracle.persons.waiting_on(erasures.accepted);
+        let mut everyone = everyone - oracle.persons.waiting_on(erasures.accepted);
+        if self.env.scenario.charts {
+            // The model knows which charts wait in drafts, but not which further ones are behind those.
+            let aside =
+                (0..self.sites.len()).flat_map(|site| oracle.ledger.set_aside_at(site_id(site)));
+            everyone -= aside.collect();
+        }
         (0..self.admitted).find_map(|site| {
             let (id, kept) = (site_id(site), self.disks[site].traces() & erasures.accepted);
             let Some(process) = &self.sites[site] else {

@@ -4,7 +4,9 @@ use std::collections::HashSet;
 use std::mem::discriminant;
 use std::ops::Range;
 
-use tamsin_simulator::{Counts, FIRST_KEEPERS_SEED, Fault, Scenario, Violation, run, run_seeds};
+use tamsin_simulator::{
+    Counts, FIRST_CHARTS_SEED, FIRST_KEEPERS_SEED, Fault, Scenario, Violation, run, run_seeds,
+};
 
 fn run_all(seeds: Range<u64>) -> Counts {
     let (counts, failures) = run_seeds(seeds, || ());
@@ -60,6 +62,15 @@ fn ten_thousand_seeds_keep_every_promise() {
         "{counts:?}"
     );
     assert!(counts.joint_decisions > 1_000, "{counts:?}");
+}
+
+#[test]
+fn charts_with_typing_errors_and_shared_numbers_erase_no_stranger() {
+    let counts = run_all(FIRST_CHARTS_SEED..FIRST_CHARTS_SEED + 1_000);
+    assert!(
+        counts.crossed_charts > 300 && counts.drafted_charts > 1_000 && counts.recoveries > 100,
+        "{counts:?}"
+    );
 }
 
 #[test]

@@ -12,8 +12,8 @@ use serde::Deserialize;
 use tamsin_client::shapes::{DEADLINE_MS, Draft, DraftKind, Drafts, Receipts, Timestamp};
 use tamsin_office::{Action, Error, Event, List, ListStage, Patients};
 use tamsin_protocol::{
-    Answer, ErasureOrder, ErasureStatus, LinkRefusal, ListMark, Position, Pseudonym, Query, Tag,
-    WaitingLink,
+    Answer, ErasureOrder, ErasureStatus, LinkRefusal, LinkState, ListMark, Position, Pseudonym,
+    Query, Tag, WaitingLink,
 };
 use utoipa::IntoParams;
 
@@ -263,6 +263,13 @@ async fn approve_links(
 /// that wait have then waited since the first of those erasures made the draft. A list that has been
 /// split gives no such assurance, since erasing any of its parts adds to the same draft.
 fn is_whole_list(links: &[WaitingLink]) -> bool {
+    // A chart's numbers are no list. Its draft cannot have grown while only one identifier waits in it.
+    if links
+        .iter()
+        .all(|each| each.link.state == LinkState::Carried)
+    {
+        return waiting_ends(links).len() == 1;
+    }
     let erased = links.iter().map(|each| each.erased).unique().count();
     let hash = ListMark::hash_of(links.iter().flat_map(|each| each.link.ends));
     links.len() == erased * waiting_ends(links).len()
@@ -287,7 +294,7 @@ fn first_person(
     let (author, own) = (waiting.link.author, app.site.tag_of(who));
     if author.name == own {
         None
-    } else if waiting.link.late {
+    } else if waiting.link.came_late() {
         let name = Names::new(app).author(author);
         Some(name.unwrap_or_else(|| author.site.to_string()))
     } else if waiting.requester == Some(own) {

@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::State;
 use itertools::{Either, Itertools};
 use serde::Deserialize;
-use tamsin_client::shapes::{LinkCheck, LinkReply, Links, WithdrawReply};
+use tamsin_client::shapes::{LinkReply, Links, WithdrawReply};
 use tamsin_node::access::{Caller, Role};
 use tamsin_office::{Action, Event};
 use tamsin_protocol::{ErasureStatus, Identifier, LinkAction, Pseudonym, SiteId, WaitingLink};
@@ -257,7 +257,7 @@ async fn send(
 /// Approves the drafts of the late links among `waiting` in the name of their sender, and takes them
 /// out, unless the sender would need a second person. A link that an officer's review left out was
 /// not late, and goes on waiting for an officer.
-async fn erase_late_ends(
+pub(super) async fn erase_late_ends(
     app: &App,
     who: &str,
     waiting: &mut Vec<WaitingLink>,
@@ -296,58 +296,6 @@ async fn erase_late_ends(
     }
 }
 
-/// See whether links would join two charts
-///
-/// Each row is a chart's id and then its numbers. The reply names the rows with a number that is
-/// linked to another id in the chart's system, whose person is not this chart's. It links nothing.
-/// It counts only the links that this hospital has sent, and never names a row whose chart is in
-/// another hospital's system.
-#[utoipa::path(
-    post, path = "/v1/links/check", tag = "links", request_body = Links,
-    responses((status = 200, description = "The rows that would.", body = LinkCheck))
-)]
-pub async fn check(
-    State(app): State<App>,
-    Who(caller): Who,
-    Object(links, _room): Object<Links>,
-) -> Result<Json<LinkCheck>> {
-    let systems = app.site.systems().await?;
-    let is_own = |person: &Vec<String>| {
-        let chart = person.first().cloned().and_then(PatientId::new);
-        chart.is_some_and(|chart| !systems.is_foreign(&chart))
-    };
-    let are_own = links.links.iter().map(is_own).collect_vec();
-    let (persons, _) = identify_rows(&app, &caller, links, Purpose::LookUp).await?;
-    let (mut rows, mut pairs) = (Vec::new(), Vec::new());
-    for (row, person) in persons.iter().enumerate().filter(|&(row, _)| are_own[row]) {
-        for number in &person[1..] {
-            rows.push(row);
-            pairs.push((person[0], number.pseudonym));
-        }
-    }
-    let answers = std::iter::zip(rows, app.site.are_anothers(&pairs).await?);
-    let found = answers.filter_map(|(row, is_anothers)| is_anothers.then_some(row));
-    let found = found.dedup().collect_vec();
-    if !found.is_empty() {
-        let named = found.iter().flat_map(|&row| &persons[row]);
-        let named = Vec::from_iter(named.map(|end| end.pseudonym));
-        let event = Event::new(Action::LookedUp, &caller.name).about(named);
-        app.office.record_if_room(event.detail("links")).await?;
-    }
-    let anothers = counted_from_one(found);
-    Ok(Json(LinkCheck { anothers }))
-}
-
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-pub struct WithdrawOptions {
-    /// Take back only what lists that name a row's first id have said of its other ids. Those stay
-    /// linked to each other if any other list names them. Withdraw their links to the first id
-    /// afterwards, with another call.
-    #[serde(default)]
-    through_first: bool,
-}
-
 /// Withdraw links that were wrong
 ///
 /// A link stays withdrawn if it is sent later, even one that had never been made. If a row is refused
@@ -356,7 +304,7 @@ pub struct WithdrawOptions {
 /// The role `load` takes back only the lists that tokens with that role have sent from this hospital,
 /// and its `still_linked` counts only those.
 #[utoipa::path(
-    post, path = "/v1/links/withdraw", tag = "links", params(WithdrawOptions), request_body = Links,
+    post, path = "/v1/links/withdraw", tag = "links", request_body = Links,
     responses(
         (status = 200, description = "The withdrawal is durable.", body = WithdrawReply),
         (status = 409, description = "An end of a link is erased, which cannot be undone."),
@@ -365,17 +313,13 @@ pub struct WithdrawOptions {
 pub async fn withdraw(
     State(app): State<App>,
     Who(caller): Who,
-    Params(options): Params<WithdrawOptions>,
     Object(links, _room): Object<Links>,
 ) -> Result<Json<WithdrawReply>> {
     let (persons, _) = persons(&app, &caller, links).await?;
     let who = &caller.name;
     let event = Event::new(Action::Unlinked, who).about(pseudonyms(&persons));
     app.office.record_if_room(event).await?;
-    let action = match options.through_first {
-        true => LinkAction::CancelThrough,
-        false => LinkAction::Withdraw,
-    };
+    let action = LinkAction::Withdraw;
     let withdrawal = app
         .site
         .change_links(who, is_limited(&caller), action, &persons);
@@ -387,7 +331,7 @@ fn pseudonyms(persons: &[Vec<Identifier>]) -> Vec<Pseudonym> {
     persons.iter().flatten().map(|end| end.pseudonym).collect()
 }
 
-fn counted_from_one(rows: Vec<usize>) -> Vec<u64> {
+pub(super) fn counted_from_one(rows: Vec<usize>) -> Vec<u64> {
     rows.into_iter().map(|row| row as u64 + 1).collect()
 }
 
@@ -398,7 +342,7 @@ async fn persons(
     caller: &Caller,
     links: Links,
 ) -> Result<(Vec<Vec<Identifier>>, Vec<PatientId>)> {
-    let (persons, ids) = identify_rows(app, caller, links, Purpose::Change).await?;
+    let (persons, ids) = identify_rows(app, caller, links).await?;
     if let Some(row) = persons.iter().position(|person| person.len() < 2) {
         let rule = "a link needs two different identifiers".into();
         return Err(Error::Identifier { row, rule }.into());
@@ -406,17 +350,10 @@ async fn persons(
     Ok((persons, ids))
 }
 
-/// A change declares each system that it is the first to use, and a look-up must not.
-enum Purpose {
-    Change,
-    LookUp,
-}
-
 async fn identify_rows(
     app: &App,
     caller: &Caller,
     Links { links }: Links,
-    purpose: Purpose,
 ) -> Result<(Vec<Vec<Identifier>>, Vec<PatientId>)> {
     limit_ids(links.iter().map(Vec::len).sum::<usize>().max(links.len()))?;
     let refuse = |row, rule: &str| Error::Identifier {
@@ -433,10 +370,7 @@ async fn identify_rows(
         }
     }
     require_own_ids(app, caller, &ids, |place| rows[place] as u64 + 1).await?;
-    let pseudonyms = match purpose {
-        Purpose::Change => app.site.identify(&ids).await,
-        Purpose::LookUp => app.site.identify_for_lookup(&ids).await,
-    };
+    let pseudonyms = app.site.identify(&ids).await;
     let pseudonyms = pseudonyms.map_err(|error| match error {
         Error::Identifier { row: index, rule } => refuse(rows[index], &rule),
         other => other,

@@ -2,6 +2,7 @@
 
 mod asking;
 mod cds;
+mod charts;
 mod decisions;
 pub mod drafts;
 pub mod erasures;
@@ -49,8 +50,8 @@ pub fn lanes() -> Vec<(Lane, OpenApiRouter<App>)> {
     vec![
         lane!(&[Predict], 2048 => predict::predict, cds::sepsis_risk),
         lane!(&[Predict], 64 => predict::predict_batch),
-        lane!(&[Load], 256 => records::load, records::load_stays),
-        lane!(&[Load, Index, Erase], 256 => links::link, links::check, links::withdraw),
+        lane!(&[Load], 256 => records::load, records::load_stays, systems::use_systems),
+        lane!(&[Load, Index, Erase], 256 => links::link, charts::assert_charts, links::withdraw),
         // A storm may come as thousands of single requests, each waiting to be complete.
         lane!(&[Erase], 8192 => asking::erase),
         lane!(&[Erase], 256 => preview::preview, drafts::approve, drafts::cancel),

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::Receipt;
+use super::{Receipt, Timestamp};
 
 /// People, each by all the ids that they are known by.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -34,10 +34,57 @@ pub struct WithdrawReply {
     pub still_linked: Vec<u64>,
 }
 
-/// What some links would do, if they were sent.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct LinkCheck {
-    /// The rows, counted from 1, that would join their first id to another one of its system, since
-    /// a later id of the row is linked to that one.
-    pub anothers: Vec<u64>,
+/// What a hospital's charts say now about who their patients are.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+#[schema(examples(json!({"charts": [
+    {"id": "100234", "numbers": ["site-1|A-5521"], "birth_date": "1950-03-04", "sex": "female"}
+]})))]
+pub struct Charts {
+    /// Each has up to 64 different ids. A request takes 50,000 ids in all.
+    pub charts: Vec<Chart>,
+}
+
+/// One chart. Send all of it each time: a number or a merge that is left out becomes a former one.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Chart {
+    /// The id under which its records are loaded.
+    pub id: String,
+    /// The numbers that it carries, retired ones included.
+    #[serde(default)]
+    pub numbers: Vec<String>,
+    /// The ids or numbers of the charts that the hospital has merged it with.
+    #[serde(default)]
+    pub merged: Vec<String>,
+    /// Numbers and merges that it has lost, in case they were never sent. They only lead to drafts.
+    #[serde(default)]
+    pub former: Vec<String>,
+    /// `YYYY-MM-DD`, `YYYY-MM` or `YYYY`. Any other text contradicts every date.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub birth_date: Option<String>,
+    /// `female` or `male`. Any other value contradicts nothing.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sex: Option<String>,
+    /// The patient's place in a multiple birth.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub birth_order: Option<u32>,
+    /// When the hospital last changed it. A chart that is older than the last one sent changes nothing.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub updated_at: Option<Timestamp>,
+}
+
+/// What came of the charts that were not simply noted. Rows are counted from 1.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ChartsReply {
+    /// The requests that were opened for charts of erased people, since the caller may erase.
+    pub erasures: Vec<Receipt>,
+    /// The ids of the drafts in which other charts wait that share a number with an erased person.
+    pub drafts: Vec<String>,
+    /// The rows with a number or a merge that does NOT count, because somebody has withdrawn it.
+    pub withdrawn: Vec<u64>,
+    /// The rows with a number that was left out, because 65 of this hospital's charts carry it already.
+    pub crowded: Vec<u64>,
+    /// The rows with a former number to which a link from this hospital still joins them.
+    pub still_linked: Vec<u64>,
 }

@@ -26,10 +26,23 @@ pub struct SystemDeclaration {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(minimum = 1, maximum = 128)]
     pub pad_to: Option<u8>,
+    /// Several people may share a value, so it joins no two charts. A FHIR load declares new systems
+    /// so. Declare the name again without this once you know that each value is one person's.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub joins_nobody: bool,
+}
+
+/// The systems that a load is about to use.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+#[schema(examples(json!({"names": ["site-1"]})))]
+pub struct SystemNames {
+    /// Their names.
+    pub names: Vec<String>,
 }
 
 impl SystemDeclaration {
-    /// As the ledger has it; nothing if it gives both another name and a form.
+    /// As the ledger has it; nothing if it gives more than one of another name, a form and `joins_nobody`.
     pub fn to_ledger(self) -> Option<Declaration> {
         let form = Form {
             pattern: self.pattern,
@@ -37,6 +50,11 @@ impl SystemDeclaration {
             pad_to: self.pad_to,
         };
         let meaning = match self.same_as {
+            // The site fills in the tag.
+            None if self.joins_nobody && form == Form::default() => {
+                Meaning::Unconfirmed(Default::default())
+            }
+            _ if self.joins_nobody => return None,
             None => Meaning::System(form),
             Some(system) if form == Form::default() => Meaning::SameAs(system),
             Some(_) => return None,
@@ -48,7 +66,9 @@ impl SystemDeclaration {
 
 impl From<Declaration> for SystemDeclaration {
     fn from(Declaration { name, meaning }: Declaration) -> Self {
+        let joins_nobody = matches!(meaning, Meaning::Unconfirmed(_));
         let (same_as, form) = match meaning {
+            Meaning::Unconfirmed(_) => (None, Form::default()),
             Meaning::System(form) => (None, form),
             Meaning::SameAs(system) => (Some(system), Form::default()),
         };
@@ -58,6 +78,7 @@ impl From<Declaration> for SystemDeclaration {
             pattern: form.pattern,
             case: form.case,
             pad_to: form.pad_to,
+            joins_nobody,
         }
     }
 }
@@ -67,7 +88,7 @@ impl From<Declaration> for SystemDeclaration {
 pub struct Systems {
     /// The system that a bare id is in at this site: `shared`, or the site's own.
     pub bare: String,
-    /// What is in the ledger, in order of name. It never changes.
+    /// What is in the ledger, in order of name. Only `joins_nobody` ever changes.
     pub declared: Vec<SystemDeclaration>,
     /// The built-in systems that have been neither declared nor used. They take any id.
     pub undeclared: Vec<String>,

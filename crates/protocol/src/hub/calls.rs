@@ -137,6 +137,10 @@ impl EntryBuilder<'_> {
                 reviewed += order.identifiers();
             } else if !reached.contains(&order.pseudonym) {
                 reached.extend(self.links.reach(order.pseudonym, |link, _| !link.late));
+                let crossing = self
+                    .state
+                    .crossing(&self.links, order.pseudonym, &|id| self.is_erased(id));
+                reached.extend(crossing.pairs.into_iter().flatten());
             }
             reached.len() + reviewed > CALL_PATIENTS_MAX
         };
@@ -381,7 +385,6 @@ impl Call {
             | Self::CheckLoad(pseudonyms)
             | Self::Query(Query::Holders(pseudonyms)) => pseudonyms.len(),
             Self::Query(Query::Withdrawn(pairs)) => 2 * pairs.len(),
-            Self::Query(Query::Anothers(pairs)) => 2 * pairs.len(),
             Self::Link(change) => change.links(),
             Self::Confirm(seals) | Self::RestoreSeals(seals) => seals.len(),
             Self::RestoreRequests(requests) => requests.len(),

@@ -29,6 +29,9 @@ pub(super) struct LinkReply {
     pub(super) links: Vec<PatientLink>,
     pub(super) withdrawn: Vec<usize>,
     pub(super) still_linked: Vec<usize>,
+    pub(super) crowded: Vec<usize>,
+    /// The pairs that have what its charts assert. It keeps their receipts too.
+    pub(super) asserted: Vec<[Pseudonym; 2]>,
     /// Whether it withdrew them.
     pub(super) withdraws: bool,
 }

@@ -127,10 +127,14 @@ impl EntryBuilder<'_> {
         self.hold_bridges(asked.filter(|&id| !self.is_erased(id)).collect_vec());
         let position = self.next_position();
         let (mut batch, mut outcome) = (Batch::default(), Ok(()));
-        let mut remarks = Vec::new();
+        let (mut remarks, mut newly_named) = (Vec::new(), Vec::new());
+        let (events_before, links_before) = (self.events.len(), self.links.clone());
         for order in orders {
             match self.request_for(&batch, order.pseudonym) {
-                Some(earlier) => batch.ask_by_name(earlier),
+                Some(earlier) => {
+                    newly_named.extend((!earlier.asked).then_some(order.pseudonym));
+                    batch.ask_by_name(earlier);
+                }
                 None if self.is_full(&batch) => {
                     let reason = "too many identifiers are being erased at once; ask again";
                     outcome = Err(Reply::Unavailable(reason.into()));
@@ -147,6 +151,11 @@ impl EntryBuilder<'_> {
                         requester: order.requester,
                         erased_with: None,
                     };
+                    let is_erased = |id| self.request_for(&batch, id).is_some();
+                    let crossing = self
+                        .state
+                        .crossing(&self.links, order.pseudonym, &is_erased);
+                    batch.listed += self.note_crossing(order, position, crossing);
                     batch.open(request, Some(origin));
                     if !may_follow {
                         // This leaves it to `resolve_persons`. What it will follow is noted now,
@@ -171,8 +180,15 @@ impl EntryBuilder<'_> {
                 }
             }
         }
-        self.commit(Some(quotas), site, batch, false)?;
+        if let Err(refusal) = self.commit(Some(quotas), site, batch, false) {
+            self.events.truncate(events_before);
+            self.links = links_before;
+            return Err(refusal);
+        }
         self.restore_links(remarks, Vec::new());
+        for number in newly_named {
+            self.reopen_drafts_of(number);
+        }
         outcome
     }
 

@@ -9,7 +9,7 @@ use itertools::Itertools;
 
 use super::entry_builder::EntryBuilder;
 use crate::state::{Graph, Pair, ends, remarks_on_bridge};
-use crate::{Author, PERSON_IDENTIFIERS_MAX, PatientLink, Pseudonym};
+use crate::{Author, LinkState, PERSON_IDENTIFIERS_MAX, PatientLink, Pseudonym};
 
 /// The most identifiers that all hospitals' links may join together. The leader walks through a
 /// person while it does nothing else, so even links that no erasure would follow need a bound.
@@ -28,6 +28,11 @@ impl EntryBuilder<'_> {
     /// hospital, so that a token can be replaced. Earlier releases marked no list as limited, so
     /// theirs go by the sender's name.
     fn is_own_list(&self, Sender { author, .. }: Sender, pair: &Pair, word: PatientLink) -> bool {
+        if word.state == LinkState::Carried {
+            return pair.evidence().all(|said| {
+                said.is_limited && self.state.is_same_hospital(said.hospital, author.site)
+            });
+        }
         let is_own =
             |other: PatientLink| pair.is_limited(&other) || other.author.name == author.name;
         let mut words = pair
@@ -46,7 +51,13 @@ impl EntryBuilder<'_> {
         pseudonym: Pseudonym,
     ) -> BTreeSet<Pseudonym> {
         if !sender.is_limited {
-            return graph.person(pseudonym);
+            let crossed = self
+                .state
+                .crossing(graph, pseudonym, &|id| self.is_erased(id))
+                .pairs;
+            return graph.reach_with_numbers(pseudonym, |link, _| {
+                link.state != LinkState::Carried || crossed.contains(&link.ends)
+            });
         }
         let is_ours = |site| self.state.is_same_hospital(site, sender.author.site);
         let is_our_chart = |id| self.state.erasures().waiting_for(id).any(is_ours);
@@ -71,7 +82,9 @@ impl EntryBuilder<'_> {
     ) -> Option<usize> {
         let counts = |from, to| {
             let pair = graph.pair(ends(from, to));
-            let mut words = pair.standing();
+            let mut words = pair
+                .standing()
+                .filter(|word| word.state != LinkState::Carried);
             words.any(|word| match sender.is_limited {
                 true => self.is_own_list(sender, &pair, word),
                 false => !pair.is_limited(&word) || self.is_own_list(sender, &pair, word),
@@ -155,7 +168,7 @@ impl EntryBuilder<'_> {
             if judged.contains(&start) {
                 continue;
             }
-            let (bridges, person) = self.state.bridges(&self.links, start);
+            let (bridges, person) = self.state.bridges(&self.links, start, &BTreeSet::new());
             judged.extend(person);
             let is_open = |ends: &[Pseudonym; 2]| !ends.iter().all(|&end| self.is_erased(end));
             let pairs = bridges.into_iter().filter(is_open);

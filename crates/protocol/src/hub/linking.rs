@@ -1,6 +1,5 @@
 //! Making, withdrawing and restoring links. None of this erases anybody.
 
-use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
@@ -11,16 +10,15 @@ use super::quota::{OVERHEAD_BYTES, Priority, Quotas};
 use crate::state::{Graph, ends};
 use crate::{
     Author, Event, Identifier, LinkAction, LinkChange, LinkRefusal, LinkState, ListMark, LogIndex,
-    PERSON_IDENTIFIERS_MAX, PairRemark, PatientLink, Pseudonym, Remark, Reply, SiteId,
-    encoded_bytes,
+    PairRemark, PatientLink, Pseudonym, Remark, Reply, SiteId, encoded_bytes,
 };
 
 /// How far back a leader looks for the first sending of a repeated call.
 const RECENT_LINKS_MAX: usize = 100_000;
 
 /// Links that join the entry all together, or not at all.
-struct Attempt<'a> {
-    graph: Graph<'a>,
+pub(super) struct Attempt<'a> {
+    pub(super) graph: Graph<'a>,
     changed: Vec<PatientLink>,
     remarks: Vec<PairRemark>,
     /// The ledger's last cold start.
@@ -52,7 +50,7 @@ impl Attempt<'_> {
         }
     }
 
-    fn note(&mut self, new: PairRemark) {
+    pub(super) fn note(&mut self, new: PairRemark) {
         let mut pair = self.graph.pair(new.ends);
         if pair.note(self.started_at, new.remark) {
             self.graph.set(new.ends, pair);
@@ -61,7 +59,7 @@ impl Attempt<'_> {
     }
 
     /// Adds a word to its pair. Returns whether that was news.
-    fn say(&mut self, link: PatientLink) -> bool {
+    pub(super) fn say(&mut self, link: PatientLink) -> bool {
         let before = self.graph.pair(link.ends);
         let after = before.with(link);
         let is_news = after != before;
@@ -91,7 +89,6 @@ impl<'a> EntryBuilder<'a> {
         // Whether a list is late, or too late to withdraw, depends on whether its ends are erased.
         if let LinkAction::Add(lists)
         | LinkAction::AddForErasure(lists)
-        | LinkAction::CancelThrough(lists)
         | LinkAction::Restore(lists)
         | LinkAction::Withdraw(lists) = &change.action
         {
@@ -115,7 +112,7 @@ impl<'a> EntryBuilder<'a> {
                 self.withdraw(quotas, sender, lists, change.first_sent_at)
             }
             LinkAction::Cancel(links) => self.cancel(quotas, sender, links),
-            LinkAction::CancelThrough(rows) => self.cancel_through(quotas, sender, rows),
+            LinkAction::Assert(charts) => self.assert_charts(quotas, sender, charts),
         }
     }
 
@@ -284,63 +281,6 @@ impl<'a> EntryBuilder<'a> {
         self.retract(quotas, sender, shown.to_vec(), state, Priority::Vital)
     }
 
-    /// See [`LinkAction::CancelThrough`]. A list that is cancelled already is cancelled again, so
-    /// that a repeated call waits for the copies as the first one did.
-    fn cancel_through(
-        &mut self,
-        quotas: &mut Quotas,
-        sender: Sender,
-        rows: &[Vec<Identifier>],
-    ) -> Result<LinkReply, Reply> {
-        let mut links = Vec::new();
-        let mut named: BTreeMap<Pseudonym, BTreeSet<Pseudonym>> = BTreeMap::new();
-        for (first, rest) in rows.iter().filter_map(|list| list.split_first()) {
-            let others = named.entry(first.pseudonym).or_default();
-            others.extend(rest.iter().map(|end| end.pseudonym));
-        }
-        for (row, list) in rows.iter().enumerate() {
-            if list.iter().any(|end| self.is_erased(end.pseudonym)) {
-                return refuse(row, LinkRefusal::Erased);
-            }
-            let mut list = list.iter().map(|end| end.pseudonym).unique();
-            let Some(through) = list.next() else {
-                continue;
-            };
-            for (one, other) in list.collect_vec().into_iter().tuple_combinations() {
-                let sides = [one, other].map(|end| self.links.pair(ends(through, end)));
-                let pair = self.links.pair(ends(one, other));
-                // The links to `through` may be withdrawn already. A list's hash still shows whether
-                // it was made of `through` and of those that it has joined to `one`.
-                let around = LazyCell::new(|| {
-                    let others = named[&through].iter().take(PERSON_IDENTIFIERS_MAX);
-                    Vec::from_iter(others.map(|&end| (end, self.links.pair(ends(one, end)))))
-                });
-                let hash_shows_it = |word: &PatientLink| {
-                    let is_of_list = |said: &PatientLink| said.list.hash == word.list.hash;
-                    let joined = around
-                        .iter()
-                        .filter(|(_, pair)| pair.words().iter().any(is_of_list));
-                    let list = joined.map(|&(end, _)| end).chain([through, one]);
-                    ListMark::hash_of(list) == word.list.hash
-                };
-                let words = pair.words().iter().copied().filter(|word| {
-                    // An earlier release kept one word for a pair, and only marked that there were more.
-                    let stands_for_others = word.holds() && word.seconded;
-                    !stands_for_others
-                        && (sides.iter().any(|side| side.list_of(word).is_some())
-                            || (word.holds() && hash_shows_it(word)))
-                });
-                links.extend(words.unique_by(|word| word.list.hash));
-            }
-        }
-        let state = LinkState::Cancelled;
-        links.retain(|word| self.may_cancel(sender, word));
-        let mut reply = self.retract(quotas, sender, links, state, Priority::Ordinary)?;
-        let others = rows.iter().map(|list| list.get(1..).unwrap_or_default());
-        reply.still_linked = self.still_linked(sender, others);
-        Ok(reply)
-    }
-
     /// A link that the ledger does not know is withdrawn too, and so is one that was withdrawn before:
     /// the ledger may have lost a word to the contrary, and not know it yet.
     fn retract(
@@ -382,6 +322,9 @@ impl<'a> EntryBuilder<'a> {
             let pair = attempt.graph.pair(ends);
             with_fresh_words.extend(pair.fresh(started_at).map(|word| word.ends));
             attempt.note(returned);
+            if let Remark::Evidence(evidence) = remark {
+                self.position = self.position.join(evidence.position);
+            }
             attempt.note_all(ends, pair.remarks_for_returned(remark, started_at));
         }
         for link in links {
@@ -418,7 +361,7 @@ impl<'a> EntryBuilder<'a> {
         self.links = attempt.graph;
     }
 
-    fn attempt(&self) -> Attempt<'a> {
+    pub(super) fn attempt(&self) -> Attempt<'a> {
         Attempt {
             graph: self.links.clone(),
             changed: Vec::new(),
@@ -428,7 +371,7 @@ impl<'a> EntryBuilder<'a> {
         }
     }
 
-    fn commit_links(
+    pub(super) fn commit_links(
         &mut self,
         quotas: &mut Quotas,
         site: SiteId,

@@ -8,6 +8,7 @@
 //! the outcome, and carry out [`Hub::take_outputs`]. One write is in flight at a time, so work
 //! batches itself.
 
+mod asserting;
 mod calls;
 mod entry_builder;
 mod erasing;

@@ -91,21 +91,26 @@ impl State {
     }
 
     /// The limited pairs that an erasure of `start` must not follow, and all the identifiers that
-    /// were looked at to find them.
+    /// were looked at to find them. It would also follow the pairs of charts and numbers in `crossed`.
     pub(crate) fn bridges(
         &self,
         graph: &Graph,
         start: Pseudonym,
+        crossed: &BTreeSet<[Pseudonym; 2]>,
     ) -> (BTreeSet<[Pseudonym; 2]>, BTreeSet<Pseudonym>) {
         if !graph.may_have_limited() {
             return Default::default();
         }
-        let reached = graph.reach(start, |link, _| !link.late);
-        let person = self.person_of(graph, &reached);
+        let reached = match crossed.is_empty() {
+            true => graph.reach(start, |link, _| !link.late),
+            false => graph
+                .reach_with_numbers(start, |link, _| !link.late || crossed.contains(&link.ends)),
+        };
+        let person = self.person_of(graph, &reached, crossed);
         let limited = person.edges.iter().filter(|(_, edge)| edge.is_limited);
         // The limit is counted for each hospital, so together they can exceed it, as with a
         // placeholder that they all use.
-        let bridges = match reached.len() > PERSON_IDENTIFIERS_MAX {
+        let bridges = match reached.len() > PERSON_IDENTIFIERS_MAX + crossed.len() {
             true => limited.map(|(&ends, _)| ends).collect(),
             false => limited
                 .flat_map(|(_, edge)| edge.senders.iter().copied())
@@ -116,7 +121,12 @@ impl State {
         (bridges, reached)
     }
 
-    fn person_of(&self, graph: &Graph, reached: &BTreeSet<Pseudonym>) -> Person {
+    fn person_of(
+        &self,
+        graph: &Graph,
+        reached: &BTreeSet<Pseudonym>,
+        crossed: &BTreeSet<[Pseudonym; 2]>,
+    ) -> Person {
         let hospital = |site| self.governance.original(site);
         let (mut identifiers, mut edges) = (BTreeMap::new(), BTreeMap::new());
         for &id in reached {
@@ -126,10 +136,16 @@ impl State {
             for other in graph.neighbours(id).filter(|&other| id < other) {
                 let pair = graph.pair([id, other]);
                 let followed = pair.standing().filter(|word| !word.late).collect_vec();
-                if !followed.is_empty() {
+                let evidence = pair
+                    .evidence()
+                    .filter(|_| crossed.contains(&[id, other]))
+                    .collect_vec();
+                if !followed.is_empty() || !evidence.is_empty() {
+                    let asserters = evidence.iter().map(|said| said.hospital);
                     let edge = Edge {
-                        senders: pair.all_senders().map(hospital).collect(),
-                        is_limited: followed.iter().all(|word| pair.is_limited(word)),
+                        senders: pair.all_senders().map(hospital).chain(asserters).collect(),
+                        is_limited: followed.iter().all(|word| pair.is_limited(word))
+                            && evidence.iter().all(|said| said.is_limited),
                     };
                     edges.insert([id, other], edge);
                 }

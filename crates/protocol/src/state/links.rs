@@ -2,18 +2,26 @@
 
 use std::collections::BTreeSet;
 
-use imbl::{OrdMap, Vector};
+use imbl::{OrdMap, OrdSet, Vector};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+use super::Carrier;
 use super::paged::Map;
 use super::pair::Pair;
 use crate::{
-    Author, LinkState, ListMark, LogIndex, PairRemark, PatientLink, Position, Pseudonym, Remark,
-    Subject, Tag,
+    Author, LinkState, ListMark, LogIndex, PairRemark, PatientLink, Position, Pseudonym, Relation,
+    Remark, SiteId, Subject, Tag,
 };
 
 /// A [`PatientLink`] without its ends, which are its key.
 type Details = ([Tag; 2], LinkState, [bool; 2], ListMark, Author, Position);
+
+/// A number, a hospital, and a chart of that hospital.
+type CarrierKey = (Pseudonym, SiteId, Pseudonym);
+
+/// [`Graph::links_among`] counts about this many numbers around one identifier at most.
+const NUMBERS_COUNTED_MAX: usize = 256;
 
 /// Every link ever made or withdrawn.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -28,8 +36,12 @@ pub(crate) struct Links {
     cancelled: Map<(Position, [Pseudonym; 2]), [u8; 4]>,
     /// When a list was last taken back from any pair of an identifier.
     retracted_lists: Map<(Pseudonym, [u8; 4]), Position>,
-    /// Those not withdrawn, once from each end.
-    neighbours: Map<[Pseudonym; 2], ()>,
+    /// Those not withdrawn, once from each end, and whether each [joins](Pair::joins) its ends.
+    neighbours: Map<[Pseudonym; 2], bool>,
+    /// What each number is to the charts that have ever had it.
+    carriers: Map<CarrierKey, Relation>,
+    /// Each chart with each number that it has ever had, and with itself.
+    numbers: Map<[Pseudonym; 2], ()>,
     /// Whether any word has been [limited](Remark::Limited).
     has_limited: bool,
     /// Where each changed, oldest first.
@@ -86,7 +98,9 @@ impl Links {
         }
         for way in [ends, [ends[1], ends[0]]] {
             match link.holds() {
-                true => self.neighbours.insert(way, ()),
+                true => self
+                    .neighbours
+                    .insert(way, link.state != LinkState::Carried || pair.joins()),
                 false => self.neighbours.remove(way),
             }
         }
@@ -111,6 +125,17 @@ impl Links {
             self.cancelled.insert((draft, ends), list);
         }
         self.has_limited |= matches!(remark, Remark::Limited { .. });
+        if let Remark::Evidence(evidence) = remark {
+            let Carrier { chart, number, .. } = Carrier::new(ends, evidence);
+            self.carriers
+                .insert((number, evidence.hospital, chart), evidence.relation);
+            self.numbers.insert([chart, number], ());
+            self.has_limited |= evidence.is_limited;
+        }
+        if matches!(remark, Remark::Crossed { .. }) && self.neighbours.get(ends).is_some() {
+            self.neighbours.insert(ends, true);
+            self.neighbours.insert([ends[1], ends[0]], true);
+        }
         if remark.travels() {
             self.changes.push_back((log_index, ends));
         }
@@ -211,8 +236,13 @@ impl Links {
     }
 
     pub(super) fn neighbours(&self, of: Pseudonym) -> impl Iterator<Item = Pseudonym> {
+        self.ways(of).map(|(to, _)| to)
+    }
+
+    /// Each neighbour, and whether its pair [joins](Pair::joins) the two.
+    fn ways(&self, of: Pseudonym) -> impl Iterator<Item = (Pseudonym, bool)> {
         let ways = self.neighbours.starting_at([of, Pseudonym::default()]);
-        ways.map_while(move |([from, to], ())| (from == of).then_some(to))
+        ways.map_while(move |([from, to], joins)| (from == of).then_some((to, joins)))
     }
 
     /// The pairs that changed at `log_index` or after it. One that changed twice comes twice.
@@ -236,6 +266,8 @@ impl Links {
             written: self,
             unwritten: OrdMap::new(),
             pairs: OrdMap::new(),
+            carriers: OrdMap::new(),
+            numbers: OrdSet::new(),
         }
     }
 }
@@ -253,6 +285,9 @@ pub(crate) struct Graph<'a> {
     /// The summaries of `pairs`, once from each end.
     unwritten: OrdMap<[Pseudonym; 2], PatientLink>,
     pairs: OrdMap<[Pseudonym; 2], Pair>,
+    /// What `pairs` add to the indexes of the same names in [`Links`].
+    carriers: OrdMap<CarrierKey, Relation>,
+    numbers: OrdSet<[Pseudonym; 2]>,
 }
 
 impl Graph<'_> {
@@ -272,7 +307,66 @@ impl Graph<'_> {
             self.unwritten.insert([one, other], link);
             self.unwritten.insert([other, one], link);
         }
+        for evidence in pair.evidence() {
+            let Carrier { chart, number, .. } = Carrier::new([one, other], evidence);
+            self.carriers
+                .insert((number, evidence.hospital, chart), evidence.relation);
+            self.numbers.insert([chart, number]);
+        }
         self.pairs.insert([one, other], pair);
+    }
+
+    /// Whether any chart has been asserted.
+    pub(super) fn has_charts(&self) -> bool {
+        !self.numbers.is_empty()
+            || self
+                .written
+                .numbers
+                .starting_at(Default::default())
+                .next()
+                .is_some()
+    }
+
+    /// Every identifier that `chart` has ever asserted, its own among them.
+    pub(crate) fn numbers_of(&self, chart: Pseudonym) -> impl Iterator<Item = Pseudonym> {
+        let first = [chart, Pseudonym::default()];
+        let written = self.written.numbers.starting_at(first).map(|(key, ())| key);
+        let all = written.merge(self.numbers.range(first..).copied()).dedup();
+        all.map_while(move |[found, number]| (found == chart).then_some(number))
+    }
+
+    fn carriers_from(&self, first: CarrierKey) -> impl Iterator<Item = (CarrierKey, Relation)> {
+        let unwritten = self
+            .carriers
+            .range(first..)
+            .map(|(&key, &relation)| (key, relation));
+        let written = self.written.carriers.starting_at(first);
+        unwritten
+            .merge_by(written, |one, other| one.0 <= other.0)
+            .dedup_by(|one, other| one.0 == other.0)
+    }
+
+    /// Every chart that has ever had `number`, with its hospital and what the number is to it now.
+    pub(crate) fn charts_with(
+        &self,
+        number: Pseudonym,
+    ) -> impl Iterator<Item = (SiteId, Pseudonym, Relation)> {
+        let all = self.carriers_from((number, SiteId(0), Pseudonym::default()));
+        all.map_while(move |((found, hospital, chart), relation)| {
+            (found == number).then_some((hospital, chart, relation))
+        })
+    }
+
+    /// What `number` is to each chart of `hospital` that has ever had it.
+    pub(crate) fn charts_at(
+        &self,
+        number: Pseudonym,
+        hospital: SiteId,
+    ) -> impl Iterator<Item = Relation> {
+        let all = self.carriers_from((number, hospital, Pseudonym::default()));
+        all.map_while(move |((found, at, _), relation)| {
+            ((found, at) == (number, hospital)).then_some(relation)
+        })
     }
 
     /// False if no word in it is [limited](Remark::Limited), which saves looking for them.
@@ -282,11 +376,18 @@ impl Graph<'_> {
 
     /// The identifiers that are linked to `of`.
     pub(super) fn neighbours(&self, of: Pseudonym) -> impl Iterator<Item = Pseudonym> {
-        let written = self.written.neighbours(of);
-        let written = written.filter(move |&to| !self.unwritten.contains_key(&[of, to]));
+        self.ways(of).map(|(to, _)| to)
+    }
+
+    /// Each neighbour, and whether its pair [joins](Pair::joins) the two.
+    fn ways(&self, of: Pseudonym) -> impl Iterator<Item = (Pseudonym, bool)> {
+        let written = self.written.ways(of);
+        let written = written.filter(move |&(to, _)| !self.unwritten.contains_key(&[of, to]));
         let ways = [of, Pseudonym::default()]..=[of, Pseudonym([u8::MAX; 16])];
         let unwritten = self.unwritten.range(ways).filter(|(_, link)| link.holds());
-        written.chain(unwritten.map(|(&[_, to], _)| to))
+        let joins =
+            |link: &PatientLink| link.state != LinkState::Carried || self.pairs[&link.ends].joins();
+        written.chain(unwritten.map(move |(&[_, to], link)| (to, joins(link))))
     }
 
     /// Every identifier of the person who has this one.
@@ -297,10 +398,19 @@ impl Graph<'_> {
     /// How many links the persons who have these identifiers have in all.
     pub(crate) fn links_among(&self, pseudonyms: impl Iterator<Item = Pseudonym>) -> usize {
         let (mut counted, mut ways) = (BTreeSet::new(), 0);
-        let mut frontier = Vec::from_iter(pseudonyms);
-        while let Some(from) = frontier.pop() {
-            if counted.insert(from) {
-                frontier.extend(self.neighbours(from).inspect(|_| ways += 1));
+        for start in pseudonyms {
+            let (mut frontier, mut numbers) = (vec![start], 0);
+            while let Some(from) = frontier.pop() {
+                if !counted.insert(from) {
+                    continue;
+                }
+                for (to, joins) in self.ways(from) {
+                    numbers += usize::from(!joins);
+                    if joins || numbers <= NUMBERS_COUNTED_MAX {
+                        frontier.push(to);
+                        ways += 1;
+                    }
+                }
             }
         }
         ways / 2
@@ -326,10 +436,31 @@ impl Graph<'_> {
         start: Pseudonym,
         mut follows: impl FnMut(Pseudonym, Pseudonym) -> bool,
     ) -> BTreeSet<Pseudonym> {
+        self.search(start, |from, to, joins| joins && follows(from, to))
+    }
+
+    /// As [`Self::reach`], but `follows` is also asked about the numbers that charts merely carry.
+    pub(crate) fn reach_with_numbers(
+        &self,
+        start: Pseudonym,
+        mut follows: impl FnMut(PatientLink, Pseudonym) -> bool,
+    ) -> BTreeSet<Pseudonym> {
+        self.search(start, |from, to, _| {
+            self.get(ends(from, to))
+                .is_some_and(|link| follows(link, to))
+        })
+    }
+
+    /// As [`Self::walk`], but `follows` is asked about every pair, and told whether it [joins](Pair::joins).
+    pub(super) fn search(
+        &self,
+        start: Pseudonym,
+        mut follows: impl FnMut(Pseudonym, Pseudonym, bool) -> bool,
+    ) -> BTreeSet<Pseudonym> {
         let (mut reached, mut frontier) = (BTreeSet::from([start]), vec![start]);
         while let Some(from) = frontier.pop() {
-            for to in self.neighbours(from) {
-                if !reached.contains(&to) && follows(from, to) {
+            for (to, joins) in self.ways(from) {
+                if !reached.contains(&to) && follows(from, to, joins) {
                     reached.insert(to);
                     frontier.push(to);
                 }

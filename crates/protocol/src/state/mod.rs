@@ -1,7 +1,10 @@
 //! What the ledger adds up to. Every hub computes the same state from the same entries.
 
 mod addenda;
+mod behind_drafts;
+mod carriers;
 mod completions;
+mod crossing;
 mod drafts;
 mod erasures;
 mod held_back;
@@ -31,6 +34,8 @@ use std::sync::Arc;
 
 use addenda::{Addenda, Moment};
 use completions::EarlierCompletions;
+pub(crate) use carriers::Carrier;
+pub(crate) use crossing::Crossing;
 pub(crate) use erasures::{Age, STEP_ERASURES};
 pub use erasures::{Erasure, Erasures, Fence};
 use imbl::OrdMap;
@@ -419,6 +424,10 @@ impl State {
     fn remark(&mut self, log_index: LogIndex, remarks: &[PairRemark]) {
         for &remark in remarks {
             self.links.note(log_index, self.started_at, remark);
+            if let Remark::Evidence(evidence) = remark.remark {
+                self.last_position = self.last_position.join(evidence.position);
+                self.reconsider(&remark.ends);
+            }
             if let Remark::Repeated { .. } = remark.remark {
                 let pair = self.links.pair(remark.ends);
                 pair.lists().for_each(|link| self.file_draft(&pair, link));

@@ -6,7 +6,7 @@
 
 use itertools::Itertools;
 
-use crate::LinkState::{Cancelled, Made, Restored, Withdrawn};
+use crate::LinkState::{Cancelled, Carried, Made, Restored, Withdrawn};
 use crate::{LogIndex, PatientLink, Position, Remark, SiteId};
 
 /// A pair takes no further list once it has this many words. A person who grows to the limit by one
@@ -122,8 +122,10 @@ impl Pair {
     /// Whether nothing that is said later can make `word` count again, because of `other`.
     fn is_void(&self, word: &PatientLink, other: &PatientLink) -> bool {
         match (word.state, other.state) {
-            (Made | Restored, Withdrawn) => !self.is_after(word, other) && !self.is_unopposed(word),
-            (Made, Cancelled) => is_same_list(word, other),
+            (Made | Restored | Carried, Withdrawn) => {
+                !self.is_after(word, other) && !self.is_unopposed(word)
+            }
+            (Made | Carried, Cancelled) => is_same_list(word, other),
             (Withdrawn, Withdrawn) => {
                 word.position.precedes(other.position) && !self.is_outlasted(other)
             }
@@ -378,7 +380,7 @@ impl Pair {
                 })
         };
         let survives = |other: &PatientLink| match (word.state, other.state) {
-            (_, Made | Restored) => true,
+            (_, Made | Restored | Carried) => true,
             (Restored, Cancelled) => !is_same_list(word, other) || self.is_after(word, other),
             // Cancelling the last list closes the pair to new ones, as a withdrawal does.
             (_, Cancelled) => other.seconded || is_before(word, other) || was_restored_after(other),
@@ -412,7 +414,7 @@ impl Pair {
     }
 
     /// The words that stand, and that no retraction contests.
-    fn surely_standing(&self) -> impl Iterator<Item = &PatientLink> {
+    pub(super) fn surely_standing(&self) -> impl Iterator<Item = &PatientLink> {
         let (words, retractions) = (self.words.iter(), self.retractions());
         words.filter(move |word| self.stands(word, &retractions) && !self.may_be_retracted(word))
     }
@@ -429,18 +431,23 @@ impl Pair {
 
     /// Whether another list stands than the one that `word` speaks of.
     pub(crate) fn has_other_list(&self, word: &PatientLink) -> bool {
-        self.standing().any(|other| !is_same_list(&other, word))
+        self.standing()
+            .any(|other| other.state != Carried && !is_same_list(&other, word))
     }
 
     /// The first word that stands, if possible one that was not late, or else the last withdrawal or cancellation.
     pub(crate) fn summary(&self) -> Option<PatientLink> {
-        let first = self.standing().min_by_key(|word| word.late);
+        let first = self
+            .standing()
+            .min_by_key(|word| (word.late, word.state == Carried));
         first.or_else(|| self.retractions().pop())
     }
 
     /// Whether a list that stands had joined the two by `position`.
     pub(crate) fn holds_since(&self, position: Position) -> bool {
-        self.standing().any(|word| word.position.precedes(position))
+        self.standing()
+            .any(|word| word.state != Carried && word.position.precedes(position))
+            || self.is_crossed_at(position)
     }
 
     /// Whether an erasure of one end, at `position`, takes the other end with it.
@@ -452,7 +459,7 @@ impl Pair {
     /// start, so a word from a time of doubt that came after the next one may be later than the
     /// request, whatever their positions.
     pub(crate) fn is_surely_followed_at(&self, position: Position, seen: LogIndex) -> bool {
-        self.surely_before(position, seen).is_some()
+        self.surely_before(position, seen).is_some() || self.is_crossed_at(position)
     }
 
     /// What must be noted, so that such a request is as sure once it comes back from a lost ledger.

@@ -1,15 +1,12 @@
 //! What the links say of a person beyond one erasure: whom a request would erase, and what is left.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use itertools::Itertools;
 
 use super::{State, ends};
-use crate::{
-    Author, Identifier, LinkState, ListMark, PatientLink, Preview, Pseudonym, Remainder, SiteId,
-    Tag,
-};
+use crate::{Author, LinkState, ListMark, PatientLink, Preview, Pseudonym, Remainder, SiteId, Tag};
 
 /// A [`Remainder`] lists this many drafts, and as many erasures. One reply may have 50,000.
 const LISTED_MAX: usize = 4;
@@ -52,7 +49,7 @@ impl<'a> Remainders<'a> {
         let (links, erasures) = (&self.state.links, &self.state.erasures);
         links.neighbours(pseudonym).next()?;
         let (mut drafts, mut unfinished) = (Vec::new(), Vec::new());
-        let erased = links.graph().walk(pseudonym, |from, to| {
+        let erased = links.graph().search(pseudonym, |from, to, _| {
             let is_erased = erasures.get(to).is_some();
             if !is_erased && !self.state.is_yet_to_cross(from, to) {
                 drafts.extend(links.pair(ends(from, to)).lists().map(|link| link.position));
@@ -118,59 +115,21 @@ impl State {
         })
     }
 
-    /// For each chart and number, whether a list has given the number to another identifier in the
-    /// chart's system, so that linking these two would make one person of two charts. An erased number
-    /// is nobody's: a chart that has it is taken for the erased person, who has been registered again.
-    ///
-    /// Only the lists that `site`'s hospital has sent count, or the answer would tell it who is a
-    /// patient elsewhere.
-    pub fn are_anothers(&self, site: SiteId, pairs: &[(Identifier, Pseudonym)]) -> Vec<bool> {
-        let hospital = |site| self.governance().own_system(site);
-        // Each number's links are read once, and each person is walked once, however often named.
-        let mut systems: BTreeMap<Pseudonym, Vec<Tag>> = BTreeMap::new();
-        let mut persons: BTreeMap<Pseudonym, Pseudonym> = BTreeMap::new();
-        let systems_linked_to = |number| {
-            let pairs = self.links.pairs_of(number);
-            let own = pairs.filter_map(|pair| {
-                let is_own = |sender| hospital(sender) == hospital(site);
-                pair.lists().find(|&link| pair.senders(link).any(is_own))
-            });
-            Vec::from_iter(own.map(|link| link.other_end(number).system))
-        };
-        let is_anothers = |&(chart, number): &(Identifier, Pseudonym)| {
-            if self.erasures.get(number).is_some()
-                || self.links.get(ends(number, chart.pseudonym)).is_some()
-            {
-                return false;
-            }
-            let linked = systems.entry(number);
-            if !linked
-                .or_insert_with(|| systems_linked_to(number))
-                .contains(&chart.system)
-            {
-                return false;
-            }
-            if !persons.contains_key(&number) {
-                let person = self.links.graph().person(number);
-                persons.extend(person.into_iter().map(|id| (id, number)));
-            }
-            persons.get(&chart.pseudonym) != persons.get(&number)
-        };
-        pairs.iter().map(is_anothers).collect()
-    }
-
     fn preview(&self, asked: Pseudonym, remainders: &mut Remainders, work: &mut usize) -> Preview {
         let is_erased = |pseudonym| self.erasures.get(pseudonym).is_some();
         let mut linked = Vec::new();
-        let (bridges, judged) = self.bridges(&self.links.graph(), asked);
+        let (mut bridges, judged) = self.bridges(&self.links.graph(), asked, &BTreeSet::new());
+        let crossing = self.crossing_from(asked);
+        bridges.extend(crossing.bridges);
         *work += judged
             .iter()
             .flat_map(|&end| self.links.neighbours(end))
             .count();
-        let person = self.links.graph().reach(asked, |link, to| {
+        let person = self.links.graph().reach_with_numbers(asked, |link, to| {
             let from = link.other_end(to).pseudonym;
-            let is_followed =
-                !link.late && !bridges.contains(&link.ends) && !is_erased(from) && !is_erased(to);
+            let leads_on =
+                !link.late && !bridges.contains(&link.ends) || crossing.pairs.contains(&link.ends);
+            let is_followed = leads_on && !is_erased(from) && !is_erased(to);
             if is_followed {
                 linked.push((link.other_end(from), link.author));
             }

@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use serde::{Deserialize, Serialize};
 
 use super::State;
+use super::behind_drafts::BehindDrafts;
 use super::paged::Map;
 use crate::{LogIndex, Pseudonym, SiteId};
 
@@ -25,6 +26,7 @@ pub(super) struct SetAside {
     held: Map<(SiteId, Pseudonym), LogIndex>,
     /// The holders of which a leased version may still have something that is set aside.
     unfenced: BTreeMap<SiteId, Unfenced>,
+    behind_drafts: BehindDrafts,
     /// The identifiers to look at again before the entry ends.
     touched: BTreeSet<Pseudonym>,
     /// What the last entry changed at each holder: true for set aside, and false for taken back.
@@ -88,7 +90,17 @@ impl State {
         let matters =
             |&id: &Pseudonym| self.set_aside.contains(id) || self.erasures.get(id).is_some();
         if self.set_aside.has_begun && identifiers.iter().any(matters) {
-            self.set_aside.touched.extend(identifiers);
+            let SetAside {
+                touched,
+                behind_drafts,
+                ..
+            } = &mut self.set_aside;
+            touched.extend(identifiers);
+            touched.extend(
+                identifiers
+                    .iter()
+                    .flat_map(|&id| behind_drafts.waiting_ahead_of(id)),
+            );
         }
     }
 
@@ -105,7 +117,7 @@ impl State {
     /// identifiers to which any of those is linked.
     fn waiting_with(&self, start: Pseudonym) -> (BTreeSet<Pseudonym>, BTreeSet<Pseudonym>) {
         let mut erased = BTreeSet::new();
-        let group = self.links.graph().reach(start, |link, to| {
+        let group = self.links.graph().reach_with_numbers(start, |link, to| {
             let is_erased = self.erasures.get(to).is_some();
             erased.extend(is_erased.then_some(to));
             !is_erased && !link.late
@@ -118,19 +130,44 @@ impl State {
         while let Some(start) = self.set_aside.touched.pop_first() {
             if self.erasures.get(start).is_some() {
                 self.forget_set_aside(start);
+                self.note_behind_draft(&BTreeSet::from([start]), false);
                 continue;
             }
             let (group, erased) = self.waiting_with(start);
             let mut orders = BTreeSet::new();
+            for pseudonym in self.note_behind_draft(&group, !erased.is_empty()) {
+                orders.extend(self.put_aside(log_index, pseudonym));
+            }
             for pseudonym in group {
+                let is_behind = self
+                    .set_aside
+                    .behind_drafts
+                    .waiting_ahead_of(pseudonym)
+                    .next()
+                    .is_some();
                 self.set_aside.touched.remove(&pseudonym);
-                match erased.is_empty() {
+                match erased.is_empty() && !is_behind {
                     true => self.take_back(log_index, pseudonym),
                     false => orders.extend(self.put_aside(log_index, pseudonym)),
                 }
             }
             self.delay_fences(&erased, orders);
         }
+    }
+
+    /// Finds and returns the charts behind the draft of `group`, which has none unless it `waits`.
+    fn note_behind_draft(
+        &mut self,
+        group: &BTreeSet<Pseudonym>,
+        waits: bool,
+    ) -> BTreeSet<Pseudonym> {
+        let behind = match waits {
+            true => self.behind_draft(group),
+            false => BTreeSet::new(),
+        };
+        let freed = self.set_aside.behind_drafts.replace(group, &behind);
+        self.set_aside.touched.extend(freed);
+        behind
     }
 
     /// Returns each holder, with the log index at which it was told.

@@ -3,6 +3,7 @@
 
 mod approvals;
 mod causes;
+mod charts;
 mod completions;
 mod copies;
 mod doubts;

@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, HashMap};
 use tamsin_node::{IdScope, SiteConfig};
 use tamsin_protocol::SiteId;
 use tamsin_protocol::governance::Governance;
-use tamsin_protocol::systems::{Declaration, Declarations, Meaning, SHARED, is_built_in};
+use tamsin_protocol::systems::{Declaration, Declarations, Form, Meaning, SHARED, is_built_in};
 use tamsin_records::{NotAnId, PatientId};
 
 use self::form::Checker;
@@ -107,6 +107,11 @@ impl Systems {
             let name = &declaration.name;
             match &declaration.meaning {
                 Meaning::SameAs(system) => systems.add_name(name, system),
+                Meaning::Unconfirmed(_) => {
+                    let forms = systems.forms.entry(name.clone()).or_default();
+                    forms.push(Checker::new(Form::default()));
+                    systems.add_name(name, name);
+                }
                 Meaning::System(form) => {
                     let forms = systems.forms.entry(name.clone()).or_default();
                     forms.push(Checker::new(form.clone()));
@@ -149,9 +154,17 @@ impl Systems {
             Meaning::SameAs(system) => {
                 system == SHARED || !(is_built_in(system) || system.contains(':'))
             }
-            Meaning::System(_) => false,
+            Meaning::System(_) | Meaning::Unconfirmed(_) => false,
         };
-        let declarations = self.declarations.iter();
+        // A system stays with the hospital that first declared it, whoever confirms it.
+        let is_confirmation = |declared: &Declaration| {
+            matches!(declared.meaning, Meaning::System(_))
+                && self.declarations.began_unconfirmed(&declared.name)
+        };
+        let declarations = self
+            .declarations
+            .iter()
+            .filter(|(declared, _)| !is_confirmation(declared));
         declarations
             .filter(|&(declared, by)| !is_ours(by) && !is_for_all(&declared.meaning))
             .map(|(declared, _)| declared.name.as_str())
@@ -166,16 +179,20 @@ impl Systems {
             name: name.into(),
             meaning: Meaning::SameAs(self.label(system).into()),
         };
-        let declared =
-            self.declarations
-                .iter()
-                .map(|(declaration, _)| match &declaration.meaning {
-                    Meaning::SameAs(system) => alias(&declaration.name, system),
-                    Meaning::System(_) => Declaration {
-                        name: self.label(&declaration.name).into(),
-                        ..declaration.clone()
-                    },
-                });
+        let declared = self
+            .declarations
+            .iter()
+            .filter(|(known, _)| {
+                !matches!(known.meaning, Meaning::Unconfirmed(_))
+                    || self.declarations.joins_nobody(&known.name)
+            })
+            .map(|(declaration, _)| match &declaration.meaning {
+                Meaning::SameAs(system) => alias(&declaration.name, system),
+                Meaning::System(_) | Meaning::Unconfirmed(_) => Declaration {
+                    name: self.label(&declaration.name).into(),
+                    ..declaration.clone()
+                },
+            });
         let numbers = self.hospitals.iter();
         let numbers = numbers.filter(|(number, system)| self.label(system) != number);
         declared
@@ -229,6 +246,12 @@ impl Systems {
         self.owner(id).is_some_and(|(system, hospital)| {
             (hospital.is_some() || !has_plain_name(system)) && self.is_foreign(id)
         })
+    }
+
+    /// Whether `id` is in a system in which each value is one person's.
+    pub(crate) fn names_person(&self, id: &PatientId) -> bool {
+        self.system_of(id)
+            .is_ok_and(|system| !self.declarations.joins_nobody(system))
     }
 
     /// Whether two sites are one hospital, of which one has succeeded the other.
@@ -315,7 +338,7 @@ impl Systems {
 mod tests {
     use ed25519_dalek::SigningKey;
     use tamsin_protocol::Digest;
-    use tamsin_protocol::systems::{Case, Form};
+    use tamsin_protocol::systems::Case;
 
     use super::*;
 

@@ -53,6 +53,10 @@ enum Action {
         /// The name is only another one for SYSTEM
         #[arg(long, value_name = "SYSTEM", conflicts_with_all = ["pattern", "case", "pad_to"])]
         same_as: Option<String>,
+        /// Several people may share a number in it, as a family shares a policy's, so it joins no two
+        /// charts. Declaring the name again without this flag says that each number is one person's
+        #[arg(long, conflicts_with_all = ["pattern", "case", "pad_to", "same_as"])]
+        joins_nobody: bool,
     },
 }
 
@@ -70,6 +74,7 @@ pub async fn run(Args { action, json }: Args) -> Result<()> {
             case,
             pad_to,
             same_as,
+            joins_nobody,
         } => {
             let declaration = SystemDeclaration {
                 name,
@@ -77,6 +82,7 @@ pub async fn run(Args { action, json }: Args) -> Result<()> {
                 pattern,
                 case,
                 pad_to,
+                joins_nobody,
             };
             let site = target.site().await?;
             retry(PATIENCE, || site.declare(&declaration)).await?
@@ -105,6 +111,9 @@ fn print(systems: &Systems) {
 
 fn describe(system: &SystemDeclaration) -> String {
     let rules = [
+        system
+            .joins_nobody
+            .then(|| "any id; joins no two charts".into()),
         (system.same_as.as_ref()).map(|other| format!("another name for {other}")),
         // Another hospital wrote it, so it must not reach the terminal with control characters.
         (system.pattern.as_ref())

@@ -88,7 +88,11 @@ async fn erasing_by_an_identifier_erases_the_patient_at_every_hospital() -> Resu
     );
     assert_eq!(holds(cluster.site(2), &["a", "z"]).await?, [true, false]);
 
-    let returning = import(&cluster, &vouched, &[patient("new", &[(NATIONAL, "943")])]);
+    // A second chart of one hospital needs a merge.
+    let new = patient("new", &[(NATIONAL, "943")]);
+    import(&cluster, &vouched, std::slice::from_ref(&new)).fails(4, "1 wait as drafts");
+    let merged = linking(new, "replaces", json!({"reference": "Patient/z"}));
+    let returning = import(&cluster, &vouched, &[merged]);
     assert_eq!(
         returning.json(),
         json!({"stored": 0, "unchanged": 0, "suppressed": 1})
@@ -318,10 +322,17 @@ async fn a_merge_by_identifier_is_linked_unless_strangers_carry_it() -> Result<(
         patient("new", &[(MRN, "2")]),
         patient("stranger", &[(MRN, "2")]),
     ];
-    import(&cluster, OF_SERVER, &export).fails(1, "line 1: a link by an identifier");
     import(&cluster, OF_SERVER, &export[..2]).succeeds();
     forget(&cluster, &format!("{MRN}|2")).await?;
     assert_eq!(cluster.site(1).status().await?.patients, 0);
+
+    let cluster = hospitals("local").await?;
+    import(&cluster, OF_SERVER, &export).succeeds();
+    assert_eq!(drafts_after(&cluster, &format!("{MRN}|1")).await?, 2);
+    assert_eq!(
+        holds_patients(&cluster, ["old", "new", "stranger"]).await?,
+        [false, true, true]
+    );
     Ok(())
 }
 
@@ -335,10 +346,6 @@ async fn an_export_with_an_id_that_a_site_would_refuse_or_misread_leaves_nothing
     .succeeds();
     let systems = cluster.site(1).systems().await?;
     for (wrong, fault) in [
-        (
-            patient("b", &[(MRN, "2 ")]),
-            "line 2: a value that begins or ends with a space",
-        ),
         (
             patient("b", &[(NATIONAL, "2")]),
             "line 2: an id of the system",
@@ -411,149 +418,8 @@ async fn a_uri_that_is_declared_for_a_common_number_links_every_hospitals_patien
     Ok(())
 }
 
-#[tokio::test]
-async fn a_number_that_an_earlier_load_gave_to_another_patient_is_in_doubt() -> Result<()> {
-    let cluster = hospitals("local").await?;
-    let [a, b, c, d] = ["a", "b", "c", "d"].map(|id| [patient(id, &[(MRN, "7")])]);
-    for _ in ["once", "again"] {
-        import(&cluster, "site-1", &a).succeeds();
-    }
-    import(&cluster, "site-1", &b).fails(1, "linked to another Patient");
-    import(&cluster, "site-1 --fhir-leave-unlinked", &b).succeeds();
-    let merged = linking(c[0].clone(), "replaces", json!({"reference": "Patient/a"}));
-    import(&cluster, "site-1", &[merged]).succeeds();
-    import(&cluster, "site-1", &d).fails(1, "linked to another Patient");
-    let same = [["d".into(), format!("{MRN}|7")]
-        .map(|id| PatientId::new(id).unwrap())
-        .to_vec()];
-    retry(PATIENCE, || cluster.site(1).link(&same)).await?;
-    import(&cluster, "site-1", &d).succeeds();
-    forget(&cluster, "a").await?;
-    let held = holds(cluster.site(1), &["a", "b", "c", "d"]).await?;
-    assert_eq!(held, [false, true, false, false]);
-    Ok(())
-}
-
 fn row(ids: &[&str]) -> Vec<PatientId> {
     Vec::from_iter(ids.iter().map(|&id| PatientId::new(id.to_owned()).unwrap()))
-}
-
-#[tokio::test]
-async fn a_number_in_the_system_of_patient_id_is_doubted_across_loads_too() -> Result<()> {
-    let cluster = hospitals("local").await?;
-    let flags = format!("site-1 --system {MRN}=site-1");
-    let [a, b] = ["a", "b"].map(|id| [patient(id, &[(MRN, "M-7")])]);
-    for _ in ["once", "again"] {
-        import(&cluster, &flags, &a).succeeds();
-    }
-    import(&cluster, &flags, &b).fails(1, "linked to another Patient");
-    Ok(())
-}
-
-#[tokio::test]
-async fn a_check_of_links_tells_nothing_of_another_hospitals_patients() -> Result<()> {
-    let cluster = hospitals("local").await?;
-    import(&cluster, "site-2", &[patient("b", &[(NATIONAL, "943")])]).succeeds();
-    let number = format!("{NATIONAL}|943");
-    let rows = [
-        row(&["site-2|nobody", &number]),
-        row(&[&format!("{NATIONAL}|1"), "site-2|b"]),
-    ];
-    let named = async |site| retry(PATIENCE, || cluster.site(site).check_links(&rows)).await;
-    assert_eq!(named(2).await?, [1, 2]);
-    assert!(named(1).await?.is_empty());
-    // Nor does a link of the caller's own open the way.
-    let own = [row(&["site-2|made-up", &number])];
-    retry(PATIENCE, || cluster.site(1).link(&own)).await?;
-    assert!(named(1).await?.is_empty());
-    Ok(())
-}
-
-#[tokio::test]
-async fn a_check_of_links_counts_a_list_that_another_hospital_had_sent_first() -> Result<()> {
-    let cluster = hospitals("local").await?;
-    let list = [row(&["site-1|a", "site-1|M-7"])];
-    for site in [2, 1] {
-        retry(PATIENCE, || cluster.site(site).link(&list)).await?;
-    }
-    let rows = [row(&["b", "M-7"])];
-    let named = retry(PATIENCE, || cluster.site(1).check_links(&rows)).await?;
-    assert_eq!(named, [1]);
-    Ok(())
-}
-
-#[tokio::test]
-async fn a_check_of_links_declares_no_system() -> Result<()> {
-    let cluster = hospitals("local").await?;
-    let rows = [row(&["x", "site-2|y"])];
-    retry(PATIENCE, || cluster.site(1).check_links(&rows)).await?;
-    let systems = retry(PATIENCE, || cluster.site(1).systems()).await?;
-    assert_eq!(systems.undeclared, ["site-1", "site-2"]);
-    Ok(())
-}
-
-/// A known issue: see `journal/split_export_joins_strangers.md`. These are the requests of two
-/// loads, in the order that they have if both run at once.
-#[tokio::test]
-#[should_panic(expected = "two loads at once joined strangers")]
-async fn two_loads_at_once_do_not_join_two_strangers() {
-    let is_held = async || -> Result<bool> {
-        let cluster = hospitals("local").await?;
-        import(&cluster, "site-1", &[patient("a", &[]), patient("b", &[])]).succeeds();
-        let loads = ["a", "b"].map(|chart| [row(&[chart, "M-7"])]);
-        let mut passed = Vec::new();
-        for rows in &loads {
-            let named = retry(PATIENCE, || cluster.site(1).check_links(rows)).await?;
-            passed.extend(named.is_empty().then_some(rows));
-        }
-        for rows in passed {
-            retry(PATIENCE, || cluster.site(1).link(rows)).await?;
-        }
-        forget(&cluster, "a").await?;
-        Ok(holds(cluster.site(1), &["b"]).await?[0])
-    };
-    assert!(
-        is_held().await.unwrap(),
-        "two loads at once joined strangers"
-    );
-}
-
-/// A known issue: see `journal/split_export_joins_strangers.md`.
-#[tokio::test]
-#[should_panic(expected = "linked to another Patient")]
-async fn a_number_that_the_index_has_linked_to_the_patients_record_number_is_not_doubted() {
-    let cluster = hospitals("local").await.unwrap();
-    let index = [row(&["M-7", "N-7"])];
-    retry(PATIENCE, || cluster.site(1).link(&index))
-        .await
-        .unwrap();
-    let flags = format!("site-1 --system {MRN}=site-1");
-    import(&cluster, &flags, &[patient("p", &[(MRN, "N-7")])]).succeeds();
-}
-
-/// A known issue: see `journal/split_export_joins_strangers.md`.
-#[tokio::test]
-#[should_panic(expected = "one shared number vouched for the other")]
-async fn two_record_numbers_that_two_loads_share_are_doubted() {
-    let cluster = hospitals("local").await.unwrap();
-    let flags = format!("site-1 --system {MRN}=site-1");
-    let [a, b] = ["a", "b"].map(|id| [patient(id, &[(MRN, "M-7"), (MRN, "M-8")])]);
-    import(&cluster, &flags, &a).succeeds();
-    let code = import(&cluster, &flags, &b).code;
-    assert_eq!(code, 1, "one shared number vouched for the other");
-}
-
-/// A known issue: see `journal/check_tells_who_is_where.md`.
-#[tokio::test]
-#[should_panic(expected = "the other hospital's load was not seen")]
-async fn a_number_is_doubted_across_two_hospitals_loads_of_one_server() {
-    let cluster = hospitals("local").await.unwrap();
-    let [a, b] = ["a", "b"].map(|id| [patient(id, &[(MRN, "7")])]);
-    let flags =
-        format!("--fhir-id-system {SERVER} --system {SERVER}={SERVER} --system {MRN}={MRN}");
-    import(&cluster, &format!("site-1 {flags}"), &a).succeeds();
-    let code = import(&cluster, &format!("site-2 {flags}"), &b).code;
-    assert_eq!(code, 1, "the other hospital's load was not seen");
 }
 
 /// Two hospitals whose strangers `p` were joined through the name `MRN`, as by an earlier release.
@@ -563,6 +429,10 @@ async fn joined_by_an_earlier_release() -> Result<(Cluster, [Value; 1])> {
     for site in ["site-1", "site-2"] {
         import(&cluster, &format!("{site} --system MRN=MRN"), &export).succeeds();
     }
+    let links = [row(&["p", "MRN|5"])];
+    for site in cluster.sites() {
+        retry(PATIENCE, || site.link(&links)).await?;
+    }
     Ok((cluster, export))
 }
 
@@ -570,13 +440,11 @@ async fn joined_by_an_earlier_release() -> Result<(Cluster, [Value; 1])> {
 async fn an_import_finds_the_wrong_links_that_an_earlier_release_made_of_it() -> Result<()> {
     let (cluster, export) = joined_by_an_earlier_release().await?;
     let mapped = "site-2 --system MRN=site-2";
-    import(&cluster, mapped, &export).fails(1, "now read in another system");
-    import(
-        &cluster,
-        &format!("{mapped} --fhir-dropped-ids withdraw"),
-        &export,
-    )
-    .succeeds();
+    for _ in ["once", "again"] {
+        import(&cluster, mapped, &export).fails(4, "line 1: MRN");
+    }
+    let wrong = [row(&["p", "MRN|5"])];
+    retry(PATIENCE, || cluster.site(2).withdraw_links(&wrong)).await?;
     import(&cluster, mapped, &export).succeeds();
     forget(&cluster, "p").await?;
     assert_eq!(holds(cluster.site(2), &["p"]).await?, [true]);
@@ -584,7 +452,7 @@ async fn an_import_finds_the_wrong_links_that_an_earlier_release_made_of_it() ->
 }
 
 #[tokio::test]
-async fn so_it_does_for_a_merge_from_another_server() -> Result<()> {
+async fn a_load_with_the_right_flags_replaces_a_merge_that_was_misread() -> Result<()> {
     let cluster = hospitals("local").await?;
     let former = "https://former.example/fhir";
     let other = json!({"reference": format!("{former}/Patient/7")});
@@ -594,16 +462,14 @@ async fn so_it_does_for_a_merge_from_another_server() -> Result<()> {
     ];
     let reading = |ours| format!("{OF_SERVER} --system {former}={ours}");
     import(&cluster, &reading(SERVER), &export).succeeds();
-    import(&cluster, &reading(former), &export).fails(1, "now read in another system");
-    let mending = format!("{} --fhir-dropped-ids withdraw", reading(former));
-    import(&cluster, &mending, &export).succeeds();
+    import(&cluster, &reading(former), &export).succeeds();
     forget(&cluster, &format!("{SERVER}|moved")).await?;
     assert_eq!(holds_patients(&cluster, ["7"]).await?, [true]);
     Ok(())
 }
 
 #[tokio::test]
-async fn so_it_does_for_a_number_that_only_a_merge_or_an_earlier_version_has() -> Result<()> {
+async fn a_load_with_the_right_flags_replaces_the_numbers_that_were_misread() -> Result<()> {
     let cluster = hospitals("local").await?;
     let strangers = [patient("p", &[("MRN", "A")]), patient("q", &[("MRN", "B")])];
     import(&cluster, "site-1 --system MRN=MRN", &strangers).succeeds();
@@ -618,7 +484,7 @@ async fn so_it_does_for_a_number_that_only_a_merge_or_an_earlier_version_has() -
     export[1]["meta"] = json!({"lastUpdated": "2026-03-02T00:00:00Z"});
     renumbered["meta"] = json!({"lastUpdated": "2026-03-03T00:00:00Z"});
     export.push(renumbered);
-    let mending = "site-2 --system MRN=site-2 --fhir-dropped-ids withdraw";
+    let mending = "site-2 --system MRN=site-2";
     import(&cluster, mending, &export).succeeds();
     forget(&cluster, "p").await?;
     forget(&cluster, "q").await?;
@@ -627,8 +493,7 @@ async fn so_it_does_for_a_number_that_only_a_merge_or_an_earlier_version_has() -
 }
 
 #[tokio::test]
-async fn withdrawing_them_also_parts_the_two_strangers_whose_numbers_one_patient_had() -> Result<()>
-{
+async fn replacing_them_parts_the_two_strangers_whose_numbers_one_patient_had() -> Result<()> {
     let cluster = hospitals("local").await?;
     let strangers = [
         patient("p", &[(VENDOR, "A")]),
@@ -636,7 +501,7 @@ async fn withdrawing_them_also_parts_the_two_strangers_whose_numbers_one_patient
     ];
     import(&cluster, "site-1", &strangers).succeeds();
     let export = [patient("r", &[(VENDOR, "A"), (VENDOR, "B")])];
-    let reading = |ours| format!("site-2 --system {VENDOR}={ours} --fhir-dropped-ids withdraw");
+    let reading = |ours| format!("site-2 --system {VENDOR}={ours}");
     import(&cluster, &reading(VENDOR), &export).succeeds();
     import(&cluster, &reading("site-2"), &export).succeeds();
     forget(&cluster, "p").await?;
@@ -679,4 +544,84 @@ async fn a_wrong_link_of_an_earlier_release_erases_nobody_before_the_next_import
         Ok(holds(cluster.site(2), &["p"]).await?[0])
     };
     assert!(is_held().await.unwrap(), "an old link erased a stranger");
+}
+
+/// Erases `id`, and returns how many drafts its status names.
+async fn drafts_after(cluster: &Cluster, id: &str) -> Result<usize> {
+    let erasure = forget(cluster, id).await?;
+    Ok(cluster.site(1).erasure(erasure).await?.drafts.len())
+}
+
+fn born(mut patient: Value, date: &str) -> Value {
+    patient["birthDate"] = json!(date);
+    patient
+}
+
+#[tokio::test]
+async fn two_loads_that_share_record_numbers_leave_a_draft() -> Result<()> {
+    let cluster = hospitals("local").await?;
+    let flags = format!("site-1 --system {MRN}=site-1");
+    for id in ["a", "b"] {
+        import(
+            &cluster,
+            &flags,
+            &[patient(id, &[(MRN, "M-7"), (MRN, "M-8")])],
+        )
+        .succeeds();
+    }
+    assert_eq!(drafts_after(&cluster, "a").await?, 1);
+    assert_eq!(holds(cluster.site(1), &["a", "b"]).await?, [false, true]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_index_reaches_a_chart_by_its_number_even_if_that_is_padded() -> Result<()> {
+    let cluster = hospitals("local").await?;
+    let index = [row(&["M-7", "N-7"])];
+    retry(PATIENCE, || cluster.site(1).link(&index)).await?;
+    let flags = format!("site-1 --system {MRN}=site-1");
+    import(&cluster, &flags, &[patient("p", &[(MRN, "   N-7")])]).succeeds();
+    assert_eq!(drafts_after(&cluster, "M-7").await?, 0);
+    assert_eq!(holds(cluster.site(1), &["p"]).await?, [false]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_system_joins_matching_charts_once_it_is_declared_to_name_a_person() -> Result<()> {
+    let cluster = hospitals("local").await?;
+    let declare = |words: &str| tamsin(cluster.dir(), &format!("systems declare {words}"));
+    declare("site-1 national --joins-nobody").succeeds();
+    declare(&format!("site-1 {NATIONAL} --same-as national")).succeeds();
+    let ids = ["early", "year", "other"];
+    for (site, dates) in [
+        ("site-1", ["1950-03-04"; 3]),
+        ("site-2", ["1950-03-04", "1950", "1950-03-05"]),
+    ] {
+        let export = std::iter::zip(ids, dates)
+            .map(|(id, date)| born(patient(id, &[(NATIONAL, &format!("N-{id}"))]), date));
+        import(&cluster, site, &Vec::from_iter(export)).succeeds();
+    }
+    assert_eq!(drafts_after(&cluster, "early").await?, 1);
+    declare("site-2 national").succeeds();
+    assert_eq!(drafts_after(&cluster, "year").await?, 0);
+    assert_eq!(drafts_after(&cluster, "other").await?, 1);
+    assert_eq!(holds(cluster.site(2), &ids).await?, [true, false, true]);
+
+    let stranger = born(patient("late", &[(NATIONAL, "N-year")]), "1990-01-01");
+    import(&cluster, "site-2", &[stranger]).fails(4, "1 wait as drafts");
+    assert_eq!(holds(cluster.site(2), &["late"]).await?, [true]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn no_form_can_be_declared_once_a_load_has_announced_its_systems() -> Result<()> {
+    let cluster = hospitals("local").await?;
+    let site = cluster.site(1);
+    tamsin(cluster.dir(), "systems declare site-2 site-2 --pad-to 4").succeeds();
+    let names = vec!["site-1".to_owned(), "site-2".to_owned()];
+    let fixed = retry(PATIENCE, || site.use_systems(names.clone())).await?;
+    let widths = Vec::from_iter(fixed.declared.iter().map(|system| system.pad_to));
+    assert_eq!(widths, [None, Some(4)]);
+    tamsin(cluster.dir(), "systems declare site-1 site-1 --pad-to 4").fails(1, "never changes");
+    Ok(())
 }

@@ -292,13 +292,10 @@ async fn a_corrected_number_does_not_join_its_real_owner_to_a_stranger() -> Resu
     let increment = [patient("a", Some("M-1010")), patient("b", Some("M-1001"))];
     import(&cluster, &[&full], "a,e,\n", "").succeeds();
     let both = [&full[..], &increment];
-    import(&cluster, &both, "a,e,\n", "").fails(1, "../z/output/all.ndjson, line 1: urn:mrn");
     for _ in ["once", "again"] {
-        import(&cluster, &both, "a,e,\n", " --fhir-dropped-ids withdraw").succeeds();
+        import(&cluster, &both, "a,e,\n", "").succeeds();
     }
     forget(&cluster, "b").await?;
-    assert_eq!(holds(cluster.site(1), &["a"]).await?, [true]);
-    import(&cluster, &both, "a,e,\n", " --fhir-dropped-ids keep").fails(0, "line 1: urn:mrn");
     assert_eq!(holds(cluster.site(1), &["a"]).await?, [true]);
     forget(&cluster, "urn:mrn|M-1010").await?;
     assert_eq!(holds(cluster.site(1), &["a"]).await?, [false]);
@@ -306,7 +303,7 @@ async fn a_corrected_number_does_not_join_its_real_owner_to_a_stranger() -> Resu
 }
 
 #[tokio::test]
-async fn a_number_that_a_second_patient_turns_out_to_carry_is_a_dropped_one() -> Result<()> {
+async fn a_number_that_a_second_patient_turns_out_to_carry_erases_neither() -> Result<()> {
     let cluster = hospital().await?;
     let pulse = observation("pulse", "08:10", PULSE, 90.0);
     let full = [patient("a", Some("M-1001")), encounter("e", "a"), pulse];
@@ -314,8 +311,7 @@ async fn a_number_that_a_second_patient_turns_out_to_carry_is_a_dropped_one() ->
     owner["birthDate"] = json!("1990-09-09");
     import(&cluster, &[&full], "a,e,\n", "").succeeds();
     let both = [&full[..], &[owner]];
-    import(&cluster, &both, "a,e,\n", "").fails(1, "../z/output/all.ndjson, line 1: urn:mrn");
-    import(&cluster, &both, "a,e,\n", " --fhir-dropped-ids withdraw").succeeds();
+    import(&cluster, &both, "a,e,\n", "").succeeds();
     forget(&cluster, "urn:mrn|M-1001").await?;
     assert_eq!(holds(cluster.site(1), &["a"]).await?, [true]);
     Ok(())
@@ -330,132 +326,6 @@ fn chart(id: &str, numbers: &[&str], merged: &[&str]) -> Value {
         "identifier": Vec::from_iter(numbers.iter().map(number)),
         "link": Vec::from_iter(merged.iter().map(link)),
     })
-}
-
-#[tokio::test]
-async fn two_dropped_numbers_stay_linked_if_another_list_has_joined_them() -> Result<()> {
-    let cluster = hospital().await?;
-    let pulse = observation("pulse", "08:10", PULSE, 90.0);
-    let full = [chart("b", &["M-7", "N-7"], &[]), encounter("e", "b"), pulse];
-    import(&cluster, &[&full], "b,e,\n", "").succeeds();
-    let table = "patient_id,encounter_id,hour,HR,SepsisLabel\nurn:mrn|M-7,f,1,80,0\n";
-    retry(PATIENCE, || cluster.site(1).load(Format::Csv, table)).await?;
-    let index = ["urn:mrn|M-7", "urn:mrn|N-7"].map(|id| PatientId::new(id.to_owned()).unwrap());
-    let index = [index.to_vec()];
-    retry(PATIENCE, || cluster.site(1).link(&index)).await?;
-
-    let both = [&full[..], &[chart("b", &["M-2"], &[])]];
-    for _ in ["once", "again"] {
-        import(&cluster, &both, "b,e,\n", " --fhir-dropped-ids withdraw")
-            .fails(4, "still one person");
-    }
-    forget(&cluster, "urn:mrn|N-7").await?;
-    let held = holds(cluster.site(1), &["urn:mrn|M-7", "b"]).await?;
-    assert_eq!(held, [false, true]);
-    forget(&cluster, "urn:mrn|M-2").await?;
-    assert_eq!(holds(cluster.site(1), &["b"]).await?, [false]);
-    Ok(())
-}
-
-#[tokio::test]
-async fn a_chart_that_is_corrected_in_two_steps_leaves_the_strangers_link() -> Result<()> {
-    let cluster = hospital().await?;
-    let pulse = observation("pulse", "08:10", PULSE, 90.0);
-    let full = [chart("b", &["M-7", "N-7"], &[]), encounter("e", "b"), pulse];
-    import(&cluster, &[&full], "b,e,\n", "").succeeds();
-    let table = "patient_id,encounter_id,hour,HR,SepsisLabel\nurn:mrn|M-7,f,1,80,0\n";
-    retry(PATIENCE, || cluster.site(1).load(Format::Csv, table)).await?;
-    let index = ["urn:mrn|M-7", "urn:mrn|N-7"].map(|id| PatientId::new(id.to_owned()).unwrap());
-    let index = [index.to_vec()];
-    retry(PATIENCE, || cluster.site(1).link(&index)).await?;
-
-    let [half, whole] = ["N-7", "N-2"].map(|number| [chart("b", &["M-2", number], &[])]);
-    let withdrawing = " --fhir-dropped-ids withdraw";
-    import(&cluster, &[&full, &half], "b,e,\n", withdrawing).fails(1, "other links still join");
-    import(&cluster, &[&full, &half, &whole], "b,e,\n", withdrawing).fails(4, "still one person");
-    forget(&cluster, "urn:mrn|N-7").await?;
-    let held = holds(cluster.site(1), &["urn:mrn|M-7", "b"]).await?;
-    assert_eq!(held, [false, true]);
-    let table = table.replace("M-7", "M-2");
-    retry(PATIENCE, || {
-        cluster.site(1).load(Format::Csv, table.clone())
-    })
-    .await?;
-    forget(&cluster, "urn:mrn|N-2").await?;
-    let held = holds(cluster.site(1), &["urn:mrn|M-2", "b"]).await?;
-    assert_eq!(held, [false, false]);
-    Ok(())
-}
-
-#[tokio::test]
-async fn two_numbers_that_moved_to_another_chart_are_parted_when_it_drops_them() -> Result<()> {
-    let cluster = hospital().await?;
-    for (c, kept) in [("bare", &[][..]), ("numbered", &["K-1"])] {
-        let [d, x, y] = ["d", "X", "Y"].map(|name| format!("{name}-{c}"));
-        let mut pulse = observation("pulse", "08:10", PULSE, 90.0);
-        pulse["encounter"]["reference"] = json!(format!("Encounter/{c}"));
-        let numbers = [kept, &[&x, &y]].concat();
-        let full = [chart(c, &numbers, &[]), encounter(c, c), pulse];
-        let moved = [chart(c, kept, &[]), chart(&d, &[&x, &y], &[])];
-        let series = [&full[..], &moved, &[chart(&d, &[], &[])]];
-        for length in 1..=3 {
-            let (labels, flags) = (format!("{c},{c},\n"), " --fhir-dropped-ids withdraw");
-            import(&cluster, &series[..length], &labels, flags).succeeds();
-        }
-        let table = format!("patient_id,encounter_id,hour,HR,SepsisLabel\nurn:mrn|{x},f,1,80,0\n");
-        retry(PATIENCE, || {
-            cluster.site(1).load(Format::Csv, table.clone())
-        })
-        .await?;
-        forget(&cluster, &format!("urn:mrn|{y}")).await?;
-        let held = holds(cluster.site(1), &[&format!("urn:mrn|{x}"), c]).await?;
-        assert_eq!(held, [true, true], "{c}");
-    }
-    Ok(())
-}
-
-/// Moves X and Y from one chart to another, starts the series afresh, and drops both there too.
-fn drop_moved_numbers(cluster: &Cluster) -> Ran {
-    let stay = [
-        encounter("e", "c"),
-        observation("pulse", "08:10", PULSE, 90.0),
-    ];
-    let first = [&stay[..], &[chart("c", &["X", "Y"], &[])]].concat();
-    let moved = [
-        &stay[..],
-        &[chart("c", &[], &[]), chart("d", &["X", "Y"], &[])],
-    ]
-    .concat();
-    let withdrawing = " --fhir-dropped-ids withdraw";
-    import(cluster, &[&first], "c,e,\n", "").succeeds();
-    import(cluster, &[&first, &moved], "c,e,\n", withdrawing).succeeds();
-    import(
-        cluster,
-        &[&moved, &[chart("d", &[], &[])]],
-        "c,e,\n",
-        withdrawing,
-    )
-}
-
-#[tokio::test]
-async fn two_dropped_numbers_that_are_still_one_person_need_attention() -> Result<()> {
-    let cluster = hospital().await?;
-    drop_moved_numbers(&cluster).fails(4, "still one person");
-    let table = "patient_id,encounter_id,hour,HR,SepsisLabel\nurn:mrn|X,f,1,80,0\n";
-    retry(PATIENCE, || cluster.site(1).load(Format::Csv, table)).await?;
-    let pair = ["urn:mrn|X", "urn:mrn|Y"].map(|id| PatientId::new(id.to_owned()).unwrap());
-    let pair = [pair.to_vec()];
-    retry(PATIENCE, || cluster.site(1).withdraw_links(&pair)).await?;
-    forget(&cluster, "urn:mrn|Y").await?;
-    assert_eq!(holds(cluster.site(1), &["urn:mrn|X"]).await?, [true]);
-    Ok(())
-}
-
-/// A known issue: see `journal/moved_numbers_stay_joined_after_fresh_export.md`.
-#[tokio::test]
-#[should_panic(expected = "still one person")]
-async fn two_moved_numbers_are_parted_after_the_series_starts_afresh() {
-    drop_moved_numbers(&hospital().await.unwrap()).succeeds();
 }
 
 #[tokio::test]
@@ -495,10 +365,7 @@ async fn undoing_a_merge_leaves_each_chart_its_own_number() -> Result<()> {
         pulse,
     ];
     import(&cluster, &[&merged], "a,e,\n", "").succeeds();
-    let withdrawing = " --fhir-dropped-ids withdraw";
-    let half = [&merged[..], std::slice::from_ref(&b)];
-    import(&cluster, &half, "a,e,\n", withdrawing).fails(1, "the export still joins");
-    import(&cluster, &[&merged, &[a, b]], "a,e,\n", withdrawing).succeeds();
+    import(&cluster, &[&merged, &[a, b]], "a,e,\n", "").succeeds();
     forget(&cluster, "b").await?;
     assert_eq!(holds(cluster.site(1), &["a"]).await?, [true]);
     forget(&cluster, "urn:mrn|M-1").await?;
@@ -507,7 +374,7 @@ async fn undoing_a_merge_leaves_each_chart_its_own_number() -> Result<()> {
 }
 
 #[tokio::test]
-async fn a_deleted_patients_links_are_dropped_and_never_sent() -> Result<()> {
+async fn a_deleted_patients_merges_erase_nobody() -> Result<()> {
     let cluster = hospital().await?;
     let replaces = |id| json!({"type": "replaces", "other": {"reference": id}});
     let mut merged = patient("merged", None);
@@ -516,8 +383,7 @@ async fn a_deleted_patients_links_are_dropped_and_never_sent() -> Result<()> {
     let deleted = deletion("Patient/merged");
     let deletion_first = [deleted.clone(), merged.clone(), pulse.clone()];
     for exports in [&[&[merged, pulse][..], &[deleted]][..], &[&deletion_first]] {
-        load(&cluster, exports, "").fails(1, "Patient.link");
-        load(&cluster, exports, " --fhir-dropped-ids keep").succeeds();
+        load(&cluster, exports, "").succeeds();
     }
     forget(&cluster, "q").await?;
     assert_eq!(holds(cluster.site(1), &["p"]).await?, [true]);
@@ -563,4 +429,31 @@ async fn an_export_without_a_usable_observation_fails_and_removes_nothing() -> R
     import(&cluster, &[&export], "p,e,\np,f,\n", " --fhir-replace")
         .fails(1, "line 2: --fhir-replace would empty");
     assert_holds(cluster.site(1), &["1,80,"]).await
+}
+
+#[tokio::test]
+async fn a_fresh_export_parts_the_numbers_that_a_chart_has_lost_and_keeps_others_links()
+-> Result<()> {
+    let cluster = hospital().await?;
+    let site = cluster.site(1);
+    let owners = [
+        ("a", &["M-1", "M-2", "M-3"][..]),
+        ("a", &[]),
+        ("b", &["M-1"]),
+        ("c", &["M-2"]),
+    ];
+    for (id, numbers) in owners {
+        let mut pulse = observation(id, "08:10", PULSE, 90.0);
+        pulse["encounter"] = json!({"reference": format!("Encounter/{id}")});
+        let export = [chart(id, numbers, &[]), encounter(id, id), pulse];
+        import(&cluster, &[&export], &format!("{id},{id},\n"), "").succeeds();
+    }
+    let index = [["urn:mrn|M-1", "urn:mrn|M-3"]
+        .map(|id| tamsin_records::PatientId::new(id).unwrap())
+        .to_vec()];
+    site.link(&index).await?;
+    let erasure = forget(&cluster, "urn:mrn|M-3").await?;
+    assert_eq!(holds(site, &["a", "b", "c"]).await?, [true, false, true]);
+    assert_eq!(site.erasure(erasure).await?.drafts.len(), 1);
+    Ok(())
 }

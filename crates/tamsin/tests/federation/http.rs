@@ -140,12 +140,15 @@ async fn each_route_admits_only_its_roles() {
             "POST /v1/predict/batch",
         ],
     );
-    check("load", &["POST /v1/records", "POST /v1/stays"]);
+    check(
+        "load",
+        &["POST /v1/records", "POST /v1/stays", "POST /v1/systems/use"],
+    );
     check(
         "load index erase",
         &[
             "POST /v1/links",
-            "POST /v1/links/check",
+            "POST /v1/charts",
             "POST /v1/links/withdraw",
         ],
     );

@@ -14,8 +14,8 @@ use crate::hub::relay::Keyrings;
 use crate::hub::settings::GRACE_MS;
 use crate::hub::slots::Slots;
 use crate::{
-    Answer, Claim, Denial, ErasureStatus, Event, Incarnation, Linked, Pseudonym, Reply,
-    SignedConfiguration, SignedHead, SiteId, State, Subject, ToSite,
+    Answer, Claim, Denial, ErasureStatus, Event, Incarnation, LinkState, Linked, Pseudonym, Reply,
+    SignedConfiguration, SignedHead, SiteId, State, Subject, ToSite, WaitingLink,
 };
 
 impl LeaderState {
@@ -394,23 +394,40 @@ fn conclude_linking(state: &State, site: SiteId, reply: LinkReply) -> (Vec<Subje
                 continue;
             };
             let is_own = erasure.asked && erasure.asked_at == site;
-            if is_own && link.late && link.position.precedes(erasure.position) {
+            if is_own && link.came_late() && link.position.precedes(erasure.position) {
                 opened.push(end);
             }
         }
     }
+    // The sender of a chart may approve only what the erasure would have crossed, had the chart come first.
+    let is_sure = |each: &WaitingLink| {
+        each.link.state != LinkState::Carried
+            || each.link.came_late()
+                && state
+                    .crossing_from(each.erased)
+                    .pairs
+                    .contains(&each.link.ends)
+    };
+    let (waiting, doubtful) = links
+        .iter()
+        .filter_map(|&link| state.as_draft(link))
+        .partition(is_sure);
     let linked = Linked {
         erasures: statuses(state, &opened.into_iter().unique().collect_vec()),
-        waiting: links
-            .iter()
-            .filter_map(|&link| state.as_draft(link))
-            .collect(),
+        waiting,
+        doubtful,
+        crowded: reply.crowded,
         withdrawn: reply.withdrawn,
         still_linked: reply.still_linked,
     };
     let ends = reply.links.iter().flat_map(|link| link.ends);
     let mut subjects = state.subjects_for(ends.filter(|&end| state.erasures().get(end).is_some()));
-    let pairs = reply.links.iter().map(|link| link.ends).unique();
+    let pairs = reply
+        .links
+        .iter()
+        .map(|link| link.ends)
+        .chain(reply.asserted)
+        .unique();
     subjects.extend(pairs.flat_map(|ends| state.links().subjects(ends)));
     (subjects, linked)
 }

@@ -356,10 +356,6 @@ fn answering_bytes(entry: &EntryBuilder, site: SiteId, call: &Call) -> usize {
         Call::CheckLoad(named) => bytes(links(named)),
         Call::Query(Query::Holders(named)) => bytes(named.len()),
         Call::Query(Query::Withdrawn(pairs)) => bytes(pairs.len()),
-        Call::Query(Query::Anothers(pairs)) => {
-            let numbers = Vec::from_iter(pairs.iter().map(|&(_, number)| number));
-            bytes(pairs.len() + links(&numbers))
-        }
         Call::Query(Query::Preview(named)) => bytes(named.len() + links(named)),
         Call::Link(change) => bytes(call.pseudonyms() + links(&change.pseudonyms())),
         _ => 0,

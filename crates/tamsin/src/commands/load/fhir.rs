@@ -5,22 +5,18 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use tamsin_client::shapes::{LinkReply, SystemDeclaration, Systems as KnownSystems};
+use tamsin_client::shapes::{SystemDeclaration, Systems as KnownSystems};
 use tamsin_client::{Client, retry};
-use tamsin_fhir::{
-    Doubt, Export, Fault, Identifier, Identity, Mapping, Naming, Skip, is_common_uri, read_export,
-};
-use tamsin_protocol::systems::{NAMES_A_SITE_MAX, SHARED};
+use tamsin_fhir::{Doubt, Export, Fault, Mapping, Naming, Skip, is_common_uri, read_export};
+use tamsin_protocol::systems::{SHARED, UNCONFIRMED_A_SITE_MAX};
 use tamsin_records::{PatientId, Row, Stay};
-use tamsin_site::Checker;
 
-use super::dropped_ids::{
-    Carriers, Dropped, DroppedIds, links_to_withdraw, standing_ids, withdraw,
-};
+use super::charts::Assertions;
+use super::earlier_links;
 use super::exports::{ensure_whole, list_exports};
+use super::ids::fix_forms;
 use super::overview::{self, census_of_whole_stays};
-use super::shared_numbers::given_to_others;
-use crate::linking::{Id, Links, Person, Systems, forms};
+use crate::linking::Systems;
 use crate::target::PATIENCE;
 
 const FAULTS_SHOWN: usize = 20;
@@ -57,10 +53,6 @@ pub struct Args {
     // journal/is-an-export-whole.md.
     #[arg(long, requires = "fhir_labels", conflicts_with = "fhir_replace")]
     fhir_partial: bool,
-    /// What to do about the link to an identifier that a Patient has lost, now shares with another,
-    /// or had until it was deleted [default: refuse to load]
-    #[arg(long, value_name = "CHOICE", requires = "fhir_labels")]
-    fhir_dropped_ids: Option<DroppedIds>,
     /// Load although merges or identifiers are in doubt. They are listed and not linked, so send the
     /// right links with `tamsin link` [default: refuse to load]
     // Off by default. It lets an export be loaded before it is mended; that gain was not measured.
@@ -82,10 +74,10 @@ impl Args {
         Ok(self.fhir_labels.as_deref())
     }
 
-    /// Reads the export, and sends its links.
+    /// Reads the export, and tells the site which numbers its Patients carry.
     ///
-    /// The links go first, so that a person who was erased under any identifier is not stored. The
-    /// last result is what [`withdraw`] could not part.
+    /// That goes first, so that a person who was erased under any identifier is not stored. The second
+    /// result fails if something needs a person's attention once the records are loaded.
     pub async fn import(
         &self,
         site: &Client,
@@ -93,7 +85,7 @@ impl Args {
         paths: &[PathBuf],
         labels: &Path,
         overview: &overview::Args,
-    ) -> Result<(Export, LinkReply, BTreeSet<String>)> {
+    ) -> Result<(Export, Result<()>)> {
         let mapping = match &self.fhir_mapping {
             Some(file) => Mapping::read(file, site.columns())?,
             None => Mapping::of_site(folder, site.columns())?,
@@ -127,71 +119,44 @@ impl Args {
             check_bare_ids(&export, &naming)?;
         }
         self.settle(&export.faults)?;
-        let person = |identity| person(identity, &naming);
-        let mut persons = Vec::from_iter(export.identities.iter().map(person));
-        let carriers = Carriers::of(&persons);
-        let misread = misread(&export, &persons, &carriers, &known, &naming);
-        let mut standing = standing_ids(site, &persons, misread).await?;
-        let mut dropped = Dropped::default();
-        for (place, (identity, present)) in export.identities.iter().zip(&persons).enumerate() {
-            let mut formers = Vec::from_iter(identity.dropped.iter().map(person));
-            // These go together, since the earlier load linked them to each other too.
-            formers.extend(standing.remove(&place).map(|ids| Person {
-                path: present.path.clone(),
-                line: present.line,
-                ids,
-            }));
-            dropped.add(present, &formers, &carriers);
-        }
-        let dropped = links_to_withdraw(dropped, self.fhir_dropped_ids)?;
-        check_forms(persons.iter().chain(&dropped.links), &known, &naming)?;
-        let ids = persons
-            .iter()
-            .chain(&dropped.links)
-            .flat_map(|person| &person.ids);
-        systems.extend(ids.filter_map(|id| id.system.clone()));
+        let charts = Assertions::new(&export.identities, &naming, &known)?;
+        systems.extend(charts.systems());
+        let charts = match fix_forms(site, &known, &systems).await? {
+            Some(known) => Assertions::new(&export.identities, &naming, &known)?,
+            None => charts,
+        };
         systems.retain(|system| !known.knows(system));
-
-        // This refuses what can be seen from here, before anything is changed.
-        Links::new(persons.clone())?;
         declare(site, &systems).await?;
-        let unparted = withdraw(site, dropped).await?;
-        // Only now, since a withdrawal may have freed a number for its real owner.
-        let numbers = export
-            .identities
-            .iter()
-            .enumerate()
-            .flat_map(|(place, identity)| {
-                let spell = |id: &Identifier| spelt(&id.system, &id.value, &naming);
-                identity
-                    .identifiers
-                    .iter()
-                    .map(spell)
-                    .map(move |id| (place, id))
-            });
-        let given = given_to_others(site, &persons, &carriers, numbers.collect()).await?;
-        let mut faults = Vec::new();
-        for (place, number) in given {
-            let person = &mut persons[place];
-            person.ids.retain(|id| *id != number);
-            faults.push(Fault {
-                path: person.path.clone(),
-                line: person.line,
-                doubt: Doubt::LinkedBefore,
-                system: number.system.unwrap_or_default().escape_debug().collect(),
-            });
+        self.confirm_systems(site).await?;
+        let settled = charts.send(site).await?;
+        // Only now is all that still joins a Patient to a misread id a link.
+        let misread = earlier_links::find(site, &export.identities, &naming, &known).await?;
+        Ok((export, settled.and(earlier_links::require_none(&misread))))
+    }
+
+    /// With `--system URI=URI`, or a plain name such as `national` for a URI, the operator has said that
+    /// a number in that system is the same person wherever it is used.
+    async fn confirm_systems(&self, site: &Client) -> Result<()> {
+        let renamed = self.systems.renamed.iter();
+        let personal = renamed.filter(|(theirs, ours)| theirs == ours || !ours.contains(':'));
+        let personal = BTreeSet::from_iter(personal.map(|(_, ours)| ours));
+        if personal.is_empty() {
+            return Ok(());
         }
-        self.settle(&faults)?;
-        let links = Links::new(persons)?;
-        let reply = links.send(site, false).await?;
-        if links.len() > 0 {
-            eprintln!("{}", links.account(&reply));
+        for mut system in retry(PATIENCE, || site.systems()).await?.declared {
+            if std::mem::take(&mut system.joins_nobody) && personal.contains(&system.name) {
+                let name = &system.name;
+                retry(PATIENCE, || site.declare(&system)).await.with_context(|| {
+                    format!("cannot declare that {name} names a person; have an admin run `tamsin systems declare SITE {name}`")
+                })?;
+                eprintln!("Declared that a number in {name} names one person.");
+            }
         }
-        Ok((export, reply, unparted))
+        Ok(())
     }
 
     fn naming(&self, known: &KnownSystems) -> Result<Naming> {
-        // A name that two histories gave two meanings stays as it is, and `check_forms` refuses it.
+        // A name that two histories gave two meanings stays as it is, and is refused where it is used.
         let aliases = known
             .declared
             .iter()
@@ -273,106 +238,16 @@ fn advice(doubt: Doubt) -> Option<&'static str> {
             "Unless each Patient.id is that patient's record number, give it a system of its own \
              with `--fhir-id-system URL`.\n"
         }
-        Doubt::LinkedBefore => {
-            "If this is a part of an export, put all the Patients into each part. If the number was \
-             the other Patient's by mistake, withdraw that link with `tamsin link --withdraw`. If the \
-             two are one person, or a patient index has linked the number to this Patient's record \
-             number, link this Patient to the number with `tamsin link`.\n"
-        }
         _ => return None,
     })
 }
 
-/// A Patient's ids, with those in the system of `Patient.id` spelt as its records are.
-fn person(identity: &Identity, naming: &Naming) -> Person {
-    let id = |system, value| spelt(system, value, naming);
-    let others = identity.same_as.iter().chain(&identity.identifiers);
-    let others = others.map(|other| id(&other.system, &other.value));
-    Person {
-        path: identity.path.clone(),
-        line: identity.line,
-        ids: [id(naming.id_system(), &identity.id)]
-            .into_iter()
-            .chain(others)
-            .collect(),
-    }
-}
-
-fn spelt(system: &str, value: &str, naming: &Naming) -> Id {
-    Id {
-        system: match system == naming.id_system() {
-            true => naming.given_id_system.clone(),
-            false => Some(system.into()),
-        },
-        value: value.into(),
-    }
-}
-
-/// Each id that an earlier release may have linked to one of `persons`, and this one does not, after
-/// that person's place.
-fn misread(
-    export: &Export,
-    persons: &[Person],
-    carriers: &Carriers,
-    known: &KnownSystems,
-    naming: &Naming,
-) -> Vec<(usize, Id)> {
-    let (forms, mut misread) = (forms(known), Vec::new());
-    let could_be_linked = |id: &&Identifier| {
-        let forms = forms.get(&*id.system).map_or(&[][..], Vec::as_slice);
-        !forms.is_empty()
-            && !is_ambiguous(&id.system, known)
-            && (1..=PatientId::BYTES_MAX).contains(&id.value.len())
-            && Checker::broken_rules(forms, &id.value).is_none()
-    };
-    for (place, (identity, person)) in export.identities.iter().zip(persons).enumerate() {
-        let ids = identity.misread.iter().filter(could_be_linked);
-        let mut ids = BTreeSet::from_iter(ids.map(|id| spelt(&id.system, &id.value, naming)));
-        if !ids.is_empty() {
-            let joined = carriers.joined_to(&person.ids[0]);
-            ids.retain(|id| !joined.contains(id));
-        }
-        misread.extend(ids.into_iter().map(|id| (place, id)));
-    }
-    misread
-}
-
-fn is_ambiguous(name: &str, known: &KnownSystems) -> bool {
+pub fn is_ambiguous(name: &str, known: &KnownSystems) -> bool {
     let declarations = known
         .declared
         .iter()
         .filter(|declared| declared.name == name);
     BTreeSet::from_iter(declarations.map(|declared| &declared.same_as)).len() > 1
-}
-
-/// Finds what the site would refuse only after it had taken the links before it.
-fn check_forms<'a>(
-    persons: impl Iterator<Item = &'a Person>,
-    known: &KnownSystems,
-    naming: &Naming,
-) -> Result<()> {
-    let forms = forms(known);
-    let names = known.declared.iter().map(|declared| declared.name.as_str());
-    let ambiguous = Vec::from_iter(names.filter(|name| is_ambiguous(name, known)));
-    for person in persons {
-        for id in &person.ids {
-            let system = naming.meaning(id.system.as_ref().unwrap_or(&known.bare));
-            ensure!(
-                !ambiguous.contains(&system),
-                "{}: the name {system} was given two meanings while the ledger was lost; say which \
-                 with `--system {system}=OURS`",
-                person.place()
-            );
-            let forms = forms.get(system).map_or(&[][..], Vec::as_slice);
-            if let Some(rule) = Checker::broken_rules(forms, &id.value) {
-                bail!(
-                    "{}: an id of the system {system} must {rule}",
-                    person.place()
-                );
-            }
-        }
-    }
-    Ok(())
 }
 
 /// A Patient.id is only the server's name for a resource. Taken as a bare id, it could be a
@@ -413,17 +288,19 @@ fn check_bare_ids(export: &Export, naming: &Naming) -> Result<()> {
 /// Only an admin may declare. Anyone else is told what to ask for, since an identifier that was
 /// dropped would later erase nobody.
 async fn declare(site: &Client, systems: &BTreeSet<String>) -> Result<()> {
-    let advice = "have an admin run `tamsin systems declare SITE SYSTEM`, or give \
+    let advice = "have an admin run `tamsin systems declare SITE SYSTEM`, with `--joins-nobody` unless \
+                  each number in it is one person's, or give \
                   `--system SYSTEM=KNOWN` or `--ignore-system SYSTEM`";
     let all = || format!("{systems:?}");
     ensure!(
-        systems.len() <= NAMES_A_SITE_MAX,
+        systems.len() <= UNCONFIRMED_A_SITE_MAX,
         "the export has more new identifier systems than a hospital may declare, {}; {advice}",
         all()
     );
     for name in systems {
         let declaration = SystemDeclaration {
             name: name.clone(),
+            joins_nobody: true,
             ..SystemDeclaration::default()
         };
         match retry(PATIENCE, || site.declare(&declaration)).await {
@@ -438,6 +315,12 @@ async fn declare(site: &Client, systems: &BTreeSet<String>) -> Result<()> {
                 all()
             ),
         }
+    }
+    if !systems.is_empty() {
+        eprintln!(
+            "A number in a new system finds its own chart, but joins no two charts. If each number in \
+             one is one person's at every hospital, run `tamsin systems declare SITE SYSTEM`."
+        );
     }
     Ok(())
 }

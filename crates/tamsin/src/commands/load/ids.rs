@@ -1,17 +1,44 @@
 //! Finds the ids that a site would refuse only after it had taken the records before them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::OnceLock;
 
+use anyhow::Result;
 use tamsin_client::shapes::Systems as KnownSystems;
+use tamsin_client::{Client, retry};
 use tamsin_site::Checker;
 
 use crate::linking::forms;
+use crate::target::PATIENCE;
+
+/// Fixes the forms of the `used` systems that have none yet, so that no declaration can refuse the rest
+/// of a load. If one was given a form since the ids were checked against `known`, this returns the
+/// systems to check them against again.
+pub async fn fix_forms(
+    site: &Client,
+    known: &KnownSystems,
+    used: &BTreeSet<String>,
+) -> Result<Option<KnownSystems>> {
+    let open = known.undeclared.iter().filter(|&name| used.contains(name));
+    let open = Vec::from_iter(open.cloned());
+    if open.is_empty() {
+        return Ok(None);
+    }
+    let fixed = retry(PATIENCE, || site.use_systems(open.clone())).await?;
+    let has_form = fixed.declared.iter().any(|system| {
+        open.contains(&system.name)
+            && (system.pattern.is_some() || system.case.is_some() || system.pad_to.is_some())
+    });
+    Ok(has_form.then_some(fixed))
+}
 
 /// The federation's systems and their forms.
 pub struct IdRules<'a> {
     /// The systems that each name may mean: one, unless two histories disagree.
     meanings: BTreeMap<&'a str, BTreeSet<&'a str>>,
     forms: BTreeMap<&'a str, Vec<Checker>>,
+    /// The systems that have no form yet. Each is set once an id in it has been seen.
+    open: BTreeMap<&'a str, OnceLock<()>>,
 }
 
 impl<'a> IdRules<'a> {
@@ -25,7 +52,22 @@ impl<'a> IdRules<'a> {
             meanings.entry(name).or_default().insert(name);
         }
         let forms = forms(known);
-        Self { meanings, forms }
+        let open = known
+            .undeclared
+            .iter()
+            .map(|name| (name.as_str(), OnceLock::new()))
+            .collect();
+        Self {
+            meanings,
+            forms,
+            open,
+        }
+    }
+
+    /// The systems without a form in which it has identified an id.
+    pub fn used(&self) -> Vec<String> {
+        let used = self.open.iter().filter(|(_, seen)| seen.get().is_some());
+        used.map(|(&name, _)| name.into()).collect()
     }
 
     /// `id` under its system's own name, or the rule that it breaks. A bare id is in `bare`.
@@ -53,6 +95,9 @@ impl<'a> IdRules<'a> {
                 ));
             }
         };
+        if let Some(seen) = self.open.get(system) {
+            seen.get_or_init(|| ());
+        }
         let forms = self.forms.get(system).map_or(&[][..], Vec::as_slice);
         match Checker::broken_rules(forms, value) {
             Some(rule) => Err(format!("an id of the system {system} must {rule}")),

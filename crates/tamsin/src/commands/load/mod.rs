@@ -1,12 +1,12 @@
 //! `tamsin load`.
 
-mod dropped_ids;
+mod charts;
+mod earlier_links;
 mod exports;
 mod fhir;
 mod ids;
 mod left_out;
 mod overview;
-mod shared_numbers;
 mod stays;
 
 use std::path::{Path, PathBuf};
@@ -15,17 +15,18 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use indicatif::ProgressBar;
 use rayon::prelude::*;
-use tamsin_client::shapes::{BODY_BYTES_MAX, LoadReply, StaysOptions, Timestamp};
+use tamsin_client::shapes::{
+    BODY_BYTES_MAX, LoadReply, StaysOptions, Systems as KnownSystems, Timestamp,
+};
 use tamsin_client::{Client, retry};
 use tamsin_protocol::SiteId;
 use tamsin_protocol::systems::SHARED;
 use tamsin_records::{Columns, CsvWriter, Format, Labels, Listing, Record, check_files, scan};
 use tokio::runtime::Runtime;
 
-use self::ids::IdRules;
+use self::ids::{IdRules, fix_forms};
 use self::left_out::LeftOut;
 use crate::exit::Exit;
-use crate::linking::require_in_force;
 use crate::progress;
 use crate::target::{PATIENCE, Target};
 
@@ -92,8 +93,7 @@ pub fn run(args: Args) -> Result<()> {
             labels,
             &args.overview,
         );
-        let (export, linked, unparted) =
-            runtime.block_on(import).context("no record was loaded")?;
+        let (export, settled) = runtime.block_on(import).context("no record was loaded")?;
         let options = StaysOptions {
             replace: args.fhir.fhir_replace,
             as_of: args.as_of,
@@ -103,7 +103,6 @@ pub fn run(args: Args) -> Result<()> {
         let (total, refused) = runtime.block_on(upload).context(UNFINISHED)?;
         report(total, args.json)?;
         refused.ensure_none(labels)?;
-        let settled = dropped_ids::require_parted(&unparted).and(require_in_force(&linked));
         return settled.context("the records were loaded");
     }
 
@@ -119,29 +118,37 @@ pub fn run(args: Args) -> Result<()> {
     }
     let known = runtime.block_on(retry(PATIENCE, || site.systems()));
     let known = known.context("nothing was loaded")?;
-    let rules = IdRules::new(&known);
-
-    let bar = progress::bar("records checked", None);
-    let check = |(place, files): (usize, &Vec<PathBuf>)| {
-        let bare = match place == first || known.bare == SHARED {
-            true => &known.bare,
-            false => names[place],
+    let check_all = |known: &KnownSystems| {
+        let (rules, bar) = (IdRules::new(known), progress::bar("records checked", None));
+        let check = |(place, files): (usize, &Vec<PathBuf>)| {
+            let bare = match place == first || known.bare == SHARED {
+                true => &known.bare,
+                false => names[place],
+            };
+            let identify = |id: &str| rules.identify(id, bare);
+            check_files(files, columns, identify, |rows| bar.inc(rows))
+                .map(|census| (names[place], census))
+                .map_err(|(file, error)| anyhow!("{}: {error}", file.display()))
         };
-        let identify = |id: &str| rules.identify(id, bare);
-        check_files(files, columns, identify, |rows| bar.inc(rows))
-            .map(|census| (names[place], census))
-            .map_err(|(file, error)| anyhow!("{}: {error}", file.display()))
+        let parts: Result<Vec<_>> = shares.par_iter().enumerate().map(check).collect();
+        bar.finish_and_clear();
+        anyhow::Ok((parts.context("nothing was loaded")?, rules.used()))
     };
-    let parts = shares
-        .par_iter()
-        .enumerate()
-        .map(check)
-        .collect::<Result<Vec<_>>>();
-    bar.finish_and_clear();
-    let parts = parts.context("nothing was loaded")?;
+    let (parts, used) = check_all(&known)?;
     args.overview
         .examine(&parts, columns)
         .context("nothing was loaded")?;
+    for system in used {
+        // A feed's token may use a hospital's system only at that hospital.
+        let owner = sites
+            .iter()
+            .find(|site| site.name() == system)
+            .unwrap_or(&site);
+        let changed = runtime.block_on(fix_forms(owner, &known, &[system].into()));
+        if let Some(known) = changed.context("nothing was loaded")? {
+            check_all(&known)?;
+        }
+    }
     let rows = parts.iter().map(|(_, census)| census.rows).sum();
     let bar = progress::bar("records loaded", Some(rows));
     let upload = |(site, files): (&Client, &Vec<PathBuf>)| {

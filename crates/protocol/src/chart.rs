@@ -1,0 +1,93 @@
+//! What a hospital's chart says about who its patient is.
+//!
+//! A link is somebody's statement that two identifiers are one person. A number on a chart is only
+//! evidence of that, since clerks mistype numbers and families share them. So a chart *asserts* its
+//! numbers, and the leader judges the evidence when somebody is erased.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Identifier, Position, SiteId, Tag};
+
+/// A number that more charts than this carry is taken for a placeholder, and joins nobody.
+pub const CARRIERS_MAX: usize = 64;
+
+/// Keyed hashes of a chart's sex, its year, month and day of birth, and its place in a multiple
+/// birth. Each hash also covers the number that it comes with, so hubs can compare only charts that
+/// carry the same number.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Traits(pub [Option<Tag>; 5]);
+
+impl Traits {
+    /// Whether both charts state some trait, and state it differently.
+    pub(crate) fn contradict(self, other: Self) -> bool {
+        let mut both = std::iter::zip(self.0, other.0).filter_map(|(one, other)| one.zip(other));
+        both.any(|(one, other)| one != other)
+    }
+
+    /// One bit for each trait that the chart states.
+    pub(crate) fn stated(self) -> u8 {
+        let bits = self.0.iter().map(|tag| u8::from(tag.is_some()));
+        bits.fold(0, |all, bit| all << 1 | bit)
+    }
+}
+
+/// What an identifier is to a chart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Relation {
+    /// It is the chart's own id.
+    Own,
+    /// The hospital has merged the chart with the one that has this id or number.
+    Merged,
+    /// The chart carries this number.
+    Number,
+    /// The chart once had this number or merge. It may have been a mistake, and records may still
+    /// lie under it, so it only ever leads to a draft.
+    Former,
+}
+
+/// One identifier in an [`Assertion`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Asserted {
+    /// The chart's id, or one of its numbers.
+    pub identifier: Identifier,
+    /// What it is to the chart.
+    pub relation: Relation,
+    /// The chart's traits, hashed with this identifier.
+    pub traits: Traits,
+    /// Whether the site knew that the identifier's system names a person.
+    pub names_person: bool,
+}
+
+/// All that one chart says now. It replaces what the same hospital said of that chart before.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Assertion {
+    /// The chart's own id.
+    pub chart: Asserted,
+    /// Its numbers and merges, each once.
+    pub others: Vec<Asserted>,
+    /// When the hospital last changed the chart, in seconds since 1970, if it says. An assertion that
+    /// is older than the ledger's changes nothing.
+    pub updated_s: Option<u32>,
+}
+
+/// What the ledger keeps of an [`Asserted`] identifier, as a remark on its pair with the chart. The
+/// chart's own id is paired with itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Evidence {
+    /// Whether the chart is the lesser end of the pair.
+    pub chart_is_lesser: bool,
+    /// The hospital that asserted it, named by the first of its sites.
+    pub hospital: SiteId,
+    /// When. Only a hospital's last word on a chart and a number counts.
+    pub position: Position,
+    /// See [`Asserted::relation`].
+    pub relation: Relation,
+    /// See [`Asserted::traits`].
+    pub traits: Traits,
+    /// See [`Asserted::names_person`].
+    pub names_person: bool,
+    /// See [`LinkChange::is_limited`](crate::LinkChange::is_limited).
+    pub is_limited: bool,
+    /// See [`Assertion::updated_s`]. It is kept only with the chart's own id.
+    pub updated_s: Option<u32>,
+}

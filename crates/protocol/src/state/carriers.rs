@@ -1,0 +1,108 @@
+//! Which charts carry which numbers.
+//!
+//! A chart and each of its numbers are a pair with a [`LinkState::Carried`] word, and with the
+//! hospital's [`Evidence`] as a remark. So they are copied, restored, withdrawn and shown in drafts
+//! just as links are. The word is always late, and an erasure follows it only where the leader has
+//! noted [`Remark::Crossed`] for that very request.
+
+use itertools::Itertools;
+
+use super::{Graph, Pair, ends};
+use crate::{Evidence, LinkState, PatientLink, Position, Pseudonym, Relation, Remark};
+
+/// One hospital's last word on what `number` is to `chart`.
+#[derive(Clone, Copy)]
+pub(crate) struct Carrier {
+    pub(crate) chart: Pseudonym,
+    pub(crate) number: Pseudonym,
+    pub(crate) evidence: Evidence,
+}
+
+impl Carrier {
+    pub(super) fn new([lesser, greater]: [Pseudonym; 2], evidence: Evidence) -> Self {
+        let (chart, number) = match evidence.chart_is_lesser {
+            true => (lesser, greater),
+            false => (greater, lesser),
+        };
+        Self {
+            chart,
+            number,
+            evidence,
+        }
+    }
+
+    pub(crate) fn ends(&self) -> [Pseudonym; 2] {
+        ends(self.chart, self.number)
+    }
+
+    pub(crate) fn is(&self, relation: Relation) -> bool {
+        self.evidence.relation == relation
+    }
+}
+
+impl Pair {
+    pub(crate) fn evidence(&self) -> impl Iterator<Item = Evidence> {
+        self.remarks().filter_map(|remark| match remark {
+            Remark::Evidence(evidence) => Some(evidence),
+            _ => None,
+        })
+    }
+
+    /// The word that one end carries the other, unless somebody has withdrawn or cancelled it.
+    pub(crate) fn carried(&self) -> Option<PatientLink> {
+        self.standing()
+            .find(|word| word.state == LinkState::Carried)
+    }
+
+    /// Whether the pair is a link, or a number that some request has crossed.
+    pub(super) fn joins(&self) -> bool {
+        self.standing().any(|word| word.state != LinkState::Carried)
+            || self
+                .remarks()
+                .any(|remark| matches!(remark, Remark::Crossed { .. }))
+    }
+
+    /// Whether the leader has found that the request at `request` crosses this pair, and no recovery
+    /// has shown since that the chart had lost the number by then.
+    pub(super) fn is_crossed_at(&self, request: Position) -> bool {
+        let was_lost =
+            |said: Evidence| said.relation == Relation::Former && !request.precedes(said.position);
+        self.remarks().contains(&Remark::Crossed { request })
+            && self.is_surely_carried()
+            && !self.evidence().all(was_lost)
+    }
+
+    fn is_surely_carried(&self) -> bool {
+        self.surely_standing()
+            .any(|word| word.state == LinkState::Carried)
+    }
+}
+
+impl Graph<'_> {
+    /// What each hospital has said of `chart` and `number`, even if that was withdrawn since.
+    pub(crate) fn said_of(&self, chart: Pseudonym, number: Pseudonym) -> Vec<Carrier> {
+        carriers_on(&self.pair(ends(chart, number)), chart, number)
+    }
+
+    /// The same, but nothing if it was withdrawn or its draft was cancelled.
+    pub(super) fn standing_of(&self, chart: Pseudonym, number: Pseudonym) -> Vec<Carrier> {
+        let pair = self.pair(ends(chart, number));
+        match chart == number || pair.is_surely_carried() {
+            true => carriers_on(&pair, chart, number),
+            false => Vec::new(),
+        }
+    }
+
+    /// All that stands of what hospitals have asserted of `chart`, its own id included.
+    pub(crate) fn asserted_by(&self, chart: Pseudonym) -> Vec<Carrier> {
+        let numbers = self.numbers_of(chart);
+        Vec::from_iter(numbers.flat_map(|number| self.standing_of(chart, number)))
+    }
+}
+
+fn carriers_on(pair: &Pair, chart: Pseudonym, number: Pseudonym) -> Vec<Carrier> {
+    let all = pair
+        .evidence()
+        .map(|evidence| Carrier::new(ends(chart, number), evidence));
+    all.filter(|carrier| carrier.chart == chart).collect()
+}

@@ -1,0 +1,393 @@
+//! Which charts' numbers an erasure crosses.
+//!
+//! An erasure takes every identifier that links and merges join to the one that was asked for. From
+//! there it crosses a number to another chart only if the number's system names a person, and nothing
+//! suggests that the chart is somebody else's. Every other chart with that number is left as a draft.
+//!
+//! The judgement rests on there being no contradiction, which a ledger that has lost entries cannot
+//! know. So it is made once, when a client's request is taken, and written down.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use itertools::Itertools;
+
+use super::{Carrier, Graph, State, ends};
+use crate::Relation::{Former, Merged, Number, Own};
+use crate::{CARRIERS_MAX, PERSON_IDENTIFIERS_MAX, Pseudonym, SiteId};
+
+/// An erasure crosses no further number once it has this many identifiers, and leaves drafts instead.
+/// That is a dozen numbers at each of forty hospitals.
+const IDENTIFIERS_MAX: usize = 8 * PERSON_IDENTIFIERS_MAX;
+
+/// What an erasure of one identifier makes of the charts around it.
+#[derive(Default)]
+pub(crate) struct Crossing {
+    /// The pairs of a chart and a number that it follows.
+    pub(crate) pairs: BTreeSet<[Pseudonym; 2]>,
+    /// The pairs that it must not follow, since only one hospital's feed joins other hospitals' charts
+    /// by them.
+    pub(crate) bridges: BTreeSet<[Pseudonym; 2]>,
+}
+
+/// The charts that carry one number.
+struct Carriers {
+    number: Pseudonym,
+    /// Those that are known to be the person's.
+    ours: Vec<Carrier>,
+    others: Vec<Carrier>,
+}
+
+struct Search<'a> {
+    state: &'a State,
+    graph: &'a Graph<'a>,
+    is_erased: &'a dyn Fn(Pseudonym) -> bool,
+    person: BTreeSet<Pseudonym>,
+    /// What the person's charts assert now.
+    asserted: Vec<Carrier>,
+}
+
+impl State {
+    /// Judges the charts around `start`, which may be erased already. No other erased identifier is
+    /// crossed, since the drafts that it has left are for people to decide.
+    pub(crate) fn crossing(
+        &self,
+        graph: &Graph,
+        start: Pseudonym,
+        is_erased: &dyn Fn(Pseudonym) -> bool,
+    ) -> Crossing {
+        if !graph.has_charts() {
+            return Crossing::default();
+        }
+        let mut search = Search::new(self, graph, is_erased);
+        search.take(start);
+        while search.widen() {}
+        let within = search
+            .asserted
+            .iter()
+            .filter(|carrier| !carrier.is(Own) && search.person.contains(&carrier.number));
+        let mut pairs = BTreeSet::from_iter(within.map(Carrier::ends));
+        if pairs.is_empty() {
+            return Crossing::default();
+        }
+        let (bridges, _) = self.bridges(graph, start, &pairs);
+        if !bridges.is_empty() {
+            let reached = graph.reach_with_numbers(start, |link, _| {
+                (!link.late || pairs.contains(&link.ends)) && !bridges.contains(&link.ends)
+            });
+            pairs.retain(|ends| ends.iter().all(|end| reached.contains(end)));
+        }
+        Crossing { pairs, bridges }
+    }
+
+    /// The same, as the ledger stands.
+    pub(crate) fn crossing_from(&self, start: Pseudonym) -> Crossing {
+        self.crossing(&self.links.graph(), start, &|id| {
+            self.erasures.get(id).is_some()
+        })
+    }
+
+    /// The identifiers beyond a waiting `group` whose fate hangs on its draft: those that approving it
+    /// would erase, and the charts that carry one of its numbers and may be the erased person's.
+    pub(super) fn behind_draft(&self, group: &BTreeSet<Pseudonym>) -> BTreeSet<Pseudonym> {
+        let (graph, is_erased) = (self.links.graph(), |id| self.erasures.get(id).is_some());
+        let Some(&first) = group.first().filter(|_| graph.has_charts()) else {
+            return BTreeSet::new();
+        };
+        let crossed = self.crossing_from(first).pairs;
+        let mut behind = graph.reach_with_numbers(first, |link, to| {
+            !is_erased(to) && (!link.late || crossed.contains(&link.ends))
+        });
+        let search = Search::new(self, &graph, &is_erased);
+        for Carriers { others, .. } in group.iter().filter_map(|&id| search.carriers(id)) {
+            let (erased, held): (Vec<_>, Vec<_>) = others
+                .into_iter()
+                .partition(|carrier| is_erased(carrier.chart));
+            let alike = held
+                .iter()
+                .filter(|one| !erased.iter().any(|other| contradict(one, other)));
+            behind.extend(alike.map(|carrier| carrier.chart));
+        }
+        &behind - group
+    }
+}
+
+fn contradict(one: &Carrier, other: &Carrier) -> bool {
+    one.evidence.traits.contradict(other.evidence.traits)
+}
+
+/// The traits that any of these charts states.
+fn stated<'a>(carriers: impl IntoIterator<Item = &'a Carrier>) -> u8 {
+    carriers
+        .into_iter()
+        .fold(0, |all, carrier| all | carrier.evidence.traits.stated())
+}
+
+/// Whether a hospital has merged one of these charts with the other, which it named by the number.
+fn is_merge(one: &Carrier, other: &Carrier) -> bool {
+    one.evidence.hospital == other.evidence.hospital && (one.is(Merged) || other.is(Merged))
+}
+
+impl<'a> Search<'a> {
+    fn new(state: &'a State, graph: &'a Graph, is_erased: &'a dyn Fn(Pseudonym) -> bool) -> Self {
+        Self {
+            state,
+            graph,
+            is_erased,
+            person: BTreeSet::new(),
+            asserted: Vec::new(),
+        }
+    }
+
+    /// The identifiers that links and merges make one person with `id`.
+    fn group(&self, id: Pseudonym) -> BTreeSet<Pseudonym> {
+        let (mut group, mut frontier) = (BTreeSet::new(), vec![id]);
+        while let Some(next) = frontier.pop().filter(|_| group.len() < IDENTIFIERS_MAX) {
+            if group.contains(&next) {
+                continue;
+            }
+            let linked = self
+                .graph
+                .reach(next, |link, to| !link.late && !(self.is_erased)(to));
+            for &member in &linked {
+                let merging = self
+                    .graph
+                    .charts_with(member)
+                    .filter(|&(.., relation)| relation == Merged);
+                let inward =
+                    merging.flat_map(|(_, chart, _)| self.graph.standing_of(chart, member));
+                let merges = inward
+                    .chain(self.graph.asserted_by(member))
+                    .filter(|carrier| carrier.is(Merged) && !self.is_mistyped(carrier));
+                frontier.extend(
+                    merges
+                        .flat_map(|merge| merge.ends())
+                        .filter(|&end| !(self.is_erased)(end)),
+                );
+            }
+            group.extend(linked);
+        }
+        group
+    }
+
+    /// Whether `merge` names its other chart by a number that a stranger has at another hospital.
+    fn is_mistyped(&self, merge: &Carrier) -> bool {
+        self.carriers(merge.number)
+            .is_none_or(|Carriers { ours, others, .. }| {
+                ours.iter()
+                    .chain(&others)
+                    .any(|other| !is_merge(merge, other) && contradict(merge, other))
+            })
+    }
+
+    fn take(&mut self, id: Pseudonym) {
+        if self.person.contains(&id) || self.person.len() >= IDENTIFIERS_MAX {
+            return;
+        }
+        for member in self.group(id) {
+            if self.person.insert(member) {
+                let asserted = self.graph.asserted_by(member).into_iter();
+                self.asserted
+                    .extend(asserted.filter(|carrier| !carrier.is(Former)));
+            }
+        }
+    }
+
+    /// Takes what is one number away from the person. All of it is judged against the person as it was
+    /// before, so that the order of the pseudonyms decides nothing. Returns whether there was any.
+    fn widen(&mut self) -> bool {
+        let carried = self.asserted.iter().filter(|carrier| carrier.is(Number));
+        let carried = carried
+            .map(|carrier| carrier.number)
+            .filter(|&number| !(self.is_erased)(number));
+        let numbers = BTreeSet::from_iter(carried.chain(self.person.iter().copied()));
+        let numbers = Vec::from_iter(
+            numbers
+                .into_iter()
+                .filter_map(|number| self.carriers(number)),
+        );
+        let mut matches = Vec::from_iter(numbers.iter().map(|carriers| self.matches(carriers)));
+        self.drop_uncomparable(&numbers, &mut matches);
+        let mut taken = Vec::new();
+        for (carriers, matches) in std::iter::zip(numbers, matches) {
+            if self.person.contains(&carriers.number) || self.takes_number(&carriers, &matches) {
+                taken.push(carriers.number);
+                taken.extend(matches.iter().map(|carrier| carrier.chart));
+            }
+        }
+        let before = self.person.len();
+        taken.into_iter().for_each(|id| self.take(id));
+        self.person.len() > before
+    }
+
+    /// Nothing if so many charts carry `number` that it is a placeholder. An erased chart counts even
+    /// if it had lost the number, since the number's draft then asks about that chart's patient.
+    fn carriers(&self, number: Pseudonym) -> Option<Carriers> {
+        let counts = |chart, relation| relation != Former || (self.is_erased)(chart);
+        let charts = self
+            .graph
+            .charts_with(number)
+            .filter(|&(_, chart, relation)| counts(chart, relation));
+        let charts = charts
+            .map(|(_, chart, _)| chart)
+            .unique()
+            .take(CARRIERS_MAX + 1)
+            .collect_vec();
+        if charts.len() > CARRIERS_MAX {
+            return None;
+        }
+        let all = charts
+            .into_iter()
+            .flat_map(|chart| self.graph.standing_of(chart, number));
+        let (ours, others) = all
+            .filter(|carrier| counts(carrier.chart, carrier.evidence.relation))
+            .partition(|carrier| self.person.contains(&carrier.chart));
+        Some(Carriers {
+            number,
+            ours,
+            others,
+        })
+    }
+
+    /// Whether two carriers of one number must not be taken for one person without a link.
+    fn conflict(&self, one: &Carrier, other: &Carrier) -> bool {
+        let are_parted = || {
+            self.graph
+                .get(ends(one.chart, other.chart))
+                .is_some_and(|link| !link.holds())
+        };
+        !is_merge(one, other)
+            && (one.evidence.hospital == other.evidence.hospital || contradict(one, other))
+            || are_parted()
+    }
+
+    /// Whether `other` conflicts with a chart of the person, or might if the two could be compared.
+    fn is_ruled_out(&self, Carriers { ours, .. }: &Carriers, other: &Carrier) -> bool {
+        if ours.iter().any(|own| self.conflict(own, other)) {
+            return true;
+        }
+        // A request, a link or a merge has said that the number is the person's.
+        if ours.iter().all(|own| is_merge(own, other)) {
+            return false;
+        }
+        let unchecked = stated(&self.asserted) & stated([other]) & !stated(ours);
+        unchecked != 0
+            || self
+                .asserted
+                .iter()
+                .any(|own| own.evidence.hospital == other.evidence.hospital)
+    }
+
+    /// The other charts that the number shows to be the person's.
+    fn matches(&self, carriers: &Carriers) -> Vec<Carrier> {
+        let Carriers {
+            number,
+            ours,
+            others,
+        } = carriers;
+        if others.is_empty() {
+            return Vec::new();
+        }
+        let names_person = self.names_person(carriers);
+        let ruled_out = Vec::from_iter(
+            others
+                .iter()
+                .map(|other| self.is_ruled_out(carriers, other)),
+        );
+        let is_match = |one: &Carrier| {
+            let group = self.group(one.chart);
+            let mut rivals = std::iter::zip(others, &ruled_out)
+                .filter(|(rival, _)| !group.contains(&rival.chart));
+            if !names_person {
+                // Such a number joins no two charts. It only stands for the one chart that has it.
+                return rivals.next().is_none()
+                    && ours.iter().all(|own| is_merge(own, one))
+                    && !self.is_held_beyond(*number, one.evidence.hospital);
+            }
+            rivals.all(|(rival, &is_ruled_out)| match is_ruled_out {
+                // Otherwise this chart could as well be the rival's patient's.
+                true => contradict(one, rival),
+                false => !self.conflict(one, rival),
+            })
+        };
+        let open = std::iter::zip(others, &ruled_out)
+            .filter(|&(other, &is_ruled_out)| !is_ruled_out && !(self.is_erased)(other.chart));
+        open.map(|(other, _)| *other).filter(is_match).collect()
+    }
+
+    /// A chart that states no date of birth matches any other. Two charts that it matches by different
+    /// numbers may contradict each other unseen, so neither is taken.
+    fn drop_uncomparable(&self, numbers: &[Carriers], matches: &mut [Vec<Carrier>]) {
+        let unknown = !stated(&self.asserted);
+        let mut news: BTreeMap<Pseudonym, (u8, BTreeSet<Pseudonym>)> = BTreeMap::new();
+        let by_charts =
+            std::iter::zip(numbers, matches).filter(|(carriers, _)| !carriers.ours.is_empty());
+        let mut by_charts = by_charts.map(|(_, matches)| matches).collect_vec();
+        for carrier in by_charts.iter().flat_map(|matches| matches.iter()) {
+            let (traits, numbers) = news.entry(carrier.chart).or_default();
+            *traits |= stated([carrier]) & unknown;
+            numbers.insert(carrier.number);
+        }
+        for matches in &mut by_charts {
+            matches.retain(|carrier| {
+                let (traits, numbers) = &news[&carrier.chart];
+                news.values()
+                    .all(|(others, by)| traits & others == 0 || !numbers.is_disjoint(by))
+            });
+        }
+    }
+
+    /// Whether the number itself, which a chart of the person carries, is erased with the person. If
+    /// records or links hang on it, they may be those of another of its carriers.
+    fn takes_number(&self, carriers: &Carriers, matches: &[Carrier]) -> bool {
+        let Carriers {
+            number,
+            ours,
+            others,
+        } = carriers;
+        let group = self.group(*number);
+        let is_in_group = |carrier: &Carrier| group.contains(&carrier.chart);
+        if others.iter().any(is_in_group) {
+            matches.iter().any(is_in_group)
+        } else if group.len() == 1 && !self.may_be_held(*number) {
+            true
+        } else if others.is_empty() {
+            let is_at_home = |own: &Carrier| !self.is_held_beyond(*number, own.evidence.hospital);
+            ours.iter().any(is_at_home) || self.names_person(carriers)
+        } else {
+            self.names_person(carriers)
+                && !others
+                    .iter()
+                    .any(|other| self.is_ruled_out(carriers, other))
+        }
+    }
+
+    fn names_person(
+        &self,
+        Carriers {
+            number,
+            ours,
+            others,
+        }: &Carriers,
+    ) -> bool {
+        let mut all = ours.iter().chain(others);
+        if all.clone().any(|carrier| carrier.evidence.names_person) {
+            return true;
+        }
+        let word = all.find_map(|carrier| self.graph.get(carrier.ends()));
+        word.is_some_and(|word| {
+            let system = word.systems[usize::from(word.ends[1] == *number)];
+            self.state.systems.is_confirmed(system)
+        })
+    }
+
+    /// A hospital whose roster is in doubt may hold anybody.
+    fn may_be_held(&self, id: Pseudonym) -> bool {
+        let erasures = &self.state.erasures;
+        erasures.waiting_for(id).next().is_some() || self.state.lacks_a_member()
+    }
+
+    fn is_held_beyond(&self, id: Pseudonym, hospital: SiteId) -> bool {
+        let mut holders = self.state.erasures.waiting_for(id);
+        holders.any(|holder| !self.state.is_same_hospital(holder, hospital))
+    }
+}

@@ -1,0 +1,217 @@
+//! Charts that assert their numbers, and whom an erasure crosses to.
+
+use tamsin_protocol::*;
+
+use crate::links::{add, linked, withdraw};
+use crate::script::*;
+
+/// Numbers below 10 name a person, and [`POLICY`] does not. A chart's tens are its hospital.
+const POLICY: u8 = 99;
+/// A chart that states no year of birth.
+const UNSTATED: u8 = 0;
+
+fn id(number: u8) -> Pseudonym {
+    Pseudonym([100 + number; 16])
+}
+
+fn assertion(chart: u8, born: u8, numbers: &[u8], relation: Relation) -> Assertion {
+    let asserted = |number, relation| Asserted {
+        identifier: Identifier {
+            pseudonym: id(number),
+            system: Tag::default(),
+        },
+        relation,
+        traits: Traits([
+            None,
+            (born != UNSTATED).then_some(Tag([number, born, 0, 0, 0, 0])),
+            None,
+            None,
+            None,
+        ]),
+        names_person: number != POLICY,
+    };
+    Assertion {
+        chart: asserted(chart, Relation::Own),
+        others: numbers
+            .iter()
+            .map(|&number| asserted(number, relation))
+            .collect(),
+        updated_s: None,
+    }
+}
+
+impl Script {
+    fn send_chart(&mut self, assertion: Assertion, is_limited: bool) -> Linked {
+        let hospital = (assertion.chart.identifier.pseudonym.0[0] - 100) / 10;
+        let change = LinkChange::new(Tag::default(), LinkAction::Assert(vec![assertion]));
+        linked(self.call(
+            hospital.into(),
+            Call::Link(LinkChange {
+                is_limited,
+                ..change
+            }),
+        ))
+    }
+
+    fn chart(&mut self, chart: u8, born: u8, numbers: &[u8]) -> Linked {
+        self.send_chart(assertion(chart, born, numbers, Relation::Number), false)
+    }
+
+    /// The charts that are erased, and the identifiers that wait in drafts.
+    fn fates(&self) -> [Vec<u8>; 2] {
+        let drafts = (1..=3).flat_map(|site| self.hub.state().waiting_links(SiteId(site)));
+        let waiting = Vec::from_iter(drafts.map(|each| each.waiting().pseudonym));
+        [
+            (10..40)
+                .filter(|&chart| self.status(id(chart)).is_some())
+                .collect(),
+            (0..=POLICY)
+                .filter(|&number| waiting.contains(&id(number)))
+                .collect(),
+        ]
+    }
+
+    #[track_caller]
+    fn check_erasing(&mut self, asked: u8, erased: &[u8], drafts: &[u8]) {
+        self.call(1, Call::erase([id(asked)]));
+        assert_eq!(self.fates(), [erased, drafts]);
+    }
+}
+
+/// Each chart comes with its year of birth and its numbers.
+fn with_charts(charts: &[(u8, u8, &[u8])]) -> Script {
+    let mut script = Script::founded(3);
+    for &(chart, born, numbers) in charts {
+        script.chart(chart, born, numbers);
+        script.enrol((chart / 10).into(), id(chart));
+    }
+    script
+}
+
+const MISTYPED: [(u8, u8, &[u8]); 3] = [(10, 50, &[1]), (20, 90, &[1, 2]), (30, 50, &[1])];
+
+#[test]
+fn an_erasure_crosses_to_the_matching_chart_and_leaves_a_draft_for_the_other() {
+    with_charts(&MISTYPED).check_erasing(10, &[10, 30], &[20]);
+    with_charts(&MISTYPED).check_erasing(1, &[], &[10, 20, 30]);
+}
+
+#[test]
+fn two_charts_of_one_hospital_need_a_merge_or_a_link() {
+    let charts = [(10, 50, &[1][..]), (11, 50, &[1])];
+    with_charts(&charts).check_erasing(10, &[10], &[11]);
+    let mut merged = with_charts(&charts);
+    merged.send_chart(assertion(11, 50, &[10], Relation::Merged), false);
+    merged.check_erasing(1, &[10, 11], &[]);
+    let mut joined = with_charts(&charts);
+    joined.call(1, add(&[&[id(10), id(11)]]));
+    joined.check_erasing(1, &[10, 11], &[]);
+}
+
+#[test]
+fn a_number_that_names_no_person_finds_only_a_chart_that_has_it_alone() {
+    let twins = [(10, 50, &[POLICY][..]), (20, 50, &[POLICY])];
+    with_charts(&twins).check_erasing(10, &[10], &[20]);
+    with_charts(&twins).check_erasing(POLICY, &[], &[10, 20]);
+    with_charts(&twins[..1]).check_erasing(POLICY, &[10], &[]);
+}
+
+#[test]
+fn a_chart_without_traits_matches_anybody_but_joins_no_two_who_may_differ() {
+    let charts = [(10, 50, &[1][..]), (20, UNSTATED, &[1, 2]), (30, 90, &[2])];
+    with_charts(&charts[..2]).check_erasing(20, &[10, 20], &[]);
+    with_charts(&charts).check_erasing(10, &[10, 20], &[30]);
+    with_charts(&charts).check_erasing(20, &[20], &[10, 30]);
+}
+
+#[test]
+fn a_merge_by_a_mistyped_number_erases_no_stranger() {
+    for (asked, draft) in [(10, 20), (20, 1)] {
+        let mut script = with_charts(&MISTYPED[..1]);
+        script.send_chart(assertion(20, 90, &[1], Relation::Merged), false);
+        script.check_erasing(asked, &[asked], &[draft]);
+    }
+}
+
+#[test]
+fn records_under_a_contested_number_wait_with_the_charts_behind_it() {
+    let mut script = with_charts(&MISTYPED);
+    script.enrol(1, id(1));
+    script.check_erasing(10, &[10], &[1]);
+    let aside = [1, 2, 3].map(|site| script.hub.state().set_aside_at(SiteId(site)));
+    assert_eq!(aside, [vec![id(1)], vec![], vec![id(30)]]);
+}
+
+#[test]
+fn a_number_that_vanishes_leaves_a_draft_and_an_older_export_cannot_bring_it_back() {
+    let mut script = with_charts(&MISTYPED[..1]);
+    script.pass(3_000, &[1, 2, 3]);
+    for (updated_s, numbers) in [(1, &[1][..]), (2, &[]), (1, &[1])] {
+        let updated_s = Some(updated_s);
+        script.send_chart(
+            Assertion {
+                updated_s,
+                ..assertion(20, 50, numbers, Relation::Number)
+            },
+            false,
+        );
+    }
+    script.check_erasing(1, &[10], &[20]);
+}
+
+#[test]
+fn a_withdrawn_number_stays_withdrawn() {
+    let mut script = with_charts(&[(10, 50, &[1]), (20, 50, &[1])]);
+    script.call(2, withdraw(&[id(20), id(1)]));
+    assert_eq!(script.chart(20, 50, &[1]).withdrawn, [0]);
+    script.check_erasing(10, &[10], &[]);
+}
+
+#[test]
+fn a_feeds_chart_does_not_join_two_other_hospitals_charts() {
+    let mut script = with_charts(&[(10, UNSTATED, &[1]), (30, UNSTATED, &[2])]);
+    script.send_chart(assertion(20, UNSTATED, &[1, 2], Relation::Number), true);
+    script.check_erasing(10, &[10, 20], &[2]);
+}
+
+#[test]
+fn only_a_late_chart_that_matches_may_be_approved_by_its_sender() {
+    for (born, counts) in [(50, (1, 0)), (90, (0, 1))] {
+        let mut script = with_charts(&MISTYPED[..1]);
+        script.check_erasing(10, &[10], &[]);
+        let reply = script.chart(20, born, &[1]);
+        assert_eq!((reply.waiting.len(), reply.doubtful.len()), counts);
+    }
+}
+
+#[test]
+fn a_cancelled_draft_opens_again_when_the_numbers_real_owner_asks() {
+    let mut script = with_charts(&[(20, 90, &[1])]);
+    script.check_erasing(20, &[20], &[]);
+    let draft = script.chart(10, 50, &[1, 3]).doubtful[0].link.position;
+    let cancel = LinkAction::Cancel(script.hub.state().links_of_draft(draft));
+    script.call(1, Call::Link(LinkChange::new(Tag::default(), cancel)));
+    assert_eq!(script.chart(10, 50, &[1, 3]), Linked::default());
+    script.check_erasing(1, &[20], &[10]);
+    script.check_erasing(3, &[10, 20], &[]);
+}
+
+#[test]
+fn what_charts_assert_survives_a_lost_ledger() {
+    for was_erased in [false, true] {
+        let mut lost = with_charts(&[
+            (10, 50, &[1]),
+            (20, 90, &[1]),
+            (30, 50, &[1]),
+            (31, 50, &[1]),
+        ]);
+        lost.chart(31, 50, &[]);
+        if was_erased {
+            lost.call(1, Call::erase([id(10)]));
+        }
+        let mut script = Script::founded(3);
+        script.pass(1_000, &[1, 2, 3]);
+        script.call(2, Call::RestoreRequests(lost.receipts(2)));
+        script.check_erasing(10, &[10, 30], &[20, 31]);
+    }
+}

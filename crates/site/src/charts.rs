@@ -1,0 +1,82 @@
+//! Telling the hubs which numbers this hospital's charts carry.
+
+use tamsin_protocol::{Asserted, Assertion, Identifier, LinkAction, Linked, Relation, Traits};
+use tamsin_records::PatientId;
+
+use crate::{Error, Site};
+
+/// What a chart states of its patient, in the order of [`Traits`]. It never leaves the site.
+pub struct Demographics([Option<String>; 5]);
+
+impl Demographics {
+    /// A date may lack its day, or its month too, and then contradicts no date that it covers. Other
+    /// text in its place contradicts every date. A sex other than male or female counts as unstated.
+    pub fn new(sex: Option<&str>, birth_date: Option<&str>, birth_order: Option<u32>) -> Self {
+        let sex = sex.and_then(|sex| match sex.trim().to_ascii_lowercase().as_str() {
+            "female" | "f" => Some("female".into()),
+            "male" | "m" => Some("male".into()),
+            _ => None,
+        });
+        let text = birth_date.map(str::trim).unwrap_or_default();
+        let date = text.split_once('T').map_or(text, |(date, _time)| date);
+        let fits = |(byte, wanted): (u8, u8)| match wanted {
+            b'-' => byte == b'-',
+            _ => byte.is_ascii_digit(),
+        };
+        let lengths = ["YYYY".len(), "YYYY-MM".len(), "YYYY-MM-DD".len()];
+        let is_date = lengths.contains(&date.len()) && date.bytes().zip(*b"YYYY-MM-DD").all(fits);
+        let [year, month, day] = match is_date {
+            true => lengths.map(|length| date.get(..length).map(String::from)),
+            false => [(!text.is_empty()).then(|| text.into()), None, None],
+        };
+        Self([
+            sex,
+            year,
+            month,
+            day,
+            birth_order.map(|order| order.to_string()),
+        ])
+    }
+}
+
+impl Site {
+    /// What the hubs are told of one identifier of a chart. `id` is how the chart spells it.
+    pub fn asserted(
+        &self,
+        id: &PatientId,
+        identifier: Identifier,
+        relation: Relation,
+        demographics: &Demographics,
+    ) -> Asserted {
+        let tag = |place: usize| {
+            let value = demographics.0[place].as_ref()?;
+            Some(
+                self.config
+                    .pseudonym_key
+                    .trait_tag(identifier.pseudonym, place as u8, value),
+            )
+        };
+        Asserted {
+            identifier,
+            relation,
+            traits: Traits(std::array::from_fn(tag)),
+            names_person: self.known_systems().names_person(id),
+        }
+    }
+
+    /// Replaces what this hospital has said of each chart, in the name of `who`.
+    ///
+    /// Many charts take several ledger writes, so a failure may leave the earlier ones changed.
+    /// Sending them again is safe.
+    pub async fn assert_charts(
+        &self,
+        who: &str,
+        is_limited: bool,
+        charts: &[Assertion],
+    ) -> Result<Linked, Error> {
+        // Each identifier brings a remark as well as a word.
+        let weight = |chart: &Assertion| 2 * (1 + chart.others.len());
+        self.send_in_batches(who, is_limited, LinkAction::Assert, charts, weight)
+            .await
+    }
+}

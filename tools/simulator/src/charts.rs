@@ -1,0 +1,257 @@
+//! People whose charts have typing errors and shared numbers, and the truth about who is who.
+//!
+//! Twelve people have a national number each, and a chart at each of the first three hospitals. Each
+//! two of them share an insurance policy, and the first two are twins. Clerks mistype national numbers
+//! as other people's, correct them, leave them out, and sometimes know only a year of birth.
+//!
+//! - A request erases the charts of one person at most: the one whose chart it names, or one whose chart
+//!   has carried the number that it names.
+//! - An unreviewed request for a chart erases the person's other charts that carry the same number.
+//! - A chart and a number of which only one is erased are in a draft, until somebody cancels that.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tamsin_protocol::site::ClientRequest;
+use tamsin_protocol::{
+    Asserted, Assertion, ErasureRequest, Event, Identifier, LinkAction, LinkChange, LinkState,
+    PairRemark, Position, Pseudonym, Query, Relation, Remark, State, Tag, Traits,
+};
+
+use crate::Patients;
+use crate::dice::Dice;
+use crate::links::Ends;
+use crate::persons::{LinkViolation, Verdict, forbid};
+
+const PEOPLE: u8 = 12;
+const TWINS: u8 = 2;
+const HOSPITALS: u8 = 3;
+/// The national numbers come first among the 64 identifiers, then the policies, and then the charts.
+const FIRST_CHART: u8 = PEOPLE + PEOPLE / 2;
+
+/// Records lie only under these.
+pub(crate) const CHARTS: Patients = Patients(((1 << (PEOPLE * HOSPITALS)) - 1) << FIRST_CHART);
+
+/// Whose chart this truly is. Nothing for a number.
+fn owner(id: Pseudonym) -> Option<u8> {
+    CHARTS
+        .has(id)
+        .then(|| (Patients::number(id) - FIRST_CHART) / HOSPITALS)
+}
+
+/// What the feed or the privacy office at `site` does next.
+pub(crate) fn draw_request(dice: &mut Dice, site: usize) -> ClientRequest {
+    // Most requests are about a few people, so that their charts meet.
+    let among = dice.pick(&[4, 4, 4, PEOPLE.into()]);
+    let (person, hospital) = (dice.index(among) as u8, site as u8 % HOSPITALS);
+    let chart = FIRST_CHART + person * HOSPITALS + hospital;
+    if site >= HOSPITALS.into() || dice.one_in(5) {
+        let preview = Query::Preview(vec![Patients::pseudonym(chart)]);
+        return ClientRequest::Query(if dice.one_in(4) {
+            preview
+        } else {
+            Query::Drafts(None)
+        });
+    }
+    let knows_day = !dice.one_in(4);
+    let asserted = |number, relation| {
+        let born = Some(Tag([number, person.max(TWINS - 1), 0, 0, 0, 0]));
+        Asserted {
+            identifier: Identifier {
+                pseudonym: Patients::pseudonym(number),
+                system: Tag::default(),
+            },
+            relation,
+            traits: Traits([None, born, None, born.filter(|_| knows_day), None]),
+            names_person: number < PEOPLE,
+        }
+    };
+    let national = match dice.within(0..=7) {
+        0 => None,
+        // Nothing could tell twins apart who had one national number.
+        1 | 2 if person >= TWINS => Some(dice.index(among) as u8),
+        _ => Some(person),
+    };
+    let numbers = national.into_iter().chain([PEOPLE + person / 2]);
+    let assertion = Assertion {
+        chart: asserted(chart, Relation::Own),
+        others: numbers
+            .map(|number| asserted(number, Relation::Number))
+            .collect(),
+        updated_s: None,
+    };
+    ClientRequest::Link(LinkChange::new(
+        Tag::default(),
+        LinkAction::Assert(vec![assertion]),
+    ))
+}
+
+/// What one history of the ledger has.
+#[derive(Default)]
+struct History {
+    erased: Patients,
+    /// Whether each chart carries each number, and since when that is so.
+    carries: BTreeMap<Ends, (Position, bool)>,
+    /// The pairs of a chart and a number that it has ever had, and those whose drafts were cancelled.
+    had: BTreeSet<Ends>,
+    cancelled: BTreeSet<Ends>,
+    /// The charts that a request in the last entry had to take with it.
+    due: Patients,
+}
+
+#[derive(Default)]
+pub(crate) struct Charts {
+    history: History,
+    /// Each number with each person whose chart has carried it, in any history.
+    ever_carried: BTreeSet<(Pseudonym, u8)>,
+    /// What each request named, and whose charts it has erased, in any history.
+    requests: BTreeMap<Position, (Patients, BTreeSet<u8>)>,
+    /// How many charts were erased with another, and which have waited in drafts.
+    pub crossed: u64,
+    pub drafted: Patients,
+}
+
+impl Charts {
+    pub fn roll_back(&mut self) {
+        self.history = History::default();
+    }
+
+    pub fn erased(&self) -> Patients {
+        self.history.erased
+    }
+
+    /// `asked` is whom any client has ever named.
+    pub fn follow(&mut self, event: &Event, asked: Patients) -> Verdict {
+        match event {
+            Event::Link(words) => {
+                for word in words {
+                    match word.state {
+                        LinkState::Carried => _ = self.history.had.insert(word.ends),
+                        LinkState::Cancelled => _ = self.history.cancelled.insert(word.ends),
+                        _ => {}
+                    }
+                }
+            }
+            Event::Remarks(remarks) => remarks.iter().for_each(|remark| self.note(remark)),
+            Event::Erase {
+                requests, restored, ..
+            } => {
+                let named = requests.iter().filter(|request| request.asked);
+                let named: Patients = named.map(|request| request.pseudonym).collect();
+                forbid(named - asked, LinkViolation::Stranger)?;
+                return requests
+                    .iter()
+                    .try_for_each(|request| self.erase(request, *restored));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn note(&mut self, &PairRemark { mut ends, remark }: &PairRemark) {
+        let Remark::Evidence(said) = remark else {
+            return;
+        };
+        ends.sort_by_key(|&end| !CHARTS.has(end));
+        let carries = said.relation == Relation::Number;
+        let known = self.history.carries.entry(ends).or_default();
+        *known = (said.position, carries).max(*known);
+        self.ever_carried.extend(
+            owner(ends[0])
+                .filter(|_| carries)
+                .map(|person| (ends[1], person)),
+        );
+    }
+
+    fn carries(&self, chart: Pseudonym, number: Pseudonym) -> bool {
+        let (history, ends) = (&self.history, [chart.min(number), chart.max(number)]);
+        history
+            .carries
+            .get(&[chart, number])
+            .is_some_and(|&(_, carries)| carries)
+            && history.had.contains(&ends)
+            && !history.cancelled.contains(&ends)
+    }
+
+    fn erase(&mut self, request: &ErasureRequest, restored: bool) -> Verdict {
+        let (id, only) = (request.pseudonym, Patients::from_iter([request.pseudonym]));
+        if self.history.erased.has(id) {
+            return Ok(());
+        }
+        self.history.erased |= only;
+        let is_new = request.asked && !restored;
+        if let Some(person) = owner(id).filter(|_| is_new && !request.reviewed) {
+            let number = Patients::pseudonym(person);
+            if self.carries(id, number) && !self.history.erased.has(number) {
+                let own = CHARTS
+                    .pseudonyms()
+                    .filter(|&chart| owner(chart) == Some(person));
+                let due = own.filter(|&chart| self.carries(chart, number)).collect();
+                self.history.due |= due;
+            }
+        }
+        let (named, people) = self.requests.entry(request.position).or_default();
+        if is_new {
+            *named |= only;
+        }
+        let Some(person) = owner(id) else {
+            return Ok(());
+        };
+        people.insert(person);
+        self.crossed += u64::from(!request.asked && !restored);
+        let is_meant =
+            |named| owner(named) == Some(person) || self.ever_carried.contains(&(named, person));
+        match named.pseudonyms().any(is_meant) && people.len() <= named.pseudonyms().count() {
+            true => Ok(()),
+            false => Err(LinkViolation::Stranger(only)),
+        }
+    }
+
+    /// Each erased identifier with each chart or number that it has left behind.
+    fn left_behind(&self) -> impl Iterator<Item = Ends> {
+        let History {
+            had,
+            cancelled,
+            erased,
+            ..
+        } = &self.history;
+        let ways = had
+            .difference(cancelled)
+            .flat_map(|&[one, other]| [[one, other], [other, one]]);
+        ways.filter(|&[from, to]| erased.has(from) && !erased.has(to))
+    }
+
+    /// The identifiers that wait in the drafts of these `erased` ones.
+    pub fn waiting_on(&self, erased: Patients) -> Patients {
+        self.left_behind()
+            .filter(|&[from, _]| erased.has(from))
+            .map(|[_, to]| to)
+            .collect()
+    }
+
+    pub fn check(&mut self, ledger: &State) -> Verdict {
+        let is_free = |id: &Pseudonym| ledger.held_back(&[*id]).is_empty();
+        let missed = (self.history.due - self.history.erased).pseudonyms();
+        forbid(missed.filter(is_free).collect(), LinkViolation::LeftBehind)?;
+        self.history.due = Patients::default();
+        let waiting = Vec::from_iter(self.left_behind().filter(|[_, to]| is_free(to)));
+        self.drafted |= waiting.iter().map(|&[_, to]| to).collect::<Patients>() & CHARTS;
+        let members = ledger.members().filter(|&(site, _)| ledger.belongs(site));
+        let listed = members.flat_map(|(site, _)| ledger.waiting_links(site));
+        let listed =
+            BTreeSet::from_iter(listed.map(|each| [each.erased, each.waiting().pseudonym]));
+        let is_hidden = |way: &&Ends| {
+            !listed.contains(*way)
+                || ledger
+                    .status(way[0])
+                    .is_none_or(|status| status.drafts.is_empty())
+        };
+        forbid(
+            waiting
+                .iter()
+                .filter(is_hidden)
+                .map(|&[_, to]| to)
+                .collect(),
+            LinkViolation::NoDraft,
+        )
+    }
+}
