@@ -90,6 +90,7 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [Purge first](purge-first.md): the disks are clean and attested at once, and a tainted run goes on in memory.
 - [What an erasure waits for](what-an-erasure-waits-for.md): not for a candidate, and not for free space.
 - [Certificates and the roster snapshot](certificates-and-the-roll-call.md): proving who did not hold the patient.
+- [When does a shared number make two charts one person?](a-number-is-evidence.md) When nothing contradicts it, judged once at the erasure.
 - [Who a FHIR Patient is](who-a-fhir-patient-is.md): which identifiers to link, and the certificate of a person.
 - [Auditing a running site](auditing-a-running-site.md): catching a lie without false alarms.
 - [Whose worker retrains the members in an audit?](the-auditors-learner.md) The auditor's, or else they are taken on trust.
@@ -133,11 +134,8 @@ One page for each: how it showed, its cause, the fix and its test, and what the 
 These are the README's [known issues](../README.md#known-issues). Most are fixed in part, and their pages say what remains.
 
 - [The system `MRN` joined two hospitals' patients](fhir_local_system_name_joins_hospitals.md)
-- [Two loads joined two strangers who had had one number](split_export_joins_strangers.md)
-- [Two moved numbers stayed joined without a word once the series had started afresh](moved_numbers_stay_joined_after_fresh_export.md)
 - [An abandoned mirror changes a row that was since sent unchanged](attack-on-stored-records.md#what-stays-open)
 - [A storm cost eleven points, in silence](storm_loses_accuracy_silently.md)
-- [A load with a bad id was applied in part, and some tables were passed over](load_applies_part_of_bad_input.md)
 - [A hub's memory grew with every load](hub_growth.md)
 - [One large message on a narrow link outlasted a lease](large_message_outlasts_a_lease.md)
 - [A holder whose offer waited for narrow links stayed in service](queued_holder_stays_in_service.md)
@@ -177,6 +175,9 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 
 ### Fixed
 
+- [Two loads joined two strangers who had had one number](split_export_joins_strangers.md)
+- [Two moved numbers stayed joined without a word once the series had started afresh](moved_numbers_stay_joined_after_fresh_export.md)
+- [A load with a bad id was applied in part, and some tables were passed over](load_applies_part_of_bad_input.md)
 - [A backup that turned up gave a complete erasure new times](found_backup_moves_erasure_times.md)
 - [A member that kept a lost head can open erasures again](lost_head_reopens_erasures.md)
 - [One damaged deposit keeps an emptied site from taking requests](rotten_deposit_refuses_erasures.md)

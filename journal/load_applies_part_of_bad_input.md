@@ -12,3 +12,5 @@ of one system. A folder is refused for more endings, and for a file that begins 
 
 **Cost.** One more request for each load. A folder with a copy such as `icu.csv.bak` is now refused until that is moved. A form that is declared while the command runs can still refuse a later part of it.
 That is a known issue. It has no test, since the declaration must fall between two requests of one command.
+
+What this page leaves open was closed when [a number on a chart became evidence](a-number-is-evidence.md).

@@ -17,3 +17,5 @@ So it does for a link of an earlier release that would lead only to a draft.
 **What remains.** The operator must withdraw the link, and until then one erasure takes both. If the second chart drops only one of the numbers, the load fails until that is done.
 We wrote a fix that cancels the first chart's list at the move, and took it out again: [cancelling a pair's only list closes the pair](dropped_ids_withdraws_right_link.md), so the second chart's right list would be refused.
 Cancelling after that list is sent would still close a pair that the export joins only by way of a merge. `fhir_increments::two_moved_numbers_are_parted_after_the_series_starts_afresh` is expected to fail.
+
+What this page leaves open was closed when [a number on a chart became evidence](a-number-is-evidence.md).

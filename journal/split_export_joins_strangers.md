@@ -23,3 +23,5 @@ must be linked by hand, once.
   We kept the check, since a refusal can be mended with `tamsin link`, and a stranger's erasure cannot. `fhir::a_number_that_the_index_has_linked_to_the_patients_record_number_is_not_doubted` and
   `fhir::two_record_numbers_that_two_loads_share_are_doubted` are expected to fail.
 - A number that is erased is not doubted. We tried that, and it refused the export whenever an erased person had been registered again, whom the guide promises to suppress. This [has no fix](limits-without-a-fix.md#a-stranger-carries-an-erased-number).
+
+What this page leaves open was closed when [a number on a chart became evidence](a-number-is-evidence.md).

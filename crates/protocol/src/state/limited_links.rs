@@ -67,7 +67,7 @@ impl Person {
         let (mut parts, mut seen, mut beyond) = (0, BTreeSet::new(), BTreeSet::new());
         for first in known_to_others {
             if !seen.contains(&first) {
-                let part = graph.walk(first, |from, to| {
+                let part = graph.search(first, |from, to, _| {
                     self.edges.get(&ends(from, to)).is_some_and(is_firm)
                 });
                 parts += 1;

@@ -33,8 +33,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use addenda::{Addenda, Moment};
-use completions::EarlierCompletions;
 pub(crate) use carriers::Carrier;
+use completions::EarlierCompletions;
 pub(crate) use crossing::Crossing;
 pub(crate) use erasures::{Age, STEP_ERASURES};
 pub use erasures::{Erasure, Erasures, Fence};

@@ -215,3 +215,13 @@ fn what_charts_assert_survives_a_lost_ledger() {
         script.check_erasing(10, &[10, 30], &[20, 31]);
     }
 }
+
+#[test]
+fn an_erasure_crosses_between_matching_charts_that_feeds_have_sent() {
+    let mut script = Script::founded(3);
+    for (chart, own) in [(10, 2), (20, 3), (30, 4)] {
+        script.send_chart(assertion(chart, 50, &[1, own], Relation::Number), true);
+        script.enrol((chart / 10).into(), id(chart));
+    }
+    script.check_erasing(10, &[10, 20, 30], &[]);
+}
