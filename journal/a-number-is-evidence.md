@@ -42,6 +42,7 @@ So a chart without a date of birth, which matches anybody, must not lead on from
 - **Cancelling a draft is not always the last word.** If the mistyped chart is erased first, it takes the number along. The real owner's draft is rightly cancelled, and when she later asks by her number, it is
   erased already. So the first request that names such a number opens those drafts again.
 - **A merge that names its other chart by a number** was first followed without a look at the traits. A reader of the code saw that this number can be mistyped too.
+- **An erased chart that had lost a number** first counted as a rival for it, so the number no longer erased its owner. An old test of an undone merge showed that. It now counts only if it contradicts.
 
 ## A form that is declared during a load
 

@@ -185,6 +185,7 @@ impl Persons {
     pub fn roll_back(&mut self) {
         self.history += 1;
         self.links.roll_back();
+        self.charts.iter_mut().for_each(Charts::roll_back);
         self.erased.clear();
         self.once_joined.clear();
     }

@@ -296,7 +296,9 @@ impl<'a> Search<'a> {
         let is_match = |one: &Carrier| {
             let group = self.group(one.chart);
             let mut rivals = std::iter::zip(others, &ruled_out)
-                .filter(|(rival, _)| !group.contains(&rival.chart));
+                .filter(|(rival, _)| !group.contains(&rival.chart))
+                // A chart that has lost the number makes no claim to it.
+                .filter(|(rival, _)| !rival.is(Former) || contradict(one, rival));
             if !names_person {
                 // Such a number joins no two charts. It only stands for the one chart that has it.
                 return rivals.next().is_none()

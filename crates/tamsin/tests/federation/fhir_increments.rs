@@ -449,7 +449,7 @@ async fn a_fresh_export_parts_the_numbers_that_a_chart_has_lost_and_keeps_others
         import(&cluster, &[&export], &format!("{id},{id},\n"), "").succeeds();
     }
     let index = [["urn:mrn|M-1", "urn:mrn|M-3"]
-        .map(|id| tamsin_records::PatientId::new(id).unwrap())
+        .map(|id| PatientId::new(id).unwrap())
         .to_vec()];
     site.link(&index).await?;
     let erasure = forget(&cluster, "urn:mrn|M-3").await?;
