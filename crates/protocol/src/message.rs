@@ -176,7 +176,7 @@ pub enum Reply {
     /// its first ones, and the rest must be sent again.
     Accepted(Vec<ErasureStatus>),
     /// The links are in the ledger.
-    Linked(Linked),
+    Linked(Box<Linked>),
     /// Nothing has changed, because of the list at this place, counted from zero.
     LinkRefused(usize, LinkRefusal),
     /// Nothing was enrolled, because these patients are erased.

@@ -165,7 +165,7 @@ impl Site {
 
     async fn send_links(&self, change: LinkChange) -> Result<Linked, Error> {
         match self.call(ClientRequest::Link(change)).await? {
-            Reply::Linked(linked) => Ok(linked),
+            Reply::Linked(linked) => Ok(*linked),
             other => Err(other.into()),
         }
     }

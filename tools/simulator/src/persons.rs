@@ -458,6 +458,11 @@ impl Persons {
     /// What happened, and which allowances the run needed.
     pub fn counts(&self) -> Counts {
         Counts {
+            crossed_charts: self.charts.as_ref().map_or(0, |charts| charts.crossed),
+            drafted_charts: self
+                .charts
+                .as_ref()
+                .map_or(0, |charts| charts.drafted.0.count_ones().into()),
             misordered_drafts: self.misordered.0.count_ones().into(),
             misordered_restorations: self.links.lost_restoration.into(),
             misordered_withdrawals: self.links.lost_withdrawal.into(),

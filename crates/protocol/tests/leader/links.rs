@@ -37,7 +37,7 @@ pub fn linked(reply: Option<Reply>) -> Linked {
     let Some(Reply::Linked(linked)) = reply else {
         panic!("{reply:?}");
     };
-    linked
+    *linked
 }
 
 /// Site 1 holds the patient, and site 2 the alias.

@@ -268,7 +268,7 @@ impl LeaderState {
                 };
                 let (subjects, linked) = conclude_linking(state, site, reply);
                 self.tell_receipts(state, outputs, site, subjects);
-                let reply = ToSite::Reply(id, Reply::Linked(linked));
+                let reply = ToSite::Reply(id, Reply::Linked(Box::new(linked)));
                 return self.confirm(state, outputs, now, site, report, reply);
             }
         };
