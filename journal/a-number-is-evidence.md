@@ -43,6 +43,9 @@ So a chart without a date of birth, which matches anybody, must not lead on from
   erased already. So the first request that names such a number opens those drafts again.
 - **A merge that names its other chart by a number** was first followed without a look at the traits. A reader of the code saw that this number can be mistyped too.
 - **An erased chart that had lost a number** first counted as a rival for it, so the number no longer erased its owner. An old test of an undone merge showed that. It now counts only if it contradicts.
+- **The simulator's model first demanded every true match,** and seed 200000343, one of the first 1,000, failed. A recovery had left a hospital out, which might have held a stranger's records under the contested number,
+  so the leader rightly left a draft. The model now allows a draft in that case alone.
+- **The check of what one feed may join** walked only links, so it took every feed's chart for a bridge, and true matches became drafts. A test failed on that, and its safer result was at first taken for the right one.
 
 ## A form that is declared during a load
 

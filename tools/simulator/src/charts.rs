@@ -7,6 +7,8 @@
 //! - A request erases the charts of one person at most: the one whose chart it names, or one whose chart
 //!   has carried the number that it names.
 //! - An unreviewed request for a chart erases the person's other charts that carry the same number.
+//!   Only while a recovery lacks a hospital, which may hold records under that number, does a number that
+//!   a stranger has carried too wait in a draft instead.
 //! - A chart and a number of which only one is erased are in a draft, until somebody cancels that.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tamsin_protocol::site::ClientRequest;
 use tamsin_protocol::{
     Asserted, Assertion, ErasureRequest, Event, Identifier, LinkAction, LinkChange, LinkState,
-    PairRemark, Position, Pseudonym, Query, Relation, Remark, State, Tag, Traits,
+    PairRemark, Position, Pseudonym, Query, Relation, Remark, SiteId, State, Tag, Traits,
 };
 
 use crate::Patients;
@@ -96,6 +98,8 @@ struct History {
     cancelled: BTreeSet<Ends>,
     /// The charts that a request in the last entry had to take with it.
     due: Patients,
+    /// The hospitals that a recovery has gone on without, and that have not returned.
+    left_out: BTreeSet<SiteId>,
 }
 
 #[derive(Default)]
@@ -131,6 +135,8 @@ impl Charts {
                     }
                 }
             }
+            Event::Excuse { site } => _ = self.history.left_out.insert(*site),
+            Event::Vouch { site } => _ = self.history.left_out.remove(site),
             Event::Remarks(remarks) => remarks.iter().for_each(|remark| self.note(remark)),
             Event::Erase {
                 requests, restored, ..
@@ -181,7 +187,12 @@ impl Charts {
         let is_new = request.asked && !restored;
         if let Some(person) = owner(id).filter(|_| is_new && !request.reviewed) {
             let number = Patients::pseudonym(person);
-            if self.carries(id, number) && !self.history.erased.has(number) {
+            let is_contested = self
+                .ever_carried
+                .iter()
+                .any(|&(carried, by)| carried == number && by != person);
+            let may_wait = is_contested && !self.history.left_out.is_empty();
+            if self.carries(id, number) && !self.history.erased.has(number) && !may_wait {
                 let own = CHARTS
                     .pseudonyms()
                     .filter(|&chart| owner(chart) == Some(person));

@@ -171,7 +171,7 @@ fn a_withdrawn_number_stays_withdrawn() {
 fn a_feeds_chart_does_not_join_two_other_hospitals_charts() {
     let mut script = with_charts(&[(10, UNSTATED, &[1]), (30, UNSTATED, &[2])]);
     script.send_chart(assertion(20, UNSTATED, &[1, 2], Relation::Number), true);
-    script.check_erasing(10, &[10], &[20]);
+    script.check_erasing(10, &[10, 20], &[2]);
 }
 
 #[test]

@@ -147,8 +147,8 @@ async fn each_route_admits_only_its_roles() {
     check(
         "load index erase",
         &[
-            "POST /v1/links",
             "POST /v1/charts",
+            "POST /v1/links",
             "POST /v1/links/withdraw",
         ],
     );
