@@ -93,17 +93,26 @@ fn nothing_completes_without_a_holder(history: &History, verdict: &mut Verdict) 
     }
 }
 
-/// Nobody knows whom it holds, so whatever the surviving ledger did not have complete must wait for
+/// Nobody knows whom it holds, so whatever was not complete before the ledger was lost must wait for
 /// it.
 fn a_site_left_out_holds_everyone(history: &History, verdict: &mut Verdict) {
     for rollback in &history.knowledge.rollbacks {
         let Some((absent, back)) = rollback.without else {
             continue;
         };
-        let lost = history
-            .ids
-            .iter()
-            .filter(|(patient, _)| history.requested(**patient) > rollback.backup.1);
+        // No client need have looked in time. Only a run on one machine, with one clock, has rollbacks.
+        let dated_earlier = history.standings.iter().filter(|(.., standing)| {
+            standing
+                .completed_at
+                .is_some_and(|ms| ms * 1_000 < rollback.at)
+        });
+        let dated_earlier: HashSet<_> = dated_earlier.map(|(_, _, id, _)| id).collect();
+        let lost = history.ids.iter().filter(|&(&patient, id)| {
+            let requested = history.requested(patient);
+            let was_complete = history.reached(patient, State::Complete) < rollback.at
+                || (requested < rollback.at && dated_earlier.contains(id));
+            requested > rollback.backup.1 && !was_complete
+        });
         let lost: HashSet<_> = lost.map(|(_, id)| id).collect();
         let must_wait =
             |id, span: Span| lost.contains(id) && rollback.at < span.0 && span.1 < back.0;

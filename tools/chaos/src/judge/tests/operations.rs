@@ -120,13 +120,13 @@ fn a_site_that_is_left_out_takes_no_request_with_it() {
 #[test]
 fn an_erasure_that_does_not_wait_for_a_site_that_was_left_out() {
     // Site 3 never held the patient, but nobody knows that.
+    let open = [lookup(60, Some("complete")), certified(&[1], 1)];
+    let complete_meanwhile = [rollback(0, Some(3)), lookup(80, Some("complete"))];
+    check(&open, &complete_meanwhile, &[Promise::NeverEarly]);
+    // One that was complete before the loss stays so.
+    check(&[], &complete_meanwhile, &[]);
     check(
-        &[],
-        &[rollback(0, Some(3)), lookup(80, Some("complete"))],
-        &[Promise::NeverEarly],
-    );
-    check(
-        &[],
+        &open,
         &[rollback(0, Some(3)), waiting_for(&[1])],
         &[Promise::NeverEarly],
     );
