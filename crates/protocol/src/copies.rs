@@ -11,8 +11,9 @@ use flate2::bufread::{DeflateDecoder, DeflateEncoder};
 use serde::{Deserialize, Serialize};
 use tamsin_transparency::Head;
 
+use crate::cipher::{decrypt, encrypt};
 use crate::encoding::encode;
-use crate::sealing::{Key, decrypt, encrypt};
+use crate::model::Key;
 use crate::{KeyPrefix, Receipt, ReceiptKey, Subject, Turn};
 
 /// A site gives back about this many bytes of sealed copies in one call.

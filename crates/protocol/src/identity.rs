@@ -14,20 +14,13 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Assertion, Digest, ErasureStatus, LogIndex, Position, Pseudonym, SiteId, Tag};
+use crate::{
+    Assertion, Digest, ErasureStatus, Identifier, LogIndex, Position, Pseudonym, SiteId, Tag,
+};
 
 /// The most identifiers that links may join. A placeholder such as `UNKNOWN`, or a family's
 /// insurance number, would otherwise make one person of a whole ward.
 pub const PERSON_IDENTIFIERS_MAX: usize = 64;
-
-/// A pseudonym, with the identifier system that it is in.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Identifier {
-    /// Stands for the system and the value.
-    pub pseudonym: Pseudonym,
-    /// Stands for the system's name, so that a site can say whose number this is.
-    pub system: Tag,
-}
 
 /// Who made, withdrew or restored a link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,6 +9,7 @@ mod addendum;
 mod admission;
 mod budget;
 mod chart;
+mod cipher;
 mod configuration;
 mod copies;
 mod encoding;
@@ -29,6 +30,7 @@ pub mod runs;
 pub mod sealing;
 pub mod site;
 mod slot;
+mod stage;
 mod state;
 mod statement;
 mod status;
@@ -50,8 +52,8 @@ pub use entry::{
 pub use governance::Admitted;
 pub use holding::{Holding, Seal};
 pub use identity::{
-    Author, ErasureOrder, Identifier, LinkAction, LinkChange, LinkRefusal, LinkState, Linked,
-    ListMark, Origin, PERSON_IDENTIFIERS_MAX, PatientLink, Preview, Remainder, WaitingLink,
+    Author, ErasureOrder, LinkAction, LinkChange, LinkRefusal, LinkState, Linked, ListMark, Origin,
+    PERSON_IDENTIFIERS_MAX, PatientLink, Preview, Remainder, WaitingLink,
 };
 pub use message::{Call, CallId, Hello, Reply, ToHub, ToSite, Welcome};
 pub use model::{
@@ -59,18 +61,19 @@ pub use model::{
     ShardId, TrainingPlan, TrainingPlans, version_name,
 };
 pub use names::{
-    Digest, HospitalName, LogIndex, MalformedHospitalName, MalformedName, MalformedSite, Millis,
-    Pseudonym, Revision, SiteId, Tag,
+    Digest, HospitalName, Identifier, LogIndex, MalformedHospitalName, MalformedName,
+    MalformedSite, Millis, Pseudonym, Revision, SiteId, Tag,
 };
 pub use position::Position;
 pub use query::{Answer, Progress, Query, Wanted};
 pub use receipt::{KeyPrefix, Receipt, ReceiptKey, ReceiptTag, Subject, Turn};
 pub use remark::{PairRemark, Remark};
 pub use slot::{Coverage, Slot};
+pub use stage::{CompletionTimes, Finding, Stage};
 pub use state::{Erasure, Erasures, Fence, Member, State};
 pub use statement::{
     Attestation, Attested, Claim, Commitment, Endorsement, RosterSignature, SignedHead, Signer,
     Work,
 };
-pub use status::{Asker, Completion, CompletionTimes, ErasureStatus, Finding, RosterStatus, Stage};
+pub use status::{Asker, Completion, ErasureStatus, RosterStatus};
 pub use version::{Presence, Provenance, Version};

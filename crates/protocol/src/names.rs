@@ -183,3 +183,12 @@ pub type LogIndex = u64;
 
 /// A reading of a node's own steady clock. Readings of different nodes are never compared.
 pub type Millis = u64;
+
+/// A pseudonym, with the identifier system that it is in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Identifier {
+    /// Stands for the system and the value.
+    pub pseudonym: Pseudonym,
+    /// Stands for the system's name, so that a site can say whose number this is.
+    pub system: Tag,
+}

@@ -4,28 +4,10 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Addendum, Claim, Digest, Position, Pseudonym, Seal, SiteId, Tag};
-
-/// How far an erasure has come. It only moves forward.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Stage {
-    /// The request is durable.
-    Accepted,
-    /// No prediction that starts from now on, at any site, owes anything to the patient.
-    Fenced,
-    /// Every holder has also purged and retrained.
-    Complete,
-}
-
-/// What a complete erasure found.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Finding {
-    /// Some hospital held the person, and has erased them.
-    Erased,
-    /// Nobody held any of the person's identifiers. They are suppressed all the same.
-    NotFound,
-}
+use crate::{
+    Addendum, Claim, CompletionTimes, Digest, Finding, Position, Pseudonym, Seal, SiteId, Stage,
+    Tag,
+};
 
 /// What a client is told of an erasure. It covers the whole person. Times are since 1970.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -139,15 +121,4 @@ pub struct Completion {
     pub holder: Option<SiteId>,
     /// When the whole person had taken each step.
     pub times: CompletionTimes,
-}
-
-/// The times of a complete erasure, since 1970. The later completion is the greater.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct CompletionTimes {
-    /// When it was complete.
-    pub completed_ms: u64,
-    /// When the last holder had purged.
-    pub purged_ms: u64,
-    /// When it was fenced.
-    pub fenced_ms: u64,
 }

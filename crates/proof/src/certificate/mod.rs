@@ -3,6 +3,7 @@
 //! Everything hangs from one head of the ledger, signed by the hub and by every site that could be
 //! reached. Facts are tied to it by Merkle proofs, which show other patients' facts only as hashes.
 
+mod addendum;
 mod check;
 mod explain;
 mod gather;
@@ -15,17 +16,16 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+pub use addendum::AddendumSummary;
 use ed25519_dalek::{Signature, Signer as _, SigningKey, VerifyingKey};
 pub(crate) use gather::ErasureEntries;
 pub use print::PRINT_STYLE;
 use serde::{Deserialize, Deserializer, Serialize};
-pub use supplement::AddendumSummary;
-use supplement::{LateHolder, Supplement};
 use tamsin_founding::Trust;
 use tamsin_protocol::governance::Record;
 use tamsin_protocol::{
-    Commitment, Departure, Digest, Finding, Header, LogIndex, Position, Pseudonym, Remainder,
-    Retirement, SignedHead, SiteId,
+    Addendum, Commitment, Departure, Digest, Finding, Header, LogIndex, Position, Pseudonym,
+    Remainder, Retirement, SignedHead, SiteId,
 };
 use tamsin_transparency::{Branch, Hash, Head, RosterProof};
 
@@ -456,6 +456,28 @@ impl Evidence {
             first_clean_version: self.clearing.as_ref().map(|clearing| clearing.version),
         }
     }
+}
+
+/// The hub signs all of this together with the [remainder](SignedRemainder), so the issuer
+/// can neither change it nor leave it out.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Supplement {
+    /// What the erasure had found when it became complete.
+    outcome: Finding,
+    /// The hospitals that could not say at that time whom they had lost.
+    unsure: Vec<SiteId>,
+    addenda: Vec<Addendum>,
+    /// The proofs of the complete addenda, unless the ledger has lost them.
+    late_holders: Vec<LateHolder>,
+}
+
+/// What one hospital did about one identifier of an addendum.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct LateHolder {
+    /// The entry through which the hospital's contribution must be clean, at the least.
+    owed_since: LogIndex,
+    holder: Holder,
+    clearing: Clearing,
 }
 
 /// The outcome that a certificate without a [`Supplement`] shows.

@@ -4,72 +4,9 @@
 //! Few certificates have any of this. The others keep format 4 byte for byte, so that the verifiers
 //! of earlier releases go on accepting them, and refuse those that they would misread.
 
-use serde::{Deserialize, Serialize};
-use tamsin_protocol::overview::DEADLINE_MS;
-use tamsin_protocol::{Addendum, Finding, LogIndex, Pseudonym, SiteId, Stage};
+use tamsin_protocol::{Addendum, Pseudonym, SiteId};
 
-use super::{Certificate, Clearing, Evidence, Holder};
-use crate::explanation::timestamp;
-
-/// The hub signs all of this together with the [remainder](super::SignedRemainder), so the issuer
-/// can neither change it nor leave it out.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Supplement {
-    /// What the erasure had found when it became complete.
-    pub(super) outcome: Finding,
-    /// The hospitals that could not say at that time whom they had lost.
-    pub(super) unsure: Vec<SiteId>,
-    pub(super) addenda: Vec<Addendum>,
-    /// The proofs of the complete addenda, unless the ledger has lost them.
-    pub(super) late_holders: Vec<LateHolder>,
-}
-
-/// What one hospital did about one identifier of an addendum.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct LateHolder {
-    /// The entry through which the hospital's contribution must be clean, at the least.
-    pub(super) owed_since: LogIndex,
-    pub(super) holder: Holder,
-    pub(super) clearing: Clearing,
-}
-
-/// An addendum, as the status of its erasure shows it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AddendumSummary {
-    /// The hospital that turned up as a holder after the erasure was complete.
-    pub site: String,
-    /// `accepted`, `fenced` or `complete`.
-    pub state: String,
-    /// When the ledger learned of that holder.
-    pub accepted_at: String,
-    /// 72 hours later.
-    pub due_at: String,
-    /// When predictions stopped using what that hospital had learned from the patient.
-    pub fenced_at: Option<String>,
-    /// When that hospital had signed that the records and the checkpoints were gone.
-    pub purged_at: Option<String>,
-    /// When it had also retrained.
-    pub completed_at: Option<String>,
-}
-
-impl From<&Addendum> for AddendumSummary {
-    fn from(addendum: &Addendum) -> Self {
-        let state = match addendum.stage() {
-            Stage::Accepted => "accepted",
-            Stage::Fenced => "fenced",
-            Stage::Complete => "complete",
-        };
-        Self {
-            site: addendum.site.to_string(),
-            state: state.into(),
-            accepted_at: timestamp(addendum.accepted_ms),
-            due_at: timestamp(addendum.accepted_ms.saturating_add(DEADLINE_MS)),
-            fenced_at: addendum.fenced_ms.map(timestamp),
-            purged_at: addendum.purged_ms.map(timestamp),
-            completed_at: addendum.completed_ms.map(timestamp),
-        }
-    }
-}
+use super::{Certificate, Evidence, LateHolder};
 
 impl Evidence {
     pub(super) fn addenda(&self) -> impl Iterator<Item = &Addendum> {

@@ -8,7 +8,6 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::Holding;
 use crate::Digest;
 
 /// Names one holding of a patient.
@@ -74,9 +73,9 @@ pub struct Ancestors {
 
 impl Ancestors {
     /// The ancestors of the holding named `own`, which is built on `parents`.
-    pub(super) fn of(own: Stamp, parents: &[&Holding]) -> Self {
-        let earlier = parents.iter().flat_map(|parent| parent.ancestors.stamps());
-        let stamps = parents.iter().map(|parent| parent.stamp).chain(earlier);
+    pub(super) fn of(own: Stamp, parents: &[(Stamp, &Self)]) -> Self {
+        let earlier = parents.iter().flat_map(|(_, ancestors)| ancestors.stamps());
+        let stamps = parents.iter().map(|&(stamp, _)| stamp).chain(earlier);
         let mut last_in_run = BTreeMap::new();
         for stamp in stamps.filter(|&stamp| !own.is_after(stamp)) {
             let last = last_in_run.entry(stamp.run).or_insert(stamp);
@@ -84,7 +83,10 @@ impl Ancestors {
         }
         Self {
             listed: last_in_run.into_values().collect(),
-            gap_below: parents.iter().map(|parent| parent.gap_below()).max(),
+            gap_below: parents
+                .iter()
+                .map(|&(stamp, ancestors)| ancestors.gap_below(stamp))
+                .max(),
         }
     }
 
@@ -92,19 +94,17 @@ impl Ancestors {
         self.listed.iter().copied()
     }
 
+    /// Whether `other` could be an ancestor that this list, of the holding named `own`, lacks.
+    pub(super) fn may_lack(&self, own: Stamp, other: Stamp) -> bool {
+        other.revision < self.gap_below(own)
+    }
+
+    fn gap_below(&self, own: Stamp) -> u32 {
+        self.gap_below.unwrap_or(own.revision)
+    }
+
     pub(super) fn contains(&self, wanted: Stamp) -> bool {
         self.stamps()
             .any(|last| last == wanted || last.is_after(wanted))
-    }
-}
-
-impl Holding {
-    /// Whether `other` could be one of the ancestors that this holding's list lacks.
-    pub(crate) fn may_follow(&self, other: &Self) -> bool {
-        other.stamp.revision < self.gap_below()
-    }
-
-    fn gap_below(&self) -> u32 {
-        self.ancestors.gap_below.unwrap_or(self.stamp.revision)
     }
 }

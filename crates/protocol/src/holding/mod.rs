@@ -156,6 +156,11 @@ impl Holding {
         self == other || self.stamp.is_after(other.stamp) || self.ancestors.contains(other.stamp)
     }
 
+    /// Whether `other` could be one of the ancestors that this holding's list lacks.
+    pub(crate) fn may_follow(&self, other: &Self) -> bool {
+        self.ancestors.may_lack(self.stamp, other.stamp)
+    }
+
     /// Whether the two were made of the same rows.
     pub fn has_rows_of(&self, other: &Self) -> bool {
         self.held == other.held
@@ -195,7 +200,12 @@ impl Holding {
     fn descend_from(&mut self, parents: &[&Self], run: u64) {
         let stamps = parents.iter().map(|parent| parent.stamp);
         self.stamp = Stamp::after(stamps, run);
-        self.ancestors = Ancestors::of(self.stamp, parents);
+        let parents = Vec::from_iter(
+            parents
+                .iter()
+                .map(|parent| (parent.stamp, &parent.ancestors)),
+        );
+        self.ancestors = Ancestors::of(self.stamp, &parents);
     }
 
     /// Whether it knows of acknowledged records that it does not hold.

@@ -21,8 +21,7 @@ mod sealer;
 #[cfg(test)]
 pub(crate) mod tests;
 
-use chacha20poly1305::aead::Aead;
-use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Tag};
+use chacha20poly1305::Tag;
 pub use deposit::{open_batches, seal_batch};
 use ed25519_dalek::{Signature, VerifyingKey};
 pub use identity::{Credentials, Identity, WrappedKey};
@@ -35,6 +34,7 @@ pub use sealer::Sealer;
 use serde::{Deserialize, Serialize};
 use tamsin_transparency::Hash;
 
+use crate::cipher::{decrypt, encrypt};
 use crate::encoding::encode;
 pub use crate::model::Key;
 use crate::model::{contribution_name, member_key, members_digest};
@@ -123,16 +123,4 @@ fn statement(
 /// The key for the member keys of the contribution whose shared members have this digest.
 fn cover_key(sender_key: &Key, shared: Digest) -> Key {
     Digest::of("tamsin cover key 1", &[sender_key, &shared.0]).0
-}
-
-/// Every key here is derived from the one message that it encrypts, so the nonce can be constant.
-pub(crate) fn encrypt(key: &Key, plain: &[u8]) -> Vec<u8> {
-    ChaCha20Poly1305::new(key.into())
-        .encrypt(&Default::default(), plain)
-        .expect("no member is near the cipher's limit of 256 GiB")
-}
-
-pub(crate) fn decrypt(key: &Key, sealed: &[u8]) -> Option<Vec<u8>> {
-    let cipher = ChaCha20Poly1305::new(key.into());
-    cipher.decrypt(&Default::default(), sealed).ok()
 }

@@ -7,38 +7,8 @@
 
 use itertools::Itertools;
 
-use super::{Graph, Pair, ends};
+use super::{Carrier, Graph, Pair, ends};
 use crate::{Evidence, LinkState, PatientLink, Position, Pseudonym, Relation, Remark};
-
-/// One hospital's last word on what `number` is to `chart`.
-#[derive(Clone, Copy)]
-pub(crate) struct Carrier {
-    pub(crate) chart: Pseudonym,
-    pub(crate) number: Pseudonym,
-    pub(crate) evidence: Evidence,
-}
-
-impl Carrier {
-    pub(super) fn new([lesser, greater]: [Pseudonym; 2], evidence: Evidence) -> Self {
-        let (chart, number) = match evidence.chart_is_lesser {
-            true => (lesser, greater),
-            false => (greater, lesser),
-        };
-        Self {
-            chart,
-            number,
-            evidence,
-        }
-    }
-
-    pub(crate) fn ends(&self) -> [Pseudonym; 2] {
-        ends(self.chart, self.number)
-    }
-
-    pub(crate) fn is(&self, relation: Relation) -> bool {
-        self.evidence.relation == relation
-    }
-}
 
 impl Pair {
     pub(crate) fn evidence(&self) -> impl Iterator<Item = Evidence> {

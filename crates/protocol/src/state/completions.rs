@@ -8,44 +8,14 @@
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
-use serde::{Deserialize, Serialize};
 
 use super::State;
-use super::addenda::Moment;
-use super::paged::Map;
+use super::late_holdings::Moment;
 use super::previews::Remainders;
 use crate::{
     Completion, CompletionDetail, CompletionTimes, Finding, LogIndex, PatientLink, Pseudonym,
     SiteId, Subject,
 };
-
-/// What sites have given back of the erasures that were complete in lost entries.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct EarlierCompletions {
-    /// The earliest times for each identifier and holder.
-    times: Map<(Pseudonym, Option<SiteId>), CompletionTimes>,
-    /// See [`CompletionDetail::Outcome`].
-    outcomes: Map<Pseudonym, (Finding, u64)>,
-    /// See [`CompletionDetail::Unsure`]. Each has the log index at which it came back.
-    unsure: Map<(u64, SiteId), LogIndex>,
-}
-
-impl EarlierCompletions {
-    /// The unsure sites of a lost completion, as far as the entries `through` a log index show them.
-    fn unsure_at(&self, completed_ms: u64, through: LogIndex) -> impl Iterator<Item = SiteId> {
-        let later = self.unsure.starting_at((completed_ms, SiteId(0)));
-        later
-            .take_while(move |&((time_ms, _), _)| time_ms == completed_ms)
-            .filter_map(move |((_, site), returned)| (returned <= through).then_some(site))
-    }
-
-    fn of(&self, pseudonym: Pseudonym) -> impl Iterator<Item = (Option<SiteId>, CompletionTimes)> {
-        let entries = self.times.starting_at((pseudonym, None));
-        entries.map_while(move |((found, holder), times)| {
-            (found == pseudonym).then_some((holder, times))
-        })
-    }
-}
 
 /// Taking back what the ledger has lost.
 impl State {

@@ -6,12 +6,11 @@ use imbl::{OrdMap, OrdSet, Vector};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::Carrier;
 use super::paged::Map;
 use super::pair::Pair;
 use crate::{
-    Author, LinkState, ListMark, LogIndex, PairRemark, PatientLink, Position, Pseudonym, Relation,
-    Remark, SiteId, Subject, Tag,
+    Author, Evidence, LinkState, ListMark, LogIndex, PairRemark, PatientLink, Position, Pseudonym,
+    Relation, Remark, SiteId, Subject, Tag,
 };
 
 /// A [`PatientLink`] without its ends, which are its key.
@@ -275,6 +274,36 @@ impl Links {
 /// The [`PatientLink::ends`] of a link between these.
 pub(crate) fn ends(one: Pseudonym, other: Pseudonym) -> [Pseudonym; 2] {
     [one.min(other), one.max(other)]
+}
+
+/// One hospital's last word on what `number` is to `chart`.
+#[derive(Clone, Copy)]
+pub(crate) struct Carrier {
+    pub(crate) chart: Pseudonym,
+    pub(crate) number: Pseudonym,
+    pub(crate) evidence: Evidence,
+}
+
+impl Carrier {
+    pub(super) fn new([lesser, greater]: [Pseudonym; 2], evidence: Evidence) -> Self {
+        let (chart, number) = match evidence.chart_is_lesser {
+            true => (lesser, greater),
+            false => (greater, lesser),
+        };
+        Self {
+            chart,
+            number,
+            evidence,
+        }
+    }
+
+    pub(crate) fn ends(&self) -> [Pseudonym; 2] {
+        ends(self.chart, self.number)
+    }
+
+    pub(crate) fn is(&self, relation: Relation) -> bool {
+        self.evidence.relation == relation
+    }
 }
 
 /// The links in the ledger, and over them those of an entry that is not written yet. A clone costs

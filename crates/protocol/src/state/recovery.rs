@@ -9,7 +9,7 @@
 
 use std::collections::BTreeSet;
 
-use super::addenda::Moment;
+use super::late_holdings::Moment;
 use super::timeline::as_of;
 use super::{State, Survey};
 use crate::governance::Governance;

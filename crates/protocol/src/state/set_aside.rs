@@ -8,56 +8,11 @@
 //! the next version raises the low watermark, and a fence follows. An erasure that is not fenced yet
 //! waits for that fence as well as for its own.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-
-use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 use super::State;
-use super::behind_drafts::BehindDrafts;
-use super::paged::Map;
+use super::waiting_charts::SetAside;
 use crate::{LogIndex, Pseudonym, SiteId};
-
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct SetAside {
-    /// See [`Event::BeginSettingAside`](crate::Event::BeginSettingAside).
-    has_begun: bool,
-    identifiers: Map<Pseudonym, ()>,
-    /// The same identifiers by holder, each with the log index at which that holder was told.
-    held: Map<(SiteId, Pseudonym), LogIndex>,
-    /// The holders of which a leased version may still have something that is set aside.
-    unfenced: BTreeMap<SiteId, Unfenced>,
-    behind_drafts: BehindDrafts,
-    /// The identifiers to look at again before the entry ends.
-    touched: BTreeSet<Pseudonym>,
-    /// What the last entry changed at each holder: true for set aside, and false for taken back.
-    changes: BTreeMap<SiteId, BTreeMap<Pseudonym, bool>>,
-}
-
-/// One holder's way to the fence.
-#[derive(Clone, Default, Serialize, Deserialize)]
-struct Unfenced {
-    /// Each log index at which it was told to set some aside, with the erasures that wait for that.
-    orders: BTreeMap<LogIndex, BTreeSet<Pseudonym>>,
-    /// The versions that await a fence, oldest first, each with how far its slot was clean then.
-    versions: VecDeque<(LogIndex, LogIndex)>,
-}
-
-impl SetAside {
-    pub(super) fn begin_entry(&mut self) {
-        self.changes.clear();
-    }
-
-    fn contains(&self, pseudonym: Pseudonym) -> bool {
-        self.identifiers.get(pseudonym).is_some()
-    }
-
-    /// The version at `log_index` has made the slot of `site` clean through `through`.
-    pub(super) fn clear(&mut self, log_index: LogIndex, site: SiteId, through: LogIndex) {
-        if let Some(unfenced) = self.unfenced.get_mut(&site) {
-            unfenced.versions.push_back((log_index, through));
-        }
-    }
-}
 
 impl State {
     /// Whether the ledger has had its [`Event::BeginSettingAside`](crate::Event::BeginSettingAside).

@@ -1,0 +1,41 @@
+//! The tables of the [completions](super::completions) that a ledger has lost and taken back.
+
+use serde::{Deserialize, Serialize};
+
+use super::paged::Map;
+use crate::{CompletionTimes, Finding, LogIndex, Pseudonym, SiteId};
+
+/// What sites have given back of the erasures that were complete in lost entries.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct EarlierCompletions {
+    /// The earliest times for each identifier and holder.
+    pub(super) times: Map<(Pseudonym, Option<SiteId>), CompletionTimes>,
+    /// See [`CompletionDetail::Outcome`].
+    pub(super) outcomes: Map<Pseudonym, (Finding, u64)>,
+    /// See [`CompletionDetail::Unsure`]. Each has the log index at which it came back.
+    pub(super) unsure: Map<(u64, SiteId), LogIndex>,
+}
+
+impl EarlierCompletions {
+    /// The unsure sites of a lost completion, as far as the entries `through` a log index show them.
+    pub(super) fn unsure_at(
+        &self,
+        completed_ms: u64,
+        through: LogIndex,
+    ) -> impl Iterator<Item = SiteId> {
+        let later = self.unsure.starting_at((completed_ms, SiteId(0)));
+        later
+            .take_while(move |&((time_ms, _), _)| time_ms == completed_ms)
+            .filter_map(move |((_, site), returned)| (returned <= through).then_some(site))
+    }
+
+    pub(super) fn of(
+        &self,
+        pseudonym: Pseudonym,
+    ) -> impl Iterator<Item = (Option<SiteId>, CompletionTimes)> {
+        let entries = self.times.starting_at((pseudonym, None));
+        entries.map_while(move |((found, holder), times)| {
+            (found == pseudonym).then_some((holder, times))
+        })
+    }
+}
