@@ -62,7 +62,8 @@ def test_from_a_registry_file_to_a_certificate_by_keyboard(page, net, tmp_path):
 
     press(page, "link", "Requests")
     outcomes = [row["outcome"] for row in rows_of(downloaded(page, "Export"))]
-    assert sorted(outcomes) == ["erased", "erased", "not_found"]
+    # MRN-everywhere was asked for a second time above, and each request has a line.
+    assert sorted(outcomes) == ["erased", "erased", "erased", "not_found"]
 
 
 def test_the_review_names_what_is_refused_unknown_linked_or_already_erased(page, local):

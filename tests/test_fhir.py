@@ -1,6 +1,7 @@
 """CDS Hooks and bulk exports, with every resource built and checked by fhir.resources."""
 
 import json
+import re
 import subprocess
 from datetime import UTC, datetime, timedelta
 
@@ -323,7 +324,7 @@ def test_a_load_reports_the_codes_that_it_skips_and_fails_if_that_leaves_nothing
     skipped = [observation("09:00", fields) for fields in (local, weight, weight, worded)]
     for chart, code in [(skipped, 1), (skipped + CHART, 0)]:
         done = subprocess.run([TAMSIN, *loading(net, chart)], capture_output=True, text=True, check=False)
-        counts = [line.split() for line in done.stderr.splitlines() if line.startswith(" ")]
+        counts = [line.split() for line in done.stderr.splitlines() if re.match(r" +\d+ +\S+$", line)]
         assert counts == [["2", "29463-7"], ["1", "9279-1"], ["1", "urn:icu|220045"]]
         assert done.returncode == code
 

@@ -46,7 +46,7 @@ OPTIONS = [{"compression": codec} for codec in ["none", "snappy", "gzip", "brotl
 ]
 
 WRONG = [
-    (1, "patient_id", pa.array([7, 7])),
+    (1, "patient_id", pa.array([7.0, 7.0])),
     (2, "encounter_id", pa.array(["a", None])),
     (2, "hour", pa.array([0, 2**64 - 1], pa.uint64())),
     (1, "hour", pa.array([datetime.date(1970, 1, 2)] * 2)),

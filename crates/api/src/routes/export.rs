@@ -50,7 +50,10 @@ enum Format {
 /// Account for the requests that were received in a period
 #[utoipa::path(
     get, path = "/v1/erasures/export", tag = "erasures", params(Period),
-    responses((status = 200, description = "Received, completed, waits and overdue.", content((Account = "application/json"), (String = "text/csv"))))
+    responses(
+        (status = 200, description = "Received, completed, waits and overdue.", content((Account = "application/json"), (String = "text/csv"))),
+        (status = 422, description = "The period ends before it starts."),
+    )
 )]
 pub async fn export(
     State(app): State<App>,

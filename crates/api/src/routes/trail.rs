@@ -50,7 +50,10 @@ enum Format {
 /// among the events.
 #[utoipa::path(
     get, path = "/v1/audit-trail", tag = "operations", params(Period),
-    responses((status = 200, description = "The period's events.", content((Event = "application/jsonl"), (String = "text/csv"))))
+    responses(
+        (status = 200, description = "The period's events.", content((Event = "application/jsonl"), (String = "text/csv"))),
+        (status = 422, description = "The period ends before it starts."),
+    )
 )]
 pub async fn export(
     State(app): State<App>,

@@ -232,7 +232,13 @@ async fn an_erasure_has_one_id_everywhere_even_for_a_stranger() -> Result<()> {
         json!({"placements": [[], [], []]})
     );
 
-    let erasure = get(second, &format!("/v1/erasures/{}", text(id)), 200).await;
+    let mut erasure = get(second, &format!("/v1/erasures/{}", text(id)), 200).await;
+    // Only the site that was asked again knows of that.
+    let later_requests = erasure.as_object_mut().unwrap().remove("later_requests");
+    assert_eq!(later_requests.unwrap().as_array().unwrap().len(), 1);
+    // And only the site that took the first request knows who made it.
+    assert_eq!(erasure["requested_by"], json!(null));
+    erasure["requested_by"] = json!("admin");
     assert_eq!(erasure["waiting_for"], json!([]));
     let times = ["accepted_at", "fenced_at", "completed_at", "due_at"]
         .map(|field| humantime::parse_rfc3339(text(&erasure[field])).unwrap());
