@@ -345,9 +345,9 @@ def outcome(h):
             held = any(h.held(q, min(h.must[p], h.complete[p])) or h.held(q, h.complete[p]) for q in h.person[p])  # A loss after the request changes nothing.
             sent = any(t < h.must[q] for q in h.kin[p] for t in h.sent_to[q].values())
             right = [None] if r["state"] != "complete" else ["erased"] if held else ["erased", "not_found"] if sent else ["not_found"]
-            # An addendum says that the person was held, so with one `not_found` is judged as `erased` is.
-            is_amended = r.get("outcome") == "not_found" and r.get("addenda") and may_have_addenda(h, e, p)
-            yield ("erased" if is_amended else r.get("outcome")) in right, e, f"{p} has the outcome {r.get('outcome')}, not {right}"
+            yield r.get("outcome") in right, e, f"{p} has the outcome {r.get('outcome')}, not {right}"
+            if r.get("addenda"):  # An addendum says that the person was held, but excuses no `not_found` for a holder that was known in time.
+                yield "erased" in right, e, f"{p} has an addendum, although its outcome must be {right}"
 
 @promise(9)
 def records_gone(h):
@@ -495,8 +495,8 @@ def certified(h):
         elif e["status"] == 200:
             least = set() if e["got"]["recovered"] else {site for q in h.person[p] for site in h.held(q, e["t1"])}
             most = {site for q in h.kin[p] for site, time in h.sent_to[q].items() if time < h.must[q]}
-            named = set(e["got"]["holders"]) | {late["site"] for late in e["got"].get("addenda", []) if may_have_addenda(h, e, p)}
-            yield least <= named <= most, e, f"the holders of {p} are at least {sorted(least)}, and at most {sorted(most)}"
+            named = set(e["got"]["holders"]) | {late["site"] for late in e["got"].get("addenda", [])}
+            yield least <= set(e["got"]["holders"]) and named <= most, e, f"the holders of {p} are at least {sorted(least)}, and at most {sorted(most)}"
 
 @promise(46)
 def forgery_fails(h):

@@ -89,10 +89,10 @@ def own_line(h: History) -> Iterator:
         site, lines = export["site"], [line for line in export["got"] if line["reference"].startswith("case-")]
         for line in lines:
             asked = tries[site, line["reference"]]
-            is_right = "requested_at" in line and any(e["who"] == line["requested_by"] for e in asked)
+            is_right = any(e["who"] == line["requested_by"] for e in asked)
             if is_right and not any(e["status"] == 409 or h.too_long(e) for e in asked):  # A draft is requested only when it is approved.
-                at = datetime.fromisoformat(line["requested_at"]).timestamp() - export["clock"]
-                answered = max((e["t1"] for e in asked), default=0) if all(e["status"] for e in asked) else export["t1"]
+                at = datetime.fromisoformat(line["accepted_at"]).timestamp() - export["clock"]
+                answered = asked[-1]["t1"] if all(e["status"] == 202 for e in asked) else export["t1"]  # A failed try may arrive late.
                 is_right = asked[0]["t0"] - 0.1 < at < answered + 0.1
             yield is_right, export, f"nobody asked here as this line says: {line}"
         listed = {(line["reference"], line["id"]) for line in lines}
