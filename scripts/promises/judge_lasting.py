@@ -3,7 +3,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from datetime import datetime
 
-from judge import TIMES, History, promise
+from judge import NEVER, TIMES, History, promise
 from plants import PLANTS, altered, erased, last, told
 
 
@@ -25,6 +25,15 @@ def completion_stands(h: History) -> Iterator:
                 first.setdefault(p, (e["t1"], ending))
 
 
+def may_turn_up(h: History, site: str, patient: str, time: float) -> bool:
+    """Whether a site can have turned out to hold a patient after the completion: through a link, or from a backup that is older than that."""
+    if len(h.kin[patient]) > 1 or h.doubted[patient] < NEVER:
+        return True
+    backups = [e["t0"] for e in h.by_op["backup"] if e["node"] == site]
+    restored = [max(taken for taken in backups if taken < disk["t0"]) for disk in h.disks if disk["node"] == site and disk["how"] != "empty" and disk["t0"] < time]
+    return site in h.sent_to[patient] and any(taken < h.complete[patient] for taken in restored)
+
+
 @promise(62)
 def late_holder(h: History) -> Iterator:
     found = {p: e for e in h.by_op["backup-found"] for p in e["patients"] if h.complete[p] < e["t0"]}
@@ -36,6 +45,7 @@ def late_holder(h: History) -> Iterator:
             yield any(each["site"] == site and each["completed_at"] for each in addenda), e, f"{p} has no complete addendum of {site}, but {addenda}"
         for each in addenda:
             yield any(each["site"] in h.sent_to[q] for q in h.kin[p]), e, f"{p} has an addendum of {each['site']}, which never had them"
+            yield may_turn_up(h, each["site"], p, e["t1"]), e, f"{p} has an addendum of {each['site']}, which has restored no backup from before the completion"
             if each["completed_at"]:
                 yield each["accepted_at"] <= each["completed_at"], e, f"{p} has an addendum whose times are out of order"
         if e["op"] == "lookup":
@@ -90,12 +100,12 @@ def own_line(h: History) -> Iterator:
         for line in lines:
             asked = tries[site, line["reference"]]
             is_right = any(e["who"] == line["requested_by"] for e in asked)
-            if is_right and not any(e["status"] == 409 or h.too_long(e) for e in asked):  # A draft is requested only when it is approved.
+            if is_right and line["kind"] != "addendum" and not any(e["status"] == 409 or h.too_long(e) for e in asked):  # A draft is requested only when it is approved.
                 at = datetime.fromisoformat(line["accepted_at"]).timestamp() - export["clock"]
                 answered = asked[-1]["t1"] if all(e["status"] == 202 for e in asked) else export["t1"]  # A failed try may arrive late.
                 is_right = asked[0]["t0"] - 0.1 < at < answered + 0.1
             yield is_right, export, f"nobody asked here as this line says: {line}"
-        listed = {(line["reference"], line["id"]) for line in lines}
+        listed = {(line["reference"], line["id"]) for line in lines if line["kind"] != "addendum"}
         has_gap = any(line["action"] in ("gap", "unwitnessed") for e in h.ok("trail") if e["site"] == site for line in e["got"])
         for e in h.ok("erase"):
             if e["site"] == site and e["t1"] < export["t0"] and e.get("reference", "").startswith("case-"):
