@@ -33,6 +33,20 @@ A chart with n numbers has n words and n + 1 remarks, where its list had n(n + 1
 Each tag covers the number as well as the trait. One tag of the date alone would have let hubs sort all patients by birthday. The price is that two charts can be compared only through a number that they share.
 So a chart without a date of birth, which matches anybody, must not lead on from one dated chart to another.
 
+## What it gains and costs
+
+All four runs above now give the right result, and a true match at three hospitals is still erased with no draft. A thousand seeds of the simulator, with typing errors, twins and shared policies, erase no stranger.
+
+These times are of one run each, with a development build, three hospitals and one hub on a busy machine. Each Patient had two numbers and no records. The earlier release was not timed beside it.
+
+| | seconds |
+|---|---|
+| `tamsin load` of 10 Patients | 0.2 to 0.3 |
+| of 20,000 Patients | 3.4 to 3.7 |
+| of the same 20,000 again | 1.8 |
+| erasing one chart and its match, until complete | 0.04 |
+| erasing 2,000 | 0.84 |
+
 ## Wrong guesses
 
 - **One tag of number, date and sex** cannot let a year agree with a full date. There are five.
