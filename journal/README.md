@@ -80,7 +80,7 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [What may a data feed say of other hospitals' patients?](a-token-speaks-for-its-hospital.md) Nothing, and its links are judged when somebody is erased.
 - [Years of requests](years-of-requests.md): a hub's memory and restart at five million.
 - [Libraries or handwork](libraries-or-handwork.md): what we gave up to libraries, and why a map and the etcd messages stay ours.
-- [What happens to a complete erasure when a holder turns up?](a-completion-never-changes.md) [A second reading](attacking-addenda.md) found seven faults in that.
+- [What happens to a complete erasure when a holder turns up?](a-completion-never-changes.md) [A second reading](attacking-addenda.md) found nine faults in that.
 
 ## Proof and security
 

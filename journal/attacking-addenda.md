@@ -7,6 +7,8 @@ Somebody who had not seen [the design](a-completion-never-changes.md) read its c
 | what went wrong | cause | what was done |
 |---|---|---|
 | The hub crashed on a status, if a found backup had a patient whom that hospital had erased before the ledger was lost. | The old receipt counted as covering the holder, so no addendum opened, and an invariant failed. | A holder that attests after this ledger's completion is always late. |
+| A complete erasure lost its `purged_at` while a halted ledger had yet to follow a link that had come back (seed 100010161). | The status hid that time whenever the person might still grow. | It does so only for an open erasure. |
+| A complete addendum opened again (seed 100010765). | After a clock had gone back, two histories gave different addenda the same time, and the lost one joined the other. | Such a time now depends on the epoch. Moving the lost one by a millisecond was tried first, and made it merge with the next lost one. Two histories of one epoch can still collide. |
 | After any recovery, a hub could call an addendum complete without the holder's signature, and the certificate verified, though its own roster listed the patient. | The exception for signatures that were lost did not look at the roster. | A listed holder needs its signature, or an addendum that is open. |
 | A `not_found` had no certificate if it was linked to a patient who had both a timely and a late holder. | The proof demanded that the timely holder be clean through a fence that followed its work. | Only a holder that turned up for that identifier must be. |
 | A link between a `not_found` and an erased patient gave no addendum, so the certificate said that no record was erased. | Such a link causes no request, and only requests amended. | The link amends too. |

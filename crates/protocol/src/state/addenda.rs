@@ -14,6 +14,13 @@ use crate::{
     Addendum, CompletionDetail, CompletionTimes, LateHolding, LogIndex, Pseudonym, SiteId,
 };
 
+/// A time shortly after `time_ms` that no nearby epoch chooses. Otherwise an addendum of a lost
+/// history could come back with the time of another one, and the two would become one.
+fn just_after(time_ms: u64, epoch: u64) -> u64 {
+    const EPOCHS: u64 = 16;
+    (time_ms + 1).next_multiple_of(EPOCHS) + epoch % EPOCHS
+}
+
 impl State {
     /// Gives the complete `erasure` an addendum for `site`, unless it has one for `identifier`.
     pub(super) fn open_addendum(
@@ -37,9 +44,11 @@ impl State {
         }
         // Even if the clock has gone back, this must not join an addendum of an earlier entry.
         for (other, progress) in self.addenda.of(erasure) {
-            if other.site == site {
-                let step = u64::from(progress.noted_at < now.log_index);
-                holding.accepted_ms = holding.accepted_ms.max(other.accepted_ms + step);
+            if other.site == site && other.accepted_ms >= holding.accepted_ms {
+                holding.accepted_ms = match progress.noted_at < now.log_index {
+                    true => just_after(other.accepted_ms, self.epoch().into()),
+                    false => other.accepted_ms,
+                };
             }
         }
         let round = Some(self.erasures.round(identifier));

@@ -61,7 +61,8 @@ impl State {
         let purges =
             (person.clone()).flat_map(|&(member, _)| erasures.purges(member, erasure.completed));
         let purges: Option<Vec<_>> = purges.collect();
-        let purges = purges.filter(|_| unknown.is_empty() && erasures.is_resolved(pseudonym));
+        let are_all_known = !is_open || (unknown.is_empty() && erasures.is_resolved(pseudonym));
+        let purges = purges.filter(|_| are_all_known);
         let last_purge = purges.map(|purges| purges.into_iter().max());
         let purged_ms = last_purge.and_then(|last| time_ms(last.unwrap_or(erasure.accepted)));
         let completed_ms =
