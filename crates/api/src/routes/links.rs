@@ -4,12 +4,14 @@ use std::collections::{BTreeSet, HashSet};
 
 use axum::Json;
 use axum::extract::State;
-use itertools::{Either, Itertools};
+use itertools::{Either, Itertools, izip};
 use serde::Deserialize;
 use tamsin_client::shapes::{LinkReply, Links, WithdrawReply};
 use tamsin_node::access::{Caller, Role};
 use tamsin_office::{Action, Event};
-use tamsin_protocol::{ErasureStatus, Identifier, LinkAction, Pseudonym, SiteId, WaitingLink};
+use tamsin_protocol::{
+    Answer, ErasureStatus, Finding, Identifier, LinkAction, Pseudonym, Query, WaitingLink,
+};
 use tamsin_records::{NotAnId, PatientId};
 use tamsin_site::Error;
 use utoipa::IntoParams;
@@ -50,8 +52,9 @@ pub async fn link(
     Params(options): Params<Options>,
     Object(links, _room): Object<Links>,
 ) -> Result<Json<LinkReply>> {
-    refuse_what_is_no_id(&links)?;
+    let filler_rows = refuse_what_is_no_id(&links)?;
     let (persons, ids) = persons(&app, &caller, links).await?;
+    refuse_fillers(&app, &ids, filler_rows).await?;
     let (who, may_erase) = (&caller.name, caller.may(Role::Erase));
     app.site.ensure_spellings_are_known().await?;
     link_spellings(&app, who, may_erase, &ids).await?;
@@ -83,22 +86,53 @@ impl<'a> Sender<'a> {
 }
 
 /// Strangers share a null marker or a masked number, so none is linked, even if an earlier release
-/// has linked it before.
-fn refuse_what_is_no_id(links: &Links) -> Result<()> {
+/// has linked it before. Returns, for each id in order, its row if it is a [filler](NotAnId::Filler).
+fn refuse_what_is_no_id(links: &Links) -> Result<Vec<Option<usize>>> {
+    let mut filler_rows = Vec::new();
     for (row, person) in links.links.iter().enumerate() {
-        for (place, id) in person.iter().enumerate() {
-            let is_chart = |system: &str| place == 0 || system.parse::<SiteId>().is_ok();
+        for id in person {
             let fault = match id.split_once('|') {
                 // An empty value is refused later, in words of its own.
                 _ if id.is_empty() || id.ends_with('|') => None,
-                Some((system, value)) if !is_chart(system) => NotAnId::of(value),
-                Some((_, value)) => NotAnId::of_chart(value),
-                None => NotAnId::of_chart(id),
+                Some((_, value)) => NotAnId::of(value),
+                None => NotAnId::of(id),
             };
-            if let Some(fault) = fault {
+            if let Some(fault) = fault.filter(|&fault| fault != NotAnId::Filler) {
                 let rule = fault.to_string();
                 return Err(Error::Identifier { row, rule }.into());
             }
+            filler_rows.push(fault.map(|_| row));
+        }
+    }
+    Ok(filler_rows)
+}
+
+/// A numbering may begin at zero, so a filler is linked if records lie or lay under it. Any other
+/// stands for a missing number, and would join everyone who lacks one.
+async fn refuse_fillers(
+    app: &App,
+    ids: &[PatientId],
+    filler_rows: Vec<Option<usize>>,
+) -> Result<()> {
+    let fillers = std::iter::zip(filler_rows, ids).filter_map(|(row, id)| Some((row?, id.clone())));
+    let (rows, fillers): (Vec<_>, Vec<_>) = fillers.unique_by(|(_, id)| id.clone()).unzip();
+    if fillers.is_empty() {
+        return Ok(());
+    }
+    let pseudonyms = app.site.identify_for_lookup(&fillers).await?;
+    // An erasure that completes between the two questions is seen by one of them in this order.
+    let holders = match app.site.ask(Query::Holders(pseudonyms.clone())).await? {
+        Answer::Holders(holders) => holders,
+        other => return Err(other.into()),
+    };
+    for (row, holders, erasure) in izip!(rows, holders, app.site.lookup(pseudonyms).await?) {
+        let was_held = erasure.is_some_and(|erasure| erasure.outcome != Some(Finding::NotFound));
+        if holders.is_empty() && !was_held {
+            let rule = format!(
+                "{}; if it is a chart's own, load that chart first",
+                NotAnId::Filler
+            );
+            return Err(Error::Identifier { row, rule }.into());
         }
     }
     Ok(())

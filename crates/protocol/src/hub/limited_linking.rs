@@ -135,6 +135,42 @@ impl EntryBuilder<'_> {
         pair.bars(link) || sender.is_limited && pair.summary().is_some_and(is_own)
     }
 
+    /// Whether a limited caller at another hospital than the sender's has said `word`. Only the first
+    /// of a caller's repeated withdrawals is marked, so that one speaks for the others.
+    fn is_of_another_feed(&self, sender: Sender, pair: &Pair, word: &PatientLink) -> bool {
+        let is_marked = |other: &PatientLink| {
+            (other.author, other.state, other.list.hash)
+                == (word.author, word.state, word.list.hash)
+                && pair.is_limited(other)
+        };
+        let (here, there) = (sender.author.site, word.author.site);
+        !self.state.is_same_hospital(here, there) && pair.words().iter().any(is_marked)
+    }
+
+    /// Whether a list is barred, but only by what other hospitals' limited callers have withdrawn.
+    /// Those speak for their own hospitals, so the list is then restored. A ledger in doubt may have
+    /// lost an officer's withdrawal, which a restoration would overrule as well.
+    pub(super) fn is_barred_only_by_other_feeds(
+        &self,
+        sender: Sender,
+        links: &[PatientLink],
+        pairs: &[Pair],
+    ) -> bool {
+        let has_no_other_retraction = |pair: &Pair| {
+            let mut retractions = pair.words().iter().filter(|word| !word.holds());
+            retractions.all(|word| self.is_of_another_feed(sender, pair, word))
+        };
+        std::iter::zip(links, pairs).any(|(link, pair)| pair.bars(*link))
+            && !self.state.is_in_doubt()
+            && pairs.iter().all(has_no_other_retraction)
+    }
+
+    /// Whether `pair` is full, and another hospital's limited caller has a part in that.
+    pub(super) fn is_filled_by_another_feed(&self, sender: Sender, pair: &Pair) -> bool {
+        let mut words = pair.words().iter();
+        pair.is_full() && words.any(|word| self.is_of_another_feed(sender, pair, word))
+    }
+
     /// Whether `sender` may cancel the list of `word`.
     pub(super) fn may_cancel(&self, sender: Sender, word: &PatientLink) -> bool {
         !sender.is_limited || {

@@ -156,7 +156,13 @@ impl<'a> EntryBuilder<'a> {
             let links = self.links_in(list, author);
             let pairs = Vec::from_iter(links.iter().map(|link| attempt.graph.pair(link.ends)));
             let mut named = std::iter::zip(&links, &pairs);
-            let restores = restores && pairs.iter().all(|pair| self.may_restore(sender, pair));
+            let restores = restores && pairs.iter().all(|pair| self.may_restore(sender, pair))
+                || self.is_barred_only_by_other_feeds(sender, &links, &pairs);
+            // A full pair is not needed if another identifier of the list is joined to both its ends.
+            let has_centre = list.iter().any(|end| {
+                let mut full = named.clone().filter(|(_, pair)| pair.is_full());
+                full.all(|(link, _)| !link.ends.contains(&end.pseudonym))
+            });
             if !restores && named.any(|(link, pair)| self.bars(sender, pair, *link)) {
                 reply.withdrawn.push(row);
                 continue;
@@ -165,6 +171,7 @@ impl<'a> EntryBuilder<'a> {
                 let is_spent = link.ends.iter().all(|&end| self.is_erased(end));
                 match pair.list_of(&link) {
                     _ if is_spent && pair.summary().is_some_and(|known| known.holds()) => {}
+                    None if has_centre && self.is_filled_by_another_feed(sender, &pair) => continue,
                     None if pair.is_full() => return refuse(row, LinkRefusal::TooManyLists),
                     Some(_) if sender.is_limited => {}
                     // Written even if the link holds, since the ledger may have lost a withdrawal.
@@ -299,6 +306,10 @@ impl<'a> EntryBuilder<'a> {
             let is_cancelled = state == LinkState::Cancelled;
             if is_cancelled && pair.is_full() && pair.list_of(&link).is_none() {
                 continue;
+            }
+            if is_limited && pair.list_of(&link).is_some() {
+                let list = link.list.hash;
+                attempt.note_all(link.ends, vec![Remark::Limited { list, position }]);
             }
             attempt.say_anew(PatientLink {
                 state,

@@ -130,8 +130,7 @@ impl State {
         let hospital = |site| self.governance.original(site);
         let (mut identifiers, mut edges) = (BTreeMap::new(), BTreeMap::new());
         for &id in reached {
-            let attested = self.erasures.attestations(id).map(|(site, _)| site);
-            let holders = self.erasures.waiting_for(id).chain(attested);
+            let holders = self.holders_through(graph, id);
             identifiers.insert(id, holders.map(hospital).collect());
             for other in graph.neighbours(id).filter(|&other| id < other) {
                 let pair = graph.pair([id, other]);
@@ -152,6 +151,17 @@ impl State {
             }
         }
         Person { identifiers, edges }
+    }
+
+    /// The sites that hold or held `id`. If it waits in a draft, it also stands for the erased person's
+    /// charts, or a link that came late would carry their erasure further than an early one.
+    fn holders_through(&self, graph: &Graph, id: Pseudonym) -> impl Iterator<Item = SiteId> {
+        let is_erased = |id| self.erasures.get(id).is_some();
+        let charts = graph.walk(id, |_, to| is_erased(to) && !is_erased(id));
+        charts.into_iter().flat_map(|chart| {
+            let attested = self.erasures.attestations(chart).map(|(site, _)| site);
+            self.erasures.waiting_for(chart).chain(attested)
+        })
     }
 }
 

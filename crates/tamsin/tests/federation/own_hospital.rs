@@ -78,3 +78,84 @@ async fn a_load_token_gets_the_same_replies_for_a_right_guess_and_a_wrong_one() 
     assert_eq!(replies[0], replies[1]);
     Ok(())
 }
+
+#[tokio::test]
+async fn a_load_tokens_withdrawal_bars_no_other_hospitals_list() -> Result<()> {
+    let cluster = hospitals(2, None).await?;
+    tamsin(cluster.dir(), "systems declare site-2 national").succeeds();
+    let feed = caller(&cluster, 1, "feed", Role::Load)?;
+    let other = caller(&cluster, 2, "other", Role::Load)?;
+    let [by_feed, by_officer] = [["national|1", "national|2"], ["national|1", "national|3"]];
+    link(&feed, &by_feed).await?;
+    feed.withdraw_links(&[ids(&by_feed)]).await?;
+    cluster.site(1).withdraw_links(&[ids(&by_officer)]).await?;
+    assert_eq!(link(cluster.site(1), &by_feed).await?.withdrawn, [1]);
+    assert_eq!(link(&other, &by_officer).await?.withdrawn, [1]);
+
+    assert!(link(&other, &by_feed).await?.withdrawn.is_empty());
+    link(&other, &["A", "national|2"]).await?;
+    forget(&cluster, "national|1").await?;
+    assert_eq!(held(cluster.site(2)).await?, "BCD");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_late_link_does_not_carry_an_erasure_over_a_load_tokens_link() -> Result<()> {
+    let cluster = hospitals(3, None).await?;
+    tamsin(cluster.dir(), "systems declare site-2 national").succeeds();
+    let feed = caller(&cluster, 1, "feed", Role::Load)?;
+    link(&feed, &["A", "national|1", "national|2"]).await?;
+    link(cluster.site(3), &["A", "national|2"]).await?;
+    link(cluster.site(2), &["A", "national|3"]).await?;
+    forget(&cluster, "site-2|A").await?;
+
+    let late = link(cluster.site(1), &["national|3", "national|1"]).await?;
+    assert_eq!(late.erasures.len(), 1);
+    let id = forget(&cluster, "national|1").await?;
+    assert_eq!(held(cluster.site(1)).await?, "BCD");
+    assert_eq!(held(cluster.site(3)).await?, "ABCD");
+    assert_eq!(cluster.site(2).erasure(id).await?.drafts.len(), 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_filler_is_linked_only_if_it_is_a_charts_id() -> Result<()> {
+    let cluster = hospitals(2, None).await?;
+    tamsin(cluster.dir(), "systems declare site-1 national").succeeds();
+    let site = cluster.site(1);
+    for row in [
+        ["national|999-99-9999", "A"],
+        ["A", "site-2|-1"],
+        ["0", "A"],
+    ] {
+        assert_eq!(refusal(site.link(&[ids(&row)]).await), "bad-identifier");
+    }
+    let stay = Stay {
+        patient: ids(&["0"]).remove(0),
+        ..stays(1).remove(0)
+    };
+    site.load_stays(&[stay]).await?;
+    link(site, &["0", "site-2|A"]).await?;
+    forget(&cluster, "0").await?;
+    assert_eq!(held(cluster.site(2)).await?, "BCD");
+    // An index goes on sending the row after the erasure.
+    link(site, &["0", "site-2|A"]).await?;
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_load_token_that_fills_a_pair_has_no_other_hospitals_chart_refused() -> Result<()> {
+    let cluster = hospitals(2, None).await?;
+    tamsin(cluster.dir(), "systems declare site-2 national").succeeds();
+    let feed = caller(&cluster, 1, "feed", Role::Load)?;
+    let row = |number: usize| {
+        let (tens, ones) = (format!("t{}", number / 10), format!("o{}", number % 10));
+        ids(&["national|1", "national|2", &tens, &ones])
+    };
+    feed.link(&Vec::from_iter((0..96).map(row))).await?;
+    assert!(feed.link(&[row(96)]).await.is_err());
+    link(cluster.site(2), &["A", "national|1", "national|2"]).await?;
+    forget(&cluster, "national|1").await?;
+    assert_eq!(held(cluster.site(2)).await?, "BCD");
+    Ok(())
+}
