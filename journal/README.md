@@ -134,6 +134,7 @@ One page for each: how it showed, its cause, the fix and its test, and what the 
 These are the README's [known issues](../README.md#known-issues). Most are fixed in part, and their pages say what remains.
 
 - [The system `MRN` joined two hospitals' patients](fhir_local_system_name_joins_hospitals.md)
+- [A mistyped number is erased with the chart that carried it](attack-on-who-is-one-person.md#what-stays-open)
 - [An abandoned mirror changes a row that was since sent unchanged](attack-on-stored-records.md#what-stays-open)
 - [A storm cost eleven points, in silence](storm_loses_accuracy_silently.md)
 - [A hub's memory grew with every load](hub_growth.md)
@@ -172,6 +173,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [A third attack on links, and a second reading of the model's new allowances](third-attack-on-links.md)
 - [A third attack, on leases that overtake](third-attack-on-leases.md)
 - [An attack on the keepers](attack-on-the-keepers.md)
+- [An attack on who is one person](attack-on-who-is-one-person.md)
 
 ### Fixed
 

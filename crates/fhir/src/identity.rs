@@ -18,9 +18,12 @@ use crate::naming::{Identifier, Naming};
 use crate::resources::{self, Patient, PatientLink, Target};
 use crate::version::Version;
 
-/// The types in HL7's table 0203 that number an account, a visit, an order, a guarantor, an
-/// employer or an insurance policy. A family may share those.
-const IMPERSONAL_TYPES: [&str; 9] = ["ACSN", "AN", "EN", "GI", "GN", "MB", "NIIP", "SN", "VN"];
+/// The types in HL7's table 0203 that number an account, a visit, an order, a guarantor or an employer.
+const IMPERSONAL_TYPES: [&str; 6] = ["ACSN", "AN", "EN", "GI", "GN", "VN"];
+
+/// The types of insurance numbers. A family may share one, but in some countries it is the number that
+/// a person is known by. So it counts if an operator has said which system it is in.
+const INSURANCE_TYPES: [&str; 3] = ["MB", "NIIP", "SN"];
 
 /// More Patients than this with one identifier are not duplicates of one chart, whenever born.
 const DUPLICATES_MAX: usize = 3;
@@ -60,6 +63,7 @@ pub enum Doubt {
     Impersonal,
     Temporary,
     Placeholder,
+    Rewritten,
     OtherServer,
     LocalSystem,
     ForeignSystem,
@@ -75,6 +79,7 @@ impl fmt::Display for Doubt {
             Self::Impersonal => "the number of an account, a visit or an insurance policy",
             Self::Temporary => "temporary, so it may be given out again",
             Self::Placeholder => "a placeholder",
+            Self::Rewritten => "a number that a program has rewritten; export it as text",
             Self::OtherServer => "a link that may lead to another server",
             Self::LocalSystem => "a name that another hospital may use for its own numbers",
             Self::ForeignSystem => "a system that another hospital has declared",
@@ -219,7 +224,7 @@ impl Reader<'_> {
             match self.personal(identifier) {
                 Ok(personal) if personal == own || identity.has(&personal) => {}
                 Ok(personal) => identity.identifiers.push(personal),
-                Err(doubt @ (Doubt::LocalSystem | Doubt::ForeignSystem)) => {
+                Err(doubt @ (Doubt::LocalSystem | Doubt::ForeignSystem | Doubt::Rewritten)) => {
                     left_out.fault(&identity, doubt, system)
                 }
                 Err(doubt) => left_out.count(doubt, system),
@@ -328,12 +333,19 @@ impl Reader<'_> {
             .unwrap_or_default()
             .trim_matches(is_padding)
             .to_owned();
-        if given.types().any(|code| IMPERSONAL_TYPES.contains(&code)) {
+        let is_vouched_for = self.naming.is_vouched_for(name);
+        let is_impersonal = |code: &str| {
+            IMPERSONAL_TYPES.contains(&code) || !is_vouched_for && INSURANCE_TYPES.contains(&code)
+        };
+        if given.types().any(is_impersonal) {
             Err(Doubt::Impersonal)
         } else if given.purpose.as_deref() == Some("temp") {
             Err(Doubt::Temporary)
-        } else if NotAnId::of(&value).is_some() {
-            Err(Doubt::Placeholder)
+        } else if let Some(fault) = NotAnId::of(&value) {
+            match is_vouched_for && !fault.is_placeholder() {
+                true => Err(Doubt::Rewritten),
+                false => Err(Doubt::Placeholder),
+            }
         } else {
             let doubt = match self.naming.foreign.contains(name) && name.contains(':') {
                 true => Doubt::ForeignSystem,

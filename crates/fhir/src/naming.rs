@@ -61,6 +61,13 @@ impl Naming {
         }
     }
 
+    /// Whether an operator has said which of the federation's systems an export's `name` is.
+    pub(crate) fn is_vouched_for(&self, name: &str) -> bool {
+        self.renamed.contains_key(name)
+            || self.aliases.contains_key(name)
+            || self.aliases.values().any(|system| system == name)
+    }
+
     pub(crate) fn ignores(&self, name: &str) -> bool {
         self.ignored.contains(name)
     }

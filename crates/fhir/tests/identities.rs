@@ -221,3 +221,16 @@ fn a_merge_by_a_number_does_not_lead_to_a_stranger_who_has_it_as_an_id() {
         ],
     );
 }
+
+#[test]
+fn a_system_that_the_operator_has_named_loses_no_number_unseen() {
+    let table = "http://terminology.hl7.org/CodeSystem/v2-0203";
+    check(
+        json!([{"id": "a", "identifier": [
+            {"system": "mrn", "value": "2", "type": {"coding": [{"system": table, "code": "MB"}]}},
+            {"system": "mrn", "value": "3", "type": {"coding": [{"system": table, "code": "VN"}]}},
+            mrn("412345.0"),
+        ]}]),
+        &["a mrn|2", "1 Impersonal mrn", "1 Rewritten mrn"],
+    );
+}

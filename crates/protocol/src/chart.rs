@@ -56,6 +56,8 @@ pub struct Asserted {
     pub traits: Traits,
     /// Whether the site knew that the identifier's system names a person.
     pub names_person: bool,
+    /// Whether the chart's own hospital gives out such numbers, so that no clerk has copied it.
+    pub is_local: bool,
 }
 
 /// All that one chart says now. It replaces what the same hospital said of that chart before.
@@ -86,6 +88,8 @@ pub struct Evidence {
     pub traits: Traits,
     /// See [`Asserted::names_person`].
     pub names_person: bool,
+    /// See [`Asserted::is_local`].
+    pub is_local: bool,
     /// See [`LinkChange::is_limited`](crate::LinkChange::is_limited).
     pub is_limited: bool,
     /// See [`Assertion::updated_s`]. It is kept only with the chart's own id.

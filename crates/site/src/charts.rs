@@ -40,12 +40,19 @@ impl Demographics {
 }
 
 impl Site {
+    /// Whether this hospital gives out the numbers of the system of `id`. It reads every declaration,
+    /// so ask once for each system.
+    pub fn gives_out(&self, id: &PatientId) -> bool {
+        self.known_systems().is_of_this_hospital(id)
+    }
+
     /// What the hubs are told of one identifier of a chart. `id` is how the chart spells it.
     pub fn asserted(
         &self,
         id: &PatientId,
         identifier: Identifier,
         relation: Relation,
+        is_local: bool,
         demographics: &Demographics,
     ) -> Asserted {
         let tag = |place: usize| {
@@ -61,6 +68,7 @@ impl Site {
             relation,
             traits: Traits(std::array::from_fn(tag)),
             names_person: self.known_systems().names_person(id),
+            is_local,
         }
     }
 

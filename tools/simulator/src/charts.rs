@@ -65,6 +65,7 @@ pub(crate) fn draw_request(dice: &mut Dice, site: usize) -> ClientRequest {
             relation,
             traits: Traits([None, born, None, born.filter(|_| knows_day), None]),
             names_person: number < PEOPLE,
+            is_local: false,
         }
     };
     let national = match dice.within(0..=7) {

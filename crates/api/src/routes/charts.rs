@@ -1,6 +1,6 @@
 //! Saying which numbers a hospital's charts carry.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use axum::Json;
 use axum::extract::State;
@@ -135,6 +135,7 @@ async fn assertions(
     ids: &[PatientId],
     identifiers: Vec<Identifier>,
 ) -> Result<Vec<Assertion>> {
+    let mut local_systems = HashMap::new();
     let mut identified = std::iter::zip(ids, identifiers);
     let (mut assertions, mut seen) = (Vec::new(), HashSet::new());
     for (row, chart) in charts.iter().enumerate() {
@@ -145,7 +146,11 @@ async fn assertions(
         );
         let mut others = std::iter::zip(named_by(chart), identified.by_ref())
             .map(|((_, relation), (id, identifier))| {
-                app.site.asserted(id, identifier, relation, &demographics)
+                let is_local = *local_systems
+                    .entry(id.split().0)
+                    .or_insert_with(|| app.site.gives_out(id));
+                app.site
+                    .asserted(id, identifier, relation, is_local, &demographics)
             })
             .unique_by(|asserted| asserted.identifier.pseudonym)
             .collect_vec();

@@ -265,10 +265,11 @@ async fn send(
         .change_links(who, is_limited, action, persons)
         .await?;
     let (mut erasures, mut waiting) = (linked.erasures, linked.waiting);
-    let has_drafts = !waiting.is_empty();
+    let has_drafts = !waiting.is_empty() || !linked.doubtful.is_empty();
     if may_erase {
         erasures.extend(erase_late_ends(app, who, &mut waiting).await?);
     }
+    waiting.extend(linked.doubtful);
     if !waiting.is_empty() {
         let event = Event::new(Action::LateLinkHeld, who).about(drafts::waiting_ends(&waiting));
         app.office.record(event).await?;

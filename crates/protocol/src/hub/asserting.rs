@@ -1,6 +1,6 @@
 //! Writing down what charts assert, and what an erasure makes of it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 
@@ -10,8 +10,9 @@ use super::linking::Attempt;
 use super::quota::{Priority, Quotas};
 use crate::state::{Crossing, ends, remarks_on_bridge};
 use crate::{
-    Asserted, Assertion, CARRIERS_MAX, ErasureOrder, Evidence, LinkRefusal, LinkState, ListMark,
-    PERSON_IDENTIFIERS_MAX, PairRemark, PatientLink, Position, Pseudonym, Relation, Remark, Reply,
+    Asserted, Assertion, Author, CARRIERS_MAX, ErasureOrder, Evidence, LinkRefusal, LinkState,
+    ListMark, PERSON_IDENTIFIERS_MAX, PairRemark, PatientLink, Position, Pseudonym, Relation,
+    Remark, Reply,
 };
 
 /// The most numbers that one chart may ever have had. Each assertion and erasure reads them all.
@@ -133,6 +134,7 @@ impl<'a> EntryBuilder<'a> {
                 relation: asserted.relation,
                 traits: asserted.traits,
                 names_person: asserted.names_person,
+                is_local: asserted.is_local,
                 is_limited: sender.is_limited,
                 updated_s: updated_s.or(known_s).filter(|_| number == chart),
             };
@@ -247,6 +249,51 @@ impl<'a> EntryBuilder<'a> {
             self.restore_links(remarks, Vec::new());
         }
         count
+    }
+
+    /// `person` has just been erased at their own request. If another patient's erasure had taken one
+    /// of their numbers along, cancelled drafts may have parted them from the other charts with that
+    /// number. Those may well be this patient's, so each gets a draft of its own.
+    pub(super) fn draft_spared_charts(
+        &mut self,
+        author: Author,
+        person: &BTreeSet<Pseudonym>,
+        is_new: impl Fn(Pseudonym) -> bool,
+    ) {
+        let numbers = person.iter().flat_map(|&chart| {
+            self.links
+                .numbers_of(chart)
+                .map(move |number| (chart, number))
+        });
+        let mut spared = Vec::new();
+        for (chart, number) in
+            numbers.filter(|&(_, number)| self.is_erased(number) && !is_new(number))
+        {
+            let word_of = |chart| {
+                let word = self.links.get(ends(chart, number));
+                word.filter(|word| word.state != LinkState::Withdrawn)
+            };
+            let others = self
+                .links
+                .charts_with(number)
+                .take(CARRIERS_MAX)
+                .map(|(_, other, _)| other);
+            let others = others
+                .filter(|&other| !self.is_erased(other))
+                .filter_map(word_of);
+            for (other, own) in others.cartesian_product(word_of(chart)) {
+                if !own.holds() || !other.holds() {
+                    spared.push([own.other_end(number), other.other_end(number)]);
+                }
+            }
+        }
+        for list in spared.into_iter().unique_by(|[_, other]| other.pseudonym) {
+            let mut words = self.links_in(&list, author);
+            words.retain(|word| self.links.get(word.ends).is_none());
+            // Nobody has said since the erasure that the two are one person.
+            words.iter_mut().for_each(|word| word.list.late = false);
+            self.restore_links(Vec::new(), words);
+        }
     }
 
     /// Somebody asks for the first time for a number that another patient's erasure took along. A

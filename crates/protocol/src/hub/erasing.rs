@@ -8,8 +8,8 @@ use super::entry_builder::{EntryBuilder, Outcome, over_quota};
 use super::quota::{Priority, Quotas};
 use super::recovery::{HeldBack, may_follow_links};
 use crate::{
-    ErasureOrder, ErasureRequest, Event, LinkRefusal, LogIndex, Origin, PairRemark, Pseudonym,
-    Reply, SiteId,
+    Author, ErasureOrder, ErasureRequest, Event, LinkRefusal, LogIndex, Origin, PairRemark,
+    Pseudonym, Reply, SiteId,
 };
 
 /// One entry erases about this many identifiers at most, and its persons list about as many, which
@@ -128,6 +128,7 @@ impl EntryBuilder<'_> {
         let position = self.next_position();
         let (mut batch, mut outcome) = (Batch::default(), Ok(()));
         let (mut remarks, mut newly_named) = (Vec::new(), Vec::new());
+        let mut requested = Vec::new();
         let (events_before, links_before) = (self.events.len(), self.links.clone());
         for order in orders {
             match self.request_for(&batch, order.pseudonym) {
@@ -157,6 +158,9 @@ impl EntryBuilder<'_> {
                         .crossing(&self.links, order.pseudonym, &is_erased);
                     batch.listed += self.note_crossing(order, position, crossing);
                     batch.open(request, Some(origin));
+                    if order.approves.is_none() && self.links.has_charts() {
+                        requested.push(order);
+                    }
                     if !may_follow {
                         // This leaves it to `resolve_persons`. What it will follow is noted now,
                         // since the ledger may be lost as soon as the request has a copy.
@@ -180,12 +184,26 @@ impl EntryBuilder<'_> {
                 }
             }
         }
+        let opened = BTreeSet::from_iter(
+            batch
+                .opened
+                .iter()
+                .copied()
+                .filter(|_| !requested.is_empty()),
+        );
         if let Err(refusal) = self.commit(Some(quotas), site, batch, false) {
             self.events.truncate(events_before);
             self.links = links_before;
             return Err(refusal);
         }
         self.restore_links(remarks, Vec::new());
+        for order in requested {
+            let name = order.requester;
+            let person = self
+                .links
+                .walk(order.pseudonym, |_, to| opened.contains(&to));
+            self.draft_spared_charts(Author { site, name }, &person, |id| opened.contains(&id));
+        }
         for number in newly_named {
             self.reopen_drafts_of(number);
         }

@@ -117,7 +117,7 @@ impl<'a> EntryBuilder<'a> {
     }
 
     /// A new link between every two identifiers of `list`, all at the next position.
-    fn links_in(&mut self, list: &[Identifier], author: Author) -> Vec<PatientLink> {
+    pub(super) fn links_in(&mut self, list: &[Identifier], author: Author) -> Vec<PatientLink> {
         let position = self.next_position();
         let sorted = list
             .iter()

@@ -9,11 +9,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use itertools::Itertools;
+use itertools::{Itertools, iproduct};
 
 use super::{Carrier, Graph, State, ends};
 use crate::Relation::{Former, Merged, Number, Own};
-use crate::{CARRIERS_MAX, PERSON_IDENTIFIERS_MAX, Pseudonym, SiteId};
+use crate::{CARRIERS_MAX, LinkState, PERSON_IDENTIFIERS_MAX, Pseudonym, SiteId, WaitingLink};
 
 /// An erasure crosses no further number once it has this many identifiers, and leaves drafts instead.
 /// That is a dozen numbers at each of forty hospitals.
@@ -44,6 +44,10 @@ struct Search<'a> {
     person: BTreeSet<Pseudonym>,
     /// What the person's charts assert now.
     asserted: Vec<Carrier>,
+    /// The identifiers of the erased people to whom the person was joined too late.
+    erased: BTreeSet<Pseudonym>,
+    /// What those had asserted. A chart that came late must lead no further than an early one would.
+    asserted_by_erased: Vec<Carrier>,
 }
 
 impl State {
@@ -84,6 +88,36 @@ impl State {
         self.crossing(&self.links.graph(), start, &|id| {
             self.erasures.get(id).is_some()
         })
+    }
+
+    /// Whether the sender of a link or a chart may approve its draft without anybody looking at it. For
+    /// a chart, that is only what the erasure would have crossed, had the chart come first.
+    pub(crate) fn is_plain_match(&self, waiting: &WaitingLink) -> bool {
+        let (graph, number) = (self.links.graph(), waiting.erased);
+        let charts = graph.charts_with(number).take(CARRIERS_MAX);
+        let held = charts.filter(|&(_, chart, relation)| {
+            relation != Former && self.erasures.get(chart).is_none()
+        });
+        let mut held = held.flat_map(|(_, chart, _)| graph.said_of(chart, number));
+        // The erased patient may have had the number by mistake, and a chart that was spared by right.
+        if waiting.link.state != LinkState::Carried {
+            let was_asked = self
+                .erasures
+                .get(number)
+                .is_some_and(|erasure| erasure.asked);
+            return was_asked || held.next().is_none();
+        }
+        let (own, rivals): (Vec<_>, Vec<_>) =
+            held.partition(|carrier| carrier.ends() == waiting.link.ends);
+        let spared = rivals
+            .iter()
+            .filter(|rival| graph.standing_of(rival.chart, number).is_empty());
+        waiting.link.came_late()
+            && iproduct!(spared, &own).all(|(rival, own)| contradict(rival, own))
+            && self
+                .crossing_from(number)
+                .pairs
+                .contains(&waiting.link.ends)
     }
 
     /// The identifiers beyond a waiting `group` whose fate hangs on its draft: those that approving it
@@ -135,6 +169,8 @@ impl<'a> Search<'a> {
             is_erased,
             person: BTreeSet::new(),
             asserted: Vec::new(),
+            erased: BTreeSet::new(),
+            asserted_by_erased: Vec::new(),
         }
     }
 
@@ -173,9 +209,12 @@ impl<'a> Search<'a> {
     fn is_mistyped(&self, merge: &Carrier) -> bool {
         self.carriers(merge.number)
             .is_none_or(|Carriers { ours, others, .. }| {
-                ours.iter()
+                // A chart that was merged away often states nothing, so its survivor speaks for it.
+                let (here, elsewhere): (Vec<_>, Vec<_>) = ours
+                    .iter()
                     .chain(&others)
-                    .any(|other| !is_merge(merge, other) && contradict(merge, other))
+                    .partition(|carrier| is_merge(merge, carrier));
+                iproduct!(here, elsewhere).any(|(own, other)| contradict(own, other))
             })
     }
 
@@ -188,6 +227,34 @@ impl<'a> Search<'a> {
                 let asserted = self.graph.asserted_by(member).into_iter();
                 self.asserted
                     .extend(asserted.filter(|carrier| !carrier.is(Former)));
+                self.note_erased_around(member);
+            }
+        }
+    }
+
+    /// Whether a link, or a number that names a person, has joined the two since one was erased.
+    fn joined_late(&self, ends: [Pseudonym; 2]) -> bool {
+        let pair = self.graph.pair(ends);
+        let mut evidence = pair.evidence();
+        pair.standing().any(|word| word.list.late)
+            && evidence
+                .all(|said| said.relation == Merged || said.relation == Number && said.names_person)
+    }
+
+    fn note_erased_around(&mut self, member: Pseudonym) {
+        let mut frontier = vec![member];
+        while let Some(next) = frontier
+            .pop()
+            .filter(|_| self.erased.len() < IDENTIFIERS_MAX)
+        {
+            for id in self.graph.neighbours(next).take(IDENTIFIERS_MAX) {
+                if (self.is_erased)(id)
+                    && (next != member || self.joined_late(ends(member, id)))
+                    && self.erased.insert(id)
+                {
+                    self.asserted_by_erased.extend(self.graph.asserted_by(id));
+                    frontier.push(id);
+                }
             }
         }
     }
@@ -261,20 +328,39 @@ impl<'a> Search<'a> {
     }
 
     /// Whether `other` conflicts with a chart of the person, or might if the two could be compared.
-    fn is_ruled_out(&self, Carriers { ours, .. }: &Carriers, other: &Carrier) -> bool {
+    fn is_ruled_out(&self, Carriers { ours, others, .. }: &Carriers, other: &Carrier) -> bool {
         if ours.iter().any(|own| self.conflict(own, other)) {
             return true;
         }
-        // A request, a link or a merge has said that the number is the person's.
-        if ours.iter().all(|own| is_merge(own, other)) {
+        // A merge names its chart by the number, and a hospital's own number stands for its chart.
+        let is_named = match ours.is_empty() {
+            true => other.evidence.is_local,
+            false => ours.iter().all(|own| is_merge(own, other)),
+        };
+        if is_named {
             return false;
         }
-        let unchecked = stated(&self.asserted) & stated([other]) & !stated(ours);
-        unchecked != 0
-            || self
-                .asserted
-                .iter()
-                .any(|own| own.evidence.hospital == other.evidence.hospital)
+        let is_erased = |carrier: &&Carrier| (self.is_erased)(carrier.chart);
+        let earlier = self
+            .asserted_by_erased
+            .iter()
+            .filter(|_| !is_erased(&other));
+        let mut known = self.asserted.iter().chain(earlier);
+        let compared = ours.iter().chain(others.iter().filter(is_erased));
+        let unchecked = stated(known.clone()) & stated([other]) & !stated(compared);
+        unchecked != 0 || known.any(|own| own.evidence.hospital == other.evidence.hospital)
+    }
+
+    /// Whether links join the number to a chart that does not carry it, and that states what the
+    /// person's charts state too. The two cannot be compared, and may contradict each other unseen.
+    fn leads_to_uncompared(&self, carriers: &Carriers, group: &BTreeSet<Pseudonym>) -> bool {
+        let carries_it = |chart| carriers.others.iter().any(|other| other.chart == chart);
+        let linked = group.iter().filter_map(|&id| self.carriers(id));
+        let charts = linked.flat_map(|linked| linked.others).filter(|carrier| {
+            (carrier.is(Own) || carrier.evidence.is_local) && !carries_it(carrier.chart)
+        });
+        !carriers.ours.iter().any(|own| own.evidence.is_local)
+            && stated(&charts.collect_vec()) & stated(&self.asserted) != 0
     }
 
     /// The other charts that the number shows to be the person's.
@@ -294,6 +380,10 @@ impl<'a> Search<'a> {
                 .map(|other| self.is_ruled_out(carriers, other)),
         );
         let is_match = |one: &Carrier| {
+            if one.is(Merged) && self.is_mistyped(one) && !ours.iter().any(|own| is_merge(own, one))
+            {
+                return false;
+            }
             let group = self.group(one.chart);
             let mut rivals = std::iter::zip(others, &ruled_out)
                 .filter(|(rival, _)| !group.contains(&rival.chart))
@@ -352,6 +442,8 @@ impl<'a> Search<'a> {
             matches.iter().any(is_in_group)
         } else if group.len() == 1 && !self.may_be_held(*number) {
             true
+        } else if self.leads_to_uncompared(carriers, &group) {
+            false
         } else if others.is_empty() {
             let is_at_home = |own: &Carrier| !self.is_held_beyond(*number, own.evidence.hospital);
             ours.iter().any(is_at_home) || self.names_person(carriers)

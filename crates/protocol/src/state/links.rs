@@ -346,7 +346,7 @@ impl Graph<'_> {
     }
 
     /// Whether any chart has been asserted.
-    pub(super) fn has_charts(&self) -> bool {
+    pub(crate) fn has_charts(&self) -> bool {
         !self.numbers.is_empty()
             || self
                 .written

@@ -29,6 +29,7 @@ fn assertion(chart: u8, born: u8, numbers: &[u8], relation: Relation) -> Asserti
             None,
         ]),
         names_person: number != POLICY,
+        is_local: (10..POLICY).contains(&number),
     };
     Assertion {
         chart: asserted(chart, Relation::Own),

@@ -238,14 +238,22 @@ impl Systems {
     /// Whether `id` is in a system in which another hospital numbers its own patients: that hospital's
     /// `site-N`, or a URI that it has declared and that has no plain name, such as `national`.
     pub(crate) fn is_of_another_hospital(&self, id: &PatientId) -> bool {
+        self.is_of_one_hospital(id) && self.is_foreign(id)
+    }
+
+    /// Whether `id` is one by which this hospital numbers its own patients.
+    pub(crate) fn is_of_this_hospital(&self, id: &PatientId) -> bool {
+        self.is_of_one_hospital(id) && !self.is_foreign(id)
+    }
+
+    fn is_of_one_hospital(&self, id: &PatientId) -> bool {
         let has_plain_name = |system: &str| {
             let mut meanings = self.meanings();
             !system.contains(':')
                 || meanings.any(|(name, meant)| meant == system && !name.contains(':'))
         };
-        self.owner(id).is_some_and(|(system, hospital)| {
-            (hospital.is_some() || !has_plain_name(system)) && self.is_foreign(id)
-        })
+        self.owner(id)
+            .is_some_and(|(system, hospital)| hospital.is_some() || !has_plain_name(system))
     }
 
     /// Whether `id` is in a system in which each value is one person's.

@@ -13,6 +13,7 @@ mod changeover;
 mod columns;
 mod command_line;
 mod depleted;
+mod doubtful_numbers;
 mod drafts;
 mod empty_hours;
 mod erasure;

@@ -14,8 +14,8 @@ use crate::hub::relay::Keyrings;
 use crate::hub::settings::GRACE_MS;
 use crate::hub::slots::Slots;
 use crate::{
-    Answer, Claim, Denial, ErasureStatus, Event, Incarnation, LinkState, Linked, Pseudonym, Reply,
-    SignedConfiguration, SignedHead, SiteId, State, Subject, ToSite, WaitingLink,
+    Answer, Claim, Denial, ErasureStatus, Event, Incarnation, Linked, Pseudonym, Reply,
+    SignedConfiguration, SignedHead, SiteId, State, Subject, ToSite,
 };
 
 impl LeaderState {
@@ -399,19 +399,10 @@ fn conclude_linking(state: &State, site: SiteId, reply: LinkReply) -> (Vec<Subje
             }
         }
     }
-    // The sender of a chart may approve only what the erasure would have crossed, had the chart come first.
-    let is_sure = |each: &WaitingLink| {
-        each.link.state != LinkState::Carried
-            || each.link.came_late()
-                && state
-                    .crossing_from(each.erased)
-                    .pairs
-                    .contains(&each.link.ends)
-    };
     let (waiting, doubtful) = links
         .iter()
         .filter_map(|&link| state.as_draft(link))
-        .partition(is_sure);
+        .partition(|each| state.is_plain_match(each));
     let linked = Linked {
         erasures: statuses(state, &opened.into_iter().unique().collect_vec()),
         waiting,

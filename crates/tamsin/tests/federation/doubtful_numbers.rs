@@ -1,0 +1,153 @@
+//! A mistyped number erases no stranger, in whatever order charts, links and requests come.
+
+use anyhow::Result;
+use tamsin_client::Client;
+use tamsin_client::shapes::{Chart, Charts, ChartsReply};
+use tamsin_node::access::Role;
+use tamsin_records::Stay;
+use tamsin_testbed::Cluster;
+
+use crate::drafts::{caller, held, hospitals};
+use crate::links::{forget, ids, link};
+use crate::support::{stays, tamsin};
+
+const HERS: Option<&str> = Some("1950-01-01");
+const HIS: Option<&str> = Some("1990-05-05");
+
+async fn three_hospitals() -> Result<Cluster> {
+    let cluster = hospitals(3, None).await?;
+    tamsin(cluster.dir(), "systems declare site-1 national").succeeds();
+    Ok(cluster)
+}
+
+fn chart(id: &str, born: Option<&str>, numbers: &[&str]) -> Chart {
+    Chart {
+        id: id.into(),
+        birth_date: born.map(String::from),
+        numbers: numbers.iter().copied().map(String::from).collect(),
+        ..Chart::default()
+    }
+}
+
+async fn send(site: &Client, chart: Chart) -> Result<ChartsReply> {
+    let charts = vec![chart];
+    Ok(site.assert_charts(&Charts { charts }).await?)
+}
+
+/// Erases `id`, and returns the drafts that this leaves.
+async fn drafts_left_by(cluster: &Cluster, id: &str) -> Result<Vec<String>> {
+    let erasure = forget(cluster, id).await?;
+    Ok(cluster.site(1).erasure(erasure).await?.drafts)
+}
+
+/// He had her number by mistake and is erased. The drafts for her two charts are cancelled.
+async fn after_his_erasure() -> Result<Cluster> {
+    let cluster = three_hospitals().await?;
+    for (site, born) in [(1, HERS), (2, HIS), (3, HERS)] {
+        send(cluster.site(site), chart("A", born, &["national|1"])).await?;
+    }
+    for draft in drafts_left_by(&cluster, "site-2|A").await? {
+        cluster.site(1).cancel_draft(&draft).await?;
+    }
+    Ok(cluster)
+}
+
+#[tokio::test]
+async fn her_own_erasure_names_the_chart_that_was_spared_from_his() -> Result<()> {
+    let cluster = after_his_erasure().await?;
+    assert_eq!(drafts_left_by(&cluster, "A").await?.len(), 1);
+    assert_eq!(held(cluster.site(3)).await?, "ABCD");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_late_link_or_chart_with_a_contested_number_waits_for_an_officer() -> Result<()> {
+    let cluster = after_his_erasure().await?;
+    let linked = link(cluster.site(2), &["B", "national|1"]).await?;
+    assert_eq!((linked.erasures.len(), linked.drafts.len()), (0, 1));
+    let sent = send(cluster.site(1), chart("C", None, &["national|1"])).await?;
+    assert_eq!((sent.erasures.len(), sent.drafts.len()), (0, 1));
+    Ok(())
+}
+
+/// A known issue: see `journal/attack-on-who-is-one-person.md`.
+#[tokio::test]
+#[should_panic(expected = "her records were suppressed")]
+async fn her_records_can_still_be_loaded_under_her_number() {
+    let cluster = after_his_erasure().await.unwrap();
+    let stay = Stay {
+        patient: ids(&["national|1"]).remove(0),
+        ..stays(1).remove(0)
+    };
+    let loaded = cluster.site(1).load_stays(&[stay]).await.unwrap();
+    assert_eq!(loaded.suppressed, 0, "her records were suppressed");
+}
+
+#[tokio::test]
+async fn a_late_chart_without_a_birth_date_leads_no_further_than_an_early_one() -> Result<()> {
+    let cluster = three_hospitals().await?;
+    send(cluster.site(1), chart("A", HERS, &["national|1"])).await?;
+    send(cluster.site(3), chart("A", HIS, &["national|2"])).await?;
+    forget(&cluster, "A").await?;
+    let late = chart("A", None, &["national|1", "national|2"]);
+    assert_eq!(send(cluster.site(2), late).await?.erasures.len(), 1);
+    assert_eq!(drafts_left_by(&cluster, "site-2|A").await?.len(), 1);
+    assert_eq!(held(cluster.site(3)).await?, "ABCD");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_number_that_only_a_link_gives_to_a_chart_erases_no_chart_uncompared() -> Result<()> {
+    let cluster = three_hospitals().await?;
+    for (id, number, asked) in [("A", "national|1", "A"), ("B", "national|2", "site-2|B")] {
+        send(cluster.site(1), chart(id, HERS, &[])).await?;
+        link(cluster.site(1), &[id, number]).await?;
+        send(cluster.site(2), chart(id, HIS, &[number])).await?;
+        assert_eq!(drafts_left_by(&cluster, asked).await?.len(), 1);
+    }
+    assert_eq!(held(cluster.site(1)).await?, "BCD");
+    assert_eq!(held(cluster.site(2)).await?, "ACD");
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_index_that_links_two_record_numbers_joins_their_charts() -> Result<()> {
+    let cluster = three_hospitals().await?;
+    send(cluster.site(1), chart("A", HERS, &["100"])).await?;
+    send(cluster.site(2), chart("A", HERS, &["200", "national|1"])).await?;
+    link(cluster.site(1), &["100", "site-2|200", "national|1"]).await?;
+    assert!(drafts_left_by(&cluster, "A").await?.is_empty());
+    assert_eq!(held(cluster.site(2)).await?, "BCD");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_bare_chart_that_was_merged_by_a_mistyped_number_is_spared() -> Result<()> {
+    let cluster = three_hospitals().await?;
+    send(cluster.site(1), chart("A", HERS, &["national|1"])).await?;
+    send(cluster.site(2), chart("A", HIS, &["national|1"])).await?;
+    let retired = Chart {
+        merged: vec!["national|1".into()],
+        ..chart("B", None, &[])
+    };
+    send(cluster.site(2), retired).await?;
+    assert_eq!(drafts_left_by(&cluster, "national|1").await?.len(), 3);
+    assert_eq!(held(cluster.site(2)).await?, "ABCD");
+    Ok(())
+}
+
+#[tokio::test]
+async fn charts_that_load_tokens_have_sent_are_erased_together_if_they_match() -> Result<()> {
+    let cluster = three_hospitals().await?;
+    for site in 1..=3 {
+        let feed = caller(&cluster, site, "feed", Role::Load)?;
+        send(
+            &feed,
+            chart("A", HERS, &["100", "national|1", "national|2"]),
+        )
+        .await?;
+    }
+    assert!(drafts_left_by(&cluster, "A").await?.is_empty());
+    assert_eq!(held(cluster.site(3)).await?, "BCD");
+    Ok(())
+}
