@@ -37,6 +37,9 @@ Making every uncompared chart a draft would undo a regional index, which links t
 Counting every erased neighbour's tags failed 123 of the simulator's 1,000 seeds with charts: a sibling's erasure had taken the family's policy number, and then kept a true match from being erased.
 Only a late link, merge or personal number counts now.
 
+**Seed 100010865 looked like charts set aside for good.** They lay behind a waiting draft, beyond a link that the simulator's model lets the ledger follow or not. The ledger followed it, and the last check assumed that it did not.
+That check now takes the ledger's choice for such links, and is still exact.
+
 ## What stays open
 
 - **A mistyped number is erased with the chart that carried it,** so its owner's later records under that very number are suppressed. Nothing shows whose number it is.

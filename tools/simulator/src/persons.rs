@@ -443,12 +443,29 @@ impl Persons {
     /// The identifiers that must be out of the model while the drafts of these `erased` ones wait:
     /// those that are linked to any of them, and those that approving would erase too.
     pub fn waiting_on(&self, erased: Patients) -> Patients {
+        self.waiting_through(erased, |_| false)
+    }
+
+    /// Exactly those that are out of the model for these drafts. The ledger may follow a contested link
+    /// or not, and if it does, approving would erase what lies beyond that link too.
+    pub fn set_aside_for(&self, erased: Patients, ledger: &State) -> Patients {
+        self.waiting_through(erased, |ends| {
+            ledger.lists_joining(ends).iter().any(|link| !link.late)
+        })
+    }
+
+    fn waiting_through(
+        &self,
+        erased: Patients,
+        follows_contested: impl Fn(Ends) -> bool,
+    ) -> Patients {
         if let Some(charts) = &self.charts {
             return charts.waiting_on(erased);
         }
         let all_erased = self.all_erased();
         let leads_on = |([from, to], standing): &(Ends, Standing)| {
-            let is_late = standing.word.late || self.links.is_contested(standing);
+            let is_late = standing.word.late
+                || self.links.is_contested(standing) && !follows_contested(standing.link.ends);
             !all_erased.has(*to) && (all_erased.has(*from) || !is_late)
         };
         let ways = self.links.ways().filter(leads_on).map(|(way, _)| way);

@@ -219,7 +219,10 @@ impl<'t> World<'t> {
         let everyone = members.fold(Patients::default(), |everyone, site| {
             everyone | self.disks[site].held
         });
-        let mut everyone = everyone - oracle.persons.waiting_on(erasures.accepted);
+        let mut everyone = everyone
+            - oracle
+                .persons
+                .set_aside_for(erasures.accepted, &oracle.ledger);
         if self.env.scenario.charts {
             // The model knows which charts wait in drafts, but not which further ones are behind those.
             let aside =
