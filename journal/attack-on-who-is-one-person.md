@@ -24,6 +24,7 @@ one check of ids serves every door, and a chart whose draft waits adds nothing t
 | With `load` tokens, matching charts were sometimes left as drafts | The search for a feed's bridges skipped charts' numbers, so the order of the pseudonyms decided | It follows them |
 | `999-99-9999` or `-1` joined strangers if it came first in a link, or in a hospital's system | Its place was taken to show that it was a chart's id | A filler is linked only if records lie or lay under it |
 | A feed barred another hospital's list, by withdrawing it first or by filling the pair with 96 lists | All hospitals' lists share one pair's withdrawals and limit | Its withdrawal binds only its own hospital, and a full pair is skipped if the list is joined without it |
+| A draft that opened again bore the name of the officer who had cancelled it. Three of 2,000 further simulator seeds showed that | The word was copied whole | It bears the new requester's name |
 | A declared national number was dropped if it was typed `MB`, or written `412345.0` | FHIR's type overruled the declaration | The first is kept, and the second refuses the export |
 
 Most of these have one cause. Each rule was right for one erasure of charts that were all there before it, and forgot what it had known once something came later.
@@ -44,5 +45,6 @@ That check now takes the ledger's choice for such links, and is still exact.
 
 - **A mistyped number is erased with the chart that carried it,** so its owner's later records under that very number are suppressed. Nothing shows whose number it is.
   Sparing every contested number would instead store the records of an erased owner unseen, and would not help when the owner's chart comes later. A fix needs a way to lift an erasure.
+- A link that 6881317d made of a mistyped number still erases the stranger, and loading only the corrected export does not list it.
 - A feed's link between two shared numbers is followed when only one of them leads to another hospital's chart. It cannot be told from an honest chart with two numbers.
 - A feed that guesses two shared numbers is told if somebody has withdrawn their link. It can also still fill their pair, so that a list of just those two is refused.

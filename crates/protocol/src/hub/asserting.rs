@@ -299,7 +299,7 @@ impl<'a> EntryBuilder<'a> {
     /// Somebody asks for the first time for a number that another patient's erasure took along. A
     /// chart whose draft was cancelled is not that patient's, but may well be this one's, so its draft
     /// opens again.
-    pub(super) fn reopen_drafts_of(&mut self, number: Pseudonym) {
+    pub(super) fn reopen_drafts_of(&mut self, author: Author, number: Pseudonym) {
         let charts = self.links.charts_with(number).map(|(_, chart, _)| chart);
         let charts = charts.filter(|&chart| !self.is_erased(chart)).unique();
         let words = charts.filter_map(|chart| self.links.get(ends(chart, number)));
@@ -311,6 +311,7 @@ impl<'a> EntryBuilder<'a> {
                 state: LinkState::Restored,
                 late: true,
                 seconded: false,
+                author,
                 position: self.next_position(),
                 ..*word
             };

@@ -133,7 +133,7 @@ impl EntryBuilder<'_> {
         for order in orders {
             match self.request_for(&batch, order.pseudonym) {
                 Some(earlier) => {
-                    newly_named.extend((!earlier.asked).then_some(order.pseudonym));
+                    newly_named.extend((!earlier.asked).then_some(order));
                     batch.ask_by_name(earlier);
                 }
                 None if self.is_full(&batch) => {
@@ -204,8 +204,9 @@ impl EntryBuilder<'_> {
                 .walk(order.pseudonym, |_, to| opened.contains(&to));
             self.draft_spared_charts(Author { site, name }, &person, |id| opened.contains(&id));
         }
-        for number in newly_named {
-            self.reopen_drafts_of(number);
+        for order in newly_named {
+            let name = order.requester;
+            self.reopen_drafts_of(Author { site, name }, order.pseudonym);
         }
         outcome
     }
