@@ -138,6 +138,10 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [A mistyped number is erased with the chart that carried it](attack-on-who-is-one-person.md#what-stays-open)
 - [An abandoned mirror changes a row that was since sent unchanged](attack-on-stored-records.md#what-stays-open)
 - [A storm cost eleven points, in silence](storm_loses_accuracy_silently.md)
+- [Without manifests, an older export can store a retracted value](old-record-or-correction.md)
+- [Four gaps in addenda and in who gets the credit for a request](attacking-addenda.md)
+- [Requests get 503 once half the hospitals have closed, and lookups while too few keepers are up](attack-on-the-keepers.md)
+- [A request that returned alone left its link as a draft](keepers.md#what-is-open)
 - [A hub's memory grew with every load](hub_growth.md)
 - [One large message on a narrow link outlasted a lease](large_message_outlasts_a_lease.md)
 - [A holder whose offer waited for narrow links stayed in service](queued_holder_stays_in_service.md)

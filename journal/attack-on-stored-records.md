@@ -43,3 +43,5 @@ An expected failure in `tests/test_restored_copies.py` has the case.
 
 Two documented limits were met again. If the ledger goes back into a gap while the site may have gone back too, only a write-off ends the alarm. After a recovery, such a site needs one in any case.
 And where every node has gone back unnoticed, a patient's first change makes a rival of the mirror, whose corrections of that patient are then dropped. That one was read from the code and not run.
+
+Two fixes are partial. By reading, the second bug remains if `data/` is restored at the same time. The alarm of the third ends with the patient's next load.

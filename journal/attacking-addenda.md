@@ -35,3 +35,8 @@ They now accept that only after a lost ledger or a late link. Chaos's judge of c
 Five erasures were watched through a found backup and then a second loss: an emptied ledger, one rolled back, one emptied together with the holder, and one upgraded from 6881317d with reopened erasures.
 No state, outcome, time, addendum or line of the export changed, and every certificate verified. A certificate fetched after a recovery has the new steps' times, as documented.
 `unsure_sites` named the hospital in five further ways of losing a patient, and its backup then gave an addendum. The damaged deposit was only read.
+
+## What stays open
+
+- A hospital that lost its disk together with the ledger under 9c4fe45 is not in `unsure_sites` after the upgrade.
+- The reply to a request has no `addenda`, though its status has.

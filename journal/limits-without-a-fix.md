@@ -94,12 +94,16 @@ So have the hypervisor keep a guest's clock running, or stop the site before its
 
 ## A stranger carries an erased number
 
+Since [charts are compared](a-number-is-evidence.md), this concerns only a stranger whose chart does not contradict the erased one.
+
 A new Patient has a number that is erased. In one past, the erased person has been registered again, and must be suppressed. In the other, the number was mistyped or given out again, and its carrier is a stranger.
 An erasure leaves only keyed hashes of ids, so no date of birth is left to compare. [Doubting every such number](split_export_joins_strangers.md) refused the export whenever an erased person came back.
 
 So load with a token that may not erase. The link is then a draft, which a person decides.
 
 ## An earlier release kept one list for each pair
+
+This flag [has since been replaced](a-number-is-evidence.md).
 
 `--fhir-dropped-ids withdraw` parts two dropped identifiers unless a list that does not name their Patient has joined them. An earlier release kept only the first list of each pair, and a mark if there had been more.
 A second list may have been the same wrong chart with one more number, or a patient index that rightly joins the two. Both leave the same bytes. Nor can a list be [put together again](withdraw_leaves_strangers_joined.md) if other lists came first on its other pairs.
