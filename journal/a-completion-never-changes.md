@@ -30,6 +30,15 @@ a backup from before the erasure. It owes the work again, and so gets an addendu
 **Most certificates keep their format.** Only one with an addendum or an unsure hospital has format 5. The verifiers of earlier releases thus accept what they understand, and refuse what they would misread.
 The hub signs the supplement in the same statement as the completion, so an issuer cannot strip it and pass the rest off as format 4.
 
+## What stays open
+
+`scripts/promises` found all three. The first two have expected failures in `crates/protocol/tests/leader/completions.rs`.
+
+- **Addenda for patients who were purged in time** (promise 45). The remedy for the wrong guess above brought this about. A restored site lists everyone whom it ever enrolled, so the hub cannot tell a backup from before the purge from one after it.
+  In one run with 2 true late holders, 172 erasures gained addenda, at least 70 of which had been complete long before the backup. The site must say which of them its disk still has. The others should then attest again without an addendum.
+- **A returning request backdates an open erasure** (promise 7). The rule that the earliest deadline stands cannot tell a request that was acknowledged from one that never was. One erasure ended up complete 26 s before it was reported open.
+- **An open erasure loses its `purged_at` when a holder turns up** (promise 7), until that holder has purged too. Only complete erasures get addenda.
+
 ## Whose request was it?
 
 A site showed the first request in its own trail as an erasure's, though another hospital might have asked long before. The status from the hub now says which site took the causing request, with a mark for its sender.

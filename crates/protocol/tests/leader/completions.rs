@@ -214,3 +214,36 @@ fn a_late_links_erasure_keeps_its_times_without_the_keepers_of_the_earlier_reque
     let completed_ms = |script: &Script| script.status(UNHELD).unwrap().completed_ms.unwrap();
     assert_eq!(completed_ms(&script), completed_ms(&lost));
 }
+
+/// A known issue: see `journal/a-completion-never-changes.md`. The site lists the patient although it
+/// has purged them, so a fix must first let it say that.
+#[test]
+#[should_panic(expected = "a hospital that had purged in time has an addendum")]
+fn a_backup_from_after_the_purge_opens_no_addendum() {
+    let lost = completed();
+    let mut script = recovered(&lost, lost.receipts(BYSTANDER), &[]);
+    script.show(lost.memory(HOLDER));
+    script.restore(HOLDER, PATIENT);
+    let addenda = script.hub.state().addenda_of(PATIENT);
+    assert!(
+        addenda.is_empty(),
+        "a hospital that had purged in time has an addendum"
+    );
+}
+
+/// A known issue: see `journal/a-completion-never-changes.md`.
+#[test]
+#[should_panic(expected = "an open erasure was given earlier times")]
+fn an_unreported_completion_that_returns_does_not_backdate_an_open_erasure() {
+    let unreported = completed();
+    let mut script = Script::new();
+    script.pass(10 * LEASE_MS, &BOTH);
+    script.erase();
+    let reported = script.status(PATIENT).unwrap();
+    script.call(HOLDER, Call::RestoreRequests(unreported.receipts(HOLDER)));
+    let status = script.status(PATIENT).unwrap();
+    assert_eq!(
+        status.accepted_ms, reported.accepted_ms,
+        "an open erasure was given earlier times"
+    );
+}
