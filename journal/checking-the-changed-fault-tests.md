@@ -11,7 +11,7 @@ Somebody who had written none of the changes compared each test with its form at
 | Simulator: `completions::qualify` | An erasure with an open addendum does not count as purged or complete, since it used to open again. | Looser. A ledger that completes without a known holder, and gives that holder an addendum in the same entry, passes. `check_holders` runs only once the addendum is complete. | Unless the ledger has been rolled back, call `check_holders` when the status first says complete, before it is qualified. |
 | Simulator: the last check of the seeds with charts | It subtracts the ledger's own `set_aside_at` from those who must serve, since the model does not know which charts lie behind a draft. | Looser than in the other seeds, though these seeds are new. A ledger that sets any chart aside for good passes. | Require that list to lie within what `waiting_on` reaches over the pairs that a chart has had, leaving out cancelled pairs and erased ends. |
 | Chaos: `restore-ledger-unseen` | A quorum of keepers sees the lost entries, where one site did, since a lone site confirms nothing now. | Looser with the suite's four hospitals. Only one is heard afterwards, where three were. The hubs then wait for want of a majority, even if they wrongly vouch for their ledger. With 40 hospitals it is as strict. | Run `losses_that_the_hubs_or_the_sites_cannot_see_break_no_promise` with `--sites 11` too. At least six hospitals are then heard, and only three keepers. |
-| Chaos: `never-early`, while a recovery has left a site out | An erasure that was complete before the loss need not wait, since a completion never changes. | Looser in two ways. Where no client saw the completion, the judge believes `completed_at`, so an early completion with an old date passes. And nothing requires the exempted erasures to stay complete, so either state passes. | Have the operator look up every open erasure just before the loss, and believe no `completed_at` from before a lookup that showed it open. Let `must_show` use `binds` for `complete`, as it does for `accepted`. |
+| Chaos: `never-early`, while a recovery has left a site out | An erasure that was complete before the loss need not wait, since a completion never changes. | Looser in two ways. Where no client saw the completion, the judge believes `completed_at`, so an early completion with an old date passes. Such dates [do occur](a-completion-never-changes.md#what-stays-open). And nothing requires the exempted erasures to stay complete, so either state passes. | Have the operator look up every open erasure just before the loss, and believe no `completed_at` from before a lookup that showed it open. Let `must_show` use `binds` for `complete`, as it does for `accepted`. |
 | Chaos: `certified` | The recorder adds each addendum's hospital to the certificate's holders. | Looser. A holder that was known in time may be named only in an addendum. `never-early` sees that only if the holder was down. | Record those hospitals apart. Count one in `omits_none` only if `may_have_forgotten` holds for it or its link came after the request. |
 | Leader: `neither_a_welcome_nor_a_removal_*` in `copies` | One step may send 32,768 of 192,000 copies, where it could send 4,096 of 36,000. Stretches are larger now that they are compressed. | Looser, by eight times. It also counts copies where it counted distinct names, so a repeated copy could hide a missing one. | Count distinct receipts. The old bound needs `PAGE_SUBJECTS` of 2,048 and two stretches to a step. If the larger stretches stay, measure how long one step holds up the leader, beside 6881317d. |
 | Leader: `taking_back` | Four tests went with the offers of names, since only keepers have a history to give back. The new one counts what is written. | Looser. Nothing bounds what is sent back, and its sites recover one after the other, where they did so at once. Forged copies are still tested in `copies`. | Restore `RealSite::given`. Let twelve sites recover in step, and assert that those that are no keepers give nothing, and that all give seven histories at most. |
