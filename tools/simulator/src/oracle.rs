@@ -323,6 +323,7 @@ impl Oracle {
             }
         }
         grown |= self.persons.grown_since(order);
+        let ever_fenced = self.ever.fenced;
         self.apply(entry);
         let after = self.in_ledger();
         let verdict = self.guarded.follow(&self.ledger, &entry.events);
@@ -330,7 +331,7 @@ impl Oracle {
         self.copies.follow(&self.ledger, &entry.events, after);
         self.require(self.persons.check_together(after));
         // A fence that a lost history had promised already says nothing of later links.
-        let newly_fenced = after.fenced - self.ever.fenced;
+        let newly_fenced = after.fenced - ever_fenced;
         if !(newly_fenced | self.waiting).is_empty() {
             self.waiting &= self.persons.waiting_on(after.accepted);
         }
