@@ -24,18 +24,17 @@ They are keyed by the exact time of the completion instead, which a whole entry 
 **After a lost ledger the status stays `complete`.** We first meant to let it repeat its steps, as promise 3 allows. An outside check then saw 43 lookups step back in one run. The other way out was 503 for such lookups, but one
 hospital that a recovery leaves out would then block every list and export. So only the certificate waits.
 
-**A wrong guess.** We took a holder that a lost completion had covered to be never late. The simulator broke that in about one seed of 2,000: such a holder can lose its disk, vouch for nobody, and then restore
-a backup from before the erasure. It owes the work again, and so gets an addendum too.
+**Two wrong guesses.** A holder that a lost completion had covered can lose its disk, vouch for nobody, and then restore a backup. We first overlooked that, and an assertion in the hub failed in about one simulator seed of 2,000.
+We then gave such a holder an addendum. But a restored site lists everyone whom it ever enrolled, purged or not: in one run with 2 true late holders, 172 erasures gained addenda.
+Now it is treated as after any restore. It purges whatever the backup has and signs again, and the certificate names it as an ordinary holder. Asking the site what its disk still has would need a new message, for a distinction that no other restore makes.
 
 **Most certificates keep their format.** Only one with an addendum or an unsure hospital has format 5. The verifiers of earlier releases thus accept what they understand, and refuse what they would misread.
 The hub signs the supplement in the same statement as the completion, so an issuer cannot strip it and pass the rest off as format 4.
 
 ## What stays open
 
-`scripts/promises` found all three. The first two have expected failures in `crates/protocol/tests/leader/completions.rs`.
+`scripts/promises` found both. The first has an expected failure in `crates/protocol/tests/leader/completions.rs`.
 
-- **Addenda for patients who were purged in time** (promise 45). The remedy for the wrong guess above brought this about. A restored site lists everyone whom it ever enrolled, so the hub cannot tell a backup from before the purge from one after it.
-  In one run with 2 true late holders, 172 erasures gained addenda, at least 70 of which had been complete long before the backup. The site must say which of them its disk still has. The others should then attest again without an addendum.
 - **A returning request backdates an open erasure** (promise 7). The rule that the earliest deadline stands cannot tell a request that was acknowledged from one that never was. One erasure ended up complete 26 s before it was reported open.
 - **An open erasure loses its `purged_at` when a holder turns up** (promise 7), until that holder has purged too. Only complete erasures get addenda.
 

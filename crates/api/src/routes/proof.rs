@@ -9,7 +9,7 @@ use serde_json::json;
 use tamsin_office::{Action, Event};
 use tamsin_proof::audit::Challenge;
 use tamsin_proof::{Certificate, Explanation, Signed};
-use tamsin_protocol::{Answer, LogIndex, Millis, Pseudonym, Query, Stage, Wanted};
+use tamsin_protocol::{LogIndex, Millis, Pseudonym, Query, Stage, Wanted};
 use utoipa::IntoParams;
 
 use crate::app::App;
@@ -138,6 +138,12 @@ async fn issue(
     if let Err(tamsin_site::Error::NotComplete) = evidence {
         await_new_proof(&app, id).await?;
         evidence = app.site.proof(Wanted::Certificate(id)).await;
+        if let Err(tamsin_site::Error::NotComplete) = evidence {
+            evidence = Err(tamsin_site::Error::unavailable(
+                "this erasure is complete, but the ledger has lost its proof and waits for \
+                 hospitals to give that again",
+            ));
+        }
     }
     if let Err(tamsin_site::Error::NotFound) = evidence {
         super::erasures::require_every_member_heard(&app).await?;
@@ -165,20 +171,7 @@ async fn await_new_proof(app: &App, id: Pseudonym) -> Result<(), tamsin_site::Er
         pseudonyms: vec![id],
         wait: Some((Stage::Complete, NEW_PROOF_PATIENCE_MS)),
     };
-    match app.site.ask(query).await? {
-        Answer::Erasures(found)
-            if found
-                .iter()
-                .flatten()
-                .any(|status| status.stage == Stage::Complete) =>
-        {
-            Ok(())
-        }
-        _ => Err(tamsin_site::Error::unavailable(
-            "this erasure is complete, but the ledger has lost its proof and waits for hospitals \
-             to give that again; `tamsin status` names them",
-        )),
-    }
+    app.site.ask(query).await.map(drop)
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -91,7 +91,9 @@ impl Evidence {
             // Nor can it call that holder's work finished without the holder's signature.
             let is_at_work = self.head.head.epoch > 0 && self.has_open_addendum(site, identifier);
             let may_be_late = is_at_work || self.has_late_holder(site, identifier);
-            if holder.is_none() && may_be_late && self.has_addendum(site, identifier) {
+            let has_returned = self.head.head.epoch > 0 && self.has_late_holder(site, identifier);
+            let is_late = may_be_late && self.has_addendum(site, identifier);
+            if holder.is_none() && (is_late || has_returned) {
                 continue;
             }
             self.check_holder(holder.ok_or(Invalid::Unattested(site))?, requested, trust)?;

@@ -71,6 +71,16 @@ impl SupplementEntries {
                 ),
             });
         }
+        for (site, identifier, fence) in state.returned_holders(pseudonym)? {
+            late_holdings.push(LateEntries {
+                owed_since: erasures.get(identifier)?.accepted,
+                holding: Holding::new(state, site, identifier, fence)?,
+                clearing: (
+                    Stub::new(state, fence.cleared),
+                    Stub::new(state, fence.fenced),
+                ),
+            });
+        }
         Some(Self {
             outcome: status.outcome?,
             unsure: status.unsure,
@@ -153,7 +163,9 @@ impl ErasureEntries {
         holdings.sort_by_key(|holding| holding.site);
         let left = state.remainder(pseudonym);
         let supplement = Some(SupplementEntries::new(state, pseudonym)?).filter(|supplement| {
-            !(supplement.addenda.is_empty() && supplement.unsure.is_empty())
+            !(supplement.addenda.is_empty()
+                && supplement.unsure.is_empty()
+                && supplement.late_holdings.is_empty())
                 || supplement.outcome != plain_outcome(!holdings.is_empty(), &left)
         });
         let shows_first_fence = first_fenced < fenced || delayed > fenced || supplement.is_some();

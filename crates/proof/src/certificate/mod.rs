@@ -431,7 +431,17 @@ impl Evidence {
             first_fence.map_or(fenced_ms, |entry| entry.header.time_ms.max(accepted_ms));
         let purged_ms = time_ms(&mut self.holders.iter().map(Holder::purge_place));
         let completed_ms = completion.time_ms.max(fenced_ms).max(purged_ms);
-        let holders: BTreeSet<SiteId> = self.holders.iter().map(|holder| holder.site).collect();
+        // These did their part in time, and signed again only because the ledger had lost that.
+        let returned = self.late_holders().map(|late| &late.holder);
+        let returned = Vec::from_iter(
+            returned.filter(|holder| !self.has_addendum(holder.site, holder.identifier)),
+        );
+        let holders: BTreeSet<SiteId> = self
+            .holders
+            .iter()
+            .chain(returned.iter().copied())
+            .map(|holder| holder.site)
+            .collect();
         let is_recovered = |request: &ErasureRequest| {
             request.restored || request.place.entry.header.epoch != completion.epoch
         };
@@ -452,7 +462,7 @@ impl Evidence {
             purged_at: timestamp(purged_ms),
             completed_at: timestamp(completed_ms),
             holders: names(holders),
-            recovered: requests().any(is_recovered),
+            recovered: requests().any(is_recovered) || !returned.is_empty(),
             first_clean_version: self.clearing.as_ref().map(|clearing| clearing.version),
         }
     }
@@ -467,7 +477,8 @@ pub struct Supplement {
     /// The hospitals that could not say at that time whom they had lost.
     unsure: Vec<SiteId>,
     addenda: Vec<Addendum>,
-    /// The proofs of the complete addenda, unless the ledger has lost them.
+    /// The proofs of the complete addenda, unless the ledger has lost them; and those of holders
+    /// that did their part in time, and signed again after the ledger had lost that.
     late_holders: Vec<LateHolder>,
 }
 

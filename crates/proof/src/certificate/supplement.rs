@@ -77,7 +77,11 @@ impl Certificate {
         let evidence = &self.evidence;
         for LateHolder { holder, .. } in evidence.late_holders() {
             let work = holder.explain(holder.identifier != evidence.id);
-            checked.push(format!("Addendum: {work}"));
+            let occasion = match evidence.has_addendum(holder.site, holder.identifier) {
+                true => "Addendum",
+                false => "Signed again, since the ledger had lost the first signature",
+            };
+            checked.push(format!("{occasion}: {work}"));
         }
         for addendum in evidence.addenda() {
             let site = addendum.site;

@@ -165,6 +165,37 @@ fn a_not_found_that_is_linked_to_a_patient_with_an_addendum_proves_all_their_hol
 }
 
 #[test]
+fn a_holder_that_signs_again_after_a_lost_ledger_is_named_and_is_not_late() {
+    let (mut story, site) = (Story::new(), SITES[1]);
+    let time_ms = 1_800_000_000_000;
+    let completion = tamsin_protocol::Completion {
+        pseudonym: patient(SHARED),
+        holder: Some(site),
+        times: tamsin_protocol::CompletionTimes {
+            completed_ms: time_ms,
+            purged_ms: time_ms,
+            fenced_ms: time_ms,
+        },
+    };
+    story.write([
+        Event::Halt { epoch: 1 },
+        Event::WereComplete(vec![completion]),
+    ]);
+    story.request([SHARED]);
+    story.write(SITES.map(|site| Event::Vouch { site }));
+    story.write([Event::Resume]);
+    story.enrol(site, [SHARED]);
+    assert!(ErasureEntries::new(&story.state, patient(SHARED)).is_none());
+    story.publish_clean(site);
+    story.fence([]);
+    story.attest(site);
+    let evidence = story.evidence(SHARED, &story.roster_snapshot(&SITES));
+    let summary = evidence.summary();
+    assert_eq!((summary.holders, summary.addenda), (names([site]), vec![]));
+    assert!(judge(evidence).unwrap().recovered);
+}
+
+#[test]
 fn a_hospital_that_may_have_lost_anyone_is_named_for_good() {
     let (mut story, site) = (Story::new(), SITES[2]);
     story.write([Event::UnknownLoss { site, stands: true }]);

@@ -36,10 +36,7 @@ impl State {
             accepted_ms: now.time_ms.max(self.completed_ms(erasure).unwrap_or(0)),
             identifier,
         };
-        let is_known = self.addenda.like(holding).any(|(other, progress)| {
-            progress.round.is_some() || self.addenda.unconfirmed.contains(&other)
-        });
-        if is_known {
+        if self.addenda.like(holding).next().is_some() {
             return;
         }
         // Even if the clock has gone back, this must not join an addendum of an earlier entry.

@@ -300,9 +300,8 @@ impl State {
             let mut attestations = self.erasures.attestations(identifier);
             attestations.any(|(attester, attested)| attester == site && attested <= log_index)
         };
-        // Even a holder that a lost completion covered is late if a backup has brought the patient back.
         if own.completed != 0 && !had_attested_by(own.completed) {
-            return false;
+            return self.had_attested_in_lost_entries(erasure, identifier, site);
         }
         let Some(earlier) = self.earlier_completion(erasure) else {
             let mut person = self.erasures.covered_members(erasure);
@@ -320,6 +319,48 @@ impl State {
             // If that holder was late for this erasure too, a receipt of its own says so.
             None => is_of_earlier_request && self.addenda.has_own(identifier, site),
         }
+    }
+
+    /// Whether a receipt shows that `site` did its part for a completion that the ledger has lost. If
+    /// it lists `identifier` again, from a backup, it purges as after any restore and is not late.
+    pub(super) fn had_attested_in_lost_entries(
+        &self,
+        erasure: Pseudonym,
+        identifier: Pseudonym,
+        site: SiteId,
+    ) -> bool {
+        let receipt = self.earlier_completions.times.get((identifier, Some(site)));
+        let times = receipt.zip(self.completed_ms(erasure));
+        let mut person = self.erasures.covered_members(erasure);
+        times.is_some_and(|(receipt, completed_ms)| receipt.completed_ms <= completed_ms)
+            && person.any(|(member, _)| *member == identifier)
+    }
+
+    /// The holders that have listed the person of a complete erasure again, after the ledger had lost
+    /// their attestations, each with its new fence. Nothing until all of them have attested again.
+    pub fn returned_holders(
+        &self,
+        erasure: Pseudonym,
+    ) -> Option<Vec<(SiteId, Pseudonym, super::Fence)>> {
+        let (completed, mut returned) = (self.erasures.get(erasure)?.completed, Vec::new());
+        for &(identifier, _) in self.erasures.covered_members(erasure) {
+            let attested = self.erasures.attestations(identifier);
+            let since = attested.filter_map(|(site, at)| (at > completed).then_some(site));
+            for site in since.chain(self.erasures.waiting_for(identifier)) {
+                if self.addenda.follows(erasure, site, identifier) {
+                    continue;
+                } else if !self.erasures.has_attested(site, identifier) {
+                    return None;
+                }
+                let round = self.erasures.round(identifier);
+                returned.push((
+                    site,
+                    identifier,
+                    self.erasures.fences(identifier).nth(round)?,
+                ));
+            }
+        }
+        Some(returned)
     }
 
     /// When the erasure of `pseudonym` was first complete, in any history.

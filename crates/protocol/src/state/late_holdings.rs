@@ -100,6 +100,14 @@ impl Addenda {
         self.of(erasure).next().is_some()
     }
 
+    /// Whether an addendum of `erasure` follows the steps that `site` takes in this ledger.
+    pub(super) fn follows(&self, erasure: Pseudonym, site: SiteId, identifier: Pseudonym) -> bool {
+        self.of(erasure).any(|(holding, progress)| {
+            (holding.site, holding.identifier) == (site, identifier)
+                && (progress.round.is_some() || progress.times.is_none())
+        })
+    }
+
     /// Whether `site` is a late holder of `identifier` for that identifier's own erasure.
     pub(super) fn has_own(&self, identifier: Pseudonym, site: SiteId) -> bool {
         self.of(identifier)

@@ -46,7 +46,12 @@ impl State {
         let unknown: Vec<SiteId> = unknown.collect();
         let addenda = self.addenda_of(pseudonym);
         let is_late = |site: &SiteId| addenda.iter().any(|addendum| addendum.site == *site);
-        let holders = (person.clone()).flat_map(|&(member, _)| erasures.waiting_for(member));
+        let holders = person.clone().flat_map(|&(member, _)| {
+            let holders = erasures.waiting_for(member);
+            holders.filter(move |&site| {
+                is_open || !self.had_attested_in_lost_entries(pseudonym, member, site)
+            })
+        });
         let holders = holders.filter(|site| is_open || !is_late(site));
         let waiting_for: Vec<SiteId> = holders.chain(unknown.clone()).sorted().dedup().collect();
         assert!(

@@ -123,19 +123,6 @@ fn a_holder_that_lost_its_disk_too_changes_neither_the_times_nor_the_outcome() {
 }
 
 #[test]
-fn a_holder_that_had_attested_in_a_lost_history_gets_an_addendum_when_its_backup_turns_up() {
-    let lost = completed();
-    let mut script = recovered(&lost, lost.receipts(BYSTANDER), &[]);
-    script.show(lost.memory(HOLDER));
-    script.restore(HOLDER, PATIENT);
-    assert_eq!(times(&script), times(&lost));
-    assert_eq!(
-        script.hub.state().addenda_of(PATIENT)[0].site,
-        SiteId(HOLDER)
-    );
-}
-
-#[test]
 fn an_earlier_request_that_returns_does_not_move_the_acceptance_of_a_complete_erasure() {
     let mut unconfirmed = Script::new();
     unconfirmed.erase();
@@ -215,10 +202,7 @@ fn a_late_links_erasure_keeps_its_times_without_the_keepers_of_the_earlier_reque
     assert_eq!(completed_ms(&script), completed_ms(&lost));
 }
 
-/// A known issue: see `journal/a-completion-never-changes.md`. The site lists the patient although it
-/// has purged them, so a fix must first let it say that.
 #[test]
-#[should_panic(expected = "a hospital that had purged in time has an addendum")]
 fn a_backup_from_after_the_purge_opens_no_addendum() {
     let lost = completed();
     let mut script = recovered(&lost, lost.receipts(BYSTANDER), &[]);
@@ -229,6 +213,8 @@ fn a_backup_from_after_the_purge_opens_no_addendum() {
         addenda.is_empty(),
         "a hospital that had purged in time has an addendum"
     );
+    assert_eq!(times(&script), times(&lost));
+    assert_eq!(script.hub.state().returned_holders(PATIENT), None);
 }
 
 /// A known issue: see `journal/a-completion-never-changes.md`.
