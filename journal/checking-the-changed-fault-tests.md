@@ -7,7 +7,7 @@ Somebody who had written none of the changes compared each test with its form at
 
 | test | what changed, and why | verdict | tightening |
 |---|---|---|---|
-| Simulator: `ServesWaiting` | It is new, and forbids serving a chart that waits in the draft of a fenced erasure. A later change for addenda (dc9d2f3d) made `Oracle::apply` add each entry's claims to `ever`. | **It can no longer fail.** `committed` subtracts `ever.fenced` after `apply`, so no erasure is ever newly fenced, and `waiting` stays empty. | Save `ever.fenced` before `apply`, and subtract that. Count the charts that enter `waiting`, and assert a minimum in the seeds with links and with charts. Plant `fence-ignores-waiting-charts` again. |
+| Simulator: `ServesWaiting` | It is new, and forbids serving a chart that waits in the draft of a fenced erasure. A later change for addenda (dc9d2f3d) made `Oracle::apply` add each entry's claims to `ever`. | **It could no longer fail.** `committed` subtracted `ever.fenced` after `apply`, so no erasure was ever newly fenced. That is mended in 64a8351d, but the seeds that ran in between say nothing of this rule. | Count the charts that enter `waiting`, and assert a minimum in the seeds with links and with charts. Plant `fence-ignores-waiting-charts` again. |
 | Simulator: `completions::qualify` | An erasure with an open addendum does not count as purged or complete, since it used to open again. | Looser. A ledger that completes without a known holder, and gives that holder an addendum in the same entry, passes. `check_holders` runs only once the addendum is complete. | Unless the ledger has been rolled back, call `check_holders` when the status first says complete, before it is qualified. |
 | Simulator: the last check of the seeds with charts | It subtracts the ledger's own `set_aside_at` from those who must serve, since the model does not know which charts lie behind a draft. | Looser than in the other seeds, though these seeds are new. A ledger that sets any chart aside for good passes. | Require that list to lie within what `waiting_on` reaches over the pairs that a chart has had, leaving out cancelled pairs and erased ends. |
 | Chaos: `restore-ledger-unseen` | A quorum of keepers sees the lost entries, where one site did, since a lone site confirms nothing now. | Looser with the suite's four hospitals. Only one is heard afterwards, where three were. The hubs then wait for want of a majority, even if they wrongly vouch for their ledger. With 40 hospitals it is as strict. | Run `losses_that_the_hubs_or_the_sites_cannot_see_break_no_promise` with `--sites 11` too. At least six hospitals are then heard, and only three keepers. |
