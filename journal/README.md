@@ -139,7 +139,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [An abandoned mirror changes a row that was since sent unchanged](attack-on-stored-records.md#what-stays-open)
 - [A storm cost eleven points, in silence](storm_loses_accuracy_silently.md)
 - [Without manifests, an older export can store a retracted value](old-record-or-correction.md)
-- [A found backup gives false addenda, and a returning request backdates an open erasure](a-completion-never-changes.md#what-stays-open)
+- [A returning request backdates an open erasure](a-completion-never-changes.md#what-stays-open)
 - [Four gaps in addenda and in who gets the credit for a request](attacking-addenda.md)
 - [Requests get 503 once half the hospitals have closed, and lookups while too few keepers are up](attack-on-the-keepers.md)
 - [A request that returned alone left its link as a draft](keepers.md#what-is-open)

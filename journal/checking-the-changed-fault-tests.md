@@ -39,6 +39,7 @@ Somebody who had written none of the changes compared each test with its form at
 | Federation: `recovery`, `drafts`, `identifiers`; leader: `doubts` | A lone site's request gets 503. | They follow the promise. `drafts` still asserts that the request is carried out. |
 | Federation: `fhir`, `fhir_increments`, `whole_stays` | The tests of `/v1/links/check` and `--fhir-dropped-ids` went with those features. | They follow the promise. The new tests assert who is still held, where the old ones asserted a refusal. None runs two loads at once, but a chart is now asserted in one step. |
 | Leader: `recovery`, `completions`, `links`, `drafts`, `causes` | They expect an addendum where an erasure opened again. | They follow the promise, and assert the addendum's hospital and steps. Two expected failures became tests. |
+| Leader: a holder that had attested, in `completions` | Its found backup opens no addendum, where a new test had expected one. | As strict. The times must stand, and the certificate must wait for its new signature. |
 | Leader: `losses` | Ancestors take the place of epochs. | As strict. Only assertions about epochs went. |
 | Leader: the newcomers in `copies`; `held_back` | A newcomer hears of its admission only once that is saved. `held_back` has five sites, so that most are heard while two are away. | As strict. |
 
