@@ -193,7 +193,7 @@ class History:
         could be waiting in a draft. Certificates name more, on the holder's own word."""
         self.slots = {e["name"]: {s["site"]: s["contribution"] for s in e["got"]["sites"]} for e in self.ok("version")}
         self.parts, self.saw, placed = {e["name"]: e["got"] for e in self.ok("contribution")}, defaultdict(set), defaultdict(dict)
-        for e in self.ok("place"):
+        for e in reversed(self.ok("place")):  # The first answer counts, since a removed hospital drops its members and then gives places in its base.
             placed[e["site"]] |= {p: at[0] for p, at in zip(e["patient_ids"], e["got"]["placements"]) if at and min(self.may[p], self.doubted[p]) < NEVER}
         for e in self.ok("status"):
             site, name = e["site"], self.slots.get(e["got"]["model_version"], {}).get(e["site"])
