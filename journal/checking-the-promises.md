@@ -1,6 +1,6 @@
 # Does Tamsin keep its promises, seen from outside?
 
-[The list](../docs/promises.md) has 60 promises, and [`scripts/promises`](../scripts/promises/README.md) judges 42 of them from a record of requests and replies.
+[The list](../docs/promises.md) has 73 promises, and [`scripts/promises`](../scripts/promises/README.md) judges 55 of them from a record of requests and replies.
 It was written from the documents by someone who wrote none of the fixes. This page has every run, failed ones included.
 
 ## Why it was widened
@@ -187,6 +187,57 @@ Neither check judged promises 12, 13, 22 to 25, 29, 30, 36, 43, 44, 57 or 60.
 Both failures match [a backup that opens a complete erasure again](found_backup_moves_erasure_times.md). No run had a Python learner.
 Chaos with seed 770105 passed at c4f5c71 and at 6881317, the second with 44 faults and 114,271 erasures. The simulator passed 50,000 new seeds at c5eeff2 and at 5954924, and 49,999 at 6881317, where seed 15038058 failed.
 
+## With keepers, addenda and charts
+
+Promises 61 to 73 were written from the requirements and the documents, and their judges before most of those features existed. The check gained 13 kinds of fault, five stories, and `--sites 8` for seven keepers.
+Each keepers' scene first takes down all but a bare quorum, since a request that every keeper has saved would survive almost anything. The machine had 32 cores and a load of 30 to 1,000.
+Seeds 70004 to 70009 left out the story of shared numbers, whose feature was not yet there. A run with fewer faults than its kind has (50 with one hub, 61 with three) cannot test every promise.
+
+| commit | seed | learner | hubs | sites | faults | requests | erasures | promises broken, and how often |
+|---|---|---|---|---|---|---|---|---|
+| c5818e00, the old check | 70001 | `ridge` | 1 | 5 | 37 | 252,235 | 3,246 | 10 (4), 16 (1,490), 17 (1,495), 26 (4), all because the check knew nothing of charts that wait |
+| 7e29f586 | 70002 | `ridge` | 3 | 8 | 8 | 107,104 | 1,299 | 1 (260), 37 (260), 38 (403), 39 (10), 45 (4), 61 (43), 65 (125), 67 (15), 68 (654), 71 (1) |
+| 7e29f586 | 70003 | `ridge` | 1 | 5 | 3 | 39,132 | 971 | 1 (86), 3 (61), 7 (924), 37 (109), 38 (279), 39 (6), 45 (2), 61 (872), 62 (22), 63 (18), 65 (61), 67 (17), 68 (367) |
+| 04c01fc6, stopped | 70004 | `ridge` | 3 | 5 | 8 | 355,276 | | 7 (2), 61 (22), 65 (782) |
+| 04c01fc6 | 70005 | `mlp` | 1 | 8 | 46 | 715,591 | 5,237 | 3 (49), 7 (929), 37 (2), 61 (2,752), 62 (99), 63 (21), 65 (14,476), 71 (1) |
+| 04c01fc6 | 70006 | `ridge` | 3 | 5 | 11 | 361,753 | 1,667 | 7 (12), 61 (555), 65 (3,653) |
+| ce0e6b52 | 70007 | `mlp` | 3 | 5 | 61 | 562,987 | 5,460 | 7 (4); 65 (1,181) and 66 (347) by mistakes of the check |
+| ce0e6b52 | 70008 | Python | 1 | 5 | 52 | 485,968 | 4,141 | 7 (1), 10 (1), 65 (6); 65 (919 more) by a mistake of the check |
+| ce0e6b52 | 70009 | `mlp-alone` | 1 | 5 | 5 | 76,176 | 722 | 7 (1); 65 (147) by a mistake of the check |
+| cfc9ae5f | 70010 | `ridge` | 1 | 5 | 5 | 27,206 | 547 | 62 (190) |
+| cfc9ae5f | 70011 | `ridge` | 3 | 8 | 61 | 762,930 | 6,389 | 62 (1,733), 65 (6), 67 (4) |
+| cfc9ae5f | 70012 | `mlp-alone` | 1 | 5 | 50 | 458,603 | 4,761 | 62 (225), 67 (1); 66 (384) by a mistake of the check |
+| 17bde47f | 70013 | `mlp-alone` | 3 | 5 | 20 | 174,398 | 1,885 | 62 (9) |
+
+Seeds 70002 to 70006 ran before addenda existed, and the first two also before the rules for tokens and shared numbers. They show that the new judges fail without those features.
+Not every violation of theirs was traced, and in 70004 to 70006 the judge of promise 65 also asked for a column that the export never got.
+The judge caught all 55 planted lies: 53 in the record of seed 70007, and those for promises 62 and 67 in that of 70010.
+
+### What it found in the product
+
+| seeds | promises | what happens | state |
+|---|---|---|---|
+| 70005, 70006 | 7, 61 | A request that got no 202 was lost with the ledger, and its retry completed. When the first site returned, the complete erasure took the earlier `accepted_at`. | Fixed in ce0e6b52. |
+| 70009 to 70012 | 62 | A backup that turns up gives addenda to patients whom its hospital had purged long before the backup was made. Seed 70009 had at least 70. No judge saw that until promise 62 also asked for a cause of each addendum. | Seen at ce0e6b52 and cfc9ae5f. |
+| 70008, 70009, 70011 | 7, 65 | An open erasure takes the times of an unacknowledged request that a recovery brings back, even a completion 26 s before it was last reported open. The retry's line in the export then has another hospital's time. | [Open](a-completion-never-changes.md#what-stays-open). |
+| 70007 | 7 | An open erasure's `purged_at` vanishes when a backup turns up, and returns with a later time. | [Open](a-completion-never-changes.md#what-stays-open). |
+| 70011, 70012 | 67 | While a recovery has left a hospital out, charts with a contested number are loaded, and one is erased. Its only draft lists the number, with no holder. So the other carriers are in no draft, and one of them was a true match. The other 351 cases of those runs were right. | Open, and not traced to the code. |
+| 70011, 70013 | 62 | A load gets 503 for want of keepers, and no scan finds its records. The hubs are rolled back, and the patient's erasure ends as `not_found`. When the site returns, it gets an addendum. | Open. |
+
+**One violation of promise 10 is not explained.** In seed 70008, one scan found a checkpoint's file 3.4 s after `purged_at`, whose digest the patient's certificate retires. The scans 0.2 s before and 0.6 s after lack it, and no traced contribution has it.
+The store refuses to write a checkpoint that saw an erased patient, and LightGBM on so few rows may well give the same bytes with and without one patient. That is a guess: the file is gone, and the judge does not excuse it.
+
+### What changed in the check, and why
+
+- **Charts that wait.** The judge inferred that a settled site has trained on everyone whom nobody asked to erase. A chart in a draft is now left out before that, so its clean checkpoint passed for a tainted one.
+  All 11 patients of seed 70001 had been linked to an erased person. The judge now draws no such inference while a chart could be in a draft and its site reports charts set aside. In that record it loses 91 of 123,940 inferences.
+  Promise 66 demands more than the old rule did, and the twin is no longer given the charts that still wait.
+- **A lone witness.** Six scenes had one site confirm something while all others were down, which keepers forbid. One then waited 300 s for its load, so seed 70004 was stopped. They stay, since they now lose what was carried out
+  but not acknowledged, and that found two of the bugs above. Four new scenes do the same with a bare quorum, which does confirm.
+- **Addenda.** The first judges of promises 8 and 45 let an addendum stand in for a holder that was known in time. The old rules are back, with those for addenda on top.
+- **Two mistakes.** The judge of promise 65 took an addendum's line for a request's. And the judge used a patient's last placement, although a removed hospital drops its members and then gives places in its base;
+  so it blamed the wrong shard. With both corrected, the record of seed 70007 breaks only promise 7, and that of 70012 keeps promise 66.
+
 ## Two mistakes of the check
 
 In the runs of c79a756, every violation but these began in `roll-back-past-request`.
@@ -210,4 +261,6 @@ and that erasing every such patient again could hide a lost request. Both are co
 - **The readers of lists and indexes,** the Python client, the console, webhooks, accuracy, and the runbooks' own commands.
 - **Who the trail names** for a linked id, and whether a limit counts a list that is sent in parts.
 - It excuses promise 21 at a removed hospital, and across a lost ledger for contributions and for a site whose disk was replaced or full, and it does not compare the times in a certificate that says that it was recovered.
+- **Keepers** beyond promises 69 to 73: most of them lost together with the ledger, four replaced at once, and a recovery that leaves out a whole quorum. A reboot only takes a node's files in `/dev/shm`.
+  The second of promise 69 counts on top of the slowest request just before the fault, and that a keeper counts for nothing until it has caught up shows only if a later loss depends on it.
 - A lost withdrawal or load is staged while the clerks pause, so that it is told apart from a lost request. A request that no second member could save is never combined with `--without`.
