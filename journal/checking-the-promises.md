@@ -208,7 +208,11 @@ Seeds 70004 to 70009 left out the story of shared numbers, whose feature was not
 | cfc9ae5f | 70011 | `ridge` | 3 | 8 | 61 | 762,930 | 6,389 | 62 (1,733), 65 (6), 67 (4) |
 | cfc9ae5f | 70012 | `mlp-alone` | 1 | 5 | 50 | 458,603 | 4,761 | 62 (225), 67 (1); 66 (384) by a mistake of the check |
 | 17bde47f | 70013 | `mlp-alone` | 3 | 5 | 20 | 174,398 | 1,885 | 62 (9) |
+| 17bde47f | 70014 | Python | 3 | 5 | 22 | 268,480 | 1,481 | 16 (702), 17 (702) |
+| 17bde47f | 70015 | `ridge` | 3 | 5 | 21 | 239,115 | 1,804 | 7 (19), 61 (14), 62 (317), 65 (3) |
+| 2eaed989 | 70016 | `mlp` | 1 | 5 | 2 | 13,776 | 319 | 7 (50) |
 
+No run kept every promise. Seeds 70013 to 70015 share the 61 faults between them.
 Seeds 70002 to 70006 ran before addenda existed, and the first two also before the rules for tokens and shared numbers. They show that the new judges fail without those features.
 Not every violation of theirs was traced, and in 70004 to 70006 the judge of promise 65 also asked for a column that the export never got.
 The judge caught all 55 planted lies: 53 in the record of seed 70007, and those for promises 62 and 67 in that of 70010.
@@ -218,14 +222,19 @@ The judge caught all 55 planted lies: 53 in the record of seed 70007, and those 
 | seeds | promises | what happens | state |
 |---|---|---|---|
 | 70005, 70006 | 7, 61 | A request that got no 202 was lost with the ledger, and its retry completed. When the first site returned, the complete erasure took the earlier `accepted_at`. | Fixed in ce0e6b52. |
-| 70009 to 70012 | 62 | A backup that turns up gives addenda to patients whom its hospital had purged long before the backup was made. Seed 70009 had at least 70. No judge saw that until promise 62 also asked for a cause of each addendum. | Seen at ce0e6b52 and cfc9ae5f. |
-| 70008, 70009, 70011 | 7, 65 | An open erasure takes the times of an unacknowledged request that a recovery brings back, even a completion 26 s before it was last reported open. The retry's line in the export then has another hospital's time. | [Open](a-completion-never-changes.md#what-stays-open). |
-| 70007 | 7 | An open erasure's `purged_at` vanishes when a backup turns up, and returns with a later time. | [Open](a-completion-never-changes.md#what-stays-open). |
+| 70009 to 70012, 70015 | 62 | A backup that turns up gives addenda to patients whom its hospital had purged long before the backup was made. Seed 70009 had at least 70. No judge saw that until promise 62 also asked for a cause of each addendum. | Fixed in c87a6d1d, and not seen in the one short run since. |
+| 70008, 70009, 70011, 70015 | 7, 65 | An open erasure takes the times of an unacknowledged request that a recovery brings back, even a completion 26 s before it was last reported open. The retry's line in the export then has another hospital's time. | [Open](a-completion-never-changes.md#what-stays-open). |
+| 70007, 70016 | 7 | An open erasure's `purged_at` vanishes when a backup turns up, and returns with a later time. | [Open](a-completion-never-changes.md#what-stays-open). |
+| 70015 | 7, 61, 65 | A lone site's request got no 202 and was lost with the ledger, and its retry was reported complete. Three losses of the ledger later, that complete erasure took the lost request's times, 13 s earlier. | Open, and not traced to the code. |
 | 70011, 70012 | 67 | While a recovery has left a hospital out, charts with a contested number are loaded, and one is erased. Its only draft lists the number, with no holder. So the other carriers are in no draft, and one of them was a true match. The other 351 cases of those runs were right. | Open, and not traced to the code. |
 | 70011, 70013 | 62 | A load gets 503 for want of keepers, and no scan finds its records. The hubs are rolled back, and the patient's erasure ends as `not_found`. When the site returns, it gets an addendum. | Open. |
 
 **One violation of promise 10 is not explained.** In seed 70008, one scan found a checkpoint's file 3.4 s after `purged_at`, whose digest the patient's certificate retires. The scans 0.2 s before and 0.6 s after lack it, and no traced contribution has it.
 The store refuses to write a checkpoint that saw an erased patient, and LightGBM on so few rows may well give the same bytes with and without one patient. That is a guess: the file is gone, and the judge does not excuse it.
+
+**Those of promises 16 and 17 in seed 70014 are not settled either.** All concern one patient. Her shard was withdrawn at once, the site trained for a second or two, and the shard then came back with the digest that it had before.
+The guess is the same. In a trial outside the product, the example's settings gave the same bytes with and without one patient in 0 of 20 made-up slices of 256 rows. The run's audits and twin agreed at its end.
+To tell equal bytes from a stale member, the check needs a Python learner whose bytes depend on every row.
 
 ### What changed in the check, and why
 
