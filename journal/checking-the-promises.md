@@ -232,8 +232,9 @@ The judge caught all 55 planted lies: 53 in the record of seed 70007, and those 
 **One violation of promise 10 is not explained.** In seed 70008, one scan found a checkpoint's file 3.4 s after `purged_at`, whose digest the patient's certificate retires. The scans 0.2 s before and 0.6 s after lack it, and no traced contribution has it.
 The store refuses to write a checkpoint that saw an erased patient, and LightGBM on so few rows may well give the same bytes with and without one patient. That is a guess: the file is gone, and the judge does not excuse it.
 
-**Those of promises 16 and 17 in seed 70014 are not settled either.** All concern one patient. Her shard was withdrawn at once, the site trained for a second or two, and the shard then came back with the digest that it had before.
-The guess is the same. In a trial outside the product, the example's settings gave the same bytes with and without one patient in 0 of 20 made-up slices of 256 rows. The run's audits and twin agreed at its end.
+**Those of promises 16 and 17 in seed 70014 are very likely equal bytes.** All concern one patient of 10 rows. Her shard was withdrawn at once and retrained, and came back with the digest that it had before.
+Meanwhile a cancelled draft had returned another chart of 10 rows to the same slice. On so few rows the example's trees have no split. In a trial outside the product, with 20 made-up slices of 256 rows,
+exchanging one patient for another left the bytes equal in 13, and merely removing one did so in none. So the guess about promise 10 would need such an exchange too.
 To tell equal bytes from a stale member, the check needs a Python learner whose bytes depend on every row.
 
 ### What changed in the check, and why
