@@ -96,6 +96,22 @@ fn a_request_that_too_few_keepers_can_save_is_carried_out_and_refused() {
 }
 
 #[test]
+fn one_of_two_hospitals_hears_of_a_completion_only_once_a_copy_of_it_is_saved() {
+    let mut script = Script::founded(2);
+    script.stalled.extend([1, 2]);
+    script.call(1, Call::erase([UNHELD]));
+    assert_eq!(script.status(UNHELD).unwrap().stage, Stage::Complete);
+    let statuses = Reply::Answer(Answer::Erasures(script.hub.state().statuses(&[UNHELD])));
+    script.hub.answer(script.now, 1, 1, statuses.clone());
+    script.pass(100, &[1, 2]);
+    assert!(!replies(&mut script, 1).contains(&statuses));
+
+    script.stalled.clear();
+    script.hello(2, 0, None);
+    assert!(replies(&mut script, 1).contains(&statuses));
+}
+
+#[test]
 fn no_record_may_be_written_until_the_keepers_have_a_head_that_covers_its_enrolment() {
     let mut script = Script::founded(3);
     script.stalled.extend([2, 3]);

@@ -81,6 +81,12 @@ impl Held {
         if !has_quorum && !is_own_quorum(state, self.site) {
             return false;
         }
+        // A site gets no receipt for a completion, so even one that is its own quorum needs the page.
+        let lacks_completion = keeping.kept.reach.completions < self.rests_on.reach.completions;
+        let may_save_it = keeping.is_sound(now, self.site) && now < self.since + PATIENCE_MS;
+        if self.report == Report::Progress && lacks_completion && may_save_it {
+            return false;
+        }
         let is_other = |&site: &SiteId| site != self.site && state.belongs(site);
         let members = state.governance().membership().present().filter(is_other);
         let needed = members.take(self.report.other_copies()).count();
