@@ -96,7 +96,7 @@ fn merges_and_referrals_link_and_see_also_does_not() {
 }
 
 #[test]
-fn one_identifier_joins_only_patients_who_are_plainly_one_person() {
+fn every_carrier_of_a_shared_number_keeps_it_for_the_hubs_to_judge() {
     let patient =
         |id, born, number| json!({"id": id, "birthDate": born, "identifier": [mrn(number)]});
     let with = |mut patient: Value, field: &str, value| {
@@ -123,13 +123,12 @@ fn one_identifier_joins_only_patients_who_are_plainly_one_person() {
         &[
             "a mrn|1",
             "b mrn|1",
-            "c",
-            "d",
+            "c mrn|2",
+            "d mrn|2",
             "e z mrn|3",
             "f z mrn|3",
-            "g",
-            "h",
-            "4 Shared mrn",
+            "g mrn|4",
+            "h mrn|4",
         ],
     );
 }

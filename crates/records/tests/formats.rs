@@ -225,8 +225,9 @@ fn stays() -> impl Strategy<Value = Vec<Stay>> {
                 label: Some(label),
             };
             let stay = |(id, rows): (String, Vec<_>)| Stay {
-                patient: PatientId::new(format!("<{id}>")).unwrap(),
-                encounter: format!("{id}e{id}"),
+                // The digits keep an id from being a null marker, such as `<na>`.
+                patient: PatientId::new(format!("<{id}1>")).unwrap(),
+                encounter: format!("{id}e1{id}"),
                 rows: (0..).zip(rows).map(row).collect(),
             };
             stays.into_iter().map(stay).collect()
