@@ -1,9 +1,17 @@
 """Checks of a running federation with tools that we did not write: a browser, FHIR models, a webhook verifier."""
 
 import pytest
-from federation import Federation
+from federation import Federation, port_claims, release_ports
 
 pytest_plugins = ["browsing", "identity_provider"]
+
+
+@pytest.fixture(autouse=True)
+def ports():
+    """Frees a test's ports after it, since the whole suite claims more than there are."""
+    earlier_claims = len(port_claims)
+    yield
+    release_ports(earlier_claims)
 
 
 @pytest.fixture

@@ -44,10 +44,11 @@ def free_ports(count):
     """The first of `count` free ports in a row, below those that the kernel hands out.
 
     A port is free again while its node is down, so each block is claimed as the Rust tests claim it: by holding
-    the UDP port of the same number until this process ends.
+    the UDP port of the same number until the test ends.
     """
     while True:
         base = random.randrange(10_000, 20_000, PORT_BLOCK)
+        earlier_claims = len(port_claims)
         try:
             for port in range(base, base + count, PORT_BLOCK):
                 port_claims.append(socket.socket(type=socket.SOCK_DGRAM))
@@ -56,7 +57,13 @@ def free_ports(count):
                 socket.create_server(("127.0.0.1", port)).close()
             return base
         except OSError:
-            continue
+            release_ports(earlier_claims)
+
+
+def release_ports(kept: int) -> None:
+    """Gives up all claims but the first `kept`."""
+    while len(port_claims) > kept:
+        port_claims.pop().close()
 
 
 class Federation:
