@@ -47,7 +47,8 @@ def free_ports(count):
     the UDP port of the same number until the test ends.
     """
     while True:
-        base = random.randrange(10_000, 20_000, PORT_BLOCK)
+        # Browsers refuse port 10080.
+        base = random.randrange(10_096, 20_000, PORT_BLOCK)
         earlier_claims = len(port_claims)
         try:
             for port in range(base, base + count, PORT_BLOCK):
