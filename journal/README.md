@@ -75,6 +75,7 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [Loss by content](loss-by-content.md): recognising lost rows inside a stay that went on, and the scrub.
 - [A member that forgets](a-member-that-forgets.md): etcd after a wipe or a restore.
 - [How can a few hospitals guard the ledger for all?](keepers.md) Quorums of keepers that meet in two.
+- [What did the keepers gain?](what-the-keepers-gain.md) A regional storm takes 1.9 s instead of 5.1, and a single erasure one round trip more.
 - [Rot and rollbacks at the hubs](rot-and-rollbacks.md): mend in place, seal the end, and ask the peers.
 - [What becomes of a chart while its draft waits?](setting-a-chart-aside.md) It is kept and unlearned, and the fence waits for that.
 - [What may a data feed say of other hospitals' patients?](a-token-speaks-for-its-hospital.md) Nothing, and its links are judged when somebody is erased.
@@ -122,6 +123,7 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [A restart as the oracle](a-restart-as-the-oracle.md): seeing stale members from outside, and the runs after sealing, approvals and the base.
 - [The chaos runs of 0.1](chaos-runs-of-0.1.md): what each kind of fault cost in refusals and waits.
 - [The suite on two cores](two-cores.md): four failures after twenty green runs.
+- [How can every check run in a quarter of an hour?](suites-side-by-side.md) One build, and the suites side by side.
 - [Two programs](two-programs.md): keeping the tools out of what hospitals run.
 - [A benchmark that checks](a-benchmark-that-checks.md): measuring from outside, and checking the answers.
 - [Synthetic hospitals](synthetic-hospitals.md): 120M records from a seed, and what they are no evidence of.

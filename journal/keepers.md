@@ -74,3 +74,5 @@ The ledger notes that a link precedes a request only when the request erases its
 
 `tamsin-lab chaos --hubs 3 --duration 3m --seed 770105` has not been run to its end. It kept every promise through 13 kinds of fault and three recoveries, which took 100 to 200 s each on an overloaded machine.
 It then stalled in `restore-ledger-unseen`, which needed a lone site's request to be acknowledged. That fault now keeps a bare quorum up, and passes at four hospitals.
+
+A second run, at 0106792c and beside the whole test suite, had begun 35 faults after half an hour, and had no verdict yet. `restore-ledger-unseen` took 425 s of that. So that command has still not been seen to pass.

@@ -1,0 +1,19 @@
+# How can every check run in a quarter of an hour?
+
+`scripts/test` took 35 minutes on 32 cores. It installed, linted, built, ran each Rust test program in turn, and then ran the Python tests one at a time. Most tests wait for leases and restarts, so the cores stood idle.
+
+It now builds once, while it lints and makes the Python environment. Then `cargo nextest` runs the tests of all Rust programs from one queue, the longest first, beside `pytest-xdist` and the simulator.
+No test's limits, timing, workload or seed changed. The first such run took 686 s with a warm build, on a machine that was busy with other work. We did not time the parts apart.
+
+## What got in the way
+
+- **Workers end each other's abandoned runs.** Every worker sweeps `/dev/shm`, and some tests abandon a run on purpose. So `scripts/isolated` gives each test process a `/dev/shm` of its own. Without root that is impossible, and the Python tests then run one at a time, after the Rust ones.
+- **The simulator starved training.** Each of its 13 tests took every core, and the load reached 330. Sites train at a low priority, so a sequence model did not settle within its two minutes. The simulator now runs one test at a time, at the lowest priority.
+- **The ports ran out.** A Python test kept its claim on ports until its process ended. That sufficed for 184 tests and not for about 270: the last ones searched for ever. We first blamed slow tests, until a dump of their stacks showed the search. A claim now ends with its test.
+- **The federations of a run took 10 GB.** Only those of failed tests are kept now.
+
+## What the load found
+
+Running everything at once showed a race that three runs of the test alone did not. With two hospitals, a site is a quorum by itself, and its replies did not wait for pages of copies.
+That is right for a request, whose receipt the site saves, but only a page has a completion. A ledger that was lost just after the reply completed the erasure again, with other times.
+Such a reply now waits for the page, for two seconds at most, and not at all for a site that cannot save one.
