@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use crate::{Departure, Event, Incarnation, LogIndex, Millis, SignedHead, State};
+use crate::{Departure, Event, Incarnation, LogIndex, Millis, SignedHead, SiteId, State};
 
 #[derive(Default)]
 struct Account {
@@ -16,6 +16,7 @@ pub(super) struct Leases {
     accounts: BTreeMap<Incarnation, Account>,
     /// Low watermarks not yet fenced, each with a time after which no lease below it was granted.
     watermarks: VecDeque<(LogIndex, Millis)>,
+    took_office_at: Millis,
 }
 
 impl Leases {
@@ -33,6 +34,7 @@ impl Leases {
         let mut leases = Self {
             accounts: accounts.collect(),
             watermarks: VecDeque::new(),
+            took_office_at: now,
         };
         leases.follow(state, now);
         leases
@@ -54,6 +56,14 @@ impl Leases {
 
     pub(super) fn grant(&mut self, incarnation: Incarnation, now: Millis) {
         self.accounts.entry(incarnation).or_default().granted_at = now;
+    }
+
+    /// A survey has missed these sites. If lost entries granted them leases, they did so before this
+    /// leader took over.
+    pub(super) fn assume_lost_grants(&mut self, sites: &[SiteId]) {
+        for &site in sites {
+            self.grant(Incarnation::unknown(site), self.took_office_at);
+        }
     }
 
     pub(super) fn cosign(&mut self, state: &State, incarnation: Incarnation, cosigned: SignedHead) {
@@ -120,7 +130,7 @@ impl Leases {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Genesis, Layout, ModelSpec, SiteId, TrainingPlan};
+    use crate::{Genesis, Layout, ModelSpec, TrainingPlan};
 
     #[test]
     fn runs_that_cosign_and_never_ask_for_a_lease_do_not_pile_up() {

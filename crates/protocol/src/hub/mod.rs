@@ -363,7 +363,7 @@ impl Hub {
             // chance.
             Role::Leading(leader)
                 if self.settings.hubs > 1
-                    && (self.reach.gives_way(now)
+                    && (self.reach.gives_way(now, &self.state)
                         || leader.is_isolated(&self.state, now, self.reach.elsewhere())) =>
             {
                 self.follow(now + GRACE_MS);
@@ -454,7 +454,7 @@ impl Hub {
             };
             leader.announce(&written, &mut self.outputs);
         } else {
-            self.reach.take_office(now, self.state.lease_ms());
+            self.reach.take_office(now, &self.state);
             let links = self.links.keys().copied().collect();
             let leader =
                 LeaderState::new(&self.state, now, links, &self.settings, &self.precautions);

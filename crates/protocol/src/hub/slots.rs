@@ -22,13 +22,13 @@ const REFRESH_MS: Millis = 250;
 pub(super) const PATIENCE_MS: Millis = 10_000;
 /// How long sites have to answer when all of them are asked for a new offer.
 const CALL_MS: Millis = 3 * GRACE_MS;
-/// An erasure that no version is clean of is *overdue* once it is this many leases old. Nothing then
-/// keeps leases alive around a large message any more, so that buys one more lease at most.
-const OVERDUE_LEASES: Millis = 2;
+/// An erasure that no version is clean of is *overdue* after this many times [`State::away_after_ms`].
+/// Nothing then keeps leases alive around a large message any more, so that buys one more lease at most.
+const OVERDUE_FACTOR: Millis = 2;
 
 /// How long leases may go on covering a patient whose erasure has been accepted.
 fn time_limit_ms(state: &State) -> Millis {
-    OVERDUE_LEASES * state.lease_ms() + GRACE_MS
+    OVERDUE_FACTOR * state.away_after_ms() + GRACE_MS
 }
 
 #[derive(Clone, Copy)]
@@ -284,7 +284,7 @@ impl Slots {
         quotas: &mut Quotas,
         now: Millis,
     ) -> Option<Vec<SiteId>> {
-        self.pace.measure(now, state.lease_ms());
+        self.pace.measure(now, state.away_after_ms());
         if self.next.is_some() {
             return None;
         }
@@ -400,7 +400,7 @@ impl Slots {
 
     /// Whether the version in service has a patient whose erasure is overdue, or may be held back.
     pub(super) fn has_overdue(&self, state: &State, now: Millis) -> bool {
-        let is_overdue = |(_, written_at)| now >= written_at + OVERDUE_LEASES * state.lease_ms();
+        let is_overdue = |(_, written_at)| now >= written_at + OVERDUE_FACTOR * state.away_after_ms();
         self.uncleared(state).any(is_overdue) || !self.held_back.is_empty()
     }
 
@@ -467,7 +467,7 @@ impl Slots {
         let silence_ms = now.saturating_sub(progress.heard_at);
         let silent = silence_ms >= GRACE_MS;
 
-        let gone = member.removed || silence_ms >= state.lease_ms().max(GRACE_MS);
+        let gone = member.removed || silence_ms >= state.away_after_ms().max(GRACE_MS);
         let patience_ms = if slot.contribution.is_some() {
             PATIENCE_MS
         } else {
@@ -485,7 +485,7 @@ impl Slots {
         // A new leader's welcomes, and the answers to them, all cross its links at once.
         let call_ms = match self.current {
             Some(_) => CALL_MS,
-            None => (2 * state.lease_ms()).clamp(CALL_MS, PATIENCE_MS),
+            None => (2 * state.away_after_ms()).clamp(CALL_MS, PATIENCE_MS),
         };
         match (offer, slot.contribution) {
             (Some(offer), _) => Verdict::Include(offer),

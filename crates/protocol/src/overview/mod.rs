@@ -72,7 +72,7 @@ pub struct Standing {
     pub site: SiteId,
     /// Whether an operator has removed it.
     pub removed: bool,
-    /// Whether it has been silent for a whole lease.
+    /// Whether it has been silent for five seconds, or for a whole lease if that is shorter.
     pub away: bool,
     /// How long it has been silent.
     pub silent_ms: Millis,
@@ -185,7 +185,7 @@ impl<'a> Overview<'a> {
         let standing = |((site, member), &(_, silent_ms)): ((_, &Member), _)| Standing {
             site,
             removed: member.removed,
-            away: silent_ms >= state.lease_ms(),
+            away: silent_ms >= state.away_after_ms(),
             silent_ms,
             enrolled: member.roster.len() as u64,
             patients: member.roster.len() as u64 - erasures.count_at(site),
@@ -390,7 +390,7 @@ impl<'a> Overview<'a> {
     fn blocked(&self) -> Vec<usize> {
         let state = self.state;
         let owed = (self.silences_ms.iter())
-            .filter(|&&(site, silent_ms)| silent_ms >= state.lease_ms() || !state.belongs(site))
+            .filter(|&&(site, silent_ms)| silent_ms >= state.away_after_ms() || !state.belongs(site))
             .map(|&(site, _)| state.erasures().owed_indexes(site))
             .collect_vec();
         let indexes = owed.iter().map(|owed| owed.iter().copied());

@@ -68,6 +68,9 @@ use crate::{
     SlotChange, TrainingPlans,
 };
 
+/// See [`State::away_after_ms`].
+const AWAY_AFTER_MS: Millis = 5_000;
+
 /// Why a leader listens to the members before it acts.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 enum Survey {
@@ -526,6 +529,13 @@ impl State {
     /// The length of a lease.
     pub fn lease_ms(&self) -> Millis {
         self.lease_ms
+    }
+
+    /// How long a site may be silent before it counts as away. Every wait for a site is measured by
+    /// this, except the wait for its lease to end, so a longer lease slows nothing else down. A site
+    /// whose lease is shorter has stopped serving by then, and counts as away that much sooner.
+    pub fn away_after_ms(&self) -> Millis {
+        self.lease_ms().min(AWAY_AFTER_MS)
     }
 
     /// What sites train.

@@ -49,6 +49,7 @@ impl State {
         for &site in unheard {
             self.erasures.miss(site);
             self.unheard_at = log_index;
+            self.incarnations.insert(Incarnation::unknown(site));
         }
         for site in Vec::from_iter(self.members().map(|(site, _)| site)) {
             self.member_mut(site).has_every_spelling |= self.knows_roster(site);

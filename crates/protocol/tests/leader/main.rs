@@ -19,6 +19,7 @@ mod limited;
 mod limits;
 mod links;
 mod lists;
+mod long_leases;
 mod lookups;
 mod losses;
 mod lost_links;

@@ -152,6 +152,18 @@ impl Script {
         script
     }
 
+    /// As [`Script::founded`], with leases of this length.
+    pub fn founded_with_lease(sites: u16, lease_ms: Millis) -> Self {
+        let mut entries = Self::founded(sites).entries;
+        let Event::Genesis(genesis) = &mut entries[0].events[0] else {
+            panic!("a ledger begins with its genesis");
+        };
+        genesis.lease_ms = lease_ms;
+        let mut script = Self::started(sites, &entries, false);
+        (1..=sites).for_each(|site| script.hello(site, 0, None));
+        script
+    }
+
     /// A hub that starts cold on these entries.
     pub fn started(sites: u16, entries: &[Entry], restored: bool) -> Self {
         Self::of(hub(1, 1, sites, restored), entries)

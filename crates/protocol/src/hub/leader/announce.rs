@@ -14,8 +14,8 @@ use crate::hub::relay::Keyrings;
 use crate::hub::settings::GRACE_MS;
 use crate::hub::slots::Slots;
 use crate::{
-    Answer, Claim, Denial, ErasureStatus, Event, Incarnation, Linked, Pseudonym, Reply,
-    SignedConfiguration, SignedHead, SiteId, State, Subject, ToSite,
+    Answer, Claim, Denial, ErasureStatus, Event, Linked, Pseudonym, Reply, SignedConfiguration,
+    SignedHead, SiteId, State, Subject, ToSite,
 };
 
 impl LeaderState {
@@ -151,14 +151,11 @@ impl LeaderState {
             Event::Enact(ballot) if matches!(ballot.proposal.change, Change::Switch(_)) => {
                 self.slots.call_for_offers(now)
             }
-            Event::Surveyed { .. } => self.slots.call_for_offers(now),
-            Event::Absent(sites) => {
-                // Lost entries granted their last lease before this leader took over.
-                for &site in sites {
-                    self.leases
-                        .grant(Incarnation::unknown(site), self.took_office_at);
-                }
+            Event::Surveyed { unheard } => {
+                self.slots.call_for_offers(now);
+                self.leases.assume_lost_grants(unheard);
             }
+            Event::Absent(sites) => self.leases.assume_lost_grants(sites),
             // These make earlier welcomes stale. Close the sessions, so that sites fetch new ones.
             Event::Halt { .. } | Event::Reinstate(_) | Event::Resume => {
                 self.taken_back = Default::default();

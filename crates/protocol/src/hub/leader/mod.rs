@@ -66,7 +66,6 @@ pub(super) struct LeaderState {
     taken_back: HashSet<CopyName>,
     lookups_taken: u64,
     built_at: Millis,
-    took_office_at: Millis,
     /// Until the ledger says that it is over, the leader acts on nothing. It then goes on listening
     /// until enough keepers have been heard.
     survey: Option<Survey>,
@@ -107,7 +106,6 @@ impl LeaderState {
             taken_back: HashSet::new(),
             lookups_taken: 0,
             built_at: now,
-            took_office_at: now,
             survey: Survey::of(state, precautions),
             written_at: now,
             head: None,
