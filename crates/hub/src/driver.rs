@@ -10,7 +10,7 @@ use tamsin_ledger::{Backend, Ledger};
 use tamsin_node::wire::{Exchange, Message};
 use tamsin_node::{HubConfig, clock};
 use tamsin_protocol::hub::{Hub, LinkId, Output, Settings, Write};
-use tamsin_protocol::{Genesis, LogIndex, Query, State, ToSite};
+use tamsin_protocol::{Genesis, LogIndex, Query, State, ToSite, Vocabulary};
 use tamsin_transparency::Shelf;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -229,6 +229,12 @@ impl Driver {
         }
     }
 
+    fn compare_vocabularies(&mut self) {
+        let others = self.ledger.vocabularies_elsewhere().into_iter();
+        let all = Vec::from_iter(others.map(Vocabulary).chain([Vocabulary::NEWEST]));
+        self.rules.set_vocabularies(&all);
+    }
+
     /// Whether most links are still sending a version. A few slow ones must not hold up the rest.
     fn is_relaying(&self) -> bool {
         let links = || (self.exchanges.values()).filter_map(Exchange::is_sending_parts);
@@ -251,6 +257,7 @@ impl Driver {
 
     fn advance(&mut self) {
         self.compare_links();
+        self.compare_vocabularies();
         self.rules.set_relaying(self.is_relaying());
         if !self.writing && self.ledger.take_warning() {
             self.rules.doubt_ledger();

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use tamsin_ledger::{Dialect, Error, Ledger, Outcome, Settings, WitnessFile};
 use tamsin_node::clock;
 use tamsin_protocol::hub::Write;
-use tamsin_protocol::{Entry, Event, LogIndex, State};
+use tamsin_protocol::{Entry, Event, LogIndex, State, Vocabulary};
 use tamsin_transparency::{Shelf, shelving_while_reading};
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
@@ -41,6 +41,7 @@ pub(crate) async fn open(
     let dialect = Dialect {
         mark,
         epoch_begun_by,
+        vocabulary: Vocabulary::NEWEST.0,
     };
     tamsin_ledger::open_marking(settings, Some(dialect), Some(witness)).await
 }

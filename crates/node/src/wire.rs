@@ -28,9 +28,8 @@ pub use exchange::Exchange;
 pub use message::{Message, Overtaking};
 pub use sending::{send_all, send_all_in};
 
-/// The first byte of every envelope.
-const FORMAT: u8 = 8;
-/// The first byte of a blob that names kept parts, whose digests follow.
+/// The first byte of a blob that names kept parts, whose digests follow. That of an envelope is the
+/// link's [format](crate::link::Formats).
 const KEPT: u8 = 0;
 /// The longest frame that is read.
 const FRAME_BYTES: usize = 256 << 10;
@@ -68,14 +67,15 @@ fn invalid(problem: impl Into<String>) -> io::Error {
 
 /// Reads an envelope: a message without its parts, and where to find those.
 fn open_envelope<M: Message>(
+    format: u8,
     envelope: &[u8],
     parsed_bytes_max: usize,
 ) -> io::Result<(M, Vec<Stretch>)> {
     match envelope {
-        [FORMAT, rest @ ..] => bounded::from_bytes(rest, parsed_bytes_max)
+        [first, rest @ ..] if *first == format => bounded::from_bytes(rest, parsed_bytes_max)
             .map_err(|_| invalid("the peer sent a message that is malformed or too large")),
         _ => Err(invalid(format!(
-            "the peer does not speak wire format {FORMAT}; run the same release on both"
+            "the peer agreed to wire format {format}, and then sent another"
         ))),
     }
 }
@@ -232,7 +232,11 @@ impl Inbox {
     fn open<M: Message>(&self, envelope: &[u8]) -> io::Result<(M, Vec<Stretch>)> {
         let parsed_bytes_max =
             (envelope.len().saturating_mul(self.swelling_max)).min(2 * self.envelope_bytes_max);
-        open_envelope(envelope, parsed_bytes_max + PARSED_SLACK_BYTES)
+        open_envelope(
+            self.frames.format(),
+            envelope,
+            parsed_bytes_max + PARSED_SLACK_BYTES,
+        )
     }
 
     async fn piece(&mut self, progress: &mut impl FnMut()) -> io::Result<Piece> {

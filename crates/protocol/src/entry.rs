@@ -14,7 +14,7 @@ use crate::trail::{Deposit, TrailMark};
 use crate::{
     Admission, Attestation, Commitment, Completion, CompletionDetail, Configuration, Coverage,
     Digest, Endorsement, LogIndex, Manifest, Millis, Origin, PairRemark, PatientLink, Position,
-    Pseudonym, Seal, SignedHead, SiteId, Slot, TrainingPlan,
+    Pseudonym, Seal, SignedHead, SiteId, Slot, TrainingPlan, Vocabulary,
 };
 
 /// The first byte of every entry.
@@ -39,6 +39,13 @@ pub enum UnreadableEntry {
          upgrade this hub"
     )]
     Format(u8),
+    /// Every hub once ran a newer release than this one.
+    #[error(
+        "the ledger uses the events of vocabulary {0}, and this release reads those up to {newest}; \
+         upgrade this hub",
+        newest = Vocabulary::NEWEST.0
+    )]
+    Vocabulary(u8),
     /// It is not what its format says.
     #[error("the ledger has a malformed entry")]
     Malformed,
@@ -52,13 +59,21 @@ impl Entry {
 
     /// The inverse of [`Entry::to_bytes`].
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, UnreadableEntry> {
-        match bytes {
+        let entry: Self = match bytes {
             [FORMAT, rest @ ..] => {
-                postcard::from_bytes(rest).map_err(|_| UnreadableEntry::Malformed)
+                postcard::from_bytes(rest).map_err(|_| UnreadableEntry::Malformed)?
             }
-            [format, ..] => Err(UnreadableEntry::Format(*format)),
-            [] => Err(UnreadableEntry::Malformed),
+            [format, ..] => return Err(UnreadableEntry::Format(*format)),
+            [] => return Err(UnreadableEntry::Malformed),
+        };
+        for event in &entry.events {
+            if let Event::Vocabulary(vocabulary) = *event
+                && vocabulary > Vocabulary::NEWEST
+            {
+                return Err(UnreadableEntry::Vocabulary(vocabulary.0));
+            }
         }
+        Ok(entry)
     }
 
     /// The entry as statements that can each be shown without the others.
@@ -272,6 +287,8 @@ pub enum Event {
     Absent(Vec<SiteId>),
     /// A site has given back more of what lost entries said of complete erasures.
     CompletionDetails(Vec<CompletionDetail>),
+    /// Every hub reads this vocabulary, so later entries may use it.
+    Vocabulary(Vocabulary),
 }
 
 /// The terms on which a federation starts.

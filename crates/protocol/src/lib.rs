@@ -37,6 +37,7 @@ mod status;
 pub mod systems;
 pub mod trail;
 mod version;
+mod vocabulary;
 
 pub use addendum::{Addendum, CompletionDetail, LateHolding};
 pub use admission::{Admission, Application, Denial, Invitation, Succession, Ticket};
@@ -77,3 +78,4 @@ pub use statement::{
 };
 pub use status::{Asker, Completion, ErasureStatus, RosterStatus};
 pub use version::{Presence, Provenance, Version};
+pub use vocabulary::Vocabulary;

@@ -150,6 +150,7 @@ impl Upkeep {
             sites_linked: report.map_or(0, |(sites, _)| sites),
             epoch: self.epoch,
             standing: replica.archive.witness.standing(),
+            vocabulary: replica.losses.dialect().map_or(0, |own| own.vocabulary),
         })
     }
 
@@ -259,6 +260,8 @@ impl Upkeep {
         let mut view = self.replica.view();
         view.voting = self.voters().count() as u32;
         view.sites_linked_elsewhere = most_sites.unwrap_or(0);
+        let others = self.present().filter(|&(hub, _)| hub != self.replica.hub);
+        view.vocabularies_elsewhere = others.map(|(_, status)| status.vocabulary).collect();
     }
 
     fn statuses(&self, survey: &Survey) -> impl Iterator<Item = Option<HubStatus>> {

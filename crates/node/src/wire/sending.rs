@@ -8,7 +8,7 @@ use tamsin_protocol::{Digest, LogIndex, Part};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
-use super::{Exchange, FORMAT, KEPT, Message, OUTBOX_MESSAGES, Overtaking, Stretch};
+use super::{Exchange, KEPT, Message, OUTBOX_MESSAGES, Overtaking, Stretch};
 use crate::link::FrameWriter;
 
 const KEEPALIVE: Duration = Duration::from_secs(1);
@@ -107,7 +107,7 @@ impl<M: Message> Sender<M> {
             // A later one of its kind must not go ahead of it.
             self.turn_bytes = 0;
         }
-        self.send_blob(&envelope(message, &stretches)?).await?;
+        self.send_blob(&self.envelope(message, &stretches)?).await?;
         if let Some(parts) = parts {
             for part in &parts {
                 if !self.peer_has.contains_key(&part.digest()) {
@@ -130,7 +130,7 @@ impl<M: Message> Sender<M> {
                 self.take_from_outbox();
                 while let Some(message) = self.take_overtaking() {
                     self.frames.feed(&[]).await?;
-                    self.frames.feed(&envelope(message, &[])?).await?;
+                    self.frames.feed(&self.envelope(message, &[])?).await?;
                 }
             }
             self.frames.feed(chunk).await?;
@@ -150,10 +150,10 @@ impl<M: Message> Sender<M> {
             (place, _) => self.waiting.remove(place),
         }
     }
-}
 
-fn envelope(message: impl Message, stretches: &[Stretch]) -> io::Result<Vec<u8>> {
-    postcard::to_stdvec(&(FORMAT, &message, stretches)).map_err(io::Error::other)
+    fn envelope(&self, message: M, stretches: &[Stretch]) -> io::Result<Vec<u8>> {
+        postcard::to_stdvec(&(self.frames.format(), &message, stretches)).map_err(io::Error::other)
+    }
 }
 
 /// `peer_has` gives the place of each part in the last such message.

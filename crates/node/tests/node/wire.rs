@@ -235,7 +235,7 @@ async fn parts_that_were_kept_from_an_earlier_link_do_not_cross_a_new_one() {
 }
 
 #[tokio::test]
-async fn a_peer_of_another_release_is_refused_with_the_remedy() {
+async fn a_message_in_another_format_than_the_agreed_one_is_refused() {
     let key = SigningKey::from_bytes(&[1; 32]);
     let mut listener = Listener::bind(([127, 0, 0, 1], 0).into(), &key)
         .await
@@ -253,6 +253,6 @@ async fn a_peer_of_another_release_is_refused_with_the_remedy() {
         let error = Inbox::new(reader).receive::<ToHub>().await.unwrap_err();
         // Both ends log a link that ends with this kind as a warning.
         assert_eq!(error.kind(), std::io::ErrorKind::InvalidData);
-        assert!(error.to_string().contains("run the same release on both"));
+        assert!(error.to_string().contains("and then sent another"));
     }
 }

@@ -46,7 +46,7 @@ use tamsin_transparency::Shelf;
 
 use crate::overview::{Keepers, Overview};
 use crate::state::quorum_of;
-use crate::{CallId, Entry, Event, LogIndex, Millis, Reply, SiteId, State, ToHub};
+use crate::{CallId, Entry, Event, LogIndex, Millis, Reply, SiteId, State, ToHub, Vocabulary};
 
 /// Hubs take over one after another, this far apart, so that they seldom race.
 const STAGGER_MS: Millis = 150;
@@ -227,6 +227,15 @@ impl Hub {
         self.hubs_voting = hubs_voting;
     }
 
+    /// Notes the newest vocabulary of each hub that is up, this one included. A hub that is down may
+    /// come back with any release, so the ledger takes up a new vocabulary only when all are up.
+    pub fn set_vocabularies(&mut self, vocabularies: &[Vocabulary]) {
+        if let Role::Leading(leader) = &mut self.role {
+            let are_all_up = vocabularies.len() == usize::from(self.settings.hubs);
+            leader.common_vocabulary = vocabularies.iter().copied().min().filter(|_| are_all_up);
+        }
+    }
+
     /// Notes whether the links are still busy with the last version. Call it before each
     /// [`Hub::next_write`].
     pub fn set_relaying(&mut self, is_relaying: bool) {
@@ -371,6 +380,10 @@ impl Hub {
             }
             Role::Leading(leader) => leader.next_events(&self.state, now, wall_ms)?,
         };
+        assert!(
+            events.iter().all(|event| self.state.may_hold(event)),
+            "no hub writes a kind of event until the ledger says that every hub can read it"
+        );
         self.in_flight = Some(if events.is_empty() {
             Write::Touch(self.state.last_index())
         } else {

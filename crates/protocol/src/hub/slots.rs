@@ -400,7 +400,8 @@ impl Slots {
 
     /// Whether the version in service has a patient whose erasure is overdue, or may be held back.
     pub(super) fn has_overdue(&self, state: &State, now: Millis) -> bool {
-        let is_overdue = |(_, written_at)| now >= written_at + OVERDUE_FACTOR * state.away_after_ms();
+        let is_overdue =
+            |(_, written_at)| now >= written_at + OVERDUE_FACTOR * state.away_after_ms();
         self.uncleared(state).any(is_overdue) || !self.held_back.is_empty()
     }
 

@@ -390,7 +390,9 @@ impl<'a> Overview<'a> {
     fn blocked(&self) -> Vec<usize> {
         let state = self.state;
         let owed = (self.silences_ms.iter())
-            .filter(|&&(site, silent_ms)| silent_ms >= state.away_after_ms() || !state.belongs(site))
+            .filter(|&&(site, silent_ms)| {
+                silent_ms >= state.away_after_ms() || !state.belongs(site)
+            })
             .map(|&(site, _)| state.erasures().owed_indexes(site))
             .collect_vec();
         let indexes = owed.iter().map(|owed| owed.iter().copied());

@@ -22,6 +22,7 @@ mod pair;
 mod persons;
 mod previews;
 mod proposals;
+mod readable;
 mod receipts;
 mod recovery;
 mod reports;
@@ -65,7 +66,7 @@ use crate::trail::Deposited;
 use crate::{
     Digest, Entry, ErasureRequest, Event, Fact, Genesis, Header, Incarnation, LogIndex, Millis,
     PairRemark, PatientLink, Position, Provenance, Pseudonym, Publication, Remark, SiteId,
-    SlotChange, TrainingPlans,
+    SlotChange, TrainingPlans, Vocabulary,
 };
 
 /// See [`State::away_after_ms`].
@@ -89,6 +90,7 @@ pub struct State {
     /// Those neither decided nor withdrawn, by id.
     proposals: OrdMap<Digest, OpenProposal>,
     lease_ms: Millis,
+    vocabulary: Vocabulary,
     plans: TrainingPlans,
     systems: Declarations,
     /// The head just after the last change to the [`Configuration`](crate::Configuration).
@@ -150,6 +152,7 @@ impl State {
             governance: genesis.governance(),
             proposals: OrdMap::new(),
             lease_ms: genesis.lease_ms,
+            vocabulary: Vocabulary::FIRST,
             plans: TrainingPlans {
                 serving: genesis.plan.clone(),
                 candidate: None,
@@ -271,6 +274,7 @@ impl State {
             // The ledger's genesis overrules this hub's own settings.
             Event::Genesis(genesis) => *self = Self::new(genesis),
             Event::Lead { hub, .. } => self.note_leader(*hub),
+            Event::Vocabulary(vocabulary) => self.vocabulary = *vocabulary,
             Event::Describe { .. } => {}
             Event::Join(incarnation) => _ = self.incarnations.insert(*incarnation),
             Event::Lapse(incarnation) => _ = self.incarnations.remove(incarnation),
@@ -536,6 +540,11 @@ impl State {
     /// whose lease is shorter has stopped serving by then, and counts as away that much sooner.
     pub fn away_after_ms(&self) -> Millis {
         self.lease_ms().min(AWAY_AFTER_MS)
+    }
+
+    /// The kinds of event that every hub can read.
+    pub fn vocabulary(&self) -> Vocabulary {
+        self.vocabulary
     }
 
     /// What sites train.

@@ -33,3 +33,4 @@ mod relay;
 mod script;
 mod set_aside;
 mod taking_back;
+mod vocabulary;

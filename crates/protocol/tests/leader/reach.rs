@@ -5,7 +5,7 @@ use tamsin_protocol::*;
 use crate::script::*;
 
 /// One hub of three, which has watched a leader and then taken over, and which all sites reach.
-fn leader_of(sites: u16) -> Script {
+pub fn leader_of(sites: u16) -> Script {
     successor_in(Script::founded(sites), sites)
 }
 

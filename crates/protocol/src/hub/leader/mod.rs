@@ -25,7 +25,7 @@ use super::settings::{GRACE_MS, Settings};
 use super::slots::Slots;
 use crate::{
     Answer, Application, CallId, CopyName, Event, LogIndex, Millis, ReceiptKey, Reply,
-    SignedConfiguration, SignedHead, Signer, SiteId, State, ToSite,
+    SignedConfiguration, SignedHead, Signer, SiteId, State, ToSite, Vocabulary,
 };
 
 /// A write that has just succeeded.
@@ -64,6 +64,8 @@ pub(super) struct LeaderState {
     /// The copies that this halt has taken back. The keepers have much the same, so most that come
     /// later need not be opened.
     taken_back: HashSet<CopyName>,
+    /// The newest vocabulary that every hub reads, if all of them have said.
+    pub(super) common_vocabulary: Option<Vocabulary>,
     lookups_taken: u64,
     built_at: Millis,
     /// Until the ledger says that it is over, the leader acts on nothing. It then goes on listening
@@ -104,6 +106,7 @@ impl LeaderState {
             confirmations: Confirmations::default(),
             naming: Naming::new(&precautions.fail_together),
             taken_back: HashSet::new(),
+            common_vocabulary: None,
             lookups_taken: 0,
             built_at: now,
             survey: Survey::of(state, precautions),

@@ -79,6 +79,11 @@ impl LeaderState {
             // This goes ahead of any change of the membership, which the choice has not seen.
             let naming = self.naming.next_event(state, &self.keeping, now);
             entry.events.extend(naming);
+            if self.common_vocabulary > Some(state.vocabulary()) {
+                entry
+                    .events
+                    .extend(self.common_vocabulary.map(Event::Vocabulary));
+            }
             if state.erasures().has_unjudged() {
                 entry.events.push(Event::Judge(STEP_ERASURES));
             }
