@@ -282,13 +282,23 @@ impl Client {
 
     /// The progress of up to [`IDS_MAX`] erasures, in order.
     pub async fn lookup(&self, ids: &[Pseudonym]) -> Result<Vec<Option<Erasure>>, Error> {
+        self.lookup_after(ids, State::Accepted).await
+    }
+
+    /// The same, but the site replies only when all have reached `wait`, or after 30 s.
+    pub async fn lookup_after(
+        &self,
+        ids: &[Pseudonym],
+        wait: State,
+    ) -> Result<Vec<Option<Erasure>>, Error> {
         let lookup = Lookup {
             ids: ids.iter().map(Pseudonym::to_string).collect(),
         };
-        Ok(self
-            .post::<Erasures>("/v1/erasures/lookup", &lookup)
-            .await?
-            .erasures)
+        let path = match wait {
+            State::Accepted => "/v1/erasures/lookup".into(),
+            later => format!("/v1/erasures/lookup?wait={later}"),
+        };
+        Ok(self.post::<Erasures>(&path, &lookup).await?.erasures)
     }
 
     /// A complete erasure's certificate, as a file for `tamsin verify`.

@@ -245,9 +245,19 @@ impl Site {
         &self,
         pseudonyms: Vec<Pseudonym>,
     ) -> Result<Vec<Option<ErasureStatus>>, Error> {
+        self.lookup_after(pseudonyms, None).await
+    }
+
+    /// The same, once all of them have reached the stage in `wait`, or its time is over.
+    pub async fn lookup_after(
+        &self,
+        pseudonyms: Vec<Pseudonym>,
+        wait: Option<(Stage, Duration)>,
+    ) -> Result<Vec<Option<ErasureStatus>>, Error> {
+        let wait = wait.map(|(stage, limit)| (stage, limit.as_millis() as u64));
         let mut statuses = Vec::with_capacity(pseudonyms.len());
         for pseudonyms in pseudonyms.chunks(CALL_PATIENTS_MAX) {
-            statuses.extend(self.statuses(pseudonyms.to_vec(), None).await?);
+            statuses.extend(self.statuses(pseudonyms.to_vec(), wait).await?);
         }
         Ok(statuses)
     }

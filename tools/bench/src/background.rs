@@ -15,8 +15,9 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, sleep_until};
 
 use super::Bench;
+use super::erasures::Erasures;
 
-const ACCURACY_PAUSE: Duration = Duration::from_millis(100);
+const ACCURACY_PAUSE: Duration = Duration::from_secs(1);
 const DISK_PAUSE: Duration = Duration::from_millis(200);
 
 /// Patients whom no site has. It is always the same ones, so a change in the score is the model's.
@@ -89,16 +90,26 @@ impl Bench<'_> {
         loads.join_all().await.into_iter().collect()
     }
 
-    /// Scores the model again and again.
+    /// Scores the model at the first fence, and then once a second.
+    ///
+    /// The model is weakest at a fence, when all that saw the patients has been taken out and
+    /// perhaps nothing is retrained yet. Scoring takes a site some tenths of a core-second, so more
+    /// samples would slow the erasures that are being timed.
     pub(super) async fn sample_accuracy(
         &self,
         site: &Client,
+        erasures: &Erasures<'_>,
         over: &Cell<bool>,
     ) -> Result<Vec<f64>> {
-        let mut scores = Vec::new();
+        erasures.first_fence().await;
+        let mut scores = Vec::from_iter(self.test_set.score(site).await?);
+        let mut scored = Instant::now();
         while !over.get() {
-            scores.extend(self.test_set.score(site).await?);
-            sleep(ACCURACY_PAUSE).await;
+            if scored.elapsed() >= ACCURACY_PAUSE {
+                scores.extend(self.test_set.score(site).await?);
+                scored = Instant::now();
+            }
+            sleep(ACCURACY_PAUSE / 10).await;
         }
         Ok(scores)
     }

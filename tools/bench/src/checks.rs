@@ -162,12 +162,8 @@ mod tests {
             )],
         };
         let timeline = Timeline {
-            id: Default::default(),
-            due: at(10),
-            accepted: at(11),
             fenced: Some(at(20)),
-            purged: None,
-            complete: None,
+            ..Timeline::new(Default::default(), at(10), at(11))
         };
         for (slices, first, last, broken) in [
             (5, 1, 21, true),

@@ -9,6 +9,7 @@ mod background;
 mod census;
 mod checks;
 mod erasures;
+mod following;
 mod machines;
 mod measure;
 mod people;
@@ -22,7 +23,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
 use tamsin_client::shapes::{Shards, Status};
 use tamsin_client::{Client, retry};
@@ -31,6 +32,7 @@ use tamsin_testbed::synth::{self, Population};
 
 use self::background::TestSet;
 use self::census::Census;
+use self::following::Following;
 pub use self::report::Report;
 pub use self::scenario::Scenario;
 use self::traffic::Questions;
@@ -56,6 +58,10 @@ pub struct Settings {
     pub arrivals_a_second: u32,
     /// How many patients to measure accuracy on.
     pub held_out: u32,
+    /// Whether to poll for the states of erasures even where a lookup could wait for them. Polling
+    /// slows the leading hub, so turn it on only to compare with a release whose lookups cannot
+    /// wait. journal/timing-without-polling.md has the difference.
+    pub poll: bool,
     /// How long any one step may take.
     pub patience: Duration,
 }
@@ -86,6 +92,7 @@ struct Bench<'a> {
     population: Arc<Population>,
     questions: Arc<Questions>,
     test_set: TestSet,
+    following: Following,
 }
 
 /// Loads the federation, runs the scenarios, and then times a full retrain.
@@ -112,6 +119,10 @@ pub async fn run(
         Arc::new(Questions::new(&population)),
         TestSet::new(&population, settings.held_out),
     );
+    let following = match settings.poll {
+        true => Following::Polling,
+        false => Following::best_for(sites.first().context("the federation has no site")?).await?,
+    };
     let bench = Bench {
         settings,
         cluster,
@@ -120,6 +131,7 @@ pub async fn run(
         population,
         questions,
         test_set,
+        following,
     };
     match cluster {
         Some(cluster) => cluster.watching(bench.run(observer)).await,

@@ -50,7 +50,12 @@ impl Bench<'_> {
         let up = (0..self.sites.len())
             .filter(|&site| Some(site) != down)
             .collect();
-        let erasures = Erasures::new(&patients, violations, self.settings.patience);
+        let erasures = Erasures::new(
+            &patients,
+            violations,
+            self.following,
+            self.settings.patience,
+        );
         ScenarioRun {
             bench: self,
             scenario,
@@ -97,7 +102,7 @@ impl ScenarioRun<'_> {
         let (ended, arrivals, aurocs, peak_bytes) = try_join!(
             erase,
             bench.admit(up, over),
-            bench.sample_accuracy(judged, over),
+            bench.sample_accuracy(judged, &self.erasures, over),
             bench.sample_disk(up, over)
         )?;
         let cpu_s = bench.cpu().since(cpu_before);
@@ -224,6 +229,7 @@ impl ScenarioRun<'_> {
                 erasures
                     .watch(office, |index| !erasures.patients[index].is_at(down))
                     .await?;
+                erasures.look_at_open(office).await?;
                 for (_, timeline) in erasures
                     .timelines()
                     .iter()

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use serde::Serialize;
 
+use super::following::Following;
 use super::promises::Promise;
 use super::traffic::{Answer, Sample};
 use super::{Bench, Scenario};
@@ -53,6 +54,7 @@ pub(super) struct Setting {
     seed: u64,
     predictions_a_second: u32,
     arrivals_a_second: u32,
+    following: Following,
     cores: Option<usize>,
 }
 
@@ -80,6 +82,7 @@ impl Setting {
             seed: bench.settings.population.seed,
             predictions_a_second: bench.settings.predictions_a_second,
             arrivals_a_second: bench.settings.arrivals_a_second,
+            following: bench.following,
             cores: std::thread::available_parallelism().ok().map(usize::from),
         }
     }

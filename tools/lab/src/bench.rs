@@ -49,6 +49,10 @@ pub struct Args {
     /// How many patients to measure AUROC on
     #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(..=10_000))]
     held_out: u32,
+    /// Poll for the states of erasures instead of waiting for them. This slows the leading hub; use
+    /// it to compare with an older release, whose lookups cannot wait
+    #[arg(long)]
+    poll: bool,
     /// Give up when a step makes no progress for this long
     #[arg(long, default_value = "10m", value_parser = humantime::parse_duration)]
     patience: Duration,
@@ -201,6 +205,7 @@ pub async fn run(args: Args) -> Result<()> {
         predictions_a_second: args.rate,
         arrivals_a_second: args.arrivals,
         held_out: args.held_out,
+        poll: args.poll,
         patience: args.patience,
     };
     let narrator = Narrator(progress::bar("records loaded", Some(population.records)));

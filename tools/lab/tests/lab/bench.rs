@@ -33,6 +33,13 @@ fn the_benchmark_runs_every_scenario_and_sees_no_promise_broken() {
             outcome["wait_ms"]["p99"].is_f64() && outcome["rows_trained"] != 0,
             "{outcome}"
         );
+        let longest = |field: &str| outcome[field]["max"].as_f64().unwrap();
+        assert!(
+            longest("acknowledged_ms") <= longest("fenced_ms"),
+            "{outcome}"
+        );
+        assert!(longest("purged_ms") <= longest("wait_ms"), "{outcome}");
+        assert_ne!(outcome["auroc"]["samples_during"], 0);
     }
     assert_ne!(scenarios["hospital-down"]["held_up"], 0);
     assert_eq!(report["full_retrain"]["same_version"], true);
@@ -61,7 +68,9 @@ async fn the_benchmark_runs_twice_against_a_federation_that_it_did_not_start() -
     let line =
         "bench --cluster . --records 20k --storm 100 --scenarios storm --rate 100 --held-out 0";
     let first = report(cluster.dir(), line);
-    let second = report(cluster.dir(), &format!("{line} --loaded"));
+    let second = report(cluster.dir(), &format!("{line} --loaded --poll"));
+    assert_eq!(first["setting"]["following"], "waiting");
+    assert_eq!(second["setting"]["following"], "polling");
     assert_eq!(
         (&first["setting"]["records"], &first["full_retrain"]),
         (&json!(20_000), &Value::Null)
