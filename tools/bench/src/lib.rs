@@ -10,6 +10,7 @@ mod census;
 mod checks;
 mod erasures;
 mod following;
+mod links;
 mod machines;
 mod measure;
 mod people;
@@ -141,6 +142,7 @@ pub async fn run(
 
 impl Bench<'_> {
     async fn run(&self, observer: &dyn Observer) -> Result<Report> {
+        self.all_hubs_voting().await?;
         let started = Instant::now();
         if !self.settings.loaded {
             tamsin_testbed::load_population(&self.sites, &self.population, |rows| {
@@ -210,6 +212,14 @@ impl Bench<'_> {
                 .map(|site| retry(tamsin_testbed::PATIENCE, || site.status())),
         )
         .await?)
+    }
+
+    /// A hub that is still starting, or catching up after a fault, would disturb the next figure.
+    async fn all_hubs_voting(&self) -> Result<()> {
+        match self.cluster {
+            Some(cluster) => cluster.all_hubs_voting(self.settings.patience).await,
+            None => Ok(()),
+        }
     }
 
     async fn settle(&self) -> Result<Vec<Status>> {

@@ -12,6 +12,7 @@ use tokio::try_join;
 use super::census::{Census, Held, by_shard};
 use super::checks::{self, Provenance};
 use super::erasures::{Erasures, Timeline};
+use super::links::{Meters, NetworkUse};
 use super::promises::{Promise, Violations};
 use super::report::{Accuracy, Arrivals, Outcome, Predictions, Spread};
 use super::traffic::{Sample, Traffic};
@@ -78,6 +79,7 @@ impl ScenarioRun<'_> {
             violations,
             ..
         } = self;
+        bench.all_hubs_voting().await?;
         let mut before = bench.settle().await?;
         let replays_before = bench.replays().await?;
         // Hospitals weigh the same members differently, so only one's scores can be compared.
@@ -92,14 +94,14 @@ impl ScenarioRun<'_> {
         .await?;
         sleep(MARGIN).await;
 
-        let cpu_before = bench.cpu();
+        let (cpu_before, meters_before) = (bench.cpu(), Meters::read(bench.cluster));
         let (began, over) = (Instant::now(), &Cell::new(false));
         let erase = async {
             self.erase(&traffic).await?;
             over.set(true);
-            Ok(Instant::now())
+            Ok((Instant::now(), Meters::read(bench.cluster)))
         };
-        let (ended, arrivals, aurocs, peak_bytes) = try_join!(
+        let ((ended, meters_ended), arrivals, aurocs, peak_bytes) = try_join!(
             erase,
             bench.admit(up, over),
             bench.sample_accuracy(judged, &self.erasures, over),
@@ -109,6 +111,7 @@ impl ScenarioRun<'_> {
         sleep_until((ended + MARGIN).into()).await;
         let samples = traffic.stop().await?;
         let after = bench.settle().await?;
+        let network = NetworkUse::of(&meters_before, &meters_ended, &Meters::read(bench.cluster));
 
         let timelines = self.erasures.timelines();
         let versions = self.check(&timelines, &samples).await?;
@@ -149,6 +152,7 @@ impl ScenarioRun<'_> {
             peak_checkpoint_bytes: peak_bytes.max(settled_bytes),
             peak_lineages: peak_bytes.max(settled_bytes) as f64 / settled_bytes as f64,
             cpu_s,
+            network,
             violations: violations.counts(),
         })
     }

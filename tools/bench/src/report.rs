@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use serde::Serialize;
 
 use super::following::Following;
+use super::links::{NetworkSetting, NetworkUse};
 use super::promises::Promise;
 use super::traffic::{Answer, Sample};
 use super::{Bench, Scenario};
@@ -55,6 +56,7 @@ pub(super) struct Setting {
     predictions_a_second: u32,
     arrivals_a_second: u32,
     following: Following,
+    network: Option<NetworkSetting>,
     cores: Option<usize>,
 }
 
@@ -68,10 +70,12 @@ impl Setting {
             .map(|site| bench.population.records_at(site))
             .collect();
         sizes.sort_unstable();
+        let network = bench.cluster.and_then(|cluster| cluster.network());
+        let is_chosen = |flag: &&String| !flag.starts_with("--host=");
         Self {
             sites,
             hubs: spec.map(|spec| spec.hubs),
-            init_flags: spec.map(|spec| spec.flags.clone()),
+            init_flags: spec.map(|spec| spec.flags.iter().filter(is_chosen).cloned().collect()),
             lease_ms: spec.map(|spec| spec.lease.as_millis()),
             shards,
             records,
@@ -83,6 +87,7 @@ impl Setting {
             predictions_a_second: bench.settings.predictions_a_second,
             arrivals_a_second: bench.settings.arrivals_a_second,
             following: bench.following,
+            network: network.map(|network| network.conditions().into()),
             cores: std::thread::available_parallelism().ok().map(usize::from),
         }
     }
@@ -121,6 +126,7 @@ pub(super) struct Outcome {
     /// That peak, over what the checkpoints take when all is settled.
     pub peak_lineages: f64,
     pub cpu_s: Cpu,
+    pub network: Option<NetworkUse>,
     pub violations: BTreeMap<Promise, u64>,
 }
 
@@ -308,6 +314,16 @@ impl fmt::Display for Outcome {
             p99(latency_ms)
         )?;
         write!(f, "{} unanswered", refused + failed)?;
+        write!(
+            f,
+            ", median {:.0}, fenced {:.0}, loads {:.0}",
+            self.wait_ms.map_or(f64::NAN, |spread| spread.p50),
+            p99(self.fenced_ms),
+            p99(self.arrivals.latency_ms)
+        )?;
+        if let Some(network) = &self.network {
+            write!(f, ", {network}")?;
+        }
         match self.auroc {
             Accuracy {
                 before: Some(before),

@@ -1,6 +1,6 @@
 //! `tamsin-lab bench`.
 
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tamsin_bench::{Observer, Scenario, Settings, Subject};
 use tamsin_terminal::flags::PopulationArgs;
 use tamsin_testbed::synth::{self, Ids};
-use tamsin_testbed::{Cluster, Spec};
+use tamsin_testbed::{Cluster, Conditions, Network, Spec};
 
 use crate::program::Program;
 use crate::progress;
@@ -24,6 +24,7 @@ use crate::progress;
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   tamsin-lab bench --hubs 3
+  tamsin-lab bench --hubs 3 --network regional --scenarios single,storm
   tamsin-lab bench --learner mlp --shards 20 --slices 50 --scenarios single,storm
   tamsin-lab bench --linked 0.3 --scenarios storm    (compare with --shared 0.3)
   tamsin-lab bench --sites 4 --records 400k --storm 500")]
@@ -65,12 +66,14 @@ pub struct Args {
         next_help_heading = "A federation of its own, as for `tamsin init`"
     )]
     federation: Federation,
+    #[command(flatten, next_help_heading = "The network between its nodes")]
+    links: Links,
     /// Use the running federation that DIR/cluster.json describes. It keeps the synthetic records,
     /// and learns from them: never name one that is in clinical use
     #[arg(
         long,
         value_name = "DIR",
-        conflicts_with_all = ["Federation", "sites", "tamsin"],
+        conflicts_with_all = ["Federation", "Links", "sites", "tamsin"],
         help_heading = "Another federation"
     )]
     cluster: Option<PathBuf>,
@@ -82,7 +85,37 @@ pub struct Args {
     json: bool,
 }
 
+#[derive(Clone, Copy, ValueEnum)]
+enum NetworkKind {
+    /// A round trip of 40 ms between any two nodes, and links of limited speed
+    Regional,
+}
+
 #[derive(clap::Args)]
+struct Links {
+    /// Delay and pace every packet between two nodes. It needs Linux, root and the command `ip`
+    /// [default: the nodes share the loopback]
+    #[arg(long, value_name = "KIND")]
+    network: Option<NetworkKind>,
+    /// What each site's link carries in each direction, in Mbit/s
+    #[arg(long, value_name = "N", default_value = "50", requires = "network")]
+    site_mbit: NonZeroU32,
+    /// The same for each hub
+    #[arg(long, value_name = "N", default_value = "50", requires = "network")]
+    hub_mbit: NonZeroU32,
+}
+
+impl Links {
+    fn conditions(&self) -> Option<Conditions> {
+        self.network.map(|NetworkKind::Regional| Conditions {
+            round_trip: Duration::from_millis(40),
+            site_mbit: self.site_mbit.get(),
+            hub_mbit: self.hub_mbit.get(),
+        })
+    }
+}
+
+#[derive(Clone, clap::Args)]
 pub(super) struct Federation {
     /// 1, 3 or 5
     #[arg(long, default_value_t = 1)]
@@ -173,17 +206,34 @@ pub(super) fn allow_many_connections() {
     );
 }
 
-#[tokio::main(worker_threads = 4)]
-pub async fn run(args: Args) -> Result<()> {
+pub fn run(args: Args) -> Result<()> {
     allow_many_connections();
+    let population = args.population.settings();
+    let mut spec = args.federation.clone().spec(population);
+    let mut network = None;
+    if let Some(conditions) = args.links.conditions() {
+        // `tamsin init` has no default for this once the nodes have addresses of their own.
+        spec = spec.with((population.ids != Ids::Local).then_some("--ids=shared"));
+        network = Some(Network::enter(&spec, conditions)?);
+    }
+    measure(args, spec, network)
+}
 
+#[tokio::main(worker_threads = 4)]
+async fn measure(args: Args, spec: Spec, network: Option<Network>) -> Result<()> {
     let population = args.population.settings();
     let cluster;
     let subject = match &args.cluster {
         Some(dir) => Subject::Remote(dir),
         None => {
-            cluster =
-                Cluster::launch(args.program.find()?, args.federation.spec(population)).await?;
+            let program = args.program.find()?;
+            let launch = async {
+                match network {
+                    Some(network) => Cluster::launch_on(network, program, spec).await,
+                    None => Cluster::launch(program, spec).await,
+                }
+            };
+            cluster = crate::interrupt::unless_interrupted(launch).await?;
             Subject::Local(&cluster)
         }
     };

@@ -46,6 +46,43 @@ fn the_benchmark_runs_every_scenario_and_sees_no_promise_broken() {
 }
 
 #[test]
+#[ignore = "needs root"]
+fn on_a_regional_network_erasures_take_round_trips_and_the_leaders_bytes_are_counted() {
+    let line = "bench --network regional --hub-mbit 1000 --sites 3 --hubs 3 --records 45k \
+        --storm 50 --singles 3 --rate 100 --held-out 0 --scenarios single,hub-killed";
+    let report = report(Path::new("."), line);
+    assert_eq!(
+        report["setting"]["network"],
+        json!({"round_trip_ms": 40, "site_mbit": 50, "hub_mbit": 1000})
+    );
+    for outcome in report["scenarios"].as_object().unwrap().values() {
+        // An acknowledgement takes a trip to the leader, and one from there to another hub.
+        assert!(outcome["acknowledged_ms"]["p50"].as_f64() > Some(80.0));
+        assert!(outcome["network"]["leader_sent_mb"].as_f64() > Some(0.0));
+    }
+    assert_eq!(report["full_retrain"]["same_version"], true);
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_regional_network_names_the_rights_that_it_lacks() -> Result<()> {
+    let output = std::process::Command::new("setpriv")
+        .args([
+            "--bounding-set=-sys_admin",
+            "--inh-caps=-sys_admin",
+            crate::LAB,
+        ])
+        .args(["bench", "--network", "regional"])
+        .output()?;
+    let said = String::from_utf8(output.stderr)?;
+    assert!(
+        !output.status.success() && said.contains("run this as root"),
+        "{said}"
+    );
+    Ok(())
+}
+
+#[test]
 fn linked_ids_give_the_same_work_as_shared_ones_and_spare_the_strangers() {
     let [shared, linked] = ["shared", "linked"].map(|ids| {
         let sizes = "--sites 4 --records 45k --storm 100 --rate 100 --held-out 0";
