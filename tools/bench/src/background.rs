@@ -9,7 +9,6 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use tamsin_client::{Client, retry};
 use tamsin_records::{Format, to_csv};
-use tamsin_testbed::PATIENCE;
 use tamsin_testbed::synth::Population;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, sleep_until};
@@ -43,11 +42,11 @@ impl TestSet {
     }
 
     /// The AUROC of what `site` serves now, in points; none if the patients' labels are all alike.
-    pub(super) async fn score(&self, site: &Client) -> Result<Option<f64>> {
+    async fn score(&self, site: &Client, patience: Duration) -> Result<Option<f64>> {
         if self.labels.is_empty() {
             return Ok(None);
         }
-        let risks = retry(PATIENCE, || {
+        let risks = retry(patience, || {
             site.predict_batch(Format::Csv, self.body.clone())
         })
         .await?
@@ -55,6 +54,13 @@ impl TestSet {
         let scored: Vec<_> = risks.into_iter().zip(self.labels.iter().copied()).collect();
         let areas = tokio::task::spawn_blocking(|| tamsin_learn::metrics::areas(scored)).await?;
         Ok(areas.map(|areas| 100.0 * areas.auroc))
+    }
+}
+
+impl Bench<'_> {
+    /// The AUROC of what `site` serves, as soon as it serves anything.
+    pub(super) async fn score(&self, site: &Client) -> Result<Option<f64>> {
+        self.test_set.score(site, self.settings.patience).await
     }
 }
 
@@ -78,10 +84,10 @@ impl Bench<'_> {
                 up[0]
             }]
             .clone();
+            let (body, patience) = (Bytes::from(to_csv(&[stay])), self.settings.patience);
             loads.spawn(async move {
-                tamsin_testbed::load(&site, &[stay])
-                    .await
-                    .map(|loaded| (loaded.stored, due.elapsed()))
+                let loaded = retry(patience, || site.load(Format::Csv, body.clone())).await?;
+                Ok((loaded.stored, due.elapsed()))
             });
             number = number.wrapping_add(1);
             due += Duration::from_secs(1) / self.settings.arrivals_a_second;
@@ -102,11 +108,11 @@ impl Bench<'_> {
         over: &Cell<bool>,
     ) -> Result<Vec<f64>> {
         erasures.first_fence().await;
-        let mut scores = Vec::from_iter(self.test_set.score(site).await?);
+        let mut scores = Vec::from_iter(self.score(site).await?);
         let mut scored = Instant::now();
         while !over.get() {
             if scored.elapsed() >= ACCURACY_PAUSE {
-                scores.extend(self.test_set.score(site).await?);
+                scores.extend(self.score(site).await?);
                 scored = Instant::now();
             }
             sleep(ACCURACY_PAUSE / 10).await;

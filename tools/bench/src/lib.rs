@@ -7,8 +7,10 @@
 
 mod background;
 mod census;
+mod certificates;
 mod checks;
 mod erasures;
+mod faults;
 mod following;
 mod links;
 mod machines;
@@ -53,6 +55,12 @@ pub struct Settings {
     pub storm: usize,
     /// How long the trickle takes.
     pub trickle: Duration,
+    /// Erasures a second in the scenarios whose faults take turns.
+    pub steady_a_second: u32,
+    /// How long each of those faults lasts.
+    pub outage: Duration,
+    /// How long the erasures go on after each.
+    pub calm: Duration,
     /// Across all sites, outside bursts.
     pub predictions_a_second: u32,
     /// New stays, across all sites.

@@ -7,6 +7,8 @@ use std::time::{Duration, Instant};
 
 use serde::Serialize;
 
+use super::certificates::Certificates;
+use super::faults::Turn;
 use super::following::Following;
 use super::links::{NetworkSetting, NetworkUse};
 use super::promises::Promise;
@@ -127,6 +129,8 @@ pub(super) struct Outcome {
     pub peak_lineages: f64,
     pub cpu_s: Cpu,
     pub network: Option<NetworkUse>,
+    pub faults: Vec<Turn>,
+    pub certificates: Option<Certificates>,
     pub violations: BTreeMap<Promise, u64>,
 }
 
@@ -167,6 +171,9 @@ pub(super) struct Predictions {
     sent: usize,
     refused: usize,
     failed: usize,
+    /// How many sites left any unanswered, and the longest that one did so without a break.
+    hospitals_out: usize,
+    longest_outage_s: f64,
     latency_ms: Option<Spread>,
     /// The part of the latency that went by before the generator got to a request.
     generator_lag_ms: Option<Spread>,
@@ -183,7 +190,10 @@ impl Predictions {
             .iter()
             .filter_map(Sample::prediction)
             .map(|p| p.shards_serving as f64 / p.shards_total as f64);
+        let outages = longest_outages(samples);
         Self {
+            hospitals_out: outages.len(),
+            longest_outage_s: outages.values().max().map_or(0.0, Duration::as_secs_f64),
             sent: samples.len(),
             refused: samples
                 .iter()
@@ -199,6 +209,23 @@ impl Predictions {
             least_share_of_shards: shares.reduce(f64::min),
         }
     }
+}
+
+/// For each site that had any, its longest outage. One runs from when a prediction was due that got
+/// no answer, until the next was due that did. The `samples` are in the order of their schedule.
+fn longest_outages(samples: &[Sample]) -> BTreeMap<usize, Duration> {
+    let (mut out_since, mut longest) = (BTreeMap::new(), BTreeMap::<_, Duration>::new());
+    for sample in samples {
+        let since = match sample.prediction() {
+            Some(_) => out_since.remove(&sample.site),
+            None => Some(*out_since.entry(sample.site).or_insert(sample.due)),
+        };
+        if let Some(since) = since {
+            let known = longest.entry(sample.site).or_default();
+            *known = (sample.due - since).max(*known);
+        }
+    }
+    longest
 }
 
 #[derive(Serialize)]
@@ -323,6 +350,9 @@ impl fmt::Display for Outcome {
         )?;
         if let Some(network) = &self.network {
             write!(f, ", {network}")?;
+        }
+        if let Some(certificates) = &self.certificates {
+            write!(f, ", {certificates}")?;
         }
         match self.auroc {
             Accuracy {

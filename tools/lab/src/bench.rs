@@ -29,7 +29,7 @@ use crate::progress;
   tamsin-lab bench --linked 0.3 --scenarios storm    (compare with --shared 0.3)
   tamsin-lab bench --sites 4 --records 400k --storm 500")]
 pub struct Args {
-    /// What to run, in this order [default: all that the federation allows]
+    /// What to run, in this order [default: those up to `serving` that the federation allows]
     #[arg(long, alias = "scenario", value_delimiter = ',')]
     scenarios: Vec<Scenario>,
     /// How many single erasures
@@ -41,6 +41,15 @@ pub struct Args {
     /// How long the trickle takes
     #[arg(long, default_value = "20s", value_parser = humantime::parse_duration)]
     over: Duration,
+    /// Erasures a second in the scenarios with steady erasures
+    #[arg(long, default_value = "14")]
+    steady: NonZeroU32,
+    /// How long a node stays killed, paused or cut off in those scenarios
+    #[arg(long, default_value = "8s", value_parser = humantime::parse_duration)]
+    outage: Duration,
+    /// How long their erasures go on after each outage
+    #[arg(long, default_value = "14s", value_parser = humantime::parse_duration)]
+    calm: Duration,
     /// Predictions a second
     #[arg(long, default_value_t = 3000)]
     rate: u32,
@@ -237,9 +246,8 @@ async fn measure(args: Args, spec: Spec, network: Option<Network>) -> Result<()>
             Subject::Local(&cluster)
         }
     };
-    let possible = Scenario::value_variants()
-        .iter()
-        .copied()
+    let possible = Scenario::USUAL
+        .into_iter()
         .filter(|scenario| scenario.unmet_need(subject).is_none());
     let settings = Settings {
         population,
@@ -252,6 +260,9 @@ async fn measure(args: Args, spec: Spec, network: Option<Network>) -> Result<()>
         singles: args.singles.get(),
         storm: args.storm.get(),
         trickle: args.over,
+        steady_a_second: args.steady.get(),
+        outage: args.outage,
+        calm: args.calm,
         predictions_a_second: args.rate,
         arrivals_a_second: args.arrivals,
         held_out: args.held_out,

@@ -82,6 +82,45 @@ fn a_regional_network_names_the_rights_that_it_lacks() -> Result<()> {
     Ok(())
 }
 
+const BRIEF_FAULTS: &str = "bench --sites 3 --hubs 3 --records 45k --storm 20 --rate 100 \
+    --held-out 0 --lease 3s --calm 500ms";
+
+#[test]
+fn faults_take_their_turns_under_steady_erasures_and_certificates_are_timed() {
+    let scenarios =
+        "hubs-killed,hubs-paused,hubs-away,leader-restarted,site-restarted,certificates";
+    let line = format!("{BRIEF_FAULTS} --outage 1s --scenarios {scenarios}");
+    let scenarios = &report(Path::new("."), &line)["scenarios"];
+    let victims = |scenario: &str| {
+        let turns = scenarios[scenario]["faults"].as_array().unwrap();
+        Value::from_iter(turns.iter().map(|turn| turn["nodes"].clone()))
+    };
+    let each_hub = json!([["hub-1"], ["hub-2"], ["hub-3"]]);
+    assert_eq!(victims("hubs-killed"), each_hub);
+    assert_eq!(victims("hubs-paused"), each_hub);
+    assert_eq!(victims("hubs-away"), json!([["hub-1", "hub-2", "hub-3"]]));
+    assert_eq!(victims("site-restarted"), json!([["site-3"]]));
+    // Fourteen a second, for half a second and then for three turns of one and a half.
+    assert_eq!(scenarios["hubs-killed"]["erasures"], 70);
+    assert!(scenarios["hubs-away"]["wait_ms"]["max"].as_f64() > Some(900.0));
+    assert!(scenarios["certificates"]["certificates"]["bytes"].as_u64() > Some(20_000));
+}
+
+#[test]
+#[ignore = "needs root"]
+fn on_a_regional_network_a_hospital_that_is_cut_off_beyond_its_lease_shows_an_outage() {
+    let line =
+        format!("{BRIEF_FAULTS} --network regional --outage 6s --scenarios site-cut,hub-emptied");
+    let scenarios = &report(Path::new("."), &line)["scenarios"];
+    let predictions = &scenarios["site-cut"]["predictions"];
+    assert!(predictions["hospitals_out"].as_u64() >= Some(1));
+    assert!(
+        predictions["longest_outage_s"].as_f64() > Some(2.0),
+        "{predictions}"
+    );
+    assert!(scenarios["hub-emptied"]["faults"][0]["received_mb"].as_f64() > Some(0.0));
+}
+
 #[test]
 fn linked_ids_give_the_same_work_as_shared_ones_and_spare_the_strangers() {
     let [shared, linked] = ["shared", "linked"].map(|ids| {
