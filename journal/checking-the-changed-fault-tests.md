@@ -1,7 +1,7 @@
 # Are the changed fault tests as strict as before?
 
 Keepers, addenda, ancestry and the rules for charts changed several promises after 6881317d, and many fault tests changed with them. A test may follow a changed promise, but it must not lose anything else.
-Somebody who had written none of the changes compared each test with its form at 6881317d. **All verdicts come from reading. Nothing was run, and the tightenings are proposals.**
+Somebody who had written none of the changes compared each test with its form at 6881317d. All verdicts come from reading. [What became of the proposed tightenings](#what-was-tightened) is below.
 
 ## Tests that are looser
 
@@ -42,6 +42,19 @@ Somebody who had written none of the changes compared each test with its form at
 | Leader: a holder that had attested, in `completions` | Its found backup opens no addendum, where a new test had expected one. | As strict. The times must stand, and the certificate must wait for its new signature. |
 | Leader: `losses` | Ancestors take the place of epochs. | As strict. Only assertions about epochs went. |
 | Leader: the newcomers in `copies`; `held_back` | A newcomer hears of its admission only once that is saved. `held_back` has five sites, so that most are heard while two are away. | As strict. |
+
+## What was tightened
+
+| test | what it checks now | what the first run showed |
+|---|---|---|
+| `ServesWaiting` | The count `kept_waiting` has a minimum. | It guarded 4,964 identifiers in 936 seeds with charts, and 380 in 1,000 seeds with links. |
+| `completions::qualify` | Without a rollback, the holders are checked when the status first says complete. | It passed. |
+| The last check of the seeds with charts | What the ledger sets aside must be reachable from an erased identifier. | **64 of 1,000 seeds failed, and the proposal was wrong.** It left out the links that an officer's approval makes, which can put a chart into a new draft after its own pairs were cancelled. With those links, all passed. |
+| `restore-ledger-unseen` | It also runs among 11 hospitals. | It passed. |
+| `never-early` | The operator looks up every open erasure before the loss, and no earlier date is believed. A complete erasure must stay complete through every rollback. | It passed. |
+| `certified` | An addendum stands in for a holder's attestation only if that holder's disk was lost with the ledger. | It passed. |
+| `neither_a_welcome_nor_a_removal_*` | The receipts must be distinct. | It passed. **The bound on one step is still eight times that of 6881317d,** because a storm must fit in one stretch. |
+| `taking_back` | Twelve members recover at once. Only keepers give anything, and each gives one history at most. | It passed. That is seven histories, where 6881317d allowed two. |
 
 ## What this shows
 

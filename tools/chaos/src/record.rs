@@ -303,6 +303,9 @@ pub struct Certified {
     pub id: Pseudonym,
     /// The sites that attested.
     pub holders: Vec<Site>,
+    /// The sites that its addenda name.
+    #[serde(default)]
+    pub late_holders: Vec<Site>,
     /// The checkpoints that they deleted.
     pub retired: Vec<Digest>,
     /// It says that the ledger lost entries, and that there may have been other holders.

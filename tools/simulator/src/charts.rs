@@ -88,6 +88,12 @@ pub(crate) fn draw_request(dice: &mut Dice, site: usize) -> ClientRequest {
     ))
 }
 
+fn both_ways<'a>(pairs: impl IntoIterator<Item = &'a Ends>) -> impl Iterator<Item = Ends> {
+    pairs
+        .into_iter()
+        .flat_map(|&[one, other]| [[one, other], [other, one]])
+}
+
 /// What one history of the ledger has.
 #[derive(Default)]
 struct History {
@@ -97,6 +103,8 @@ struct History {
     /// The pairs of a chart and a number that it has ever had, and those whose drafts were cancelled.
     had: BTreeSet<Ends>,
     cancelled: BTreeSet<Ends>,
+    /// The pairs that an officer's decision has linked.
+    linked: BTreeSet<Ends>,
     /// The charts that a request in the last entry had to take with it.
     due: Patients,
     /// The hospitals that a recovery has gone on without, and that have not returned.
@@ -132,6 +140,9 @@ impl Charts {
                     match word.state {
                         LinkState::Carried => _ = self.history.had.insert(word.ends),
                         LinkState::Cancelled => _ = self.history.cancelled.insert(word.ends),
+                        LinkState::Made | LinkState::Restored => {
+                            _ = self.history.linked.insert(word.ends)
+                        }
                         _ => {}
                     }
                 }
@@ -218,18 +229,21 @@ impl Charts {
         }
     }
 
+    /// Each chart with each number that it has had, both ways round, unless their draft was cancelled.
+    fn ways(&self) -> impl Iterator<Item = Ends> {
+        both_ways(self.history.had.difference(&self.history.cancelled))
+    }
+
+    /// Every way by which approving a draft could go on to a further identifier.
+    pub fn possible_ways(&self) -> Vec<Ends> {
+        self.ways().chain(both_ways(&self.history.linked)).collect()
+    }
+
     /// Each erased identifier with each chart or number that it has left behind.
     fn left_behind(&self) -> impl Iterator<Item = Ends> {
-        let History {
-            had,
-            cancelled,
-            erased,
-            ..
-        } = &self.history;
-        let ways = had
-            .difference(cancelled)
-            .flat_map(|&[one, other]| [[one, other], [other, one]]);
-        ways.filter(|&[from, to]| erased.has(from) && !erased.has(to))
+        let erased = self.history.erased;
+        self.ways()
+            .filter(move |&[from, to]| erased.has(from) && !erased.has(to))
     }
 
     /// The identifiers that wait in the drafts of these `erased` ones.

@@ -83,6 +83,8 @@ pub struct Counts {
     pub crossed_charts: u64,
     /// Charts that were left in a draft instead.
     pub drafted_charts: u64,
+    /// Identifiers that no model could include from some moment on, since they waited in the draft of a fenced erasure.
+    pub kept_waiting: u64,
     /// Identifiers that were erased because an officer approved their draft.
     pub approvals: u64,
     /// Approvals and cancellations that were refused, because another decision came first.
@@ -118,6 +120,7 @@ impl std::ops::AddAssign for Counts {
         self.linked += other.linked;
         self.crossed_charts += other.crossed_charts;
         self.drafted_charts += other.drafted_charts;
+        self.kept_waiting += other.kept_waiting;
         self.approvals += other.approvals;
         self.overtaken += other.overtaken;
         self.misordered_withdrawals += other.misordered_withdrawals;

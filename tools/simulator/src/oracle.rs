@@ -323,7 +323,7 @@ impl Oracle {
             }
         }
         grown |= self.persons.grown_since(order);
-        let ever_fenced = self.ever.fenced;
+        let ever_before = self.ever;
         self.apply(entry);
         let after = self.in_ledger();
         let verdict = self.guarded.follow(&self.ledger, &entry.events);
@@ -331,13 +331,15 @@ impl Oracle {
         self.copies.follow(&self.ledger, &entry.events, after);
         self.require(self.persons.check_together(after));
         // A fence that a lost history had promised already says nothing of later links.
-        let newly_fenced = after.fenced - ever_fenced;
+        let newly_fenced = after.fenced - ever_before.fenced;
         if !(newly_fenced | self.waiting).is_empty() {
             self.waiting &= self.persons.waiting_on(after.accepted);
         }
         for id in newly_fenced.pseudonyms() {
             let waiting = self.waiting_on(id);
-            self.waiting |= waiting & waited.get(&id).copied().unwrap_or(waiting);
+            let waiting = waiting & waited.get(&id).copied().unwrap_or(waiting);
+            counts.kept_waiting += u64::from((waiting - self.waiting).0.count_ones());
+            self.waiting |= waiting;
         }
         let bears_on_drafts = |event: &Event| {
             matches!(
@@ -382,7 +384,12 @@ impl Oracle {
         );
         self.promised.add(after);
         self.ever.add(after);
-        (after.complete - before.complete)
+        let mut completed = after.complete - before.complete;
+        if !self.rolled_back {
+            // An addendum excuses no holder of which the ledger knew in time.
+            completed |= self.ever.complete - ever_before.complete;
+        }
+        completed
             .pseudonyms()
             .for_each(|pseudonym| self.check_holders(pseudonym));
         if let Some(&Event::Lead { run, .. }) = entry.events.last() {

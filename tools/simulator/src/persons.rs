@@ -454,6 +454,12 @@ impl Persons {
         })
     }
 
+    /// All that approving the drafts could reach, in a run with charts.
+    pub fn charts_behind_drafts(&self) -> Option<Patients> {
+        let charts = self.charts.as_ref()?;
+        Some(closure(charts.erased(), &charts.possible_ways()) - charts.erased())
+    }
+
     fn waiting_through(
         &self,
         erased: Patients,

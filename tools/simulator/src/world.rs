@@ -223,11 +223,11 @@ impl<'t> World<'t> {
             - oracle
                 .persons
                 .set_aside_for(erasures.accepted, &oracle.ledger);
-        if self.env.scenario.charts {
-            // The model knows which charts wait in drafts, but not which further ones are behind those.
+        if let Some(behind_drafts) = oracle.persons.charts_behind_drafts() {
+            // The model knows which charts wait in drafts. Of those behind them, it knows only which may.
             let aside =
                 (0..self.sites.len()).flat_map(|site| oracle.ledger.set_aside_at(site_id(site)));
-            everyone -= aside.collect();
+            everyone -= aside.collect::<Patients>() & behind_drafts;
         }
         (0..self.admitted).find_map(|site| {
             let (id, kept) = (site_id(site), self.disks[site].traces() & erasures.accepted);

@@ -45,6 +45,7 @@ fn ten_thousand_seeds_with_linked_identifiers_keep_every_promise() {
         counts.approvals > 1_000 && counts.overtaken > 1_000,
         "{counts:?}"
     );
+    assert!(counts.kept_waiting > 100, "{counts:?}");
 }
 
 #[test]
@@ -71,6 +72,7 @@ fn charts_with_typing_errors_and_shared_numbers_erase_no_stranger() {
         counts.crossed_charts > 300 && counts.drafted_charts > 1_000 && counts.recoveries > 100,
         "{counts:?}"
     );
+    assert!(counts.kept_waiting > 1_000, "{counts:?}");
 }
 
 #[test]

@@ -453,14 +453,13 @@ fn read_certificate(file: &[u8]) -> serde_json::Result<Certified> {
         .map(|it| it.checkpoint)
         .collect();
     let recovered = document["content"]["summary"]["recovered"] == true;
-    let mut sites: Vec<_> = holders.iter().map(|holder| holder.site).collect();
     let addenda = document["content"]["evidence"]["supplement"]["addenda"].as_array();
-    for addendum in addenda.into_iter().flatten() {
-        sites.extend(Site::deserialize(&addendum["site"]));
-    }
+    let addenda = addenda.into_iter().flatten();
+    let late_holders = addenda.map(|addendum| Site::deserialize(&addendum["site"]));
     Ok(Certified {
         id,
-        holders: sites,
+        holders: holders.iter().map(|holder| holder.site).collect(),
+        late_holders: late_holders.collect::<Result<_, _>>()?,
         retired,
         recovered,
     })

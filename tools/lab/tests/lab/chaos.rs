@@ -14,11 +14,15 @@ const CHANGES_THEN_RECOVERIES: &str = "join-then-recover,propose-then-recover,sw
 
 /// Returns the verdict. With `--members`, the learner is the one whose members tell whom they saw.
 fn keeps_every_promise(faults: &str, flags: &str) -> Value {
+    let sites = if faults.contains("keepers") { "9" } else { "4" };
+    keeps_every_promise_among(sites, faults, flags)
+}
+
+fn keeps_every_promise_among(sites: &str, faults: &str, flags: &str) -> Value {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     let python = flags
         .contains("--members")
         .then(|| ["--python".into(), root.join("target/venv/bin/python")]);
-    let sites = if faults.contains("keepers") { "9" } else { "4" };
     let scratch = tempfile::tempdir().unwrap();
     let output = crate::lab()
         .args("chaos --json --records 120k --shards 4 --slices 4 --lease 1500ms".split(' '))
@@ -125,6 +129,14 @@ fn losses_that_the_hubs_or_the_sites_cannot_see_break_no_promise() {
         &keeps_every_promise(faults, "--hubs 1 --learner ridge --seed 12"),
         "never-early",
     );
+}
+
+/// Among four hospitals, too few are heard afterwards for the hubs to go on, whatever they believe of their ledger.
+#[test]
+fn a_loss_that_most_hospitals_cannot_see_breaks_no_promise() {
+    let flags = "--hubs 1 --learner ridge --seed 12";
+    let verdict = keeps_every_promise_among("11", "roll-back-ledger,restore-ledger-unseen", flags);
+    assert_tested(&verdict, "never-early");
 }
 
 #[test]
