@@ -9,7 +9,7 @@ import subprocess
 import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
-from datetime import datetime
+from datetime import date, datetime
 from pathlib import Path
 from typing import Any, Literal, Protocol
 from urllib.parse import urlencode
@@ -165,6 +165,55 @@ class Linked:
     """The drafts in which other such links wait for the privacy office."""
     withdrawn: list[int]
     """The indexes of the lists that were not linked, because a link in them had been withdrawn."""
+
+
+@dataclass(frozen=True)
+class Chart:
+    """All that one of this hospital's charts says now about who its patient is."""
+
+    id: str
+    """The id under which its records are loaded."""
+    numbers: Sequence[str] = ()
+    """The numbers that it carries, retired ones included."""
+    merged: Sequence[str] = ()
+    """The ids or numbers of the charts that the hospital has merged it with."""
+    former: Sequence[str] = ()
+    """Numbers and merges that it has lost, in case they were never sent. They only lead to drafts."""
+    birth_date: date | str | None = None
+    """A date, or text of the form `YYYY-MM-DD`, `YYYY-MM` or `YYYY`."""
+    sex: str | None = None
+    """`female` or `male`. Any other value contradicts nothing."""
+    birth_order: int | None = None
+    """The patient's place in a multiple birth."""
+    updated_at: datetime | None = None
+    """When the hospital last changed it, with a time zone. A chart older than the last one sent changes nothing."""
+
+    def __post_init__(self) -> None:
+        if any(isinstance(ids, str) for ids in (self.numbers, self.merged, self.former)):
+            raise TypeError("`numbers`, `merged` and `former` must each be a list of ids, not one id")
+
+
+@dataclass(frozen=True)
+class Charted:
+    """What came of the charts that were not simply noted."""
+
+    erasures: list[str]
+    """The requests that charts of erased people opened."""
+    drafts: list[str]
+    """The drafts in which other charts wait that share a number with an erased person."""
+    withdrawn: list[int]
+    """The indexes of the charts with a number or a merge that does not count, because it was withdrawn."""
+    crowded: list[int]
+    """The indexes of the charts with a number that was left out, because too many charts carry it."""
+    still_linked: list[int]
+    """The indexes of the charts that a link from this hospital still joins to a former number."""
+
+
+def _chart_body(chart: Chart) -> dict[str, Any]:
+    body = {
+        name: value.isoformat() if isinstance(value, date) else value for name, value in vars(chart).items()
+    }
+    return body | {name: list(body[name]) for name in ("numbers", "merged", "former")}
 
 
 class Client:
@@ -351,6 +400,28 @@ class Client:
         """Takes links back. Returns the indexes of the lists that other links still make one person."""
         replies = self._send_links("/v1/links/withdraw", persons)
         return [start + row - 1 for start, reply in replies for row in reply["still_linked"]]
+
+    def assert_charts(self, charts: Iterable[Chart]) -> Charted:
+        """Says which numbers each chart carries now, in place of what this hospital last said of it.
+
+        Unlike a link, a shared number erases no chart whose sex or date of birth contradicts the patient's.
+        """
+        rows = list(charts)
+        widths = (1 + len(chart.numbers) + len(chart.merged) + len(chart.former) for chart in rows)
+        size = max(_MAX_IDS // max(widths, default=1), 1)
+        charted = Charted([], [], [], [], [])
+        for start in range(0, len(rows), size):
+            body = {"charts": [_chart_body(chart) for chart in rows[start : start + size]]}
+            try:
+                reply = self._call("POST", "/v1/charts", json=body).json()
+            except TamsinError as error:
+                error.add_note(f"Row 1 of that request was charts[{start}].")
+                raise
+            charted.erasures.extend(receipt["id"] for receipt in reply["erasures"])
+            charted.drafts.extend(reply["drafts"])
+            for name in ("withdrawn", "crowded", "still_linked"):
+                getattr(charted, name).extend(start + row - 1 for row in reply[name])
+        return charted
 
     def erasures(self, ids: Sequence[str]) -> list[Erasure | None]:
         """Where each erasure stands, or None for an unknown id."""
