@@ -79,6 +79,7 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [Rot and rollbacks at the hubs](rot-and-rollbacks.md): mend in place, seal the end, and ask the peers.
 - [What becomes of a chart while its draft waits?](setting-a-chart-aside.md) It is kept and unlearned, and the fence waits for that.
 - [What may a data feed say of other hospitals' patients?](a-token-speaks-for-its-hospital.md) Nothing, and its links are judged when somebody is erased.
+- [How far does a data feed's link lead?](a-feed-knows-only-its-charts.md) To and from its own charts, and never from one shared number to another hospital.
 - [Years of requests](years-of-requests.md): a hub's memory and restart at five million.
 - [Libraries or handwork](libraries-or-handwork.md): what we gave up to libraries, and why a map and the etcd messages stay ours.
 - [What happens to a complete erasure when a holder turns up?](a-completion-never-changes.md) [A second reading](attacking-addenda.md) found nine faults in that.
@@ -92,6 +93,7 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [What an erasure waits for](what-an-erasure-waits-for.md): not for a candidate, and not for free space.
 - [Certificates and the roster snapshot](certificates-and-the-roll-call.md): proving who did not hold the patient.
 - [When does a shared number make two charts one person?](a-number-is-evidence.md) When nothing contradicts it, judged once at the erasure.
+- [Whose is a number that two charts claim?](whose-number-is-it.md) An officer says, and every carrier has a draft of its own.
 - [Who a FHIR Patient is](who-a-fhir-patient-is.md): which identifiers to link, and the certificate of a person.
 - [Auditing a running site](auditing-a-running-site.md): catching a lie without false alarms.
 - [Whose worker retrains the members in an audit?](the-auditors-learner.md) The auditor's, or else they are taken on trust.
@@ -137,7 +139,6 @@ One page for each: how it showed, its cause, the fix and its test, and what the 
 These are the README's [known issues](../README.md#known-issues). Most are fixed in part, and their pages say what remains.
 
 - [The system `MRN` joined two hospitals' patients](fhir_local_system_name_joins_hospitals.md)
-- [A mistyped number is erased with the chart that carried it](attack-on-who-is-one-person.md#what-stays-open)
 - [An abandoned mirror changes a row that was since sent unchanged](attack-on-stored-records.md#what-stays-open)
 - [A storm cost eleven points, in silence](storm_loses_accuracy_silently.md)
 - [Without manifests, an older export can store a retracted value](old-record-or-correction.md)

@@ -78,6 +78,8 @@ pub enum Remark {
     Evidence(Evidence),
     /// The request at `request` was found to cross between this chart and its number.
     Crossed { request: Position },
+    /// Which of the two ends are ids that the hospital of a [limited](Self::Limited) sender gives out.
+    Local([bool; 2]),
 }
 
 impl Remark {

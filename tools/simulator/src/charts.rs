@@ -100,7 +100,8 @@ struct History {
     erased: Patients,
     /// Whether each chart carries each number, and since when that is so.
     carries: BTreeMap<Ends, (Position, bool)>,
-    /// The pairs of a chart and a number that it has ever had, and those whose drafts were cancelled.
+    /// The pairs of a chart and a number that it has ever had, or of two charts that an erasure has
+    /// asked about, and those whose drafts were cancelled.
     had: BTreeSet<Ends>,
     cancelled: BTreeSet<Ends>,
     /// The pairs that an officer's decision has linked.
@@ -138,11 +139,11 @@ impl Charts {
             Event::Link(words) => {
                 for word in words {
                     match word.state {
-                        LinkState::Carried => _ = self.history.had.insert(word.ends),
-                        LinkState::Cancelled => _ = self.history.cancelled.insert(word.ends),
-                        LinkState::Made | LinkState::Restored => {
-                            _ = self.history.linked.insert(word.ends)
+                        LinkState::Carried | LinkState::Made => {
+                            _ = self.history.had.insert(word.ends)
                         }
+                        LinkState::Cancelled => _ = self.history.cancelled.insert(word.ends),
+                        LinkState::Restored => _ = self.history.linked.insert(word.ends),
                         _ => {}
                     }
                 }

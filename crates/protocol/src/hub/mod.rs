@@ -10,6 +10,7 @@
 
 mod asserting;
 mod calls;
+mod contested_numbers;
 mod entry_builder;
 mod erasing;
 mod leader;

@@ -304,7 +304,7 @@ impl<'a> Search<'a> {
         }
         let all = charts
             .into_iter()
-            .flat_map(|chart| self.graph.standing_of(chart, number));
+            .flat_map(|chart| self.claims_of(chart, number));
         let (ours, others) = all
             .filter(|carrier| counts(carrier.chart, carrier.evidence.relation))
             .partition(|carrier| self.person.contains(&carrier.chart));
@@ -313,6 +313,21 @@ impl<'a> Search<'a> {
             ours,
             others,
         })
+    }
+
+    /// What counts of that which `chart` has said of `number`. An erased chart that carried it still
+    /// contests it once the number's draft is cancelled, since an officer may cancel what is merely unsure.
+    fn claims_of(&self, chart: Pseudonym, number: Pseudonym) -> Vec<Carrier> {
+        let was_cancelled = || {
+            let word = self.graph.get(ends(chart, number));
+            word.is_some_and(|word| word.state == LinkState::Cancelled)
+        };
+        if !(self.is_erased)(chart) || !was_cancelled() {
+            return self.graph.standing_of(chart, number);
+        }
+        let mut claims = self.graph.said_of(chart, number);
+        claims.retain(|carrier| carrier.is(Number));
+        claims
     }
 
     /// Whether two carriers of one number must not be taken for one person without a link.
@@ -429,7 +444,7 @@ impl<'a> Search<'a> {
     }
 
     /// Whether the number itself, which a chart of the person carries, is erased with the person. If
-    /// records or links hang on it, they may be those of another of its carriers.
+    /// records or links hang on it, now or later, they may be those of another of its carriers.
     fn takes_number(&self, carriers: &Carriers, matches: &[Carrier]) -> bool {
         let Carriers {
             number,
@@ -441,7 +456,9 @@ impl<'a> Search<'a> {
         if others.iter().any(is_in_group) {
             matches.iter().any(is_in_group)
         } else if group.len() == 1 && !self.may_be_held(*number) {
-            true
+            // Either of two charts may have it by mistake, unless a third one agrees with ours.
+            let is_contested = others.iter().any(|other| !(self.is_erased)(other.chart));
+            !(is_contested && matches.is_empty() && self.names_person(carriers))
         } else if self.leads_to_uncompared(carriers, &group) {
             false
         } else if others.is_empty() {
