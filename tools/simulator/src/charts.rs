@@ -10,6 +10,7 @@
 //!   Only while a recovery lacks a hospital, which may hold records under that number, does a number that
 //!   a stranger has carried too wait in a draft instead.
 //! - A chart and a number of which only one is erased are in a draft, until somebody cancels that.
+//! - If a request for a chart spares one of its numbers, each other chart with that number gets a draft.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -108,6 +109,8 @@ struct History {
     linked: BTreeSet<Ends>,
     /// The charts that a request in the last entry had to take with it.
     due: Patients,
+    /// Each number of a chart that the last entry asked for, with each chart that carries it.
+    carriers: Vec<Ends>,
     /// The hospitals that a recovery has gone on without, and that have not returned.
     left_out: BTreeSet<SiteId>,
 }
@@ -213,6 +216,14 @@ impl Charts {
                 self.history.due |= due;
             }
         }
+        let had = Vec::from_iter(self.ways().filter(|&[chart, _]| is_new && chart == id));
+        for [_, number] in had {
+            let charts = CHARTS
+                .pseudonyms()
+                .filter(|&chart| self.carries(id, number) && self.carries(chart, number));
+            let carriers = Vec::from_iter(charts.map(|chart| [number, chart]));
+            self.history.carriers.extend(carriers);
+        }
         let (named, people) = self.requests.entry(request.position).or_default();
         if is_new {
             *named |= only;
@@ -260,6 +271,18 @@ impl Charts {
         let missed = (self.history.due - self.history.erased).pseudonyms();
         forbid(missed.filter(is_free).collect(), LinkViolation::LeftBehind)?;
         self.history.due = Patients::default();
+        let carriers = std::mem::take(&mut self.history.carriers).into_iter();
+        let erased = self.history.erased;
+        let was_drafted = |chart| {
+            both_ways(&self.history.had)
+                .any(|[from, to]| to == chart && (erased & CHARTS).has(from))
+        };
+        let spared =
+            carriers.filter(|ends| ends.iter().all(|end| !erased.has(*end) && is_free(end)));
+        let overlooked = spared
+            .map(|[_, chart]| chart)
+            .filter(|&chart| !was_drafted(chart));
+        forbid(overlooked.collect(), LinkViolation::NoDraft)?;
         let waiting = Vec::from_iter(self.left_behind().filter(|[_, to]| is_free(to)));
         self.drafted |= waiting.iter().map(|&[_, to]| to).collect::<Patients>() & CHARTS;
         let members = ledger.members().filter(|&(site, _)| ledger.belongs(site));
