@@ -86,6 +86,23 @@ pub trait Ledger: Send + Sync {
     /// How many hubs are up, caught up and voting, as last heard.
     fn voting(&self) -> u32;
 
+    /// Whether this hub is one of those.
+    fn is_voting(&self) -> bool {
+        true
+    }
+
+    /// Whether this hub's own etcd member is the one that puts the writes in order, which makes this
+    /// hub's writes the quickest. Nothing if the hub runs no member.
+    fn orders_writes(&self) -> Option<bool> {
+        None
+    }
+
+    /// Prepares for this hub to stop, so that etcd needs no election afterwards. Returns the number
+    /// of the hub that should lead next, if another is fit to. Call it with no write in flight.
+    async fn hand_over(&self) -> Option<u8> {
+        None
+    }
+
     /// Whether, since the last call, a hub has begun to make a quorum with this one although nobody
     /// could check that its disk is current, or this hub was out of touch for so long that one may have.
     /// The log may then lack entries that this hub never saw.

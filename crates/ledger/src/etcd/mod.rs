@@ -77,6 +77,10 @@ struct View {
     absence: Absence,
     heartbeat: u64,
     voting: u32,
+    /// Until when this hub is among those that vote, unless it hears more.
+    votes_until: Option<Instant>,
+    /// Of the other voting hubs, the one that most sites reach.
+    successor: Option<u8>,
     /// By hub, as last heard. They may be of any age.
     statuses: BTreeMap<u8, HubStatus>,
     /// This hub's last report of its sites, and when it was made.
@@ -234,6 +238,23 @@ impl Ledger for Etcd {
         self.replica.view().voting
     }
 
+    fn is_voting(&self) -> bool {
+        let votes_until = self.replica.view().votes_until;
+        votes_until.is_some_and(|until| Instant::now() < until)
+    }
+
+    fn orders_writes(&self) -> Option<bool> {
+        Some(self.replica.member.as_ref()?.leads())
+    }
+
+    async fn hand_over(&self) -> Option<u8> {
+        let successor = self.replica.view().successor;
+        match &self.replica.member {
+            Some(member) => member.hand_over(successor).await,
+            None => successor,
+        }
+    }
+
     fn take_warning(&self) -> bool {
         let (replica, member) = (&self.replica, self.replica.member.as_ref());
         let was_absent = match replica.asks_after_absence() {
@@ -319,11 +340,14 @@ impl Replica {
             link: [0xff; 32],
         });
         let to = entry.as_ref().map_or(from, |entry| from.after(entry));
-        let began_at = absence::now();
+        let (began_at, asked_at) = (absence::now(), Instant::now());
         let head = match self.store.swap(from, to, entry.clone()).await? {
             Swap::Done(head) => {
                 self.view().absence.level(began_at);
                 self.wrote(from, head, entry).await?;
+                if let Some(member) = &self.member {
+                    member.note_write(asked_at, head.heartbeat as i64);
+                }
                 return Ok(Outcome::Written);
             }
             Swap::Refused(head) => head.ok_or_else(catching_up)?,
@@ -355,9 +379,6 @@ impl Replica {
         }
         self.verify(head.tip).await?;
         self.view().heartbeat = head.heartbeat;
-        if let Some(member) = &self.member {
-            member.writing.store(true, Ordering::Relaxed);
-        }
         Ok(())
     }
 

@@ -37,6 +37,9 @@ const FORMAT: u8 = 2;
 /// every lease. So parts go one at a time, and more at once only while each is quick.
 const PART_BYTES: usize = 64 << 10;
 const PARTS_IN_FLIGHT_MAX: usize = 4;
+/// Old entries for another hub are not urgent, and the link of etcd's leader carries each part to
+/// every member. So they leave room on it.
+const OLD_PARTS_IN_FLIGHT_MAX: usize = 2;
 const PART_QUICK: Duration = Duration::from_millis(250);
 /// A slow read is repeated at the other members, and then given up with all that it had received.
 /// So each is kept short enough for a narrow link.
@@ -128,7 +131,8 @@ pub(super) struct Survey {
     pub head: Option<Head>,
     /// By hub, each with the revision at which it was written.
     pub statuses: BTreeMap<u8, (HubStatus, i64)>,
-    pub relay: Option<Relay>,
+    /// What a peer has sent this hub, and the revision at which it did.
+    pub relay: Option<(Relay, i64)>,
     pub revision: i64,
 }
 
@@ -256,7 +260,8 @@ impl Store {
                 statuses.insert(hub, (status, found.mod_revision));
             }
         }
-        let relay = sound(reply.found(3)).pop();
+        let relay = reply.found(3).first();
+        let relay = relay.and_then(|found| Some((decode(found).ok()?, found.mod_revision)));
         Ok(Some(Survey {
             head: head(reply.found(1))?,
             statuses,
@@ -373,29 +378,32 @@ impl Store {
         }
         let prefix = format!("{prefix}{}/", blake3::hash(&bytes));
         let (mut puts, mut in_flight_max) = (tokio::task::JoinSet::new(), 1);
+        let ceiling = touching.map_or(OLD_PARTS_IN_FLIGHT_MAX, |_| PARTS_IN_FLIGHT_MAX);
         for (number, part) in bytes.chunks(PART_BYTES).enumerate() {
             while puts.len() >= in_flight_max
                 && let Some(put) = puts.join_next().await
             {
                 let took: Result<Duration, Error> = put.expect("a panic ends the process");
                 in_flight_max = match took? < PART_QUICK {
-                    true => PARTS_IN_FLIGHT_MAX.min(in_flight_max + 1),
+                    true => ceiling.min(in_flight_max + 1),
                     false => 1,
                 };
             }
-            let put = || Op::put(part_name(&prefix, number), bytes.slice_ref(part));
+            let put = Op::put(part_name(&prefix, number), bytes.slice_ref(part));
+            // Raft carries both branches of a transaction, so the part must be in only one.
             let request = match touching {
                 Some(tip) => Txn {
                     compare: vec![Compare::equal(head_key(), encode(&tip))],
-                    success: vec![put(), Op::put(head_key(), encode(&tip))],
-                    failure: vec![put()],
+                    ..Txn::of([put.clone(), Op::put(head_key(), encode(&tip))])
                 },
-                None => Txn::of([put()]),
+                None => Txn::of([put.clone()]),
             };
             let client = self.0.clone();
             puts.spawn(async move {
                 let began_at = Instant::now();
-                client.call_patiently(request).await?;
+                if !client.call_patiently(request).await?.succeeded {
+                    client.call_patiently(Txn::of([put])).await?;
+                }
                 Ok(began_at.elapsed())
             });
         }

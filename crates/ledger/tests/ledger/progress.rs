@@ -174,3 +174,21 @@ async fn a_long_archive_from_before_a_recovery_loses_to_a_short_one_from_after_i
         assert!(page.entries.starts_with(&log), "{page:?}");
     }
 }
+
+#[tokio::test]
+async fn the_member_of_the_hub_that_writes_leads_etcd_until_that_hub_hands_over() {
+    let hubs = Hubs::with_members(3).await;
+    let orders_writes = |hub| (hubs.get(hub).orders_writes() == Some(true)).then_some(());
+    until("the writer's member leads", async || {
+        _ = hubs.get(2).touch(0).await;
+        orders_writes(2)
+    })
+    .await;
+    until("the report arrives", async || {
+        hubs.get(1).report_sites_linked(7);
+        (hubs.get(2).sites_linked_elsewhere() == 7).then_some(())
+    })
+    .await;
+    assert_eq!(hubs.get(2).hand_over().await, Some(2));
+    until("the successor's member leads", async || orders_writes(1)).await;
+}
