@@ -257,6 +257,7 @@ impl Driver {
 
     fn advance(&mut self) {
         self.compare_links();
+        self.rules.set_orders_writes(self.ledger.orders_writes());
         self.compare_vocabularies();
         self.rules.set_relaying(self.is_relaying());
         if !self.writing && self.ledger.take_warning() {

@@ -13,8 +13,9 @@ use crate::trail::{Deposit, TrailMark};
 use crate::{
     Admitted, Answer, Application, Attestation, Bookmark, Commitment, ConfigChange, Denial,
     Endorsement, ErasureOrder, ErasureStatus, Incarnation, LinkChange, LinkRefusal, Linked,
-    LogIndex, Millis, Page, Part, Provenance, Pseudonym, Query, Receipt, RosterSignature,
-    RosterStatus, Seal, SealedCopies, SignedConfiguration, SignedHead, SiteId, Version,
+    LogIndex, Millis, OmittedBuckets, Page, Part, Provenance, Pseudonym, Query, Receipt,
+    RosterSignature, RosterStatus, RosterSummary, Seal, SealedCopies, SignedConfiguration,
+    SignedHead, SiteId, Version,
 };
 
 /// Matches a reply to its call.
@@ -103,6 +104,8 @@ pub struct Hello {
     pub witnessed: Option<SignedHead>,
     /// See [`Memory::may_have_forgotten`](crate::site::Memory).
     pub may_have_forgotten: bool,
+    /// The roster that it expects, from what its last session told it.
+    pub roster: RosterSummary,
 }
 
 impl Hello {
@@ -318,8 +321,10 @@ pub struct Welcome {
     pub configuration: Arc<SignedConfiguration>,
     /// The log index of the site's last pending erasure.
     pub last_erasure: LogIndex,
-    /// Every pseudonym that the site has ever enrolled.
+    /// Every pseudonym that the site has ever enrolled, except those in the `omitted` buckets.
     pub roster: Vec<(Pseudonym, RosterStatus)>,
+    /// The parts of the roster that are just as the hello expected.
+    pub omitted: OmittedBuckets,
     /// Those of them that wait in drafts, and that the site must not train on.
     pub set_aside: Vec<Pseudonym>,
     /// If the ledger lacks the site's head: the site's endorsement of a later epoch, and a proof

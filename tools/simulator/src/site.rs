@@ -276,7 +276,9 @@ impl SiteProcess {
         let ToSite::Welcome(welcome) = message else {
             return Patients::default();
         };
-        let lost = welcome.roster.iter().filter(|&&(pseudonym, status)| {
+        let (sent, expected) = (welcome.roster.clone(), self.site.expected_roster());
+        let roster = welcome.omitted.restore(sent, expected);
+        let lost = roster.iter().filter(|&&(pseudonym, status)| {
             matches!(status, RosterStatus::Held(Some(_)))
                 && self.engine.holding(pseudonym).is_none()
         });

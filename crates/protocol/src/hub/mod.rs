@@ -83,6 +83,8 @@ pub struct Hub {
     links: BTreeMap<LinkId, VerifyingKey>,
     in_flight: Option<Write>,
     hubs_voting: u32,
+    /// See [`Hub::set_orders_writes`].
+    orders_writes: Option<bool>,
     reach: Reach,
     outputs: Vec<Output>,
 }
@@ -105,6 +107,7 @@ impl Hub {
             links: BTreeMap::new(),
             in_flight: None,
             hubs_voting: 0,
+            orders_writes: None,
             reach: Reach::default(),
             outputs: Vec::new(),
         }
@@ -245,6 +248,12 @@ impl Hub {
         }
     }
 
+    /// Notes whether this hub's own etcd member leads etcd, if the hub runs one. That hub takes over
+    /// first, since its writes need one round trip where the others' need two.
+    pub fn set_orders_writes(&mut self, orders_writes: Option<bool>) {
+        self.orders_writes = orders_writes;
+    }
+
     /// How many members reach this hub. A leader also counts those that it has just heard, since it
     /// closes links itself.
     pub fn sites_linked(&self, now: Millis) -> u32 {
@@ -354,9 +363,14 @@ impl Hub {
                 heartbeat,
             } => {
                 let Settings { index, hubs, .. } = self.settings;
+                let (place, places) = match self.orders_writes {
+                    Some(true) => (0, hubs + 1),
+                    Some(false) => (index, hubs + 1),
+                    None => (index - 1, hubs),
+                };
                 // A cold hub goes last: with any site down it would survey until all leases had run
                 // out.
-                let turn = index - 1 + if self.witnessed { 0 } else { hubs };
+                let turn = place + if self.witnessed { 0 } else { places };
                 let wait_ms = if hubs == 1 {
                     0
                 } else {

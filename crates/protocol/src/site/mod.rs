@@ -34,7 +34,7 @@ use crate::governance::{Governance, Membership};
 use crate::systems::Declarations;
 use crate::{
     Bookmark, CallId, Contribution, Digest, Hello, Holding, LogIndex, Millis, Pseudonym, Purge,
-    SignedHead, SiteId, ToHub, ToSite, TrainingPlans, Welcome,
+    RosterStatus, RosterSummary, SignedHead, SiteId, ToHub, ToSite, TrainingPlans, Welcome,
 };
 
 /// How often a site asks for a lease, which is also how the hub knows that it lives.
@@ -53,6 +53,8 @@ enum Link {
 pub struct Site {
     core: Core,
     link: Link,
+    /// The roster that the last hello summarized, until the welcome has come.
+    expected_roster: Vec<(Pseudonym, RosterStatus)>,
     asked_at: Option<Millis>,
     /// The time of the last [`Site::advance`].
     advanced_at: Millis,
@@ -105,6 +107,7 @@ impl Site {
         Self {
             core,
             link: Link::Down,
+            expected_roster: Vec::new(),
             asked_at: None,
             advanced_at: 0,
         }
@@ -124,6 +127,7 @@ impl Site {
         if core.serving.is_leased(asked_at) {
             core.send(ToHub::Renew { asked_at });
         }
+        self.expected_roster = core.holdings.expected_listings();
         let hello = Hello {
             incarnation: core.settings.incarnation,
             head: core.memory.head,
@@ -132,6 +136,7 @@ impl Site {
             has_unnoted_records: core.has_unnoted_records.unwrap_or(true),
             witnessed: core.memory.witnessed,
             may_have_forgotten: core.memory.may_have_forgotten,
+            roster: RosterSummary::of(&self.expected_roster),
         };
         core.send(ToHub::Hello(hello));
     }
@@ -146,10 +151,13 @@ impl Site {
     pub fn receive(&mut self, now: Millis, message: ToSite, disk: &dyn Disk) {
         let verdict = match (&mut self.link, message) {
             (Link::Down, _) => return,
-            (Link::Greeted, ToSite::Welcome(welcome)) => self
-                .core
-                .begin(*welcome, disk)
-                .map(|link| (self.link, self.asked_at) = (link, None)),
+            (Link::Greeted, ToSite::Welcome(mut welcome)) => {
+                let expected = std::mem::take(&mut self.expected_roster);
+                welcome.roster = welcome.omitted.restore(welcome.roster, &expected);
+                self.core
+                    .begin(*welcome, disk)
+                    .map(|link| (self.link, self.asked_at) = (link, None))
+            }
             (
                 Link::Greeted,
                 ToSite::Renewal {
@@ -176,6 +184,11 @@ impl Site {
         if let Err(trouble) = verdict {
             self.end_session(trouble);
         }
+    }
+
+    /// The roster that the last hello summarized, from which [`Welcome::omitted`] is filled in.
+    pub fn expected_roster(&self) -> &[(Pseudonym, RosterStatus)] {
+        &self.expected_roster
     }
 
     fn end_session(&mut self, trouble: Option<Trouble>) {

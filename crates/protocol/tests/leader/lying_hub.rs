@@ -80,6 +80,7 @@ fn welcome(script: &Script, shown: Configuration) -> Welcome {
         set_aside: Vec::new(),
         roster: Vec::new(),
         endorsement: None,
+        omitted: Default::default(),
     }
 }
 

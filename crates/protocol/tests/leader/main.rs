@@ -32,5 +32,6 @@ mod recovery;
 mod relay;
 mod script;
 mod set_aside;
+mod takeover;
 mod taking_back;
 mod vocabulary;

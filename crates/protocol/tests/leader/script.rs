@@ -298,6 +298,7 @@ impl Script {
             has_unnoted_records: false,
             witnessed: None,
             may_have_forgotten: false,
+            roster: Default::default(),
         });
     }
 
@@ -326,6 +327,7 @@ impl Script {
             has_unnoted_records: false,
             witnessed: None,
             may_have_forgotten: false,
+            roster: Default::default(),
         }
     }
 

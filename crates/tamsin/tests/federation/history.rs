@@ -154,6 +154,7 @@ impl Liar {
             set_aside: Vec::new(),
             roster: Vec::new(),
             endorsement: None,
+            omitted: Default::default(),
         };
         outbox.send(ToSite::Welcome(Box::new(welcome))).await?;
         Ok(Session {

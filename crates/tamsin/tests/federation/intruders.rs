@@ -56,6 +56,7 @@ impl Rogue {
                 has_unnoted_records: false,
                 witnessed: None,
                 may_have_forgotten: false,
+                roster: Default::default(),
             }))
             .await?;
         Ok(rogue)

@@ -35,6 +35,8 @@ impl LeaderState {
         };
         session.told = head.head.size;
         let known = known.filter(|_| !diverged).map_or(0, |known| known.size);
+        let listings = state.listings(site);
+        let (roster, omitted) = hello.roster.abridge(&listings);
         let welcome = Welcome {
             head,
             proof: state.tree().consistency(known, head.head.size),
@@ -44,12 +46,13 @@ impl LeaderState {
             lease_ms: state.lease_ms(),
             configuration,
             last_erasure: state.erasures().last_erasure(site),
-            roster: state.listings(site),
+            roster,
+            omitted,
             set_aside: state.set_aside_at(site),
             endorsement: endorsement
                 .map(|it| (it, state.tree().consistency(it.head.size, head.head.size))),
         };
-        self.welcomes.charge(now, site, welcome.roster.len());
+        self.welcomes.charge(now, site, listings.len());
         outputs.push(Output::Send(link, ToSite::Welcome(Box::new(welcome))));
         if state.has_unknown_loss(site) {
             outputs.push(Output::Send(link, ToSite::UnknownLoss));
