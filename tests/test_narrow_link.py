@@ -110,8 +110,8 @@ def test_a_hub_whose_member_is_far_behind_is_not_ready_and_does_not_count_as_vot
     # Only Raft's traffic is slowed. The member still hears its leader, and the hub still reads the
     # ledger from the other members.
     run(
-        "tc qdisc add dev near root handle 1: prio",
-        "tc qdisc add dev near parent 1:3 tbf rate 100kbit burst 4kb latency 50ms",
+        "tc qdisc add dev near root handle 1: htb",
+        "tc class add dev near parent 1: classid 1:3 htb rate 300kbit",
     )
     for port in re.findall(r"peer_port = (\d+)", (net.folder / "hub-3/hub.toml").read_text()):
         run(f"tc filter add dev near parent 1: protocol ip u32 match ip sport {port} 0xffff flowid 1:3")

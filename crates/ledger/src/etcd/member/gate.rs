@@ -20,7 +20,7 @@ use hyper::{Request, Response, StatusCode};
 use hyper_util::rt::TokioIo;
 use rustls::pki_types::ServerName;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use tokio_util::io::StreamReader;
@@ -36,6 +36,8 @@ const SILENCE_MAX: Duration = Duration::from_secs(10);
 /// etcd closes a stream that accepts nothing for five seconds, and then probes again. So the gate
 /// reads this far ahead of a narrow link.
 const READ_AHEAD_BYTES: usize = 32 << 20;
+/// More unsent bytes than this are not just the last few heartbeats.
+const BACKLOG_BYTES: usize = 16 << 10;
 /// A posted message that is longer than this is no heartbeat, and is passed on unread.
 const HEARTBEAT_BYTES_MAX: u64 = 256;
 
@@ -178,6 +180,18 @@ impl Passage {
     }
 }
 
+/// Bytes that take up their share of [`READ_AHEAD_BYTES`] until they have been written to the peer.
+struct Unsent {
+    bytes: Bytes,
+    _share: Option<OwnedSemaphorePermit>,
+}
+
+impl AsRef<[u8]> for Unsent {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
 fn without_repeats(stream: Incoming, framing: Framing) -> Body {
     let (queue, mut queued) = mpsc::unbounded_channel();
     let room = Arc::new(Semaphore::new(READ_AHEAD_BYTES));
@@ -186,13 +200,17 @@ fn without_repeats(stream: Incoming, framing: Framing) -> Body {
         let mut stream = StreamReader::new(stream.into_data_stream().map_err(io::Error::other));
         let mut filter = StreamFilter::default();
         let error = loop {
-            let passed = match Frame::read(&mut stream, framing).await {
-                Ok(frame) => filter.pass(Instant::now(), frame),
+            let frame = match Frame::read(&mut stream, framing).await {
+                Ok(frame) => frame,
                 Err(error) => break error,
             };
-            if let Some(bytes) = passed {
+            if room.available_permits() < READ_AHEAD_BYTES - BACKLOG_BYTES {
+                filter.note_backlog(Instant::now());
+            }
+            if let Some(bytes) = filter.pass(Instant::now(), frame) {
                 let share = bytes.len().min(READ_AHEAD_BYTES) as u32;
-                _ = queue.send((bytes, Arc::clone(&room).acquire_many_owned(share).await));
+                let _share = Arc::clone(&room).acquire_many_owned(share).await.ok();
+                _ = queue.send(Bytes::from_owner(Unsent { bytes, _share }));
             }
         };
         if error.kind() == io::ErrorKind::InvalidData {
@@ -201,7 +219,6 @@ fn without_repeats(stream: Incoming, framing: Framing) -> Body {
     });
     Body::new(StreamBody::new(stream::poll_fn(move |context| {
         let next = std::task::ready!(queued.poll_recv(context));
-        next.map(|(bytes, _share)| Ok(hyper::body::Frame::data(bytes)))
-            .into()
+        next.map(|bytes| Ok(hyper::body::Frame::data(bytes))).into()
     })))
 }

@@ -54,6 +54,8 @@ use tls::MutualTls;
 
 /// etcd's status, the other hubs' ports and a port that is still taken offer no signal to wait for.
 const POLL_EVERY: Duration = Duration::from_millis(100);
+/// How often a hub whose running member has no leader looks at the others, at a handshake for each.
+const WATCH_EVERY: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 const ASK_LIMIT: Duration = Duration::from_secs(2);
 /// A member that stays out of a working quorum, and saves nothing, for this long is stuck, or
@@ -62,6 +64,9 @@ const STUCK_AFTER: Duration = Duration::from_secs(15);
 /// A learner that is slow to start, or to receive one message, looks stuck too. So each gets twice the
 /// time of the last, up to this.
 const JOIN_PATIENCE_MAX: Duration = Duration::from_secs(480);
+/// A learner that has begun to receive the log has at least this long for each further message, which
+/// may have a megabyte.
+const RECEIVING_PATIENCE: Duration = Duration::from_secs(60);
 /// A member that fails this often in a row without ever voting has data that etcd cannot use.
 const FAILURES_MAX: u32 = 5;
 const MAJORITY_LOST: &str = "a majority of the hubs have lost theirs";
@@ -232,11 +237,14 @@ impl Supervisor {
         let (mut stuck, mut last_saved_at) = (Duration::ZERO, None);
         loop {
             let start = Instant::now();
-            sleep(POLL_EVERY).await;
+            sleep(WATCH_EVERY).await;
             if self.signals.has_leader.load(Ordering::Relaxed) {
                 (stuck, is_new, *join_patience) = (Duration::ZERO, false, STUCK_AFTER);
                 continue;
             }
+            // It may have voted for a moment since the last look.
+            let can_resume = self.generations.borrow().is_stamped();
+            is_new &= !can_resume;
             let seen = self.lobby.look(&self.settings.members).await;
             if !is_new && self.is_majority(&seen, Presence::Waiting) {
                 return MAJORITY_LOST;
@@ -244,12 +252,15 @@ impl Supervisor {
             let dir = self.dir.clone();
             let saved_at = blocking(move || Ok(wal::last_saved_at(&dir))).await;
             let saved_at = saved_at.unwrap_or_default();
-            let is_receiving = std::mem::replace(&mut last_saved_at, saved_at) != saved_at;
+            let before = std::mem::replace(&mut last_saved_at, saved_at);
+            let is_receiving = before.is_some() && before != saved_at;
             if is_receiving {
+                *join_patience = RECEIVING_PATIENCE.max(*join_patience);
+            }
+            if is_receiving || is_new {
                 self.signals.note_advance();
             }
             // A voter's data is precious while the others have no quorum, however long that lasts.
-            let can_resume = self.generations.borrow().is_stamped();
             let excused = is_receiving || (can_resume && self.quorum(&seen).await.is_none());
             // Time for which the whole hub was paused is not the member's fault.
             stuck = if excused {

@@ -27,16 +27,20 @@ const APPEND: i32 = 3;
 const HEARTBEAT: i32 = 8;
 const HEARTBEAT_ANSWER: i32 = 9;
 
-/// A probe is sent again once a link of 2 Mbit/s would have carried it, in case its answer was
-/// lost. Each further copy waits twice as long.
+/// A probe is sent again this long after it has left the hub, in case its answer was lost. Each
+/// further copy waits twice as long.
 const PATIENCE_PER_BYTE: Duration = Duration::from_micros(4);
 const PATIENCE_MAX: Duration = Duration::from_secs(30);
 /// A member that wakes from a pause answers all the heartbeats that have queued up at once. One
 /// answer in this time says as much.
 const STREAMED_ANSWERS_APART: Duration = Duration::from_millis(20);
 /// While its streams are down, a leader posts each probe straight to the follower, where no gate
-/// of its own can stop it. So the heartbeats that would prompt those are thinned out further.
+/// of its own can stop it. So the follower's gate gives the streams this long to come up before it
+/// passes on a posted message that would prompt a probe.
+const STREAMS_WAIT: Duration = Duration::from_secs(2);
 const POSTED_HEARTBEATS_APART: Duration = Duration::from_secs(1);
+/// A member that has posted nothing for this long has had its streams, or has been out of reach.
+const POSTING_ENDS_AFTER: Duration = Duration::from_secs(4);
 
 /// The fields of `raftpb.Message` that tell a repeat.
 #[derive(prost::Message)]
@@ -161,7 +165,7 @@ async fn copy_sized(from: &mut (impl AsyncRead + Unpin), to: &mut Vec<u8>) -> io
 pub(super) struct StreamFilter {
     /// The last append that was passed on.
     passed: Append,
-    /// When that was, and for how long its repeats are dropped.
+    /// When that left the hub, and for how long its repeats are dropped.
     patience: Option<(Instant, Duration)>,
     /// The last append of the stream, if it was dropped and ends elsewhere than `passed`.
     dropped: Option<(Append, Bytes)>,
@@ -169,6 +173,13 @@ pub(super) struct StreamFilter {
 }
 
 impl StreamFilter {
+    /// Notes that what was passed on has yet to leave the hub, so that no answer to it is due.
+    pub fn note_backlog(&mut self, now: Instant) {
+        if let Some((since, _)) = &mut self.patience {
+            *since = now;
+        }
+    }
+
     /// The bytes to pass on for `frame`, if any.
     pub fn pass(&mut self, now: Instant, frame: Frame) -> Option<Bytes> {
         let Frame { mut bytes, content } = frame;
@@ -205,22 +216,37 @@ impl StreamFilter {
     }
 }
 
-/// Thins out the heartbeats, and the answers to them, that other members post one by one.
+/// Thins out the short messages that other members post one by one, for lack of a stream.
 #[derive(Default)]
-pub(super) struct PostFilter(HashMap<(u64, i32), Option<Instant>>);
+pub(super) struct PostFilter(HashMap<u64, Posting>);
+
+/// One member's present run of posts.
+struct Posting {
+    began_at: Instant,
+    last_at: Instant,
+    heartbeat_at: Option<Instant>,
+}
 
 impl PostFilter {
     pub fn passes(&mut self, now: Instant, posted: Bytes) -> bool {
-        let Ok(Message {
-            kind: kind @ (HEARTBEAT | HEARTBEAT_ANSWER),
-            from,
-            ..
-        }) = Message::decode(posted)
-        else {
+        let Ok(Message { kind, from, .. }) = Message::decode(posted) else {
             return true;
         };
-        let passed_at = self.0.entry((from, kind)).or_default();
-        is_due(passed_at, now, POSTED_HEARTBEATS_APART)
+        self.0
+            .retain(|_, posting| now < posting.last_at + POSTING_ENDS_AFTER);
+        let posting = self.0.entry(from).or_insert(Posting {
+            began_at: now,
+            last_at: now,
+            heartbeat_at: None,
+        });
+        posting.last_at = now;
+        match kind {
+            APPEND | HEARTBEAT if now < posting.began_at + STREAMS_WAIT => false,
+            HEARTBEAT | HEARTBEAT_ANSWER => {
+                is_due(&mut posting.heartbeat_at, now, POSTED_HEARTBEATS_APART)
+            }
+            _ => true,
+        }
     }
 }
 
@@ -312,11 +338,24 @@ mod tests {
         let answer = message(HEARTBEAT_ANSWER, 2, 0, 0);
         let frames = [0, 1, 2, 50].map(|at_ms| (at_ms, sized(&answer)));
         check(Framing::Messages, &frames, &[0, 3]).await;
+    }
 
-        let (now, mut filter, vote) = (Instant::now(), PostFilter::default(), message(5, 2, 0, 0));
-        let posts = [&answer, &answer, &vote, &vote];
-        let passed = posts.map(|post| filter.passes(now, post.clone().into()));
-        assert_eq!(passed, [true, false, true, true]);
-        assert!(filter.passes(now + POSTED_HEARTBEATS_APART, answer.into()));
+    #[test]
+    fn posted_heartbeats_pass_only_if_the_streams_stay_down_and_votes_always_do() {
+        const VOTE: i32 = 5;
+        let (start, mut filter) = (Instant::now(), PostFilter::default());
+        for (at_ms, kind, passes) in [
+            (0, HEARTBEAT, false),
+            (1, VOTE, true),
+            (2, APPEND, false),
+            (2_000, HEARTBEAT, true),
+            (2_050, HEARTBEAT, false),
+            (2_060, APPEND, true),
+            (3_000, HEARTBEAT, true),
+            (9_000, HEARTBEAT, false),
+        ] {
+            let (now, posted) = (start + Duration::from_millis(at_ms), message(kind, 2, 0, 0));
+            assert_eq!(filter.passes(now, posted.into()), passes, "at {at_ms} ms");
+        }
     }
 }

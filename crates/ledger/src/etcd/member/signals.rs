@@ -29,7 +29,7 @@ pub(crate) struct Signals {
     pub(super) leads: AtomicBool,
     /// The last revision that the member was seen to have applied.
     applied: AtomicI64,
-    /// When the member last began to join, or was last seen to receive anything.
+    /// When the member was last seen to be joining, or to receive anything.
     advanced_at: Mutex<Option<Instant>>,
     /// When this hub's last successful write began, and its revision.
     pub(super) last_write: Mutex<Option<(Instant, i64)>>,
