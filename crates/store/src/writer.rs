@@ -49,7 +49,7 @@ impl Writer {
         let id = self
             .active
             .take()
-            .unwrap_or_else(|| folders.disk.unique_number());
+            .unwrap_or_else(|| SegmentId::new(folders.disk.unique_number()));
         let segment = self.segments.entry(id).or_default();
         let start = segment.length_bytes;
         let mut bytes = Vec::new();
