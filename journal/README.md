@@ -37,6 +37,9 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [Planning over a base](planning-over-a-base.md): what `tamsin plan` asks now, and why no layout saves members from a storm.
 - [Zeros in place](zeros-in-place.md): erasing records durably, on disks that fail.
 - [Which copy of a patient's records is newer?](which-copy-is-newer.md) The one that names the other as its ancestor.
+- [Which history's version of an hour is newer?](which-hour-is-newer.md) The one that descends from the other's last load of that hour.
+- [How is an earlier release kept off newer folders?](keeping-earlier-releases-out.md) By a name that it already refuses.
+- [What should a site do with one stay under two patients?](one-stay-under-two-patients.md) Store it, and say so.
 - [Reading records](reading-records.md): parsers, and the choice of allocator.
 - [Further columns](further-columns.md): a fixed row with spare places, named at founding.
 - [A form refuses, and never rewrites](forms-refuse.md): identifier systems, and why no id is folded.
@@ -140,8 +143,9 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 
 - [The system `MRN` joined two hospitals' patients](fhir_local_system_name_joins_hospitals.md)
 - [An abandoned mirror changes a row that was since sent unchanged](attack-on-stored-records.md#what-stays-open)
+- [A mistyped number is erased with the chart that carried it](attack-on-who-is-one-person.md#what-stays-open)
+- [A site that lacks nothing says `records_missing` after it and the hubs were restored](which-hour-is-newer.md#what-is-left)
 - [A storm cost eleven points, in silence](storm_loses_accuracy_silently.md)
-- [Without manifests, an older export can store a retracted value](old-record-or-correction.md)
 - [A returning request backdates an open erasure](a-completion-never-changes.md#what-stays-open)
 - [Four gaps in addenda and in who gets the credit for a request](attacking-addenda.md)
 - [Requests get 503 once half the hospitals have closed, and lookups while too few keepers are up](attack-on-the-keepers.md)

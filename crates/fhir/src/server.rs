@@ -17,7 +17,7 @@ use crate::moment::Moment;
 use crate::observation::Observation;
 use crate::resources::{Patient, Resource, Target, is_resource_id, printable, refuse_modifiers};
 use crate::subject::Subject;
-use crate::version::{Deletions, Envelope, Version};
+use crate::version::{Deletions, Envelope, Retracted, Version};
 
 /// The newest version of a labelled Encounter.
 pub(crate) struct Admission {
@@ -84,6 +84,8 @@ pub(crate) struct Server<'a> {
     pub observations: Vec<Observed>,
     /// For each Observation's id, an index into `observations`.
     observation_ids: HashMap<String, usize>,
+    /// The Observations of which any version is withdrawn, by index into `observations`.
+    pub retracted: HashMap<usize, Retracted>,
     pub skipped: Skipped,
 }
 
@@ -98,6 +100,7 @@ impl<'a> Server<'a> {
             subjects: Vec::new(),
             observations: Vec::new(),
             observation_ids: HashMap::new(),
+            retracted: HashMap::new(),
             skipped: Skipped::new(),
         }
     }
@@ -246,7 +249,18 @@ impl<'a> Server<'a> {
 
     fn keep(&mut self, id: Option<String>, observed: Observed) -> Result<(), String> {
         let is_withdrawn = observed.version.is_withdrawn;
-        let Some(&index) = id.as_ref().and_then(|id| self.observation_ids.get(id)) else {
+        let known = id
+            .as_ref()
+            .and_then(|id| self.observation_ids.get(id))
+            .copied();
+        if let Some(id) = id.as_ref().filter(|_| is_withdrawn) {
+            let is_of_earlier_export =
+                |index: usize| self.observations[index].version.export < observed.version.export;
+            let retracted = Retracted::new(id, known.is_some_and(is_of_earlier_export));
+            let index = known.unwrap_or(self.observations.len());
+            self.retracted.entry(index).or_insert(retracted);
+        }
+        let Some(index) = known else {
             if is_withdrawn && id.is_none() {
                 self.skip(Skip::RetractionWithoutId);
             } else if is_withdrawn && !observed.is_labelled() {
@@ -263,7 +277,13 @@ impl<'a> Server<'a> {
             if has_left && !earlier.is_labelled() && !earlier.version.is_withdrawn {
                 self.skip(Skip::UnlabelledChange);
             }
-            self.observations[index] = observed;
+            let kept = &mut self.observations[index];
+            if is_withdrawn && kept.version.is_withdrawn && !observed.is_labelled() {
+                // A deletion does not say of which stay the retraction was.
+                kept.version = observed.version;
+            } else {
+                *kept = observed;
+            }
         }
         Ok(())
     }

@@ -37,6 +37,15 @@ impl Row {
     /// Stands for a value that its source has taken back, in a load of whole stays.
     pub const WITHDRAWN: f32 = f32::NEG_INFINITY;
 
+    /// In a load of whole stays, a row without values whose hour is this or more stands for something
+    /// that the source has retracted. The rest of its hour tells it from other retractions.
+    pub const FIRST_RETRACTION: u32 = 1 << 31;
+
+    /// Whether it [stands for a retraction](Self::FIRST_RETRACTION).
+    pub fn is_retraction(&self) -> bool {
+        self.hour >= Self::FIRST_RETRACTION && !self.has_values()
+    }
+
     /// Whether it has any value that could be stored.
     pub fn has_values(&self) -> bool {
         self.values.iter().any(|value| value.is_finite())

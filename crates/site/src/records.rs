@@ -35,6 +35,8 @@ pub struct LoadCounts {
     pub left_out: u64,
     /// The first row, counted from 1, of each stay that has such a row.
     pub stays_left_out: Vec<u64>,
+    /// The first row of each stay of a table that another patient seems to have too.
+    pub stays_duplicated: Vec<u64>,
     /// Stored values that a load of whole stays took out.
     pub values_removed: u64,
     /// The first row, counted from 1, of each whole stay that was refused.
@@ -88,7 +90,11 @@ impl Site {
         for (pseudonym, stay, _) in loaded.left_out {
             counts.stays_left_out.push(first_rows[&pseudonym][stay]);
         }
+        for (pseudonym, stay, _) in loaded.duplicated {
+            counts.stays_duplicated.push(first_rows[&pseudonym][stay]);
+        }
         counts.stays_left_out.sort_unstable();
+        counts.stays_duplicated.sort_unstable();
         Ok(counts)
     }
 

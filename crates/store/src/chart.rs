@@ -6,6 +6,7 @@ use tamsin_protocol::holding::RowHash;
 use tamsin_records::{MEASUREMENT_COUNT, Row};
 
 use crate::history::{History, of_hour};
+use crate::join::SentHour;
 use crate::keys::Secret;
 
 /// A row's mask has a bit for each measurement that is present, and then this one for its label.
@@ -19,12 +20,20 @@ pub struct Chart {
     pub stays: BTreeMap<u128, Vec<Row>>,
     /// Empty, unless it came from [`Frame::chart_with_history`](crate::Frame::chart_with_history).
     pub history: History,
+    /// The hours that the load under way has sent, by stay, until it is [signed](Self::sign).
+    pub(crate) just_sent: Vec<(u128, SentHour)>,
 }
 
 impl Chart {
     /// How many rows all the stays have.
     pub fn rows(&self) -> u64 {
         self.stays.values().map(|rows| rows.len() as u64).sum()
+    }
+
+    /// Each stay and hour that has a record.
+    pub fn hours(&self) -> impl Iterator<Item = (u128, u32)> {
+        let stays = self.stays.iter();
+        stays.flat_map(|(&encounter, rows)| rows.iter().map(move |row| (encounter, row.hour)))
     }
 
     /// A stay's rows, which may be none.
@@ -121,8 +130,10 @@ impl Chart {
             }
             stays.insert(encounter, rows);
         }
-        let history = History::default();
-        Some(Self { stays, history })
+        Some(Self {
+            stays,
+            ..Self::default()
+        })
     }
 }
 

@@ -73,6 +73,8 @@ class Loaded:
 
     Rows are left out if the site has newer ones, or if a load of whole stays has removed or corrected them.
     `stays_left_out` has the first row of each such stay, counted from 1.
+    `stays_duplicated` likewise has the stays that the site also has under another patient. Remove the wrong copy,
+    since erasing one patient leaves the other's.
     """
 
     stored: int
@@ -80,6 +82,7 @@ class Loaded:
     suppressed: int
     left_out: int = 0
     stays_left_out: list[int] = field(default_factory=list, repr=False, hash=False)
+    stays_duplicated: list[int] = field(default_factory=list, repr=False, hash=False)
 
 
 @dataclass(frozen=True)
@@ -265,16 +268,19 @@ class Client:
                 if start:
                     error.add_note(f"Row 1 of that request was row {start + 1}. Those before it are loaded.")
                 raise
+
+        def first_rows(name: str) -> list[int]:
+            return [
+                piece * _LOAD_ROWS + row for piece, reply in enumerate(replies) for row in reply.get(name, [])
+            ]
+
         return Loaded(
             stored=sum(reply["stored"] for reply in replies),
             unchanged=sum(reply["unchanged"] for reply in replies),
             suppressed=sum(reply["suppressed"] for reply in replies),
             left_out=sum(reply.get("left_out", 0) for reply in replies),
-            stays_left_out=[
-                piece * _LOAD_ROWS + row
-                for piece, reply in enumerate(replies)
-                for row in reply.get("stays_left_out", [])
-            ],
+            stays_left_out=first_rows("stays_left_out"),
+            stays_duplicated=first_rows("stays_duplicated"),
         )
 
     def predict(self, hours: Iterable[Mapping[str, float | None]]) -> Prediction:

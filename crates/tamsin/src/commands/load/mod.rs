@@ -5,8 +5,8 @@ mod earlier_links;
 mod exports;
 mod fhir;
 mod ids;
-mod left_out;
 mod overview;
+mod remarks;
 mod stays;
 
 use std::path::{Path, PathBuf};
@@ -25,7 +25,7 @@ use tamsin_records::{Columns, CsvWriter, Format, Labels, Listing, Record, check_
 use tokio::runtime::Runtime;
 
 use self::ids::{IdRules, fix_forms};
-use self::left_out::LeftOut;
+use self::remarks::Remarks;
 use crate::exit::Exit;
 use crate::progress;
 use crate::target::{PATIENCE, Target};
@@ -154,7 +154,7 @@ pub fn run(args: Args) -> Result<()> {
     let upload = |(site, files): (&Client, &Vec<PathBuf>)| {
         let mut upload = Upload::new(site, columns, &runtime, &bar, args.as_of)?;
         for file in files {
-            upload.left_out.begin_file(file);
+            upload.remarks.begin_file(file);
             scan(file, &columns.schema(Labels::Required), |record| {
                 upload.push(record)
             })?;
@@ -277,7 +277,7 @@ struct Upload<'a> {
     last_patient: String,
     as_of: Option<Timestamp>,
     total: LoadReply,
-    left_out: LeftOut,
+    remarks: Remarks,
 }
 
 impl<'a> Upload<'a> {
@@ -298,7 +298,7 @@ impl<'a> Upload<'a> {
             last_patient: String::new(),
             as_of,
             total: LoadReply::default(),
-            left_out: LeftOut::default(),
+            remarks: Remarks::default(),
         })
     }
 
@@ -317,7 +317,7 @@ impl<'a> Upload<'a> {
         if !same_patient {
             record.patient.clone_into(&mut self.last_patient);
         }
-        self.left_out.count_record();
+        self.remarks.count_record();
         Ok(self.body.write(record)?)
     }
 
@@ -342,7 +342,7 @@ impl<'a> Upload<'a> {
         };
         self.bar.inc(rows_in(loaded.counts));
         self.total = add(self.total, loaded.counts);
-        self.left_out.end_request(&loaded.stays_left_out);
+        self.remarks.end_request(&loaded);
         Ok(())
     }
 
@@ -350,7 +350,7 @@ impl<'a> Upload<'a> {
         if !self.last_patient.is_empty() {
             self.send()?;
         }
-        if let Some(message) = self.left_out.message() {
+        for message in self.remarks.messages() {
             self.bar.suspend(|| eprintln!("{message}"));
         }
         Ok(self.total)
