@@ -81,8 +81,8 @@ function hospital({ site, state, silent_ms, patients, share_serving, erasures_ow
       erasures_owed > 0 && h("strong", `${count(erasures_owed)} to erase`)));
 }
 
-const hubsAndShards = ({ sites, hubs, hubs_voting }) => [
-  facts({ "Hubs voting": `${hubs_voting} of ${hubs}` }),
+const hubsAndShards = ({ sites, hubs, hubs_voting, lease_ms }) => [
+  facts({ "Hubs voting": `${hubs_voting} of ${hubs}`, Lease: `${lease_ms / 1000} s` }),
   table(["Hospital", "Shards serving", "Rolled back", "Withdrawn"],
     sites.map(({ site, shards }) => [hospitalName(site), ...[shards.serving, shards.rolled_back, shards.withdrawn].map(count)])),
 ];

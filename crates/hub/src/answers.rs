@@ -135,7 +135,7 @@ impl Question {
             ))),
             Query::Backlog => Ok(Some(Answer::Backlog(overview().backlog()))),
             Query::Keepers => Ok(rules.keepers(clock::now()).map(Answer::Keepers)),
-            Query::Network => Ok(Some(Answer::Network(tally.network(&overview())))),
+            Query::Network => Ok(Some(Answer::Network(tally.network(&overview()).into()))),
             &Query::Page { offset, limit } => {
                 let (page, total) = overview().page(offset, limit);
                 Ok(Some(Answer::Page(page, total)))

@@ -289,6 +289,9 @@ pub enum Event {
     CompletionDetails(Vec<CompletionDetail>),
     /// Every hub reads this vocabulary, so later entries may use it.
     Vocabulary(Vocabulary),
+    /// The keepers have saved the change of the lease in the entry at `changed_at`, and every longer
+    /// lease has run out. Leases are now granted and waited for by the new length.
+    LeaseSettled { changed_at: LogIndex },
 }
 
 /// The terms on which a federation starts.
@@ -300,7 +303,7 @@ pub struct Genesis {
     pub sites: Vec<VerifyingKey>,
     /// What they train.
     pub plan: TrainingPlan,
-    /// The length of a lease. It lives here so that no two hubs can disagree on it.
+    /// The length of a lease, until the hospitals approve another.
     pub lease_ms: Millis,
     /// How many hospitals must agree to a change, unless it is a majority.
     pub approvals: Option<NonZeroU16>,

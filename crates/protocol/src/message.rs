@@ -230,9 +230,10 @@ pub enum ToSite {
     Renumbered(SiteId),
     /// The ledger has grown; `proof` shows that it extends the head last sent.
     Head { head: SignedHead, proof: Vec<Hash> },
-    /// Versions from `watermark` on may be served for one lease, counted from the asking.
+    /// Versions from `watermark` on may be served for `lease_ms`, counted from the asking.
     Grant {
         asked_at: Millis,
+        lease_ms: Millis,
         watermark: LogIndex,
         hubs_voting: u32,
     },
@@ -242,6 +243,7 @@ pub enum ToSite {
     /// site's version.
     Renewal {
         asked_at: Millis,
+        lease_ms: Millis,
         watermark: LogIndex,
     },
     /// Erasures at this log index name the site as a holder.
@@ -315,8 +317,6 @@ pub struct Welcome {
     pub vouched: bool,
     /// Whether it lacks that word only because it has not heard the site since a cold start.
     pub unheard: bool,
-    /// The length of a lease.
-    pub lease_ms: Millis,
     /// Who belongs, and what to train.
     pub configuration: Arc<SignedConfiguration>,
     /// The log index of the site's last pending erasure.

@@ -152,7 +152,7 @@ pub enum Answer {
     /// The hospitals that keep copies of the ledger.
     Keepers(Keepers),
     /// The whole federation.
-    Network(Network),
+    Network(Box<Network>),
     /// The page, and the length of the whole list.
     Page(Vec<ErasureStatus>, u64),
     /// The erasures, and the bookmark of the last.

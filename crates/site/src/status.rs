@@ -29,6 +29,8 @@ pub struct Status {
     pub records_missing: bool,
     /// How many hubs are voting, as last heard.
     pub hubs_voting: u32,
+    /// The length of a lease that the hospitals have agreed on.
+    pub lease_ms: u64,
     /// What an operator should know about its dealings with the hubs.
     pub trouble: Option<Trouble>,
     /// Why it does not follow the layout in its settings file, if it does not.
@@ -57,6 +59,7 @@ impl Site {
                 leader: rules.is_connected().then(|| leader.load(Ordering::Relaxed)),
                 records_missing: rules.records_missing() || rules.has_unknown_loss(),
                 hubs_voting: rules.hubs_voting(),
+                lease_ms: rules.lease_ms(),
                 trouble: rules.trouble().cloned(),
                 layout_trouble,
                 left_out: serving.left_out(),

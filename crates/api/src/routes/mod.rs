@@ -9,6 +9,7 @@ pub mod erasures;
 mod export;
 mod export_lines;
 pub mod follower;
+mod lease;
 mod lineage;
 mod links;
 mod lists;
@@ -72,7 +73,7 @@ pub fn lanes() -> Vec<(Lane, OpenApiRouter<App>)> {
         lane!(&[Admin], 16 => recovery::consent, records::write_off, workers::write_off),
         lane!(&[Admin], 4 => model::propose, model::abandon, model::switch),
         lane!(&[Admin], 2 => predict::try_candidate),
-        lane!(&[Admin], 16 => proposals::approve, proposals::withdraw),
+        lane!(&[Admin], 16 => proposals::approve, proposals::withdraw, lease::change),
         lane!(&[Erase, Audit], 16 => proposals::list, proposals::proposal),
         lane!(&[Erase, Audit], 4 => export::export, trail::export),
         lane!(&[Erase, Audit], 256 => trail::latest, trail::people),

@@ -225,6 +225,14 @@ fn summary(standing: &Standing, label: impl Fn(SiteId) -> String) -> (ProposalKi
             format!("Serve the candidate at every hospital: {}", model(name)),
         ),
         Change::Abandon(_) => (ProposalKind::Abandon, "Drop the candidate".into()),
+        &Change::Lease(lease_ms) => (
+            ProposalKind::Lease,
+            format!(
+                "Set the lease to {}: a hospital that is cut off serves for that long, and \
+                 erasures wait that long for it",
+                humantime::format_duration(Duration::from_millis(lease_ms))
+            ),
+        ),
     }
 }
 

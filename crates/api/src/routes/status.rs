@@ -109,6 +109,7 @@ async fn status_of(app: &App) -> Result<Status> {
         checkpoints: engine.checkpoints,
         checkpoint_bytes: engine.checkpoint_bytes,
         hubs_voting: status.hubs_voting,
+        lease_ms: status.lease_ms,
         leader: status.leader.map(|hub| format!("hub-{hub}")),
         refusal: status.refusal.map(|refusal| refusal.to_string()),
         trouble: status
@@ -235,10 +236,13 @@ pub async fn network(State(app): State<App>) -> Result<Json<Network>> {
         median_ms,
         longest_ms,
     };
+    let status = app.site.status().await?;
     Ok(Json(Network {
         as_of: Timestamp(backlog.as_of_ms),
         hubs: app.site.config().hubs.len() as u32,
-        hubs_voting: app.site.status().await?.hubs_voting,
+        hubs_voting: status.hubs_voting,
+        lease_ms: status.lease_ms,
+        longest_lease_ms: network.longest_lease_ms,
         keepers: Keepers {
             sites: codes(&keepers.sites),
             failing: codes(&keepers.failing),

@@ -510,6 +510,9 @@ pub struct Status {
     pub places_for_erasures: u32,
     /// Hubs that are up, caught up and voting, as last heard.
     pub hubs_voting: u32,
+    /// How long the site may serve without hearing from a hub.
+    #[serde(default)]
+    pub lease_ms: u64,
     /// The hub that this site is in session with, if any.
     pub leader: Option<String>,
     /// Why predictions are refused, if they are.

@@ -119,6 +119,7 @@ async fn a_lease_overtakes_a_version_but_never_the_news_of_its_watermark_or_anot
         ToSite::Head { head, proof }
     };
     let grant = |asked_at, watermark| ToSite::Grant {
+        lease_ms: 5_000,
         asked_at,
         watermark,
         hubs_voting: 1,
@@ -135,6 +136,7 @@ async fn a_lease_overtakes_a_version_but_never_the_news_of_its_watermark_or_anot
     assert_eq!(arrivals(&[large_version(), grant(1, 0)], 2).await, [0, 1]);
 
     let renewal = |asked_at, watermark| ToSite::Renewal {
+        lease_ms: 5_000,
         asked_at,
         watermark,
     };
@@ -149,6 +151,7 @@ async fn no_lease_overtakes_on_a_link_that_is_told_to_keep_order() {
     exchange.set_keeps_order(true);
     let (outbox, reader) = connect_in(exchange, Duration::ZERO).await;
     let grant = |asked_at| ToSite::Grant {
+        lease_ms: 5_000,
         asked_at,
         watermark: 0,
         hubs_voting: 1,

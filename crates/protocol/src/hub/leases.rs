@@ -17,6 +17,9 @@ pub(super) struct Leases {
     /// Low watermarks not yet fenced, each with a time after which no lease below it was granted.
     watermarks: VecDeque<(LogIndex, Millis)>,
     took_office_at: Millis,
+    /// The change of the lease that has yet to settle, and a time after which no lease was granted for
+    /// longer than that change says.
+    change: Option<(LogIndex, Millis)>,
 }
 
 impl Leases {
@@ -35,6 +38,7 @@ impl Leases {
             accounts: accounts.collect(),
             watermarks: VecDeque::new(),
             took_office_at: now,
+            change: None,
         };
         leases.follow(state, now);
         leases
@@ -42,6 +46,9 @@ impl Leases {
 
     /// Catches up with an entry that was just written.
     pub(super) fn follow(&mut self, state: &State, now: Millis) {
+        if self.change.map(|(changed_at, _)| changed_at) != state.lease_changed_at() {
+            self.change = state.lease_changed_at().map(|changed_at| (changed_at, now));
+        }
         self.watermarks
             .retain(|&(watermark, _)| watermark > state.fenced_watermark());
         if state.watermark()
@@ -81,7 +88,7 @@ impl Leases {
     /// The processes in the ledger whose last lease has run out.
     pub(super) fn expired(&self, state: &State, now: Millis) -> impl Iterator<Item = Incarnation> {
         self.in_ledger(state)
-            .filter(move |(_, account)| now >= account.granted_at + state.lease_ms())
+            .filter(move |(_, account)| now >= account.granted_at + state.longest_lease_ms())
             .map(|(incarnation, _)| incarnation)
     }
 
@@ -99,7 +106,7 @@ impl Leases {
             .find(|&&(watermark, raised_at)| {
                 self.in_ledger(state).all(|(_, account)| {
                     signed(account, watermark).is_some()
-                        || now >= account.granted_at.min(raised_at) + state.lease_ms()
+                        || now >= account.granted_at.min(raised_at) + state.longest_lease_ms()
                 })
             })?;
         assert!(
@@ -116,6 +123,16 @@ impl Leases {
             watermark,
             departures: departures.collect(),
         })
+    }
+
+    /// The event that settles a change of the lease, once it is due. The keepers must have the change
+    /// first, among their `kept_size` entries. Otherwise a ledger could lose it unnoticed, and fence by
+    /// the old length while longer leases run.
+    pub(super) fn settle(&self, state: &State, now: Millis, kept_size: LogIndex) -> Option<Event> {
+        let (changed_at, since) = self.change?;
+        let longest_ms = state.longest_lease_ms();
+        let longer_may_run = longest_ms > state.lease_ms() && now < since + longest_ms;
+        (kept_size >= changed_at && !longer_may_run).then_some(Event::LeaseSettled { changed_at })
     }
 
     fn in_ledger(&self, state: &State) -> impl Iterator<Item = (Incarnation, &Account)> {

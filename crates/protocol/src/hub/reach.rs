@@ -34,7 +34,7 @@ impl Reach {
     pub(super) fn take_office(&mut self, now: Millis, state: &State) {
         *self = Self {
             term_ends_at: now + PATIENCE_MS + GRACE_MS,
-            inherited_fence: (state.watermark(), now + state.lease_ms() + GRACE_MS),
+            inherited_fence: (state.watermark(), now + state.longest_lease_ms() + GRACE_MS),
             doublings: self.doublings,
             ..Self::default()
         };

@@ -110,6 +110,8 @@ pub struct Network {
     pub backlog: Backlog,
     /// How many wait for a site that is away or removed.
     pub blocked: u64,
+    /// See [`State::longest_lease_ms`].
+    pub longest_lease_ms: Millis,
     /// Every site ever admitted, in order.
     pub sites: Vec<Standing>,
     /// Recent waits, oldest first.
@@ -227,6 +229,7 @@ impl<'a> Overview<'a> {
     /// The same, with `counts` that may have been taken a moment ago.
     pub fn network_with(&self, counts: &Counts) -> Network {
         Network {
+            longest_lease_ms: self.state.longest_lease_ms(),
             backlog: self.backlog(),
             blocked: counts.blocked,
             sites: self.standings(counts),

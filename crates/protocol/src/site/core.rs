@@ -111,6 +111,11 @@ impl Core {
         membership.is_removed(self.settings.incarnation.site)
     }
 
+    /// The longest lease that the site accepts, whatever a hub says.
+    pub(super) fn lease_ms(&self) -> Millis {
+        self.governance.lease_ms().unwrap_or(self.settings.lease_ms)
+    }
+
     /// The other hospitals that belong.
     pub(super) fn others(&self) -> BTreeMap<SiteId, VerifyingKey> {
         let (own, membership) = (self.settings.incarnation.site, self.governance.membership());

@@ -33,7 +33,7 @@ pub struct Settings {
     pub identity: Box<dyn Identity>,
     /// The site's own secret.
     pub secret: [u8; 32],
-    /// The longest lease that the site accepts, whatever a hub says.
+    /// The length of a lease at the founding.
     pub lease_ms: Millis,
 }
 

@@ -162,11 +162,15 @@ impl Site {
                 Link::Greeted,
                 ToSite::Renewal {
                     asked_at,
+                    lease_ms,
                     watermark,
                 },
             ) => {
                 let core = &mut self.core;
-                return (core.serving).renew(&mut core.outputs, now, asked_at, watermark);
+                let lease_ms = lease_ms.min(core.lease_ms());
+                return core
+                    .serving
+                    .renew(&mut core.outputs, now, asked_at, lease_ms, watermark);
             }
             // The last renewals arrive behind the welcome.
             (_, ToSite::Renewal { .. } | ToSite::Coming(_)) => return,
@@ -317,7 +321,7 @@ impl Site {
         };
         if self
             .asked_at
-            .is_none_or(|asked_at| now >= asked_at + ASK_MS.min(core.settings.lease_ms / 8))
+            .is_none_or(|asked_at| now >= asked_at + ASK_MS.min(core.lease_ms() / 8))
         {
             self.asked_at = Some(now);
             core.send(match asking {
@@ -393,6 +397,11 @@ impl Site {
     /// The epoch of the newest head that the site has accepted.
     pub fn epoch(&self) -> u32 {
         self.head().map_or(0, |signed| signed.head.epoch)
+    }
+
+    /// The length of a lease that the hospitals have agreed on, as this site has verified it.
+    pub fn lease_ms(&self) -> Millis {
+        self.core.lease_ms()
     }
 
     /// How many hubs were voting, as last heard.

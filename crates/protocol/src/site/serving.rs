@@ -14,8 +14,8 @@ pub(super) struct Serving {
     /// That one, and older ones that a prediction in progress still holds.
     in_use: Vec<LogIndex>,
     leased_until: Millis,
-    /// The length of the last lease, and the version from which on it runs until `leased_until`.
-    terms: (Millis, LogIndex),
+    /// The version from which on the last lease runs until `leased_until`.
+    leased_from: LogIndex,
 }
 
 impl Serving {
@@ -48,7 +48,7 @@ impl Serving {
         lease_ms: Millis,
         watermark: LogIndex,
     ) {
-        self.terms = (lease_ms, watermark);
+        self.leased_from = watermark;
         self.leased_until = self
             .leased_until
             .max(asked_at + lease_ms - lease_ms / DRIFT_DIVISOR);
@@ -64,8 +64,7 @@ impl Serving {
 
     /// Whether the last lease covers no version that is installed.
     pub(super) fn awaits_version(&self) -> bool {
-        let (_, leased_from) = self.terms;
-        self.newest < Some(leased_from)
+        self.newest < Some(self.leased_from)
     }
 
     /// Never brings back a lease that has run out, not even that of one old version.
@@ -74,15 +73,15 @@ impl Serving {
         outputs: &mut Vec<Output>,
         now: Millis,
         asked_at: Millis,
+        lease_ms: Millis,
         watermark: LogIndex,
     ) {
-        let (lease_ms, leased_from) = self.terms;
         if self.is_leased(now) {
             self.grant(
                 outputs,
                 asked_at.min(now),
                 lease_ms,
-                watermark.max(leased_from),
+                watermark.max(self.leased_from),
             );
         }
     }

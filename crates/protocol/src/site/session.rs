@@ -51,7 +51,6 @@ pub(super) struct Session {
     /// The last asking before an operator consented to a recovery. A grant for a later one shows that
     /// there is nothing to recover.
     consented_after: Option<Millis>,
-    lease_ms: Millis,
     /// Each batch of erasures handed to training, with the log index of the last erasure that it
     /// covers. Nothing from an older batch can be offered.
     batches: VecDeque<(u64, LogIndex)>,
@@ -80,7 +79,6 @@ impl Session {
     ) -> Self {
         let Welcome {
             halted,
-            lease_ms,
             configuration,
             last_erasure,
             set_aside,
@@ -99,7 +97,6 @@ impl Session {
             requests_sent: 0,
             asked_at: None,
             consented_after: None,
-            lease_ms: lease_ms.min(core.settings.lease_ms),
             batches: VecDeque::new(),
             unsent_offer: None,
             unsent_purges: VecDeque::new(),
@@ -156,6 +153,7 @@ impl Session {
             ToSite::Grant { asked_at, .. } if Some(asked_at) > self.asked_at => return Err(None),
             ToSite::Grant {
                 asked_at,
+                lease_ms,
                 watermark,
                 hubs_voting,
             } => {
@@ -163,8 +161,9 @@ impl Session {
                 if self.consented_after.take_if(|at| *at < asked_at).is_some() {
                     core.recovery = None;
                 }
+                let lease_ms = lease_ms.min(core.lease_ms());
                 core.serving
-                    .grant(&mut core.outputs, asked_at, self.lease_ms, watermark);
+                    .grant(&mut core.outputs, asked_at, lease_ms, watermark);
                 // The newer the heads that sites have saved, the smaller a rollback that they can
                 // miss.
                 if core.saved != core.memory.head {

@@ -13,6 +13,8 @@ mod held_back;
 mod history;
 mod keepers;
 mod late_holdings;
+mod lease;
+mod lease_lengths;
 mod limited_links;
 mod links;
 mod member;
@@ -46,6 +48,7 @@ use guards::Guards;
 use imbl::OrdMap;
 pub(crate) use keepers::{is_quorum, meets_every_quorum, quorum_of};
 use late_holdings::{Addenda, Moment};
+use lease_lengths::LeaseLengths;
 pub(crate) use limited_links::remarks_on_bridge;
 use links::Links;
 pub(crate) use links::{Carrier, Graph, ends};
@@ -64,13 +67,10 @@ use crate::governance::{Governance, OpenProposal, Record};
 use crate::systems::Declarations;
 use crate::trail::Deposited;
 use crate::{
-    Digest, Entry, ErasureRequest, Event, Fact, Genesis, Header, Incarnation, LogIndex, Millis,
-    PairRemark, PatientLink, Position, Provenance, Pseudonym, Publication, Remark, SiteId,
-    SlotChange, TrainingPlans, Vocabulary,
+    Digest, Entry, ErasureRequest, Event, Fact, Genesis, Header, Incarnation, LogIndex, PairRemark,
+    PatientLink, Position, Provenance, Pseudonym, Publication, Remark, SiteId, SlotChange,
+    TrainingPlans, Vocabulary,
 };
-
-/// See [`State::away_after_ms`].
-const AWAY_AFTER_MS: Millis = 5_000;
 
 /// Why a leader listens to the members before it acts.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,7 +89,7 @@ pub struct State {
     governance: Governance,
     /// Those neither decided nor withdrawn, by id.
     proposals: OrdMap<Digest, OpenProposal>,
-    lease_ms: Millis,
+    lease: LeaseLengths,
     vocabulary: Vocabulary,
     plans: TrainingPlans,
     systems: Declarations,
@@ -151,7 +151,7 @@ impl State {
         let mut state = Self {
             governance: genesis.governance(),
             proposals: OrdMap::new(),
-            lease_ms: genesis.lease_ms,
+            lease: LeaseLengths::settled(genesis.lease_ms),
             vocabulary: Vocabulary::FIRST,
             plans: TrainingPlans {
                 serving: genesis.plan.clone(),
@@ -275,6 +275,7 @@ impl State {
             Event::Genesis(genesis) => *self = Self::new(genesis),
             Event::Lead { hub, .. } => self.note_leader(*hub),
             Event::Vocabulary(vocabulary) => self.vocabulary = *vocabulary,
+            Event::LeaseSettled { changed_at } => self.settle_lease(*changed_at),
             Event::Describe { .. } => {}
             Event::Join(incarnation) => _ = self.incarnations.insert(*incarnation),
             Event::Lapse(incarnation) => _ = self.incarnations.remove(incarnation),
@@ -360,7 +361,7 @@ impl State {
             Event::Admit(admission) => _ = self.record(&Record::Admission(admission.clone())),
             Event::Enact(ballot) => self.enact(log_index, ballot),
             Event::Halt { epoch } => self.halt(log_index, *epoch),
-            Event::Reinstate(configuration) => self.reinstate(configuration),
+            Event::Reinstate(configuration) => self.reinstate(log_index, configuration),
             Event::Doubt { site } => self.erasures.doubt_roster(*site),
             Event::Vouch { site } => self.vouch(log_index, *site),
             Event::Excuse { site } => {
@@ -528,18 +529,6 @@ impl State {
     /// The federation's name.
     pub fn origin(&self) -> &str {
         self.governance.origin()
-    }
-
-    /// The length of a lease.
-    pub fn lease_ms(&self) -> Millis {
-        self.lease_ms
-    }
-
-    /// How long a site may be silent before it counts as away. Every wait for a site is measured by
-    /// this, except the wait for its lease to end, so a longer lease slows nothing else down. A site
-    /// whose lease is shorter has stopped serving by then, and counts as away that much sooner.
-    pub fn away_after_ms(&self) -> Millis {
-        self.lease_ms().min(AWAY_AFTER_MS)
     }
 
     /// The kinds of event that every hub can read.

@@ -51,6 +51,7 @@ impl Event {
             | Self::HandedOver
             | Self::Absent(_)
             | Self::CompletionDetails(_)
+            | Self::LeaseSettled { .. }
             | Self::Vocabulary(_) => Vocabulary::FIRST,
         }
     }

@@ -153,12 +153,16 @@ impl State {
 
     /// Admissions, removals and declarations only add up, and the later choice of model wins, so
     /// the order in which configurations are shown does not matter.
-    pub(super) fn reinstate(&mut self, shown: &Configuration) {
+    pub(super) fn reinstate(&mut self, log_index: LogIndex, shown: &Configuration) {
         let known = self.members.len();
-        let Some(joined) = self.joined_with(shown) else {
+        let Some((governance, plans)) = self.joined_with(shown) else {
             return;
         };
-        (self.governance, self.plans) = joined;
+        // The lost history may have granted leases of any length that it approved.
+        if let Some(lease_ms) = governance.longest_lease_since(&self.governance) {
+            self.lease.note_change(log_index, lease_ms);
+        }
+        (self.governance, self.plans) = (governance, plans);
         self.guards.dismiss();
         self.mirror_membership();
         let sites: Vec<SiteId> = self.members().map(|(site, _)| site).collect();

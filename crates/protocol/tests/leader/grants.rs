@@ -41,6 +41,7 @@ fn a_site_takes_no_lease_that_it_has_not_asked_for() {
         site.advance(100, &Empty);
         let grant = ToSite::Grant {
             asked_at,
+            lease_ms: LEASE_MS,
             watermark: 0,
             hubs_voting: 1,
         };
@@ -53,6 +54,28 @@ fn a_site_takes_no_lease_that_it_has_not_asked_for() {
 }
 
 #[test]
+fn a_site_takes_no_longer_lease_than_the_hub_gives_or_the_hospitals_have_approved() {
+    let leased_until = |lease_ms| {
+        let mut site = welcomed_site();
+        site.purged(0, Vec::new());
+        site.advance(0, &Empty);
+        let grant = ToSite::Grant {
+            asked_at: 0,
+            lease_ms,
+            watermark: 0,
+            hubs_voting: 1,
+        };
+        site.receive(50, grant, &Empty);
+        site.take_outputs().iter().find_map(|output| match output {
+            Output::Extend { until, .. } => Some(*until),
+            _ => None,
+        })
+    };
+    assert_eq!(leased_until(1_000), Some(950));
+    assert_eq!(leased_until(10 * LEASE_MS), leased_until(LEASE_MS));
+}
+
+#[test]
 fn a_renewal_prolongs_a_running_lease_and_revives_none() {
     let renewed = |arrives_at, watermark| {
         let mut site = welcomed_site();
@@ -60,6 +83,7 @@ fn a_renewal_prolongs_a_running_lease_and_revives_none() {
         site.advance(100, &Empty);
         let grant = ToSite::Grant {
             asked_at: 100,
+            lease_ms: LEASE_MS,
             watermark: 7,
             hubs_voting: 1,
         };
@@ -71,6 +95,7 @@ fn a_renewal_prolongs_a_running_lease_and_revives_none() {
             arrives_at,
             ToSite::Renewal {
                 asked_at,
+                lease_ms: LEASE_MS,
                 watermark,
             },
             &Empty,

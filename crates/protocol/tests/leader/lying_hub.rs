@@ -74,7 +74,6 @@ fn welcome(script: &Script, shown: Configuration) -> Welcome {
         halted: false,
         vouched: true,
         unheard: false,
-        lease_ms: LEASE_MS,
         configuration: signed(shown),
         last_erasure: 0,
         set_aside: Vec::new(),

@@ -15,6 +15,7 @@ mod held_back;
 mod histories;
 mod keepers;
 mod large_persons;
+mod lease_changes;
 mod limited;
 mod limits;
 mod links;

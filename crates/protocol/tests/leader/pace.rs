@@ -175,6 +175,7 @@ fn a_lease_is_renewed_for_as_long_as_the_welcome_is_on_its_way() {
     script.say(HOLDER, ToHub::Renew { asked_at });
     script.pass(200, &[BYSTANDER]);
     let renewal = ToSite::Renewal {
+        lease_ms: LEASE_MS,
         asked_at,
         watermark,
     };
@@ -470,6 +471,7 @@ fn a_new_leader_renews_a_lease_ahead_of_the_welcome_and_waits_for_a_slow_offer()
     site.purged(0, Vec::new());
     site.advance(100, &Empty);
     let grant = ToSite::Grant {
+        lease_ms: LEASE_MS,
         asked_at: 100,
         watermark: 0,
         hubs_voting: 1,

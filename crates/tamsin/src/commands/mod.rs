@@ -15,6 +15,7 @@ mod init;
 mod invite;
 mod join;
 mod learner;
+mod lease;
 mod link;
 mod load;
 mod missing;
@@ -80,6 +81,7 @@ commands! {
     Invite => invite,
     Join => join,
     Remove => remove,
+    Lease => lease,
     Proposals => proposals,
     Approve => approve,
     Recover => recover,

@@ -239,14 +239,16 @@ fn print(concerns: &[String], network: Option<&Network>, statuses: &[Status]) {
             concerns.join("\n")
         }
     );
-    let Some(Network {
-        backlog,
-        sites,
-        hubs,
-        hubs_voting,
-        keepers,
-        ..
-    }) = network
+    let Some(
+        network @ Network {
+            backlog,
+            sites,
+            hubs,
+            hubs_voting,
+            keepers,
+            ..
+        },
+    ) = network
     else {
         return;
     };
@@ -255,6 +257,7 @@ fn print(concerns: &[String], network: Option<&Network>, statuses: &[Status]) {
         backlog.open, backlog.complete
     );
     println!("hubs      {hubs_voting} of {hubs} voting");
+    println!("lease     {}", super::lease::describe(network));
     let (saving, named) = (keepers.saving(), keepers.sites.len());
     println!(
         "keepers   {saving} of {named} saving: {}",
@@ -373,6 +376,8 @@ mod tests {
                 as_of,
                 hubs: 1,
                 hubs_voting: 1,
+                lease_ms: 30_000,
+                longest_lease_ms: 30_000,
                 keepers: Default::default(),
                 backlog,
                 sites,

@@ -146,7 +146,6 @@ impl Liar {
             head,
             proof,
             halted: false,
-            lease_ms: 3_000,
             vouched: true,
             unheard: false,
             configuration,

@@ -225,6 +225,7 @@ impl LeaderState {
                 self.tell_if_whole(state, outputs, site);
                 ToSite::Grant {
                     asked_at,
+                    lease_ms: state.granted_lease_ms(),
                     watermark: state.leased_from(),
                     hubs_voting,
                 }
@@ -236,6 +237,7 @@ impl LeaderState {
                     link,
                     ToSite::Renewal {
                         asked_at,
+                        lease_ms: state.granted_lease_ms(),
                         watermark,
                     },
                 ));

@@ -186,7 +186,7 @@ impl LeaderState {
         self.serve_keepers(state, outputs, now);
         if self.slots.has_overdue(state, now) {
             // By then the grants that are waiting on links now have run out.
-            self.leases_in_turn_until = now + state.lease_ms();
+            self.leases_in_turn_until = now + state.longest_lease_ms();
         }
         // When all sites fall silent at once, the fault is more likely here, and withdrawing helps
         // nobody.

@@ -60,7 +60,7 @@ impl LeaderState {
             for session in self.sessions.values_mut() {
                 (session.asked_at, session.renewing_at) = (None, None);
             }
-            self.leases_in_turn_until = now + state.lease_ms();
+            self.leases_in_turn_until = now + state.longest_lease_ms();
         }
         let mut entry = EntryBuilder::new(state, self.receipt_key, now, wall_ms);
         let trusted = self.is_trusted(state);
@@ -88,6 +88,8 @@ impl LeaderState {
                 entry.events.push(Event::Judge(STEP_ERASURES));
             }
             entry.events.extend(self.leases.fence(state, now));
+            let settled = self.leases.settle(state, now, self.keeping.kept_size());
+            entry.events.extend(settled);
             entry.take_share(|| self.slots.next_publishing(state, now));
             entry.take_share(|| self.slots.next_attestation());
             entry.resolve_persons(&mut self.slots.held_back);
@@ -260,7 +262,7 @@ impl LeaderState {
         }
     }
 
-    /// While one site is down, a survey lasts a whole lease, and a queue for welcomes may last
+    /// While one site is down, a survey lasts some seconds, and a queue for welcomes may last
     /// longer. Those who wait must not lose their leases, and nor must those whose welcome is still
     /// on its way, where a grant would cover as much.
     fn add_renewals(&mut self, state: &State, has_queue: bool) {

@@ -43,7 +43,6 @@ impl LeaderState {
             halted: state.is_halted(),
             vouched: state.knows_roster(site),
             unheard: state.erasures().is_unheard(site),
-            lease_ms: state.lease_ms(),
             configuration,
             last_erasure: state.erasures().last_erasure(site),
             roster,
