@@ -12,7 +12,7 @@ use tamsin_node::{HubConfig, clock};
 use tamsin_protocol::hub::{Hub, LinkId, Output, Settings, Write};
 use tamsin_protocol::{Genesis, LogIndex, Query, State, ToSite, Vocabulary};
 use tamsin_transparency::Shelf;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
@@ -61,6 +61,11 @@ pub(crate) struct Driver {
     written_length: LogIndex,
     leading: bool,
     links_compared_at: Instant,
+    /// Whoever waits for this hub to stop.
+    stop_signal: Option<oneshot::Sender<()>>,
+    /// Whether the ledger has yet to be asked to hand over. That waits for the write in flight, which
+    /// etcd would drop while it changes its leader.
+    must_hand_over: bool,
 }
 
 impl Driver {
@@ -123,6 +128,8 @@ impl Driver {
             written_length: 0,
             leading: false,
             links_compared_at: Instant::now(),
+            stop_signal: None,
+            must_hand_over: false,
         };
         driver.spawn(async { Ok(Input::Restored(restoring.await?.map(Box::new))) });
         Ok(driver)
@@ -194,6 +201,11 @@ impl Driver {
             }
             Input::Proven((link, call), reply) => self.rules.answer(now, link, call, *reply),
             Input::Inspect(look) => look(&self.rules),
+            Input::Stop(signal) => {
+                (self.stop_signal, self.must_hand_over) = (Some(signal), true);
+                self.rules.begin_stopping();
+            }
+            Input::HandedOver(successor) => self.rules.resign(successor),
             Input::Failed(error) => return Err(error),
         }
         if self.rules.state().last_index() > log_index {
@@ -291,6 +303,9 @@ impl Driver {
             self.stamping
                 .spawn(tamsin_ledger::keep_stamping(self.data_dir.clone()));
         }
+        if self.leading && self.rules.has_resigned() {
+            tracing::info!("this hub has given up its office");
+        }
         if self.leading != self.rules.is_leading() {
             self.leading = !self.leading;
             tracing::info!(
@@ -303,6 +318,17 @@ impl Driver {
             self.send(link, ToSite::Reply(call, refusal));
         }
         self.carry_out();
+        self.advance_stop();
+    }
+
+    fn advance_stop(&mut self) {
+        if !self.writing && std::mem::take(&mut self.must_hand_over) {
+            let ledger = Arc::clone(&self.ledger);
+            self.spawn(async move { Ok(Input::HandedOver(ledger.hand_over().await)) });
+        }
+        if let Some(signal) = self.stop_signal.take_if(|_| self.rules.has_resigned()) {
+            _ = signal.send(());
+        }
     }
 
     fn carry_out(&mut self) {

@@ -39,6 +39,10 @@ pub(crate) enum Input {
     Warned,
     Proven(Caller, Box<Reply>),
     Inspect(Box<dyn FnOnce(&Hub) + Send>),
+    /// The process is about to end, and waits for this signal.
+    Stop(oneshot::Sender<()>),
+    /// This hub's etcd member does not lead, and that of the hub with this number does, if one is named.
+    HandedOver(Option<u8>),
     Failed(Error),
 }
 

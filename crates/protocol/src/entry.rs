@@ -292,6 +292,8 @@ pub enum Event {
     /// The keepers have saved the change of the lease in the entry at `changed_at`, and every longer
     /// lease has run out. Leases are now granted and waited for by the new length.
     LeaseSettled { changed_at: LogIndex },
+    /// The leader is stopping, so no hub need wait to find it silent. The `successor` goes first.
+    Resign { successor: Option<u8> },
 }
 
 /// The terms on which a federation starts.

@@ -57,7 +57,7 @@ pub use identity::{
     Author, ErasureOrder, LinkAction, LinkChange, LinkRefusal, LinkState, Linked, ListMark, Origin,
     PERSON_IDENTIFIERS_MAX, PatientLink, Preview, Remainder, WaitingLink,
 };
-pub use message::{Call, CallId, Hello, Reply, ToHub, ToSite, Welcome};
+pub use message::{Call, CallId, ENDED_RUNS_MAX, Hello, Reply, ToHub, ToSite, Welcome};
 pub use model::{
     Contribution, Keep, Layout, Manifest, ModelSpec, Part, Parts, Purge, Retirement, ShardHead,
     ShardId, TrainingPlan, TrainingPlans, version_name,

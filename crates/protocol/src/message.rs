@@ -21,6 +21,9 @@ use crate::{
 /// Matches a reply to its call.
 pub type CallId = u64;
 
+/// The most runs that one [`ToHub::Ended`] names.
+pub const ENDED_RUNS_MAX: usize = 16;
+
 /// From a site to the hub that greeted it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
@@ -53,6 +56,9 @@ pub enum ToHub {
     Apply(Application),
     /// The site has its copies on disk up to here, and asks for the next [`ToSite::Page`].
     Kept(Option<Bookmark>),
+    /// These runs of the site will never answer a prediction again, so nothing need wait for their
+    /// leases. If the sender's own run is among them, this is its last message.
+    Ended(Vec<u64>),
 }
 
 impl ToHub {
@@ -77,7 +83,7 @@ impl ToHub {
             Self::Call(_, Call::Reconfigure(change)) => change.is_by(site, key, origin),
             // Only the ledger knows whose signature an application needs.
             Self::Apply(_) => true,
-            Self::Kept(_) => true,
+            Self::Kept(_) | Self::Ended(_) => true,
             Self::Ping | Self::Ask { .. } | Self::Renew { .. } | Self::Keys(_) | Self::Call(..) => {
                 true
             }
@@ -288,6 +294,8 @@ pub enum ToSite {
     /// Patients whom the site must leave out of the model while a draft waits (true), or take back
     /// (false). The [`Self::Erase`] that follows, even an empty one, calls for the new offer.
     SetAside(Vec<(Pseudonym, bool)>),
+    /// Answers a [`ToHub::Ended`] that names the sender's own run, after which the link closes.
+    Farewell,
 }
 
 impl ToSite {

@@ -25,6 +25,7 @@ mod log_writer;
 mod padding;
 mod paired_file;
 mod persons;
+mod process_file;
 mod proofs;
 mod proposals;
 mod records;
@@ -33,6 +34,7 @@ mod runs;
 mod served_log;
 mod serving;
 mod status;
+mod stopping;
 mod systems;
 mod withheld;
 mod witness;
@@ -51,6 +53,7 @@ pub use error::{Error, StartError};
 pub use extent::Extent;
 pub use identifiers::Names;
 use input::Input;
+use process_file::ProcessFile;
 pub use proposals::{PROPOSAL_LIFETIME, Standing, Unsigned};
 pub use records::LoadCounts;
 use recovery_log::RecoveryLog;
@@ -94,6 +97,7 @@ pub struct Site {
     engine: Arc<Engine>,
     custody: Arc<Custody>,
     serving: Arc<Serving>,
+    process_file: Option<Arc<ProcessFile>>,
     /// Replaced by the driver whenever the configuration changes.
     systems: Arc<ArcSwap<Systems>>,
     /// Why the driver does not follow the layout in the settings file, if it does not.
@@ -129,9 +133,18 @@ impl Site {
         let (hubs, origin) = (&config.trust.hubs, &config.trust.origin);
         (memory.witnessed).take_if(|head| !hubs.iter().any(|hub| head.is_by(hub, origin)));
         let may_be_old = memory.may_be_old;
-        let settings = rules_settings(&config, getrandom::u64().map_err(StartError::Random)?);
+        let run = getrandom::u64().map_err(StartError::Random)?;
+        let settings = rules_settings(&config, run);
         let serving = Arc::new(Serving::new());
-        let rules = rules::Site::new(settings, memory);
+        let mut rules = rules::Site::new(settings, memory);
+        let process_file = ProcessFile::claim(&config.data_dir, run);
+        match &process_file {
+            Ok(process_file) => rules.note_ended_runs(&process_file.ended_runs),
+            Err(error) => {
+                tracing::warn!(%error, "cannot tell whether this site's last process has \
+                ended, so erasures may wait for its lease")
+            }
+        }
         let systems = Systems::of(&config, rules.governance(), rules.declarations());
         let has_news = Arc::new(tokio::sync::Notify::new());
         let (mirror, news) = (config.mirror.as_deref(), Arc::clone(&has_news));
@@ -149,6 +162,7 @@ impl Site {
             config: Arc::new(config),
             engine: Arc::new(engine),
             serving,
+            process_file: process_file.ok().map(Arc::new),
             layout_trouble: Arc::default(),
             last_leader: Arc::default(),
             loads: Arc::default(),

@@ -15,6 +15,8 @@ const GIVE_UP_MS: Millis = 3_000;
 #[allow(clippy::large_enum_variant, reason = "most inputs are messages")]
 pub(crate) enum Input {
     Tick,
+    /// The process is told to stop, and the ledger names this successor.
+    Stop(Option<u8>),
     Connect(LinkId, usize),
     Message(LinkId, ToHub),
     /// From somebody who is no site's process, on a link of their own, with the key of this site.
@@ -78,6 +80,7 @@ impl HubProcess {
         let now = env.clock(node);
         match input {
             Input::Tick => self.tick(env, now),
+            Input::Stop(successor) => self.hub.resign(successor),
             Input::Connect(link, site) => self.hub.connect(link, site_key(site)),
             Input::Message(link, message) if env.network.carries(link) => {
                 env.note(format_args!("{node:?} gets on {link}: {message:?}"));

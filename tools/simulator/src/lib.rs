@@ -23,6 +23,7 @@ mod hub;
 mod inspector;
 mod keepers;
 mod learner;
+mod leases;
 mod ledger;
 mod links;
 mod network;
@@ -44,6 +45,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 pub use faults::Fault;
+pub use leases::FIRST_LEASES_SEED;
 pub use oracle::Violation;
 pub use patients::Patients;
 pub use persons::LinkViolation;
@@ -99,6 +101,16 @@ pub struct Counts {
     pub misordered_restorations: u64,
     /// Erasures that were purged everywhere before they were complete.
     pub early_purges: u64,
+    /// Sites that stopped cleanly, and heard that the leader knew it.
+    pub farewells: u64,
+    /// Sites that crashed, and whose next process gave up their lease.
+    pub restarts_in_place: u64,
+    /// Leaders that gave up their office.
+    pub resignations: u64,
+    /// Changes of the lease that settled.
+    pub lease_changes: u64,
+    /// Fences that were written while leases of an earlier, greater length may have been running.
+    pub fences_after_shortening: u64,
     /// Erasures completed.
     pub erasures: u64,
 }
@@ -127,6 +139,11 @@ impl std::ops::AddAssign for Counts {
         self.misordered_drafts += other.misordered_drafts;
         self.misordered_restorations += other.misordered_restorations;
         self.early_purges += other.early_purges;
+        self.farewells += other.farewells;
+        self.restarts_in_place += other.restarts_in_place;
+        self.resignations += other.resignations;
+        self.lease_changes += other.lease_changes;
+        self.fences_after_shortening += other.fences_after_shortening;
         self.erasures += other.erasures;
     }
 }

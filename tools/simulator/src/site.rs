@@ -25,6 +25,8 @@ const TICK_MS: Millis = 100;
 
 pub(crate) enum Input {
     Tick,
+    /// The process is told to stop.
+    Stop,
     Message(LinkId, ToSite),
     Closed(LinkId),
     Submit(ClientRequest),
@@ -182,6 +184,7 @@ impl SiteProcess {
         let now = env.clock(self.process.node);
         match input {
             Input::Tick => self.tick(env),
+            Input::Stop => self.site.leave(),
             Input::Message(link, message) => self.receive(env, link, message),
             Input::Closed(link) => self.drop_link(env, link),
             Input::Submit(request) => _ = self.submit(env, request),
@@ -258,9 +261,10 @@ impl SiteProcess {
         let node = self.process.node;
         env.note(format_args!("{node:?} gets on {link}: {message:?}"));
         if self.greeted_by == Some(link) {
+            env.counts.farewells += u64::from(message == ToSite::Farewell);
             let lost = self.shown_lost_by(&message);
             self.site.receive(env.clock(node), message, &self.engine);
-            if self.site.trouble() != Some(&Trouble::Forked) {
+            if self.site.trouble() != Some(&Trouble::Forked) && self.site.leaving().is_none() {
                 self.shown_lost |= lost;
             }
         } else if message == ToSite::Greeting {

@@ -28,6 +28,8 @@ pub(crate) struct World<'t> {
     pub sites: Vec<Option<SiteProcess>>,
     pub disks: Vec<Disk>,
     pub backups: Vec<Vec<Disk>>,
+    /// By site, the runs that its later processes know to have ended.
+    pub ended_runs: Vec<Vec<u64>>,
     /// How many sites have been founded or have joined.
     pub admitted: usize,
     /// Set between the two halves of a [`Fault::RollBackWithAKeeper`].
@@ -49,6 +51,7 @@ impl<'t> World<'t> {
             sites: (0..sites).map(|_| None).collect(),
             disks: vec![Disk::default(); sites],
             backups: vec![Vec::new(); sites],
+            ended_runs: vec![Vec::new(); sites],
             admitted: founders,
             split: None,
         }
@@ -100,7 +103,9 @@ impl<'t> World<'t> {
                 match node {
                     Node::Hub(hub) => self.hubs[hub] = Some(HubProcess::start(env, hub)),
                     Node::Site(site) => {
-                        self.sites[site] = Some(SiteProcess::start(env, site, &self.disks[site]))
+                        let mut process = SiteProcess::start(env, site, &self.disks[site]);
+                        process.site.note_ended_runs(&self.ended_runs[site]);
+                        self.sites[site] = Some(process);
                     }
                 }
             }
@@ -122,6 +127,7 @@ impl<'t> World<'t> {
                     .expect("only live processes get input");
                 process.handle(env, &mut self.disks[site], input);
             }
+            Event::Exit(process, until) => self.exit(process, until),
             Event::Admitted(site) => self.admit(site),
             Event::Ledger(from, request) => {
                 let length = self.ledger.entries().len();

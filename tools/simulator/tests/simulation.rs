@@ -5,7 +5,8 @@ use std::mem::discriminant;
 use std::ops::Range;
 
 use tamsin_simulator::{
-    Counts, FIRST_CHARTS_SEED, FIRST_KEEPERS_SEED, Fault, Scenario, Violation, run, run_seeds,
+    Counts, FIRST_CHARTS_SEED, FIRST_KEEPERS_SEED, FIRST_LEASES_SEED, Fault, Scenario, Violation,
+    run, run_seeds,
 };
 
 fn run_all(seeds: Range<u64>) -> Counts {
@@ -80,6 +81,21 @@ fn seeds_that_strike_the_keepers_keep_every_promise() {
     let counts = run_all(FIRST_KEEPERS_SEED + 9_000..FIRST_KEEPERS_SEED + 11_000);
     assert!(
         counts.replaced_keepers > 500 && counts.starts_by_keepers > 100 && counts.recoveries > 300,
+        "{counts:?}"
+    );
+}
+
+#[test]
+fn clean_stops_and_changes_of_the_lease_keep_every_promise() {
+    let counts = run_all(FIRST_LEASES_SEED + 9_000..FIRST_LEASES_SEED + 10_500);
+    assert!(
+        counts.farewells > 500 && counts.restarts_in_place > 500 && counts.resignations > 300,
+        "{counts:?}"
+    );
+    assert!(
+        counts.lease_changes > 500
+            && counts.fences_after_shortening > 500
+            && counts.recoveries > 100,
         "{counts:?}"
     );
 }

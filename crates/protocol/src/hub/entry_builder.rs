@@ -39,6 +39,7 @@ pub(super) struct LinkReply {
 /// What a session is owed once the write in flight succeeds.
 pub(super) enum DeferredReply {
     Greet,
+    Farewell,
     Welcome(Hello),
     Grant(Incarnation, Millis),
     Renewal(Incarnation, Millis),

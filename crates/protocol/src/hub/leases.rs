@@ -16,6 +16,8 @@ pub(super) struct Leases {
     accounts: BTreeMap<Incarnation, Account>,
     /// Low watermarks not yet fenced, each with a time after which no lease below it was granted.
     watermarks: VecDeque<(LogIndex, Millis)>,
+    /// The runs that each site last said will never answer again.
+    ended: BTreeMap<SiteId, Vec<u64>>,
     took_office_at: Millis,
     /// The change of the lease that has yet to settle, and a time after which no lease was granted for
     /// longer than that change says.
@@ -37,6 +39,7 @@ impl Leases {
         let mut leases = Self {
             accounts: accounts.collect(),
             watermarks: VecDeque::new(),
+            ended: BTreeMap::new(),
             took_office_at: now,
             change: None,
         };
@@ -85,10 +88,23 @@ impl Leases {
         self.accounts.remove(&incarnation);
     }
 
-    /// The processes in the ledger whose last lease has run out.
+    /// See [`ToHub::Ended`](crate::ToHub::Ended).
+    pub(super) fn end(&mut self, site: SiteId, runs: Vec<u64>) {
+        self.ended.insert(site, runs);
+    }
+
+    fn has_ended(&self, Incarnation { site, run }: Incarnation) -> bool {
+        self.ended
+            .get(&site)
+            .is_some_and(|runs| runs.contains(&run))
+    }
+
+    /// The processes in the ledger whose last lease has run out, or was given up.
     pub(super) fn expired(&self, state: &State, now: Millis) -> impl Iterator<Item = Incarnation> {
         self.in_ledger(state)
-            .filter(move |(_, account)| now >= account.granted_at + state.longest_lease_ms())
+            .filter(move |&(incarnation, account)| {
+                self.has_ended(incarnation) || now >= account.granted_at + state.longest_lease_ms()
+            })
             .map(|(incarnation, _)| incarnation)
     }
 
@@ -104,8 +120,9 @@ impl Leases {
             .iter()
             .rev()
             .find(|&&(watermark, raised_at)| {
-                self.in_ledger(state).all(|(_, account)| {
+                self.in_ledger(state).all(|(incarnation, account)| {
                     signed(account, watermark).is_some()
+                        || self.has_ended(incarnation)
                         || now >= account.granted_at.min(raised_at) + state.longest_lease_ms()
                 })
             })?;

@@ -13,6 +13,7 @@ mod calls;
 mod contested_numbers;
 mod entry_builder;
 mod erasing;
+mod handover;
 mod leader;
 mod leases;
 mod limited_linking;
@@ -28,6 +29,7 @@ mod roster_snapshot;
 mod session;
 mod settings;
 mod slots;
+mod vacancy;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -44,6 +46,7 @@ pub use roster_snapshot::{RosterSnapshot, SiteRoster};
 use settings::GRACE_MS;
 pub use settings::Settings;
 use tamsin_transparency::Shelf;
+use vacancy::{Stopping, Vacancy};
 
 use crate::overview::{Keepers, Overview};
 use crate::state::quorum_of;
@@ -86,6 +89,8 @@ pub struct Hub {
     /// See [`Hub::set_orders_writes`].
     orders_writes: Option<bool>,
     reach: Reach,
+    stopping: Option<Stopping>,
+    vacancy: Option<Vacancy>,
     outputs: Vec<Output>,
 }
 
@@ -109,6 +114,8 @@ impl Hub {
             hubs_voting: 0,
             orders_writes: None,
             reach: Reach::default(),
+            stopping: None,
+            vacancy: None,
             outputs: Vec::new(),
         }
     }
@@ -293,6 +300,7 @@ impl Hub {
             return;
         };
         entries.iter().for_each(|entry| self.state.apply(entry));
+        self.vacancy = entries.last().map_or(self.vacancy, Vacancy::left_by);
         if *heartbeat != Some(latest_heartbeat) || !entries.is_empty() {
             let mut events = entries.iter().flat_map(|entry| &entry.events);
             self.heartbeats_seen = match events.any(|event| matches!(event, Event::Lead { .. })) {
@@ -357,7 +365,9 @@ impl Hub {
             // A follower too: the silence that it has measured may be its own absence.
             self.follow(now);
         }
+        let vacancy_wait_ms = self.wait_for_vacancy_ms();
         let events = match &mut self.role {
+            _ if self.stopping.is_some() => self.last_events(now)?,
             Role::Following {
                 quiet_since,
                 heartbeat,
@@ -376,7 +386,7 @@ impl Hub {
                 } else {
                     GRACE_MS + STAGGER_MS * Millis::from(turn) + self.reach.handicap_ms()
                 };
-                if heartbeat.is_none() || now < *quiet_since + wait_ms {
+                if heartbeat.is_none() || now < *quiet_since + vacancy_wait_ms.unwrap_or(wait_ms) {
                     return None;
                 }
                 self.role = Role::Claiming;
@@ -472,7 +482,10 @@ impl Hub {
             None => return,
         };
         entry.iter().for_each(|entry| self.state.apply(entry));
-        if let Role::Leading(leader) = &mut self.role {
+        self.vacancy = entry.as_ref().and_then(Vacancy::left_by);
+        if self.vacancy.is_some() {
+            self.follow(now);
+        } else if let Role::Leading(leader) = &mut self.role {
             let written = leader::Written {
                 state: &self.state,
                 events: entry.as_ref().map_or(&[], |entry| &entry.events),

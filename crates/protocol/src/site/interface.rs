@@ -169,6 +169,17 @@ pub enum Output {
     Withdraw,
 }
 
+/// How far a site has come with stopping.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Leaving {
+    /// No new prediction gets a model, and some that had begun still hold one.
+    Finishing,
+    /// The last prediction has ended, and the site tells each hub that greets it.
+    Ended,
+    /// A leader has heard that.
+    Heard,
+}
+
 /// Something that an operator should know.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Trouble {

@@ -10,6 +10,7 @@ mod exchange;
 mod expected;
 mod holdings;
 mod interface;
+mod leaving;
 mod memory;
 mod recovery;
 mod requests;
@@ -25,7 +26,9 @@ use self::exchange::Exchange;
 use self::expected::Standing;
 use self::holdings::Holdings;
 use self::interface::Verdict;
-pub use self::interface::{ClientRequest, Disk, Outcome, Output, Recalled, Settings, Trouble};
+pub use self::interface::{
+    ClientRequest, Disk, Leaving, Outcome, Output, Recalled, Settings, Trouble,
+};
 pub use self::memory::{Memory, Note};
 use self::recovery::{History, Recovery};
 use self::serving::Serving;
@@ -58,6 +61,9 @@ pub struct Site {
     asked_at: Option<Millis>,
     /// The time of the last [`Site::advance`].
     advanced_at: Millis,
+    /// The runs of this site whose leases it gives up.
+    ended_runs: Vec<u64>,
+    leaving: Option<Leaving>,
 }
 
 impl Site {
@@ -110,6 +116,8 @@ impl Site {
             expected_roster: Vec::new(),
             asked_at: None,
             advanced_at: 0,
+            ended_runs: Vec::new(),
+            leaving: None,
         }
     }
 
@@ -139,6 +147,7 @@ impl Site {
             roster: RosterSummary::of(&self.expected_roster),
         };
         core.send(ToHub::Hello(hello));
+        self.name_ended_runs();
     }
 
     /// The link to the leading hub has broken. The lease runs on, and client requests wait for the
@@ -149,6 +158,9 @@ impl Site {
 
     /// A message has arrived from the hub that last greeted, and any head in it is signed by a hub.
     pub fn receive(&mut self, now: Millis, message: ToSite, disk: &dyn Disk) {
+        if self.leaving.is_some() {
+            return self.receive_while_leaving(&message);
+        }
         let verdict = match (&mut self.link, message) {
             (Link::Down, _) => return,
             (Link::Greeted, ToSite::Welcome(mut welcome)) => {
@@ -301,6 +313,9 @@ impl Site {
     /// Does all that has become possible. Call it after every batch of input, and as time passes.
     pub fn advance(&mut self, now: Millis, disk: &dyn Disk) {
         self.advanced_at = now;
+        if self.leaving.is_some() {
+            return self.advance_leaving();
+        }
         let core = &mut self.core;
         core.has_unnoted_records.get_or_insert_with(|| {
             (disk.holdings().iter()).any(|(pseudonym, _)| !core.memory.roster.contains(pseudonym))

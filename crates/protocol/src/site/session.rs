@@ -242,6 +242,7 @@ impl Session {
             | ToSite::Welcome(_)
             | ToSite::Awaiting(_)
             | ToSite::Diverged
+            | ToSite::Farewell
             | ToSite::Renumbered(_)
             | ToSite::Decision(_) => {
                 return Err(None);

@@ -276,7 +276,7 @@ impl State {
             Event::Lead { hub, .. } => self.note_leader(*hub),
             Event::Vocabulary(vocabulary) => self.vocabulary = *vocabulary,
             Event::LeaseSettled { changed_at } => self.settle_lease(*changed_at),
-            Event::Describe { .. } => {}
+            Event::Describe { .. } | Event::Resign { .. } => {}
             Event::Join(incarnation) => _ = self.incarnations.insert(*incarnation),
             Event::Lapse(incarnation) => _ = self.incarnations.remove(incarnation),
             Event::Enrol {

@@ -52,6 +52,7 @@ impl Event {
             | Self::Absent(_)
             | Self::CompletionDetails(_)
             | Self::LeaseSettled { .. }
+            | Self::Resign { .. }
             | Self::Vocabulary(_) => Vocabulary::FIRST,
         }
     }

@@ -33,6 +33,7 @@ mod recovery;
 mod relay;
 mod script;
 mod set_aside;
+mod stopping;
 mod takeover;
 mod taking_back;
 mod vocabulary;

@@ -32,6 +32,7 @@ mod intruders;
 mod joining;
 mod keepers;
 mod keys;
+mod leases;
 mod links;
 mod membership;
 mod office;

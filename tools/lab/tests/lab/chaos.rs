@@ -166,6 +166,12 @@ fn every_promise_holds_while_keepers_are_down() {
     keeps_every_promise(faults, "--hubs 1 --learner ridge --seed 13");
 }
 
+#[test]
+fn clean_stops_and_changes_of_the_lease_break_no_promise() {
+    let faults = "stop-site,stop-leader,change-lease,kill-site";
+    keeps_every_promise(faults, "--hubs 3 --learner ridge --seed 14");
+}
+
 fn no_member_is_stale(faults: &str, flags: &str) {
     let verdict = keeps_every_promise(faults, flags);
     assert_tested(&verdict, "forgotten");

@@ -194,6 +194,9 @@ impl LeaderState {
         let Some(site) = self.site_at(link) else {
             match reply {
                 DeferredReply::Greet => outputs.push(Output::Send(link, ToSite::Greeting)),
+                DeferredReply::Farewell => {
+                    outputs.extend([Output::Send(link, ToSite::Farewell), Output::Close(link)]);
+                }
                 DeferredReply::Decision(verdict) => {
                     let decision = verdict
                         .and_then(|admission| state.admitted(&admission).ok_or(Denial::Unknown));
@@ -213,7 +216,7 @@ impl LeaderState {
             return;
         };
         let message = match reply {
-            DeferredReply::Greet | DeferredReply::Decision(_) => return,
+            DeferredReply::Greet | DeferredReply::Farewell | DeferredReply::Decision(_) => return,
             DeferredReply::Welcome(hello) => {
                 return self.welcome(state, outputs, now, link, &hello);
             }

@@ -5,6 +5,7 @@ mod announce;
 mod meanwhile;
 mod next_entry;
 mod receive;
+mod stopping;
 mod welcome;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
@@ -41,6 +42,8 @@ pub(super) struct LeaderState {
     sessions: BTreeMap<SiteId, Session>,
     sites: BTreeMap<LinkId, SiteId>,
     pub(super) ungreeted: Vec<LinkId>,
+    /// The links of sites that have given up their leases, and wait for a farewell.
+    leaving: Vec<LinkId>,
     /// Renewals that were asked for ahead of a hello.
     early_renewals: BTreeMap<LinkId, Millis>,
     applicants: BTreeMap<LinkId, (VerifyingKey, Application)>,
@@ -90,6 +93,7 @@ impl LeaderState {
             sessions: BTreeMap::new(),
             sites: BTreeMap::new(),
             ungreeted: links,
+            leaving: Vec::new(),
             early_renewals: BTreeMap::new(),
             applicants: BTreeMap::new(),
             evidence: RollbackEvidence::new(now),

@@ -47,6 +47,9 @@ impl LeaderState {
                 .drain(..)
                 .map(|link| (link, DeferredReply::Greet)),
         );
+        let leaving = self.leaving.drain(..);
+        self.deferred
+            .extend(leaving.map(|link| (link, DeferredReply::Farewell)));
         let events = self.evidence.take_events(state);
         if !events.is_empty() {
             return Some(events);

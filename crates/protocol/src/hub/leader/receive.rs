@@ -94,6 +94,7 @@ impl LeaderState {
                 true
             }
             ToHub::Apply(_) => false,
+            ToHub::Ended(runs) => self.end_runs(now, site, runs),
             _ if !session.is_welcomed() => false,
             ToHub::Ask { asked_at } => {
                 session.asked_at = Some(asked_at);
