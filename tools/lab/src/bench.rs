@@ -130,8 +130,8 @@ pub(super) struct Federation {
     #[arg(long, default_value_t = 1)]
     hubs: usize,
     /// How long a site may serve without hearing from a hub
-    #[arg(long, default_value = "5s", value_parser = humantime::parse_duration)]
-    lease: Duration,
+    #[arg(long, default_value_t = tamsin_node::LEASE_DEFAULT.into())]
+    lease: humantime::Duration,
     /// What trains each shard
     #[arg(long, value_name = "NAME")]
     learner: Option<String>,
@@ -181,7 +181,7 @@ impl Federation {
         );
         Spec {
             hubs,
-            lease,
+            lease: lease.into(),
             print_logs: false,
             ..Spec::new(population.hospitals)
         }

@@ -22,6 +22,8 @@ use crate::program::Program;
 /// patients, and judges the record. The seed decides the requests and the faults, but not their
 /// timing. Exits with 1 if a promise was broken.
 #[derive(clap::Args)]
+// Faults last for some leases, so a longer one would leave time for few of them.
+#[command(mut_arg("lease", |lease| lease.default_value("5s")))]
 #[command(after_help = "Examples:
   tamsin-lab chaos --hubs 3 --duration 5m
   tamsin-lab chaos --sites 4 --records 200k --hubs 3 --learner mlp --lease 2s --rate 300 --storm 50
