@@ -86,6 +86,7 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [Years of requests](years-of-requests.md): a hub's memory and restart at five million.
 - [Libraries or handwork](libraries-or-handwork.md): what we gave up to libraries, and why a map and the etcd messages stay ours.
 - [What happens to a complete erasure when a holder turns up?](a-completion-never-changes.md) [A second reading](attacking-addenda.md) found nine faults in that.
+- [Which times stand when two histories of the ledger both have some?](which-times-stand.md)
 
 ## Proof and security
 
@@ -148,6 +149,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [A storm cost eleven points, in silence](storm_loses_accuracy_silently.md)
 - [A returning request backdates an open erasure](a-completion-never-changes.md#what-stays-open)
 - [Four gaps in addenda and in who gets the credit for a request](attacking-addenda.md)
+- [Without manifests, an older export can store a retracted value](old-record-or-correction.md)
 - [Requests get 503 once half the hospitals have closed, and lookups while too few keepers are up](attack-on-the-keepers.md)
 - [A request that returned alone left its link as a draft](keepers.md#what-is-open)
 - [A hub's memory grew with every load](hub_growth.md)

@@ -347,7 +347,7 @@ def outcome(h):
             right = [None] if r["state"] != "complete" else ["erased"] if held else ["erased", "not_found"] if sent else ["not_found"]
             yield r.get("outcome") in right, e, f"{p} has the outcome {r.get('outcome')}, not {right}"
             if r.get("addenda"):  # An addendum says that the person was held, but excuses no `not_found` for a holder that was known in time.
-                yield "erased" in right, e, f"{p} has an addendum, although its outcome must be {right}"
+                yield bool(r["purged_at"]) and (held or sent), e, f"{p} has an addendum, although it is not purged or nobody held them"
 
 @promise(9)
 def records_gone(h):

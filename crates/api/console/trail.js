@@ -26,7 +26,7 @@ const ACTIONS = {
   cancellation_overtaken: ["A cancellation did nothing, because another decision came first"],
   certificate_issued: ["Took a certificate", true],
   request_opened: ["Opened a closed request", true],
-  request_unconfirmed: ["Was told that the ledger had not confirmed a request"],
+  request_unconfirmed: ["Got no confirmation of a request"],
   requests_searched: ["Searched the requests"],
   exported: ["Exported"],
   workers_written_off: ["Wrote off a machine's workers"],

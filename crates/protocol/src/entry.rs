@@ -12,9 +12,9 @@ use crate::runs::RunNews;
 use crate::systems::Declaration;
 use crate::trail::{Deposit, TrailMark};
 use crate::{
-    Admission, Attestation, Commitment, Completion, CompletionDetail, Configuration, Coverage,
-    Digest, Endorsement, LogIndex, Manifest, Millis, Origin, PairRemark, PatientLink, Position,
-    Pseudonym, Seal, SignedHead, SiteId, Slot, TrainingPlan, Vocabulary,
+    Account, Admission, Attestation, Commitment, Completion, CompletionDetail, Configuration,
+    Coverage, Digest, Endorsement, ErasureRequest, LogIndex, Manifest, Millis, Origin, PairRemark,
+    PatientLink, Pseudonym, Seal, SignedHead, SiteId, Slot, TrainingPlan, Vocabulary,
 };
 
 /// The first byte of every entry.
@@ -90,6 +90,14 @@ impl Entry {
                         site,
                         request,
                         restored,
+                    }));
+                }
+                Event::Accounts { site, accounts } => {
+                    facts.push(Fact::Other(digest(event)));
+                    facts.extend(accounts.iter().map(|account| Fact::ErasureRequest {
+                        site: *site,
+                        request: account.request,
+                        restored: true,
                     }));
                 }
                 Event::Person(identifiers) => facts.push(Fact::Person(identifiers.clone())),
@@ -294,6 +302,12 @@ pub enum Event {
     LeaseSettled { changed_at: LogIndex },
     /// The leader is stopping, so no hub need wait to find it silent. The `successor` goes first.
     Resign { successor: Option<u8> },
+    /// `site` has given back these accounts of erasures that the ledger has. Each replaces what the
+    /// ledger says of its erasure, if it is from a later [`Era`](crate::Era) or adds the completion.
+    Accounts {
+        site: SiteId,
+        accounts: Vec<Account>,
+    },
 }
 
 /// The terms on which a federation starts.
@@ -333,47 +347,6 @@ impl Incarnation {
         Self {
             site,
             run: u64::MAX,
-        }
-    }
-}
-
-/// A request to erase one identifier.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ErasureRequest {
-    /// The identifier.
-    pub pseudonym: Pseudonym,
-    /// When it was first accepted, since 1970.
-    pub accepted_ms: u64,
-    /// Whether somebody asked for this identifier, and not only for another of the same person.
-    pub asked: bool,
-    /// Whether the person has other identifiers, which an [`Event::Person`] lists.
-    pub linked: bool,
-    /// Where it stands among the links. The identifiers that it takes with it share the position.
-    pub position: Position,
-    /// Whether it was confined to a [reviewed](crate::ErasureOrder::reviewed) list, and so follows
-    /// no link that a recovery brings back later.
-    pub reviewed: bool,
-    /// The site that took it, which need not be the one that gives it back after a recovery. Left
-    /// out, it is the site of the event.
-    pub asked_at: Option<SiteId>,
-}
-
-impl ErasureRequest {
-    /// Whether it was accepted before `other`, by the order of requests and by the clock.
-    pub(crate) fn is_earlier_than(&self, other: Self) -> bool {
-        self.accepted_ms < other.accepted_ms && self.position.precedes(other.position)
-    }
-
-    /// What somebody asked for a patient who has one identifier.
-    pub fn new(pseudonym: Pseudonym, accepted_ms: u64) -> Self {
-        Self {
-            pseudonym,
-            accepted_ms,
-            asked: true,
-            linked: false,
-            position: Position::default(),
-            reviewed: false,
-            asked_at: None,
         }
     }
 }

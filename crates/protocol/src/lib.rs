@@ -5,6 +5,7 @@
 //! messages and the time as arguments, and hand back things to send and to save, so the daemons and
 //! the simulator run the very same rules.
 
+mod account;
 mod addendum;
 mod admission;
 mod budget;
@@ -14,6 +15,7 @@ mod configuration;
 mod copies;
 mod encoding;
 mod entry;
+mod era;
 pub mod governance;
 pub mod holding;
 pub mod hub;
@@ -26,6 +28,7 @@ mod position;
 mod query;
 mod receipt;
 mod remark;
+mod request;
 mod roster_summary;
 pub mod runs;
 pub mod sealing;
@@ -40,6 +43,7 @@ pub mod trail;
 mod version;
 mod vocabulary;
 
+pub use account::Account;
 pub use addendum::{Addendum, CompletionDetail, LateHolding};
 pub use admission::{Admission, Application, Denial, Invitation, Succession, Ticket};
 pub use budget::{Budget, Overrun};
@@ -48,9 +52,10 @@ pub use configuration::{Configuration, SignedConfiguration};
 pub use copies::{Bookmark, CopyName, Page, RESTORED_BYTES, Reach, SealedCopies};
 pub use encoding::encoded_bytes;
 pub use entry::{
-    ConfigChange, Departure, Entry, ErasureRequest, Event, Fact, Genesis, Header, Incarnation,
-    Publication, SlotChange, UnreadableEntry,
+    ConfigChange, Departure, Entry, Event, Fact, Genesis, Header, Incarnation, Publication,
+    SlotChange, UnreadableEntry,
 };
+pub use era::Era;
 pub use governance::Admitted;
 pub use holding::{Holding, Seal};
 pub use identity::{
@@ -70,6 +75,7 @@ pub use position::Position;
 pub use query::{Answer, Progress, Query, Wanted};
 pub use receipt::{KeyPrefix, Receipt, ReceiptKey, ReceiptTag, Subject, Turn};
 pub use remark::{PairRemark, Remark};
+pub use request::ErasureRequest;
 pub use roster_summary::{OmittedBuckets, RosterSummary};
 pub use slot::{Coverage, Slot};
 pub use stage::{CompletionTimes, Finding, Stage};

@@ -5,8 +5,8 @@ use std::borrow::Cow;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Addendum, Claim, CompletionTimes, Digest, Finding, Position, Pseudonym, Seal, SiteId, Stage,
-    Tag,
+    Addendum, Claim, CompletionTimes, Digest, Finding, LogIndex, Position, Pseudonym, Seal, SiteId,
+    Stage, Tag,
 };
 
 /// What a client is told of an erasure. It covers the whole person. Times are since 1970.
@@ -22,7 +22,7 @@ pub struct ErasureStatus {
     pub outcome: Option<Finding>,
     /// The hospitals that could not say whom they had lost when it became complete.
     pub unsure: Vec<SiteId>,
-    /// The holders that have turned up since then, oldest first.
+    /// The holders that have turned up since it was purged, oldest first.
     pub addenda: Vec<Addendum>,
     /// How many identifiers it covers.
     pub identifiers: u32,
@@ -77,6 +77,8 @@ pub struct Asker {
     pub erased_with: Option<Pseudonym>,
     /// See [`Asker::mark`]. Earlier releases did not record who had asked.
     pub mark: Option<[u8; 8]>,
+    /// The entry that took that request from a client. Zero if it came back from a lost ledger.
+    pub taken_in: LogIndex,
 }
 
 impl Asker {

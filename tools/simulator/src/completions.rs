@@ -1,4 +1,4 @@
-//! That a completion never changes, and what it still claims while it has addenda.
+//! That a purge or a completion never changes, and what it still claims while it has addenda.
 
 use std::collections::BTreeMap;
 
@@ -7,21 +7,23 @@ use tamsin_protocol::{Addendum, ErasureStatus, Pseudonym, Stage, State};
 use crate::Patients;
 use crate::oracle::Told;
 
-/// What this history of the ledger last said of each complete erasure.
+/// What this history of the ledger last said of each purged erasure.
 #[derive(Default)]
 pub(crate) struct Completions(BTreeMap<Pseudonym, ErasureStatus>);
 
 impl Completions {
-    /// The erasures of which `statuses` take back something that was final.
+    /// The erasures of which `statuses` take back something that was final, or report a new purge
+    /// although a roster is unknown.
     pub fn changed(&mut self, statuses: &[ErasureStatus]) -> Patients {
         let has_changed = |now: &&ErasureStatus| {
             let before = self.0.get(&now.pseudonym);
-            before.is_some_and(|before| !upholds(now, before))
+            let is_early = now.purged_ms.is_some() && !now.unknown.is_empty();
+            before.map_or(is_early, |before| !upholds(now, before))
         };
         let changed = statuses.iter().filter(has_changed);
         let changed = changed.map(|status| status.pseudonym).collect();
         for status in statuses {
-            if status.stage == Stage::Complete && self.0.get(&status.pseudonym) != Some(status) {
+            if status.purged_ms.is_some() && self.0.get(&status.pseudonym) != Some(status) {
                 self.0.insert(status.pseudonym, status.clone());
             }
         }
@@ -35,8 +37,9 @@ fn upholds(now: &ErasureStatus, before: &ErasureStatus) -> bool {
         (status.stage, status.outcome, status.accepted_ms, times)
     };
     let is_kept = |old: &Addendum| old.completed_ms.is_none() || now.addenda.contains(old);
-    verdict(now) == verdict(before)
-        && now.unsure == before.unsure
+    let is_same_ending = verdict(now) == verdict(before) && now.unsure == before.unsure;
+    (before.stage < Stage::Complete || is_same_ending)
+        && now.as_reported().purged_ms == before.as_reported().purged_ms
         && before.addenda.iter().all(is_kept)
 }
 
@@ -58,20 +61,27 @@ pub(crate) fn with_false_addenda(ledger: &State, statuses: &[ErasureStatus]) -> 
     wrong.map(|status| status.pseudonym).collect()
 }
 
-/// Takes out of `told` what a complete erasure's own status says is still being done, for a holder
+/// Takes out of `told` what a purged erasure's own status says is still being done, for a holder
 /// or an identifier that it has gained. The rest is held to the same promises as any completion.
 pub(crate) fn qualify(told: &mut Told, ledger: &State, statuses: &[ErasureStatus]) {
     let erasures = ledger.erasures();
-    for status in statuses
-        .iter()
-        .filter(|status| status.stage == Stage::Complete)
-    {
+    for status in statuses.iter().filter(|status| status.purged_ms.is_some()) {
         let patient: Patients = [status.pseudonym].into_iter().collect();
         let members = || erasures.members(status.pseudonym);
         let is_member = |id: &Pseudonym| members().any(|(member, _)| member == id);
         let has_open_addendum = status.addenda.iter().any(|addendum| {
             addendum.completed_ms.is_none() && addendum.identifiers.iter().any(is_member)
         });
+        if status.stage < Stage::Complete {
+            let is_purging = status
+                .addenda
+                .iter()
+                .any(|addendum| addendum.purged_ms.is_none());
+            if is_purging || !status.unknown.is_empty() || !erasures.is_resolved(status.pseudonym) {
+                told.purged -= patient;
+            }
+            continue;
+        }
         let has_grown = !erasures.is_resolved(status.pseudonym)
             || members().count() > status.identifiers as usize;
         let is_growing = has_grown && !status.unfinished.is_empty();

@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 
 use tamsin_protocol::governance::{Change, Record, Unsound};
 use tamsin_protocol::{
-    Configuration, Entry, ErasureRequest, ErasureStatus, Event, Genesis, Pseudonym, SiteId, Stage,
-    State,
+    Claim, Configuration, Entry, ErasureRequest, ErasureStatus, Event, Genesis, Pseudonym, SiteId,
+    Stage, State,
 };
 
 use crate::completions::{self, Completions};
@@ -176,6 +176,8 @@ pub(crate) struct Oracle {
     pub answerable: Vec<Patients>,
     /// By site: everyone on its roster, in any history.
     pub enrolled: Vec<Patients>,
+    /// By site: everyone without whom it has attested its retraining, in any history.
+    retrained: Vec<Patients>,
     /// By site: erased patients whom a backup has brought back. The site must purge them before it
     /// takes part.
     pub restored: Vec<Patients>,
@@ -223,6 +225,7 @@ impl Oracle {
             accountable: vec![Patients::default(); scenario.sites],
             answerable: vec![Patients::default(); scenario.sites],
             enrolled: vec![Patients::default(); scenario.sites],
+            retrained: vec![Patients::default(); scenario.sites],
             restored: vec![Patients::default(); scenario.sites],
             forgotten: vec![Default::default(); scenario.sites],
             missed: vec![Default::default(); scenario.sites],
@@ -245,6 +248,17 @@ impl Oracle {
 
     fn apply(&mut self, entry: &Entry) {
         self.ledger.apply(entry);
+        for event in &entry.events {
+            if let Event::Accounts { accounts, .. } = event {
+                for account in accounts {
+                    self.persons.restate(&self.ledger, &account.request);
+                }
+            } else if let Event::Attest { site, attestation } = event
+                && attestation.claim == Claim::Retrained
+            {
+                self.retrained[usize::from(site.0) - 1] |= attestation.pseudonyms().collect();
+            }
+        }
         let erasures = self.ledger.erasures().all().iter();
         let statuses = Vec::from_iter(erasures.filter_map(|&(id, _)| self.ledger.status(id)));
         self.in_ledger = Told::of(statuses.iter());
@@ -257,7 +271,7 @@ impl Oracle {
         self.said_at.push(self.in_ledger);
         let is_wrong = |status: &&ErasureStatus| match (status.purged_ms, status.completed_ms) {
             (Some(purged), completed) => {
-                !status.unknown.is_empty() || completed.is_some_and(|completed| completed < purged)
+                completed.is_some_and(|completed| completed < purged || !status.unknown.is_empty())
             }
             (None, completed) => completed.is_some(),
         };
@@ -515,6 +529,14 @@ impl Oracle {
                 .attestations(pseudonym)
                 .any(|(attester, _)| attester == site_id(site))
             {
+                // An addendum stays complete if the ledger loses the attestation that completed it.
+                let addenda = self.ledger.addenda_of(pseudonym);
+                let is_named = addenda
+                    .iter()
+                    .any(|late| late.site == site_id(site) && late.completed_ms.is_some());
+                if is_named && self.retrained[site].has(pseudonym) {
+                    continue;
+                }
                 let [_, forgotten] = self.forgotten[site];
                 let omitted =
                     (self.confirmed[site] - forgotten) & [pseudonym].into_iter().collect();

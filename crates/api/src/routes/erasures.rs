@@ -40,15 +40,6 @@ impl Options {
     }
 }
 
-/// Gives the ledger requests that the audit trail has, and makes their 202.
-pub async fn acknowledge(
-    app: &App,
-    orders: Vec<ErasureOrder>,
-    options: Options,
-) -> Result<Response> {
-    Ok(accepted(submit(app, orders, options).await?).await)
-}
-
 /// Gives the ledger requests that the audit trail has.
 pub async fn submit(
     app: &App,
@@ -74,6 +65,7 @@ pub fn receipt(status: &ErasureStatus) -> Receipt {
         state: status.as_reported().stage.into(),
         drafts: status.drafts.iter().copied().map(link_draft_id).collect(),
         unfinished: status.unfinished.clone(),
+        addenda: status.addenda.iter().map(Into::into).collect(),
     }
 }
 
@@ -171,7 +163,7 @@ pub async fn list(
     page(&app, Query::Page { offset, limit }).await
 }
 
-/// List the complete erasures that have an open addendum, once for each, oldest first
+/// List the erasures that have an open addendum, once for each, oldest first
 #[utoipa::path(
     get, path = "/v1/addenda", tag = "erasures", params(Window),
     responses((status = 200, description = "One page.", body = ErasurePage))

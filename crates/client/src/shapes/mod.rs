@@ -224,6 +224,10 @@ pub struct Receipt {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<String>)]
     pub unfinished: Vec<Pseudonym>,
+    /// The holders that turned up after it was purged, oldest first. One that is not complete may
+    /// still have the patient, whatever `state` says.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub addenda: Vec<Addendum>,
 }
 
 /// The acknowledgement of a request to erase.
@@ -267,7 +271,7 @@ pub struct Erasure {
     /// backup of theirs may have the patient, even if the outcome is `not_found`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unsure_sites: Vec<String>,
-    /// The holders that turned up after it was complete, oldest first. One that is not complete
+    /// The holders that turned up after it was purged, oldest first. One that is not complete
     /// may still have the patient, whatever `state` says.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub addenda: Vec<Addendum>,

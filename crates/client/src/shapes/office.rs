@@ -211,7 +211,7 @@ pub enum Action {
     RequestsSearched,
     /// Someone saw which hospitals held an erased patient, without taking the certificate.
     RequestOpened,
-    /// The ledger did not confirm a request of this person under this reference, and they were told so.
+    /// A request of this person under this reference was refused, or got no answer.
     RequestUnconfirmed,
 }
 

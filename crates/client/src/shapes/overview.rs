@@ -153,7 +153,7 @@ pub struct Backlog {
     pub complete: u64,
     /// When the oldest open one was accepted.
     pub oldest_accepted_at: Option<Timestamp>,
-    /// Addenda to complete erasures that are not complete themselves.
+    /// Addenda that are not complete.
     #[serde(default)]
     pub addenda_open: u64,
     /// Those of them that are past their own 72 hours.

@@ -308,17 +308,8 @@ impl EntryBuilder<'_> {
         let mut batch = Batch::default();
         for (request, origin) in requests {
             self.position = self.position.join(request.position);
-            let is_open = !self.state.erasures().is_complete(request.pseudonym);
             match self.request_for(&batch, request.pseudonym) {
                 None => batch.open(request, origin),
-                // Somebody asked again while this request was lost. The first deadline stands.
-                Some(again) if is_open && request.is_earlier_than(again) => {
-                    batch.push(ErasureRequest {
-                        accepted_ms: request.accepted_ms,
-                        asked: request.asked || again.asked,
-                        ..again
-                    })
-                }
                 Some(earlier) if request.asked => batch.ask_by_name(earlier),
                 Some(_) => {}
             }

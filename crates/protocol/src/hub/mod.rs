@@ -25,6 +25,7 @@ mod reach;
 mod reconfiguring;
 mod recovery;
 mod relay;
+mod restoring;
 mod roster_snapshot;
 mod session;
 mod settings;

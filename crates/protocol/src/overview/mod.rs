@@ -241,8 +241,9 @@ impl<'a> Overview<'a> {
     pub fn counts(&self) -> Counts {
         let owed = |(site, _)| (site, self.state.erasures().owed_indexes(site).len() as u64);
         let mut owed: BTreeMap<SiteId, u64> = self.state.members().map(owed).collect();
-        for &(.., site) in &self.state.addenda().open {
-            *owed.entry(site).or_default() += 1;
+        for &(_, erasure, _, site) in &self.state.addenda().open {
+            // An open erasure waits for its late holders, and is counted already.
+            *owed.entry(site).or_default() += u64::from(self.state.erasures().is_complete(erasure));
         }
         Counts {
             owed,
@@ -292,7 +293,7 @@ impl<'a> Overview<'a> {
             .iter()
             .skip(usize::try_from(offset).unwrap_or(usize::MAX));
         let page = rest.take(limit.min(PAGE_MAX) as usize);
-        let page = page.filter_map(|&(_, erasure, _)| self.state.status(erasure));
+        let page = page.filter_map(|&(_, erasure, ..)| self.state.status(erasure));
         (page.collect(), open.len() as u64)
     }
 

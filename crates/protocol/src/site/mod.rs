@@ -472,7 +472,9 @@ impl Core {
     fn begin(&mut self, welcome: Welcome, disk: &dyn Disk) -> Verdict<Link> {
         let (on_disk, rivals) = (disk.holdings(), disk.rivals());
         let has_head = self.memory.head.is_some();
-        let history = History::open(self, &welcome)?;
+        let stored = on_disk.iter().chain(&rivals);
+        let mut known = BTreeSet::from_iter(stored.map(|&(pseudonym, _)| pseudonym));
+        let history = History::open(self, &welcome, &known)?;
         if !welcome.vouched && (welcome.halted || !history.is_consistent()) {
             // Another history may take them back.
             self.erased_strays.clear();
@@ -482,13 +484,7 @@ impl Core {
             .iter()
             .map(|&(pseudonym, _)| pseudonym)
             .collect();
-        let known: BTreeSet<Pseudonym> = on_disk
-            .iter()
-            .chain(&rivals)
-            .map(|(pseudonym, _)| pseudonym)
-            .chain(&self.memory.roster)
-            .copied()
-            .collect();
+        known.extend(&self.memory.roster);
         let (erased, strays): (Vec<Pseudonym>, Vec<_>) =
             (known.difference(&listed)).partition(|stray| self.erased_strays.contains(stray));
         let (site, secret) = (self.settings.incarnation.site, self.settings.secret);

@@ -3,7 +3,8 @@
 //! Its outcome is fixed in the entry that completes it, and a holder that it does not cover gets an
 //! [addendum](super::addenda). Sites keep a hub's receipt for each [`Completion`], and give it back
 //! to a ledger that has lost entries. A receipt never completes anything: the erasure takes its steps
-//! again, so that it has a certificate. But it ends with the receipt's times and outcome.
+//! again, so that it has a certificate. But it ends with the times and the outcome of the
+//! [account that stands](super::eras).
 
 use std::collections::BTreeSet;
 
@@ -13,8 +14,8 @@ use super::State;
 use super::late_holdings::Moment;
 use super::previews::Remainders;
 use crate::{
-    Completion, CompletionDetail, CompletionTimes, Finding, LogIndex, PatientLink, Pseudonym,
-    SiteId, Subject,
+    Account, Completion, CompletionDetail, CompletionTimes, Finding, LogIndex, PatientLink,
+    Pseudonym, SiteId, Subject,
 };
 
 /// Taking back what the ledger has lost.
@@ -32,12 +33,11 @@ impl State {
         }
         let earlier = &mut self.earlier_completions;
         match detail {
-            CompletionDetail::Outcome(id, outcome) => earlier.outcomes.insert(id, outcome),
             CompletionDetail::Unsure { completed_ms, site } => {
                 earlier.unsure.insert((completed_ms, site), now.log_index);
             }
-            CompletionDetail::Addendum(holding, times) => {
-                self.restore_addendum(now, holding, times);
+            CompletionDetail::Addendum(holding, times, era) => {
+                self.restore_addendum(now, holding, times, era);
             }
         }
     }
@@ -51,13 +51,12 @@ impl State {
     pub(crate) fn lacks_detail(&self, detail: CompletionDetail) -> bool {
         let earlier = &self.earlier_completions;
         match detail {
-            CompletionDetail::Outcome(id, _) => {
-                earlier.outcomes.get(id).is_none() && !self.erasures.is_complete(id)
-            }
             CompletionDetail::Unsure { completed_ms, site } => {
                 earlier.unsure.get((completed_ms, site)).is_none()
             }
-            CompletionDetail::Addendum(holding, times) => self.addenda.lacks(holding, times),
+            CompletionDetail::Addendum(holding, times, era) => {
+                self.lacks_addendum(holding, times.is_some(), era)
+            }
         }
     }
 
@@ -67,29 +66,41 @@ impl State {
         let restored = self.earlier_completions.times.get(key);
         let restored_ms = restored.map(|times| times.completed_ms);
         let erasure = self.erasures.get(completion.pseudonym);
+        let erasure = erasure.filter(|_| self.earlier_ending(completion.pseudonym).is_none());
         let written_ms = erasure.and_then(|erasure| self.time_ms(erasure.completed));
         let mut known_ms = restored_ms.into_iter().chain(written_ms);
         known_ms.all(|known_ms| completion.times.completed_ms < known_ms)
     }
 
-    /// When the erasure of `pseudonym` was first complete in a lost history.
+    /// When the erasure of `pseudonym` was complete in a lost history.
     pub(crate) fn earlier_completion(&self, pseudonym: Pseudonym) -> Option<CompletionTimes> {
+        let account = self.earlier_completions.accounts.get(pseudonym);
+        if let Some(account) =
+            account.filter(|account| account.era.is_known() || account.ending.is_some())
+        {
+            return account.ending.map(|(times, _)| times);
+        }
+        // Earlier releases gave no accounts, and reported a completion before any site had saved it.
         let completions = self.earlier_completions.of(pseudonym);
-        completions.map(|(_, times)| times).min()
+        let follows_request = |times: &CompletionTimes| {
+            let erasure = self.erasures.get(pseudonym);
+            erasure.is_none_or(|erasure| erasure.accepted_ms <= times.completed_ms)
+        };
+        let times = completions.map(|(_, times)| times);
+        times.filter(follows_request).min()
     }
 
-    /// The outcome and the time of acceptance with which it was complete then.
-    pub(super) fn earlier_outcome(&self, pseudonym: Pseudonym) -> Option<(Finding, u64)> {
-        let completed_ms = self.earlier_completion(pseudonym)?.completed_ms;
-        let outcome = self.earlier_completions.outcomes.get(pseudonym);
-        outcome.filter(|&(_, accepted_ms)| accepted_ms <= completed_ms)
+    /// The times and the outcome in the account of `pseudonym` that the ledger has adopted.
+    pub(super) fn earlier_ending(
+        &self,
+        pseudonym: Pseudonym,
+    ) -> Option<(CompletionTimes, Finding)> {
+        self.earlier_completions.accounts.get(pseudonym)?.ending
     }
 
     /// What sites have given back of the completion of `pseudonym`. Those sites may drop their copies,
     /// so the keepers need these even while the erasure is taking its steps again.
     pub(super) fn given_back_of(&self, pseudonym: Pseudonym) -> impl Iterator<Item = Subject> {
-        let outcome = self.earlier_completions.outcomes.get(pseudonym);
-        let outcome = outcome.map(|outcome| CompletionDetail::Outcome(pseudonym, outcome));
         let earlier = self.earlier_completion(pseudonym).into_iter();
         let unsure = earlier.flat_map(move |CompletionTimes { completed_ms, .. }| {
             let sites = self
@@ -97,10 +108,7 @@ impl State {
                 .unsure_at(completed_ms, LogIndex::MAX);
             sites.map(move |site| CompletionDetail::Unsure { completed_ms, site })
         });
-        let details = self
-            .addendum_details(pseudonym)
-            .chain(outcome)
-            .chain(unsure);
+        let details = self.addendum_details(pseudonym).chain(unsure);
         let completions = self.earlier_completions.of(pseudonym);
         let completions = completions.map(move |(holder, times)| Completion {
             pseudonym,
@@ -164,13 +172,19 @@ impl State {
             if holders.is_empty() {
                 holders.push(None);
             }
-            let detail = CompletionDetail::Outcome(pseudonym, (outcome, status.accepted_ms));
-            subjects.push(Subject::Detail(detail));
             let times = CompletionTimes {
                 completed_ms,
                 purged_ms,
                 fenced_ms,
             };
+            let request = self.erasures.request_for(pseudonym);
+            let request = request.expect("only an accepted erasure has a status");
+            subjects.push(Subject::Account(Account {
+                era: self.standing_era(request),
+                request,
+                origin: self.erasures.origin(pseudonym),
+                ending: Some((times, outcome)),
+            }));
             subjects.extend(holders.into_iter().map(|holder| {
                 Subject::Completion(Completion {
                     pseudonym,
@@ -201,7 +215,9 @@ impl State {
         }
         // Its receipts may have come back only after its holders were assigned.
         if self.epoch() > 0 {
-            self.find_late_holders(now, &completed);
+            let amended = self.erasures.completed_after(completions_before);
+            let complete = amended.filter(|&pseudonym| self.erasures.is_complete(pseudonym));
+            self.find_late_holders(now, &complete.collect_vec());
         }
     }
 
@@ -210,7 +226,7 @@ impl State {
         pseudonym: Pseudonym,
         remainders: &mut Remainders,
     ) -> Finding {
-        if let Some((outcome, _)) = self.earlier_outcome(pseudonym) {
+        if let Some((_, outcome)) = self.earlier_ending(pseudonym) {
             return outcome;
         }
         // The receipts of earlier releases name the holders, but not the outcome.
@@ -232,7 +248,8 @@ impl State {
         }
     }
 
-    /// Opens an addendum for each holder of these erasures' persons that a completion does not cover.
+    /// Opens an addendum for each holder of these erasures' persons that a completion does not cover,
+    /// or else the purge.
     pub(super) fn find_late_holders(&mut self, now: Moment, erased: &[Pseudonym]) {
         for &erasure in erased {
             let was_complete = self.earlier_completion(erasure).is_some();
@@ -242,6 +259,9 @@ impl State {
             } else if was_complete {
                 self.erasures.stop_aging(erasure);
             } else if !self.erasures.is_complete(erasure) {
+                for (identifier, site) in self.erasures.late_for_purge(erasure) {
+                    self.open_addendum(now, erasure, site, identifier);
+                }
                 continue;
             }
             let members = self.erasures.members(erasure).map(|&(member, _)| member);
@@ -382,7 +402,8 @@ impl State {
         let through = if completed == 0 {
             LogIndex::MAX
         } else {
-            completed
+            let adopted = self.earlier_completions.accounts.get(pseudonym);
+            adopted.map_or(completed, |account| account.log_index.max(completed))
         };
         self.earlier_completions
             .unsure_at(completed_ms, through)

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::paged::Map;
 use super::persons::Persons;
 use crate::{
-    Attestation, Claim, ErasureRequest, Finding, LogIndex, Origin, Position, Pseudonym,
+    Account, Attestation, Claim, ErasureRequest, Finding, LogIndex, Origin, Position, Pseudonym,
     RosterStatus, Seal, SiteId, Stage, Tag,
 };
 
@@ -51,6 +51,9 @@ pub struct Erasure {
     pub fenced: LogIndex,
     /// Where that was first so. A holder that turns up later has the steps taken again for its proof.
     pub first_fenced: LogIndex,
+    /// Where the last holder of the person first attested anything, or the request if there was none.
+    /// Once set, it never changes: a holder that turns up later gets an addendum.
+    pub purged: LogIndex,
     /// Every identifier of the person is fenced, and every holder has attested. Once set, it never
     /// changes.
     pub completed: LogIndex,
@@ -331,6 +334,7 @@ impl Erasures {
             cleared: 0,
             fenced: 0,
             first_fenced: 0,
+            purged: 0,
             completed: 0,
             outcome: None,
         };
@@ -342,12 +346,12 @@ impl Erasures {
         }
     }
 
-    /// The earlier deadline stands. An identifier that went with its person enters the lists when
-    /// somebody asks for it by name.
+    /// An identifier that went with its person enters the lists when somebody asks for it by name.
     fn accept_again(&mut self, log_index: LogIndex, index: usize, request: ErasureRequest) {
         self.open_by_age.remove(&self.age(index));
         self.aging.remove(&self.age(index));
         let erasure = &mut self.all[index].1;
+        // Only earlier releases wrote an earlier time here, and what they then reported must stand.
         erasure.accepted_ms = request.accepted_ms.min(erasure.accepted_ms);
         let is_newly_asked = request.asked && !std::mem::replace(&mut erasure.asked, true);
         if erasure.completed == 0 {
@@ -356,6 +360,53 @@ impl Erasures {
         } else if is_newly_asked {
             self.completed.push_back(index as u32);
         }
+    }
+
+    /// Makes an erasure say what `account` does. Returns whether that has put another request in its
+    /// place among the links, which is possible only until it is assigned.
+    pub(super) fn restate(&mut self, log_index: LogIndex, site: SiteId, account: &Account) -> bool {
+        let Account {
+            request, origin, ..
+        } = *account;
+        let index = self.index_of(request.pseudonym);
+        let is_rival = !self.request(index).is_same_as(request);
+        if self.all[index].1.completed != 0 {
+            let outcome = &mut self.all[index].1.outcome;
+            *outcome = account.ending.map(|(_, found)| found).or(*outcome);
+            self.completions.push_back(index as u32);
+        }
+        if !is_rival {
+            return false;
+        }
+        let age = self.age(index);
+        let erasure = &mut self.all[index].1;
+        erasure.accepted_ms = request.accepted_ms;
+        erasure.asked_at = request.asked_at.unwrap_or(site);
+        erasure.requester = origin.map(|origin| origin.requester);
+        match origin.and_then(|origin| origin.erased_with) {
+            Some(cause) => self.causes.insert(index as u32, cause),
+            None => self.causes.remove(index as u32),
+        }
+        let may_move = index >= self.assigned;
+        if may_move {
+            if self.unresolved_in_order.remove(&(erasure.position, index)) {
+                self.unresolved_in_order.insert((request.position, index));
+            }
+            (erasure.position, erasure.reviewed) = (request.position, request.reviewed);
+            (erasure.accepted, erasure.taken_at) = (log_index, site);
+        }
+        if self.open_by_age.remove(&age).is_some() {
+            self.aging.remove(&age);
+            self.set_open(log_index, index);
+        }
+        may_move
+    }
+
+    /// The erasures that were accepted by `log_index`, and are not complete.
+    pub(super) fn incomplete_since(&self, log_index: LogIndex) -> impl Iterator<Item = Pseudonym> {
+        let open = self.open.union(&self.open_linked);
+        let open = open.map(|&index| self.all[index]);
+        open.map_while(move |(id, erasure)| (erasure.accepted <= log_index).then_some(id))
     }
 
     /// Records the origins of the newest erasures.
@@ -398,8 +449,8 @@ impl Erasures {
                 self.fence_unless_delayed(log_index, index);
             }
         }
-        self.complete_if_done(log_index, indexes.clone());
         self.assigned = indexes.end;
+        self.complete_if_done(log_index, indexes);
     }
 
     fn add_pending(&mut self, log_index: LogIndex, site: SiteId, index: usize) {
@@ -511,14 +562,17 @@ impl Erasures {
     }
 
     pub(super) fn attest(&mut self, log_index: LogIndex, site: SiteId, attestation: &Attestation) {
-        let mut attested = Vec::new();
+        let (mut purged, mut attested) = (Vec::new(), Vec::new());
         for pseudonym in attestation.pseudonyms() {
             if !self.listing(site, pseudonym).awaits(attestation.claim) {
                 continue;
             }
             let index = self.index_of(pseudonym);
             match attestation.claim {
-                Claim::Purged => self.purges.insert((index as u32, site), log_index),
+                Claim::Purged => {
+                    self.purges.insert((index as u32, site), log_index);
+                    purged.push(index);
+                }
                 Claim::Retrained => {
                     self.holders.remove((pseudonym, site));
                     self.attestations.insert((index as u32, site), log_index);
@@ -527,6 +581,7 @@ impl Erasures {
                 }
             }
         }
+        self.mark_purged(&purged);
         self.complete_if_done(log_index, attested);
     }
 
@@ -537,6 +592,7 @@ impl Erasures {
         if self.judges_in_steps && stepped.len() > STEP_ERASURES {
             self.unjudged.extend(stepped.drain(STEP_ERASURES..));
         }
+        self.mark_purged(&stepped);
         let done = stepped.into_iter().filter(|&index| self.is_done(index));
         let mut verdicts = BTreeMap::new();
         for index in self.persons.dependents(done) {
@@ -885,19 +941,60 @@ impl Erasures {
         self.purges.get((self.indexes.get(pseudonym)?, site))
     }
 
-    /// For each holder of `pseudonym`, where it first attested anything, if it has. For an erasure
-    /// that was `completed`, only the holders that had retrained by then count.
-    pub(super) fn purges(
-        &self,
-        pseudonym: Pseudonym,
-        completed: LogIndex,
-    ) -> impl Iterator<Item = Option<LogIndex>> {
-        let waiting = self.waiting_for(pseudonym).map(|site| (site, None));
-        let retrained = self.attestations(pseudonym);
+    /// Each holder of the identifier at `index`, and where it first attested anything, if it has.
+    fn purges(&self, index: usize) -> impl Iterator<Item = (SiteId, Option<LogIndex>)> {
+        let waiting = self.waiting_for(self.all[index].0).map(|site| (site, None));
+        let retrained = by_site(&self.attestations, index as u32);
         let holders = waiting.chain(retrained.map(|(site, at)| (site, Some(at))));
-        holders
-            .filter(move |(_, at)| completed == 0 || at.is_some_and(|at| at <= completed))
-            .map(move |(site, at)| self.early_purge(site, pseudonym).or(at))
+        holders.map(move |(site, at)| (site, self.purges.get((index as u32, site)).or(at)))
+    }
+
+    /// Whether every holder of this one identifier is known, and has purged.
+    fn is_purged(&self, index: usize) -> bool {
+        index < self.assigned
+            && self.unknown_at(index).next().is_none()
+            && !self.persons.unresolved().contains(&index)
+            && self.purges(index).all(|(_, at)| at.is_some())
+    }
+
+    /// Fixes the time of each purge that these identifiers' steps have finished.
+    fn mark_purged(&mut self, stepped: &[usize]) {
+        let purged = stepped
+            .iter()
+            .copied()
+            .filter(|&index| self.is_purged(index));
+        let mut verdicts = BTreeMap::new();
+        for index in self.persons.dependents(purged) {
+            if self.all[index].1.purged != 0 {
+                continue;
+            }
+            let judge = || {
+                let mut members = self.persons.members(index);
+                let purges = members.clone().flat_map(|member| self.purges(member));
+                let last = || purges.filter_map(|(_, at)| at).max();
+                members.all(|member| self.is_purged(member)).then(last)
+            };
+            let verdict = match self.persons.number(index) {
+                Some(person) => *verdicts.entry(person).or_insert_with(judge),
+                None => judge(),
+            };
+            if let Some(last) = verdict {
+                let erasure = &mut self.all[index].1;
+                erasure.purged = last.unwrap_or(erasure.accepted);
+            }
+        }
+    }
+
+    /// The identifiers and holders that have turned up since the erasure of `pseudonym` was purged.
+    pub(super) fn late_for_purge(&self, pseudonym: Pseudonym) -> Vec<(Pseudonym, SiteId)> {
+        let index = self.index_of(pseudonym);
+        let (purged, mut late) = (self.all[index].1.purged, Vec::new());
+        for member in self.persons.members(index).take_while(|_| purged != 0) {
+            let holders = self.purges(member);
+            let since = holders.filter(|(_, at)| at.is_none_or(|at| at > purged));
+            late.extend(since.map(|(site, _)| (self.all[member].0, site)));
+        }
+        late
     }
 
     /// The sites that have enrolled `pseudonym` and not attested their retraining.

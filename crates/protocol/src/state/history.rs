@@ -29,7 +29,7 @@ impl State {
         self.contains(&bookmark.head) && self.reach().covers(bookmark.reach)
     }
 
-    /// Sites have given back more about these erasures, which the keepers are sent with the requests.
+    /// The keepers need new copies of these requests, with all that sites have given back about them.
     /// A ledger that never had keepers counts nothing, so earlier releases' bookmarks keep their meaning.
     pub(super) fn note_given_back(&mut self, pseudonyms: impl Iterator<Item = Pseudonym>) {
         if self.guards.named_at > 0 {
@@ -57,7 +57,7 @@ impl State {
             if subjects.len() >= limit {
                 return (subjects, reach);
             }
-            subjects.push(self.subject_of(request));
+            subjects.push(self.kept_subject(request));
             let is_held = self.was_ever_held(request.pseudonym);
             subjects.extend(is_held.then_some(Subject::Held(request.pseudonym)));
             subjects.extend(self.given_back_of(request.pseudonym));

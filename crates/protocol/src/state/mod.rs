@@ -7,6 +7,7 @@ mod completions;
 mod crossing;
 mod drafts;
 mod earlier_completions;
+mod eras;
 mod erasures;
 mod guards;
 mod held_back;
@@ -46,7 +47,7 @@ pub use erasures::{Erasure, Erasures, Fence};
 pub(crate) use guards::Guard;
 use guards::Guards;
 use imbl::OrdMap;
-pub(crate) use keepers::{is_quorum, meets_every_quorum, quorum_of};
+pub(crate) use keepers::{KEEPERS_MAX, is_quorum, meets_every_quorum, quorum_of};
 use late_holdings::{Addenda, Moment};
 use lease_lengths::LeaseLengths;
 pub(crate) use limited_links::remarks_on_bridge;
@@ -63,6 +64,7 @@ use unsure::UnknownLosses;
 use versions::Versions;
 use waiting_charts::SetAside;
 
+use crate::era::LastEra;
 use crate::governance::{Governance, OpenProposal, Record};
 use crate::systems::Declarations;
 use crate::trail::Deposited;
@@ -102,6 +104,7 @@ pub struct State {
     erasures: Erasures,
     addenda: Addenda,
     earlier_completions: EarlierCompletions,
+    last_era: LastEra,
     /// The erased identifiers that hospitals held in a lost history.
     held_earlier: Map<Pseudonym, ()>,
     links: Links,
@@ -110,6 +113,8 @@ pub struct State {
     fresh_retractions: OrdMap<([Pseudonym; 2], Option<[u8; 4]>), PatientLink>,
     /// The log index of the last cold start.
     started_at: LogIndex,
+    /// Whether there has been any survey. Only release 9c4fe45 started without one.
+    has_surveyed: bool,
     /// The hub that leads. During a survey, also all that led since just before it.
     leaders: Vec<u8>,
     /// What those were at the last cold start.
@@ -165,10 +170,12 @@ impl State {
             erasures: Erasures::default(),
             addenda: Addenda::default(),
             earlier_completions: EarlierCompletions::default(),
+            last_era: LastEra::default(),
             held_earlier: Map::default(),
             links: Links::default(),
             fresh_retractions: OrdMap::new(),
             started_at: 1,
+            has_surveyed: false,
             leaders: Vec::new(),
             leaders_before_start: Vec::new(),
             has_removed_unheard: false,
@@ -228,6 +235,7 @@ impl State {
         let fenced = self.erasures.take_newly_fenced();
         self.settle_addenda(now, fenced.into_iter());
         self.conclude(now, completions_before);
+        self.extend_era(now);
         self.expire_invitations(entry.time_ms);
         let facts = entry.facts();
         let fact_tree: Tree = facts.iter().map(Fact::leaf).collect();
@@ -341,6 +349,7 @@ impl State {
                 self.confirm_addenda(now);
                 self.note_given_back(details.iter().filter_map(|detail| detail.erasure()));
             }
+            Event::Accounts { site, accounts } => self.adopt(log_index, *site, accounts),
             Event::WereHeld(pseudonyms) => {
                 self.note_given_back(pseudonyms.iter().copied());
                 for &pseudonym in pseudonyms {
@@ -420,6 +429,9 @@ impl State {
                 pairs.push(pair);
             }
             self.last_position = self.last_position.join(request.position);
+            // This entry may have replaced the request since the leader copied it to mark it as asked.
+            let adopted_ms = self.adopted_acceptance_ms(request.pseudonym);
+            request.accepted_ms = adopted_ms.unwrap_or(request.accepted_ms);
             self.erasures.accept(log_index, site, request, restored);
         }
         for pair in pairs {

@@ -53,6 +53,7 @@ impl Event {
             | Self::CompletionDetails(_)
             | Self::LeaseSettled { .. }
             | Self::Resign { .. }
+            | Self::Accounts { .. }
             | Self::Vocabulary(_) => Vocabulary::FIRST,
         }
     }

@@ -19,6 +19,7 @@ use crate::{ConfigChange, Configuration, Event, Incarnation, LogIndex, SiteId, T
 impl State {
     pub(super) fn begin_survey(&mut self, log_index: LogIndex, survey: Survey) {
         (self.survey, self.started_at) = (Some(survey), log_index);
+        self.has_surveyed = true;
         self.leaders_before_start.clone_from(&self.leaders);
         // What was written before this start may be older than entries that are lost.
         self.fresh_retractions = Default::default();
@@ -124,6 +125,10 @@ impl State {
     }
 
     pub(super) fn vouch(&mut self, log_index: LogIndex, site: SiteId) {
+        // Under release 9c4fe45, a site vouched in the same way whether or not it had lost its disk.
+        if self.epoch() > 0 && !self.has_surveyed {
+            self.unknown_losses.note(log_index, site, true);
+        }
         self.end_absence(site);
         self.excuse(site);
         self.erasures.stop_leaving_out(site);

@@ -31,6 +31,7 @@ impl State {
             site: erasure.asked_at,
             erased_with: origin.and_then(|origin| origin.erased_with),
             mark: origin.map(|origin| Asker::mark(pseudonym, origin.requester)),
+            taken_in: self.erasures.taken_from_client(pseudonym),
         })
     }
 
@@ -63,13 +64,7 @@ impl State {
         let time_ms = |log_index| Some(self.time_ms(log_index)?.max(erasure.accepted_ms));
         let fenced = person.clone().map(|(_, member)| member.first_fenced).max();
         let fenced_ms = fenced.filter(|_| stage >= Stage::Fenced).and_then(time_ms);
-        let purges =
-            (person.clone()).flat_map(|&(member, _)| erasures.purges(member, erasure.completed));
-        let purges: Option<Vec<_>> = purges.collect();
-        let are_all_known = !is_open || (unknown.is_empty() && erasures.is_resolved(pseudonym));
-        let purges = purges.filter(|_| are_all_known);
-        let last_purge = purges.map(|purges| purges.into_iter().max());
-        let purged_ms = last_purge.and_then(|last| time_ms(last.unwrap_or(erasure.accepted)));
+        let purged_ms = time_ms(erasure.purged);
         let completed_ms =
             time_ms(erasure.completed).and_then(|ms| fenced_ms.max(purged_ms).max(Some(ms)));
         let remainder = remainders.of(person.clone().map(|&(member, _)| member));
@@ -88,9 +83,7 @@ impl State {
             removed: removed.copied().collect(),
             unknown,
             waiting_for,
-            accepted_ms: self
-                .earlier_outcome(pseudonym)
-                .map_or(erasure.accepted_ms, |(_, accepted_ms)| accepted_ms),
+            accepted_ms: erasure.accepted_ms,
             fenced_ms: fenced_ms.map(|ms| earlier.map_or(ms, |times| times.fenced_ms)),
             purged_ms: purged_ms.map(|ms| earlier.map_or(ms, |times| times.purged_ms)),
             completed_ms: completed_ms.map(|ms| earlier.map_or(ms, |times| times.completed_ms)),
@@ -109,7 +102,7 @@ impl State {
                 return self.status_with(pseudonym, &mut remainders);
             };
             let own = self.erasures.get(pseudonym)?;
-            let steps = (own.accepted, own.accepted_ms, own.completed);
+            let steps = (own.accepted, own.accepted_ms, own.purged, own.completed);
             let alike = found.entry((
                 person,
                 steps,

@@ -12,7 +12,7 @@ use itertools::Itertools;
 use super::Precautions;
 use super::pages::Pages;
 use crate::hub::settings::GRACE_MS;
-use crate::state::{is_quorum, quorum_of};
+use crate::state::{KEEPERS_MAX, is_quorum, quorum_of};
 use crate::{Bookmark, Hello, LogIndex, Millis, Page, Reach, ReceiptKey, SiteId, State, ToSite};
 
 /// A site is not sound while it has failed to save a page for this long.
@@ -237,9 +237,6 @@ impl Keeping {
         messages
     }
 }
-
-/// How many keepers there are, given as many hospitals.
-pub(super) const KEEPERS_MAX: usize = 7;
 
 /// What a page is for.
 #[derive(Clone, Copy, PartialEq)]
