@@ -1,0 +1,200 @@
+//! Who holds whom, and what each holder owes and has attested.
+
+use std::borrow::Cow;
+use std::collections::BTreeSet;
+
+use super::{Erasures, by_site};
+use crate::{Attestation, Claim, ErasureRequest, LogIndex, Pseudonym, RosterStatus, Seal, SiteId};
+
+impl Erasures {
+    /// Only a site that restores its roster can enrol patients who are erased. It then owes their
+    /// erasures. Returns all the erasures whose persons have gained a holder in this way.
+    pub(in crate::state) fn enrol(
+        &mut self,
+        log_index: LogIndex,
+        site: SiteId,
+        pseudonyms: &[Pseudonym],
+    ) -> Vec<Pseudonym> {
+        let mut gained = Vec::new();
+        for &pseudonym in pseudonyms {
+            if self.holders.get((pseudonym, site)).is_some() || self.has_attested(site, pseudonym) {
+                continue;
+            }
+            self.holders.insert((pseudonym, site), None);
+            if self.is_assigned(pseudonym) {
+                let index = self.index_of(pseudonym);
+                if let Some(fence) = self.current_fence(index) {
+                    let key = (index as u32, fence.fenced);
+                    self.earlier_fences.insert(key, fence.cleared);
+                }
+                self.add_pending(log_index, site, index);
+                gained.push(index);
+            }
+        }
+        let erasures = self.persons.dependents(gained.into_iter());
+        erasures.iter().map(|&index| self.all[index].0).collect()
+    }
+
+    pub(in crate::state) fn confirm(&mut self, site: SiteId, pseudonym: Pseudonym, seal: Seal) {
+        if self.holders.get((pseudonym, site)).is_some() {
+            self.holders.insert((pseudonym, site), Some(seal));
+        }
+    }
+
+    /// Makes each new erasure pending at every site whose roster has the patient.
+    pub(in crate::state) fn assign(&mut self, log_index: LogIndex) {
+        self.assign_some(log_index, self.unassigned());
+    }
+
+    /// How many erasures a halt has kept from their holders.
+    pub(crate) fn unassigned(&self) -> usize {
+        self.all.len() - self.assigned
+    }
+
+    /// The same as [`Self::assign`], for the oldest `count` of them.
+    pub(in crate::state) fn assign_some(&mut self, log_index: LogIndex, count: usize) {
+        let indexes = self.assigned..self.assigned + count.min(self.unassigned());
+        for index in indexes.clone() {
+            let (pseudonym, _) = self.all[index];
+            let holders: Vec<SiteId> = self.waiting_for(pseudonym).collect();
+            holders
+                .iter()
+                .for_each(|&site| self.add_pending(log_index, site, index));
+            if holders.is_empty() {
+                self.all[index].1.cleared = log_index;
+                self.fence_unless_delayed(log_index, index);
+            }
+        }
+        self.assigned = indexes.end;
+        self.complete_if_done(log_index, indexes);
+    }
+
+    fn add_pending(&mut self, log_index: LogIndex, site: SiteId, index: usize) {
+        let pending = self.pending.entry(site).or_default();
+        pending.last = log_index;
+        pending.count += 1;
+        pending.uncleared.push_back((log_index, index));
+        pending.owed.insert(index);
+        *self.tainted_slots.entry(index).or_default() += 1;
+    }
+
+    /// The slot of `site` is not clean until the site has acted on the entry at `log_index`.
+    pub(in crate::state) fn ask_for_new_offer(&mut self, log_index: LogIndex, site: SiteId) {
+        self.pending.entry(site).or_default().last = log_index;
+    }
+
+    pub(in crate::state) fn attest(
+        &mut self,
+        log_index: LogIndex,
+        site: SiteId,
+        attestation: &Attestation,
+    ) {
+        let (mut purged, mut attested) = (Vec::new(), Vec::new());
+        for pseudonym in attestation.pseudonyms() {
+            if !self.listing(site, pseudonym).awaits(attestation.claim) {
+                continue;
+            }
+            let index = self.index_of(pseudonym);
+            match attestation.claim {
+                Claim::Purged => {
+                    self.purges.insert((index as u32, site), log_index);
+                    purged.push(index);
+                }
+                Claim::Retrained => {
+                    self.holders.remove((pseudonym, site));
+                    self.attestations.insert((index as u32, site), log_index);
+                    self.pending.entry(site).or_default().owed.remove(&index);
+                    attested.push(index);
+                }
+            }
+        }
+        self.mark_purged(&purged);
+        self.complete_if_done(log_index, attested);
+    }
+
+    /// Those of [`Self::open_indexes`] that wait for `site`.
+    pub(crate) fn owed_indexes(&self, site: SiteId) -> Cow<'_, BTreeSet<usize>> {
+        let first_unknown = self.unheard.get(&site);
+        if self.unknown_rosters.contains(&site) && first_unknown.is_none() {
+            return Cow::Borrowed(&self.open);
+        }
+        let owed = self
+            .pending
+            .get(&site)
+            .into_iter()
+            .flat_map(|pending| &pending.owed);
+        let waiting = self.persons.dependents(owed.copied()).into_iter();
+        let waiting = waiting.filter(|index| self.open.contains(index));
+        let unknown = (first_unknown.into_iter()).flat_map(|&first| self.open.range(first..));
+        Cow::Owned(waiting.chain(unknown.copied()).collect())
+    }
+
+    /// Whether the holders of `pseudonym` are settled, so that no site may enrol it any more.
+    pub fn is_assigned(&self, pseudonym: Pseudonym) -> bool {
+        self.indexes
+            .get(pseudonym)
+            .is_some_and(|index| (index as usize) < self.assigned)
+    }
+
+    /// The sites that have attested for `pseudonym`, in order, each with the log index of its
+    /// attestation.
+    pub fn attestations(&self, pseudonym: Pseudonym) -> impl Iterator<Item = (SiteId, LogIndex)> {
+        self.indexes
+            .get(pseudonym)
+            .into_iter()
+            .flat_map(|index| by_site(&self.attestations, index))
+    }
+
+    /// The sites that have enrolled `pseudonym` and not attested their retraining.
+    pub fn waiting_for(&self, pseudonym: Pseudonym) -> impl Iterator<Item = SiteId> {
+        by_site(&self.holders, pseudonym).map(|(site, _)| site)
+    }
+
+    /// Where `pseudonym` stands at `site`.
+    pub fn listing(&self, site: SiteId, pseudonym: Pseudonym) -> RosterStatus {
+        match self.holders.get((pseudonym, site)) {
+            Some(_) if self.early_purge(site, pseudonym).is_some() => RosterStatus::Purged,
+            Some(_) if self.is_assigned(pseudonym) => RosterStatus::Owed,
+            Some(seal) => RosterStatus::Held(seal),
+            None if self.has_attested(site, pseudonym) => RosterStatus::Attested,
+            None => RosterStatus::Held(None),
+        }
+    }
+
+    pub(in crate::state) fn has_attested(&self, site: SiteId, pseudonym: Pseudonym) -> bool {
+        self.attestations(pseudonym)
+            .any(|(attester, _)| attester == site)
+    }
+
+    /// How many of the patients on the roster of `site` are erased, or being erased.
+    pub(crate) fn count_at(&self, site: SiteId) -> u64 {
+        self.pending.get(&site).map_or(0, |pending| pending.count)
+    }
+
+    /// The log index of the last erasure that named `site`.
+    pub fn last_erasure(&self, site: SiteId) -> LogIndex {
+        self.pending.get(&site).map_or(0, |pending| pending.last)
+    }
+
+    /// For each site that the entry just applied at `log_index` named, the patients that it must
+    /// erase. There are none if the entry only changed whom the site sets aside.
+    pub(crate) fn pending_at(
+        &self,
+        log_index: LogIndex,
+    ) -> impl Iterator<Item = (SiteId, Vec<ErasureRequest>)> {
+        self.pending
+            .iter()
+            .filter(move |(_, pending)| pending.last == log_index)
+            .map(move |(&site, pending)| {
+                let newest = pending
+                    .uncleared
+                    .iter()
+                    .rev()
+                    .take_while(|(erased_at, _)| *erased_at == log_index);
+                (
+                    site,
+                    newest.map(|&(_, index)| self.request(index)).collect(),
+                )
+            })
+    }
+}
