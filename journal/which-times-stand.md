@@ -25,6 +25,7 @@ Eras are ordered by epoch, then by their count within the history, and only then
 
 **A wrong guess.** At first every recovery began an era. Simulator seed 100000000 then dropped a reported completion, because the operator had left out the very keepers that had it. Now no era begins while a quorum may be missing.
 Three more seeds of 1,500 had a client ask again during such a gap. Both requests may then have been reported, so no design can keep both times. The one that an era stood by wins, which keeps the first deadline and any completion.
+Seeds 18070 and 100010859 then completed an addendum a second time during the gap, and the first times came back over those. So only a halted ledger replaces anything that is complete.
 
 ## A purge is final too
 

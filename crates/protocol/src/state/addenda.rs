@@ -62,7 +62,8 @@ impl State {
     pub(super) fn lacks_addendum(&self, holding: LateHolding, is_complete: bool, era: Era) -> bool {
         self.addenda.holdings.get(&holding).is_none_or(|known| {
             let standing = self.era_behind(known.noted_at, known.returned);
-            (era, is_complete) > (standing, known.times.is_some())
+            let was_complete = known.times.is_some();
+            self.may_replace(was_complete) && (era, is_complete) > (standing, was_complete)
         })
     }
 

@@ -81,7 +81,15 @@ impl State {
         let returned = self.earlier_completions.accounts.get(pseudonym);
         let is_complete = self.completed_ms(pseudonym).is_some();
         let rank = self.standing_era(request).rank(is_complete);
-        account.rank() > rank && !(returned.is_none() && self.has_completed_as(account))
+        self.may_replace(is_complete)
+            && account.rank() > rank
+            && !(returned.is_none() && self.has_completed_as(account))
+    }
+
+    /// Outside a halt, clients are being told what the ledger says, even if no era has begun. So whatever
+    /// it has as complete then stands against any account.
+    pub(super) fn may_replace(&self, is_complete: bool) -> bool {
+        !is_complete || self.is_halted()
     }
 
     /// Whether this ledger's own entries show the very completion that `account` has.
