@@ -71,6 +71,7 @@ We ran 24,000 new seeds that strike the keepers, from 100,400,000 on, and three 
 
 Seed 100,418,147 still fails. Two linked identifiers were asked for one after the other, without a quorum, and the ledger was lost. Only the later request returned, since the site with the earlier one was left out.
 The ledger notes that a link precedes a request only when the request erases its other end. So nothing showed the order, and the link became a draft. The README's known issue about such drafts covers it, but the simulator's model does not allow it.
+Later changes gave that seed another course, so the expected failure is now a script in `crates/protocol/tests/leader/doubts.rs`.
 
 `tamsin-lab chaos --hubs 3 --duration 3m --seed 770105` has not been run to its end. It kept every promise through 13 kinds of fault and three recoveries, which took 100 to 200 s each on an overloaded machine.
 It then stalled in `restore-ledger-unseen`, which needed a lone site's request to be acknowledged. That fault now keeps a bare quorum up, and passes at four hospitals.

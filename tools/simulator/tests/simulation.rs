@@ -268,11 +268,3 @@ fn seeds_that_once_failed_keep_every_promise() {
         }
     }
 }
-
-/// A request returns without the earlier request for its linked identifier, and their link was made in
-/// a time of doubt. That link then becomes a draft. See "What is open" in `journal/keepers.md`.
-#[test]
-#[should_panic(expected = "lag behind an identifier of the same person")]
-fn a_request_that_returns_alone_follows_its_link_to_an_earlier_erasure() {
-    run_all(100_418_147..100_418_148);
-}
