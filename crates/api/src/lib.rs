@@ -33,6 +33,7 @@ mod schemas;
 mod server;
 mod sign_in;
 mod spreadsheet;
+mod standby;
 mod warnings;
 mod webhook;
 
@@ -80,6 +81,7 @@ pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
         columns,
         mapping,
         requests: Default::default(),
+        standby_answers: Default::default(),
         webhook_failing: Arc::default(),
     });
     let config = app.site.config();
@@ -87,6 +89,7 @@ pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
         tokio::spawn(webhook::Notifier::new(&app, settings)?.run(app.webhook_failing.clone()));
     }
     tokio::spawn(routes::drafts::watch_links(app.clone()));
+    tokio::spawn(standby::keep_trail(app.clone()));
     tokio::spawn(plausibility::watch(app.clone()));
     tokio::spawn(routes::follower::run(app.clone()));
 

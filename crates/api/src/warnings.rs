@@ -43,7 +43,12 @@ pub fn of_no_sepsis(extent: Extent) -> Option<Warning> {
 
 /// The same for a table of so many rows.
 pub fn of_no_sepsis_in_rows(extent: Extent, rows: usize) -> Option<Warning> {
-    of_no_sepsis(extent).map(|warning| at_rows(&Vec::from_iter(0..rows), warning))
+    of_no_sepsis(extent).map(|warning| at_every_row(rows, warning))
+}
+
+/// Makes a warning that of all the rows of a table.
+pub fn at_every_row(rows: usize, warning: Warning) -> Warning {
+    at_rows(&Vec::from_iter(0..rows), warning)
 }
 
 /// The warning of a risk that comes from only some of the model.

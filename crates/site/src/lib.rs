@@ -33,6 +33,7 @@ mod recovery_log;
 mod runs;
 mod served_log;
 mod serving;
+pub mod standby;
 mod status;
 mod stopping;
 mod systems;
@@ -98,6 +99,7 @@ pub struct Site {
     custody: Arc<Custody>,
     serving: Arc<Serving>,
     process_file: Option<Arc<ProcessFile>>,
+    standby: Arc<standby::Post>,
     /// Replaced by the driver whenever the configuration changes.
     systems: Arc<ArcSwap<Systems>>,
     /// Why the driver does not follow the layout in the settings file, if it does not.
@@ -159,6 +161,7 @@ impl Site {
         let site = Self {
             custody: custody.map_err(StartError::Workers)?,
             systems: Arc::new(ArcSwap::from_pointee(systems)),
+            standby: Arc::new(standby::Post::new(&config.folder, rules.is_removed())),
             config: Arc::new(config),
             engine: Arc::new(engine),
             serving,
@@ -178,6 +181,7 @@ impl Site {
         layout::watch(&site.config, &site.inputs);
         tokio::spawn(runs::keep_listed(site.clone(), has_news));
         tokio::spawn(changeover::report_progress(site.clone()));
+        tokio::spawn(standby::watch(site.clone()));
         tokio::spawn(records::scrub(Arc::clone(&site.engine)));
         Ok(site)
     }

@@ -74,6 +74,7 @@ impl Site {
         pseudonyms: Vec<Pseudonym>,
         as_of: AsOf,
     ) -> Result<LoadCounts, Error> {
+        self.refuse_stays_of_standby(&batch)?;
         let mut patients: BTreeMap<Pseudonym, Vec<Stay>> = BTreeMap::new();
         let mut sent: BTreeMap<Pseudonym, u64> = BTreeMap::new();
         // For each of a patient's stays, its first row in the request.
@@ -106,6 +107,7 @@ impl Site {
         mode: LoadMode,
         as_of: AsOf,
     ) -> Result<LoadCounts, Error> {
+        self.refuse_stays_of_standby(&batch)?;
         // Encounters are compared within a system, however its name was spelt.
         let systems = self.known_systems();
         for stay in &mut batch.stays {

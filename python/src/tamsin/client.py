@@ -87,7 +87,10 @@ class Loaded:
 
 @dataclass(frozen=True)
 class RiskWarning:
-    """A reason to doubt a risk. For a frame, `rows` has the first 1,000 of `row_count`, counted from 1."""
+    """A reason to doubt a risk. For a frame, `rows` has the first 1,000 of `row_count`, counted from 1.
+
+    The code `standby_model` says that the risk is not from the federation's model, and is less accurate.
+    """
 
     code: str
     detail: str

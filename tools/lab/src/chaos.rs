@@ -67,6 +67,9 @@ pub struct Args {
     /// The second site trains them on a Ray cluster, which is started on this machine
     #[arg(long, requires = "python")]
     ray: bool,
+    /// Install a standby model at every other site, from the first on
+    #[arg(long, conflicts_with = "cluster")]
+    standby: bool,
     #[command(flatten)]
     program: Program,
     #[command(flatten, next_help_heading = "Records")]
@@ -98,6 +101,7 @@ pub async fn run(args: Args) -> Result<()> {
         erasures_a_second: args.erasures,
         storm: args.storm.into(),
         patience: args.patience,
+        standby: args.standby,
     };
     let (program, mut spec) = (
         args.program.find()?,

@@ -23,6 +23,7 @@ mod records;
 mod recovery;
 mod room;
 mod search;
+mod standby;
 pub mod status;
 mod systems;
 mod trail;
@@ -73,6 +74,7 @@ pub fn lanes() -> Vec<(Lane, OpenApiRouter<App>)> {
         lane!(&[Admin], 16 => recovery::consent, records::write_off, workers::write_off),
         lane!(&[Admin], 4 => model::propose, model::abandon, model::switch),
         lane!(&[Admin], 2 => predict::try_candidate),
+        lane!(&[Admin], 2 => standby::check_standby),
         lane!(&[Admin], 16 => proposals::approve, proposals::withdraw, lease::change),
         lane!(&[Erase, Audit], 16 => proposals::list, proposals::proposal),
         lane!(&[Erase, Audit], 4 => export::export, trail::export),

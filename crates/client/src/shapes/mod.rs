@@ -10,6 +10,7 @@ mod model;
 mod office;
 mod overview;
 mod proposals;
+mod standby;
 mod stays;
 mod systems;
 mod timestamp;
@@ -30,6 +31,7 @@ pub use self::model::*;
 pub use self::office::*;
 pub use self::overview::*;
 pub use self::proposals::*;
+pub use self::standby::*;
 pub use self::stays::*;
 pub use self::systems::*;
 pub use self::timestamp::Timestamp;
@@ -109,7 +111,7 @@ pub const WARNING_ROWS_MAX: usize = 1000;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Warning {
     /// `impossible_value`, `unreadable_value`, `outside_population`, `missing_history`,
-    /// `no_measurements`, `partial_model` or `no_sepsis_seen`. More may be added.
+    /// `no_measurements`, `partial_model`, `no_sepsis_seen` or `standby_model`. More may be added.
     pub code: String,
     /// For people. It quotes no id and no value.
     pub detail: String,
@@ -429,6 +431,9 @@ pub struct WrittenOff {
 pub struct Version {
     /// In order of site.
     pub sites: Vec<Slot>,
+    /// Only for a standby model, which has no sites: what it was trained on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub standby: Option<StandbyOrigin>,
 }
 
 /// One site's part in a version.
@@ -480,8 +485,12 @@ pub struct Status {
     pub name: Option<String>,
     /// The names of all hospitals that have one, by site.
     pub names: std::collections::BTreeMap<String, String>,
-    /// Whether a prediction would be answered now.
+    /// Whether the federation's model would answer a prediction now.
     pub serving: bool,
+    /// The standby model, which answers while `serving` is false. It is null if none is installed,
+    /// or if its file is damaged, which `trouble` then says.
+    #[serde(default)]
+    pub standby: Option<StandbyStatus>,
     /// Nothing is left to train, purge or publish, and the version served has this site's latest
     /// contribution.
     pub settled: bool,
@@ -519,7 +528,7 @@ pub struct Status {
     pub lease_ms: u64,
     /// The hub that this site is in session with, if any.
     pub leader: Option<String>,
-    /// Why predictions are refused, if they are.
+    /// Why the federation's model does not answer, if it does not.
     pub refusal: Option<String>,
     /// What keeps training or purging from going on, if anything does.
     pub trouble: Option<String>,

@@ -28,6 +28,7 @@ mod recover;
 mod remove;
 mod run;
 mod score;
+mod standby;
 mod status;
 mod synth;
 mod systems;
@@ -74,6 +75,7 @@ commands! {
     Audit => audit,
     Evaluate => evaluate,
     Model => model,
+    Standby => standby,
     Export => export,
     Trail => trail,
     Learner => learner,

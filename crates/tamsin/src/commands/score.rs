@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use tamsin_client::shapes::CandidatePrediction;
 use tamsin_client::{Client, retry};
-use tamsin_evaluation::{Scored, Settings, evaluate};
+use tamsin_evaluation::{Evaluation, Scored, Settings, evaluate};
 use tamsin_records::Stay;
 
 use super::evaluate::ask;
@@ -21,7 +21,7 @@ const RESAMPLES: u32 = 400;
 pub struct ScoreArgs {
     /// Labelled records of patients who were never loaded. They go only to this hospital's site
     #[arg(long, value_name = "FILE", required = true, num_args = 1..)]
-    data: Vec<PathBuf>,
+    pub data: Vec<PathBuf>,
     /// The risk at which an hour raises an alert
     #[arg(long, default_value_t = 0.03)]
     threshold: f64,
@@ -30,12 +30,30 @@ pub struct ScoreArgs {
     html: Option<PathBuf>,
 }
 
+impl ScoreArgs {
+    pub fn settings(&self) -> Result<Settings> {
+        ensure!(
+            (0.0..=1.0).contains(&self.threshold),
+            "the threshold is a risk, from 0 to 1"
+        );
+        Ok(Settings {
+            threshold: self.threshold,
+            resamples: RESAMPLES,
+        })
+    }
+
+    /// Writes the report with plots, if one was asked for.
+    pub fn write_html(&self, evaluation: &Evaluation) -> Result<()> {
+        let Some(path) = &self.html else {
+            return Ok(());
+        };
+        std::fs::write(path, evaluation.html())
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+}
+
 pub async fn run(site: &Client, args: &ScoreArgs, json: bool) -> Result<()> {
-    let (threshold, resamples) = (args.threshold, RESAMPLES);
-    ensure!(
-        (0.0..=1.0).contains(&threshold),
-        "the threshold is a risk, from 0 to 1"
-    );
+    let settings = args.settings()?;
     let site = &retry(PATIENCE, || site.with_further_columns()).await?;
     let cohort = read_cohort(site, std::slice::from_ref(site), &args.data).await?;
     let candidate = ask_candidate(site, cohort.stays()).await?;
@@ -44,10 +62,6 @@ pub async fn run(site: &Client, args: &ScoreArgs, json: bool) -> Result<()> {
         name: name.into(),
         risks,
     });
-    let settings = Settings {
-        threshold,
-        resamples,
-    };
     let evaluation = evaluate(&cohort, version.to_string(), &models, settings);
     if json {
         let mut findings = serde_json::to_value(&evaluation)?;
@@ -61,11 +75,7 @@ pub async fn run(site: &Client, args: &ScoreArgs, json: bool) -> Result<()> {
             println!("The candidate lacks the parts of {sites}; see `tamsin model status`.");
         }
     }
-    if let Some(path) = &args.html {
-        std::fs::write(path, evaluation.html())
-            .with_context(|| format!("cannot write {}", path.display()))?;
-    }
-    Ok(())
+    args.write_html(&evaluation)
 }
 
 /// A risk for every row, all by one state of the candidate.

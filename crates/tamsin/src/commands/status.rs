@@ -196,8 +196,12 @@ fn site_concerns(status: &Status) -> Vec<String> {
         .refusal
         .as_ref()
         .filter(|_| status.records > 0 || status.hubs_voting == 0);
+    let consequence = match &status.standby {
+        Some(standby) if standby.serving => "answers from its standby model",
+        _ => "refuses predictions",
+    };
     let concerns = [
-        refusal.map(|reason| format!("{site} refuses predictions: {reason}.")),
+        refusal.map(|reason| format!("{site} {consequence}: {reason}.")),
         status.trouble.as_ref().map(|trouble| format!("{site} is in trouble: {trouble}.")),
         (status.drafts > 0).then(|| {
             let count = match status.drafts_overdue {
@@ -265,6 +269,11 @@ fn print(concerns: &[String], network: Option<&Network>, statuses: &[Status]) {
     );
     if let Some(version) = statuses.iter().find_map(|status| status.model_version) {
         println!("version   {version}");
+    }
+    let with_standby = statuses.iter().filter(|status| status.standby.is_some());
+    let with_standby = Vec::from_iter(with_standby.map(|status| status.site.as_str()));
+    if !with_standby.is_empty() {
+        println!("standby   installed at {}", with_standby.join(", "));
     }
     let labels: Vec<_> = (sites.iter())
         .map(|site| hospital_label(&site.site, site.name.as_ref()))

@@ -46,6 +46,7 @@ mod secrecy;
 mod set_aside;
 mod sharing;
 mod slow_clients;
+mod standby;
 mod succession;
 mod support;
 mod traces;

@@ -193,9 +193,25 @@ impl Recorder {
         as_batch: bool,
     ) -> Option<Answer> {
         let request = |client| self.patients.ask(client, question, as_batch);
-        let answer = self
-            .call(site, request, |reply| Exchange::Predict(question, reply))
-            .await?;
+        let exchange = |reply| match reply {
+            Reply::Ok((answer, Some(is_wholly_marked))) => Exchange::Standby(
+                question,
+                StandbyAnswer {
+                    answer,
+                    is_wholly_marked,
+                },
+            ),
+            Reply::Ok((answer, None)) => Exchange::Predict(question, Reply::Ok(answer)),
+            Reply::Refused(status, kind) => {
+                Exchange::Predict(question, Reply::Refused(status, kind))
+            }
+            Reply::Silence => Exchange::Predict(question, Reply::Silence),
+            Reply::Garbled(reason) => Exchange::Predict(question, Reply::Garbled(reason)),
+        };
+        // To callers, who wait for the federation's model, a standby's answer is none.
+        let (answer, None) = self.call(site, request, exchange).await? else {
+            return None;
+        };
         lock(&self.versions).insert(answer.version);
         Some(answer)
     }

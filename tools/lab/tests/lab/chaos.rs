@@ -200,3 +200,12 @@ fn python_members_from_ray_reveal_no_erased_patient() {
     let faults = "kill-ray-node,pause-ray-node,kill-ray";
     no_member_is_stale(faults, "--hubs 1 --members shared --ray --seed 11");
 }
+
+#[test]
+fn standby_models_break_no_promise() {
+    let faults = "kill-all,pause-quorum,pause-site,wipe-site,damage-settings,wipe-ledger,remove";
+    assert_tested(
+        &keeps_every_promise(faults, "--hubs 3 --learner ridge --seed 31 --standby"),
+        "standby",
+    );
+}
