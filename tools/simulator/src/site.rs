@@ -354,6 +354,9 @@ impl SiteProcess {
         env.note(format_args!("{:?} answers: {outcome:?}", self.process.node));
         match (self.waiting.remove(&id), outcome) {
             (_, Outcome::Enrolled(enrolled)) => {
+                let patients = enrolled.iter().map(|(pseudonym, _)| *pseudonym).collect();
+                let verdict = env.oracle.guarded.allow_load(site_id(self.index), patients);
+                env.oracle.violation = env.oracle.violation.take().or(verdict.err());
                 self.soon(env, env.scenario.brief_work_ms, Input::Load(enrolled))
             }
             (_, Outcome::Reply(Reply::Answer(Answer::LinksOfDraft(links)))) => {
@@ -528,9 +531,6 @@ impl SiteProcess {
         disk: &mut Disk,
         enrolled: Vec<(Pseudonym, Option<Holding>)>,
     ) {
-        let patients = enrolled.iter().map(|(pseudonym, _)| *pseudonym).collect();
-        let verdict = env.oracle.guarded.allow_load(site_id(self.index), patients);
-        env.oracle.violation = env.oracle.violation.take().or(verdict.err());
         self.shown_lost -= enrolled.iter().map(|&(pseudonym, _)| pseudonym).collect();
         let holdings = self.engine.load(env, enrolled);
         self.step_engine(env, disk);
