@@ -59,6 +59,8 @@ pub(crate) struct Driver {
     has_just_applied: bool,
     /// How long the ledger is once this hub's last write has succeeded.
     written_length: LogIndex,
+    /// The log index of that write, if it was a claim to the lead.
+    last_claim: Option<LogIndex>,
     leading: bool,
     links_compared_at: Instant,
     /// Whoever waits for this hub to stop.
@@ -126,6 +128,7 @@ impl Driver {
             caught_up: false,
             has_just_applied: false,
             written_length: 0,
+            last_claim: None,
             leading: false,
             links_compared_at: Instant::now(),
             stop_signal: None,
@@ -269,7 +272,8 @@ impl Driver {
 
     fn advance(&mut self) {
         self.compare_links();
-        self.rules.set_orders_writes(self.ledger.orders_writes());
+        self.rules
+            .set_orders_writes(clock::now(), self.ledger.orders_writes());
         self.compare_vocabularies();
         self.rules.set_relaying(self.is_relaying());
         if !self.writing && self.ledger.take_warning() {
@@ -284,7 +288,8 @@ impl Driver {
             let (Write::Append(length, _) | Write::Touch(length)) = write;
             (self.writing, self.written_length) = (true, length);
             let (ledger, inputs) = (Arc::clone(&self.ledger), self.inputs.clone());
-            self.spawn(ledger_io::write(ledger, write, inputs));
+            let claim = std::mem::replace(&mut self.last_claim, ledger_io::claim_in(&write));
+            self.spawn(ledger_io::write(ledger, write, claim, inputs));
         }
         let keeps_order = !self.rules.leases_may_overtake(clock::now());
         (self.exchanges.values()).for_each(|exchange| exchange.set_keeps_order(keeps_order));

@@ -111,27 +111,38 @@ fn is_claim(entry: &Entry) -> bool {
     matches!(entry.events.last(), Some(Event::Lead { .. }))
 }
 
-/// A claim to the lead counts only once it [is shared](Ledger::is_shared). Until then the hub keeps
-/// up its heartbeat, and finds out if it is overtaken.
+/// The log index of `write`, if it is a claim to the lead.
+pub(crate) fn claim_in(write: &Write) -> Option<LogIndex> {
+    match write {
+        Write::Append(log_index, entry) if is_claim(entry) => Some(*log_index),
+        _ => None,
+    }
+}
+
+/// Makes a write. `last_claim` is the log index of this hub's previous one, if that was a claim.
+///
+/// A new leader must not act until its claim [is shared](Ledger::is_shared), and it acts only after
+/// its next write. So that write waits, while the sites already say hello. Meanwhile the hub keeps up
+/// its heartbeat, and finds out if it is overtaken.
 pub(crate) async fn write(
     ledger: Arc<dyn Ledger>,
     write: Write,
+    last_claim: Option<LogIndex>,
     inputs: mpsc::Sender<Input>,
 ) -> Result<Input, crate::Error> {
-    let claim = match &write {
-        Write::Append(log_index, entry) if is_claim(entry) => Some(*log_index),
-        _ => None,
-    };
-    let mut outcome = commit(&*ledger, write, &inputs).await?;
-    while let (Some(length), Input::Written) = (claim, &outcome) {
-        if ledger.is_shared(length) {
-            break;
-        }
+    let (last_claim, mut has_touched) = (last_claim.filter(|_| claim_in(&write).is_none()), false);
+    while let Some(length) = last_claim.filter(|&length| !ledger.is_shared(length)) {
         ledger.hurry();
         sleep(SHARE_POLL).await;
-        outcome = commit(&*ledger, Write::Touch(length), &inputs).await?;
+        match commit(&*ledger, Write::Touch(length), &inputs).await? {
+            Input::Written => has_touched = true,
+            failure => return Ok(failure),
+        }
     }
-    Ok(outcome)
+    match write {
+        Write::Touch(_) if has_touched => Ok(Input::Written),
+        write => commit(&*ledger, write, &inputs).await,
+    }
 }
 
 async fn commit(
@@ -238,6 +249,10 @@ mod tests {
             self.tries.load(Ordering::SeqCst) == 1
         }
 
+        fn is_shared(&self, _: u64) -> bool {
+            self.tries.load(Ordering::SeqCst) >= 5
+        }
+
         async fn read(&self, _: u64) -> Result<Page, Error> {
             unreachable!()
         }
@@ -276,9 +291,24 @@ mod tests {
         let (time_ms, events) = (0, vec![Event::Resume]);
         for begun in [Write::Touch(1), Write::Append(2, Entry { time_ms, events })] {
             let ledger = Arc::new(RolledBack::default());
-            let outcome = write(ledger.clone(), begun, mpsc::channel(1).0).await;
+            let outcome = write(ledger.clone(), begun, None, mpsc::channel(1).0).await;
             assert_eq!(ledger.tries.load(Ordering::SeqCst), 1, "it was tried again");
             assert!(matches!(outcome, Ok(Input::Warned)));
+        }
+    }
+
+    #[tokio::test]
+    async fn the_write_after_a_claim_waits_until_the_other_hubs_have_that_claim() {
+        let (time_ms, events) = (0, vec![Event::Resume]);
+        for (next, tries) in [
+            (Write::Touch(1), 5),
+            (Write::Append(2, Entry { time_ms, events }), 6),
+        ] {
+            let ledger = Arc::new(RolledBack::default());
+            ledger.tries.store(2, Ordering::SeqCst);
+            let outcome = write(ledger.clone(), next, Some(1), mpsc::channel(1).0).await;
+            assert!(matches!(outcome, Ok(Input::Written)));
+            assert_eq!(ledger.tries.load(Ordering::SeqCst), tries);
         }
     }
 
@@ -289,7 +319,7 @@ mod tests {
             ledger.tries.store(tries, Ordering::SeqCst);
             let (time_ms, events) = (0, vec![Event::Resume; LARGE_ENTRY_BYTES]);
             let large = Write::Append(2, Entry { time_ms, events });
-            let writing = tokio::spawn(write(ledger.clone(), large, inputs));
+            let writing = tokio::spawn(write(ledger.clone(), large, None, inputs));
             assert!(matches!(inbox.recv().await, Some(Input::Touching)));
             assert_eq!(matches!(inbox.recv().await, Some(Input::Touched)), is_sound);
             ledger.arrival.notify_one();

@@ -303,7 +303,9 @@ impl ToSite {
     pub fn is_authentic(&self, hub: &VerifyingKey, origin: &str) -> bool {
         match self {
             Self::Welcome(welcome) => {
-                welcome.head.is_by(hub, origin) && welcome.configuration.is_by(hub, origin)
+                let configuration = welcome.configuration.as_ref();
+                welcome.head.is_by(hub, origin)
+                    && configuration.is_none_or(|signed| signed.is_by(hub, origin))
             }
             Self::Configured(signed) => signed.is_by(hub, origin),
             Self::Head { head, .. } => head.is_by(hub, origin),
@@ -325,8 +327,8 @@ pub struct Welcome {
     pub vouched: bool,
     /// Whether it lacks that word only because it has not heard the site since a cold start.
     pub unheard: bool,
-    /// Who belongs, and what to train.
-    pub configuration: Arc<SignedConfiguration>,
+    /// Who belongs, and what to train, unless the hello showed just that.
+    pub configuration: Option<Arc<SignedConfiguration>>,
     /// The log index of the site's last pending erasure.
     pub last_erasure: LogIndex,
     /// Every pseudonym that the site has ever enrolled, except those in the `omitted` buckets.

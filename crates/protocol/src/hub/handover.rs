@@ -3,8 +3,9 @@
 //! Nothing that is promised rests on this. The successor claims the lead as after any failure, and only
 //! skips the wait for the leader's silence.
 
+use super::election::STAGGER_MS;
 use super::vacancy::Stopping;
-use super::{Hub, Role, STAGGER_MS};
+use super::{Hub, Role};
 use crate::{Event, Millis};
 
 /// How much longer the other hubs wait than the successor that the leader has named. That is enough

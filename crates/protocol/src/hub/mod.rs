@@ -11,6 +11,7 @@
 mod asserting;
 mod calls;
 mod contested_numbers;
+mod election;
 mod entry_builder;
 mod erasing;
 mod handover;
@@ -37,6 +38,7 @@ use std::sync::Arc;
 
 pub use calls::CALL_PATIENTS_MAX;
 use ed25519_dalek::VerifyingKey;
+use election::Election;
 use leader::LeaderState;
 pub use output::{LinkId, Output, Write};
 pub use quota::QUOTA_BYTES_DEFAULT;
@@ -51,10 +53,10 @@ use vacancy::{Stopping, Vacancy};
 
 use crate::overview::{Keepers, Overview};
 use crate::state::quorum_of;
-use crate::{CallId, Entry, Event, LogIndex, Millis, Reply, SiteId, State, ToHub, Vocabulary};
+use crate::{
+    CallId, Entry, Event, LogIndex, Millis, Reply, SiteId, State, ToHub, ToSite, Vocabulary,
+};
 
-/// Hubs take over one after another, this far apart, so that they seldom race.
-const STAGGER_MS: Millis = 150;
 /// A follower that sees the heartbeat change this often under one settled leader knows that the
 /// ledger was not just restored. One change proves nothing: it may be a lagging member catching up
 /// with the copy.
@@ -87,8 +89,7 @@ pub struct Hub {
     links: BTreeMap<LinkId, VerifyingKey>,
     in_flight: Option<Write>,
     hubs_voting: u32,
-    /// See [`Hub::set_orders_writes`].
-    orders_writes: Option<bool>,
+    election: Election,
     reach: Reach,
     stopping: Option<Stopping>,
     vacancy: Option<Vacancy>,
@@ -113,7 +114,7 @@ impl Hub {
             links: BTreeMap::new(),
             in_flight: None,
             hubs_voting: 0,
-            orders_writes: None,
+            election: Election::default(),
             reach: Reach::default(),
             stopping: None,
             vacancy: None,
@@ -258,8 +259,8 @@ impl Hub {
 
     /// Notes whether this hub's own etcd member leads etcd, if the hub runs one. That hub takes over
     /// first, since its writes need one round trip where the others' need two.
-    pub fn set_orders_writes(&mut self, orders_writes: Option<bool>) {
-        self.orders_writes = orders_writes;
+    pub fn set_orders_writes(&mut self, now: Millis, orders_writes: Option<bool>) {
+        self.election.set_orders_writes(now, orders_writes);
     }
 
     /// How many members reach this hub. A leader also counts those that it has just heard, since it
@@ -311,6 +312,9 @@ impl Hub {
                     .saturating_add(heartbeat.is_some_and(|old| old != latest_heartbeat).into()),
             };
             self.witnessed |= self.heartbeats_seen >= WITNESS_HEARTBEATS;
+            if heartbeat.is_some() {
+                self.election.end_silence(*quiet_since..now);
+            }
             // A hub that has given way keeps the handicap that it took.
             (*quiet_since, *heartbeat) = (now.max(*quiet_since), Some(latest_heartbeat));
         }
@@ -373,19 +377,12 @@ impl Hub {
                 quiet_since,
                 heartbeat,
             } => {
-                let Settings { index, hubs, .. } = self.settings;
-                let (place, places) = match self.orders_writes {
-                    Some(true) => (0, hubs + 1),
-                    Some(false) => (index, hubs + 1),
-                    None => (index - 1, hubs),
-                };
-                // A cold hub goes last: with any site down it would survey until all leases had run
-                // out.
-                let turn = place + if self.witnessed { 0 } else { places };
-                let wait_ms = if hubs == 1 {
+                let wait_ms = if self.settings.hubs == 1 {
                     0
                 } else {
-                    GRACE_MS + STAGGER_MS * Millis::from(turn) + self.reach.handicap_ms()
+                    let is_cold = !self.witnessed;
+                    self.election.wait_ms(&self.settings, is_cold, *quiet_since)
+                        + self.reach.handicap_ms()
                 };
                 if heartbeat.is_none() || now < *quiet_since + vacancy_wait_ms.unwrap_or(wait_ms) {
                     return None;
@@ -497,9 +494,9 @@ impl Hub {
             leader.announce(&written, &mut self.outputs);
         } else {
             self.reach.take_office(now, &self.state);
-            let links = self.links.keys().copied().collect();
-            let leader =
-                LeaderState::new(&self.state, now, links, &self.settings, &self.precautions);
+            let greet = |&link| Output::Send(link, ToSite::Greeting);
+            self.outputs.extend(self.links.keys().map(greet));
+            let leader = LeaderState::new(&self.state, now, &self.settings, &self.precautions);
             self.witnessed = true;
             self.role = Role::Leading(Box::new(leader));
         }

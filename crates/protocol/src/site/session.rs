@@ -79,11 +79,12 @@ impl Session {
     ) -> Self {
         let Welcome {
             halted,
-            configuration,
             last_erasure,
             set_aside,
             ..
         } = welcome;
+        let configuration = core.memory.configuration.as_ref();
+        let configuration = configuration.expect("a welcome is refused unless it leaves one");
         let (plans, removed) = (configuration.configuration.plans.clone(), core.is_removed());
         let mut session = Self {
             history,

@@ -74,7 +74,7 @@ fn welcome(script: &Script, shown: Configuration) -> Welcome {
         halted: false,
         vouched: true,
         unheard: false,
-        configuration: signed(shown),
+        configuration: Some(signed(shown)),
         last_erasure: 0,
         set_aside: Vec::new(),
         roster: Vec::new(),

@@ -148,7 +148,7 @@ impl Liar {
             halted: false,
             vouched: true,
             unheard: false,
-            configuration,
+            configuration: Some(configuration),
             last_erasure: 0,
             set_aside: Vec::new(),
             roster: Vec::new(),

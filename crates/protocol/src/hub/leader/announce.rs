@@ -24,7 +24,7 @@ impl LeaderState {
         let Written { state, now, .. } = *written;
         self.meanwhile = None;
         if self.head.is_none() {
-            // Sites are greeted only now, however long the first write took.
+            // Sites that connected during the first write are greeted only now, however long it took.
             self.heard_at = now;
         }
         if self

@@ -85,14 +85,13 @@ impl LeaderState {
     pub(super) fn new(
         state: &State,
         now: Millis,
-        links: Vec<LinkId>,
         settings: &Settings,
         precautions: &Precautions,
     ) -> Self {
         Self {
             sessions: BTreeMap::new(),
             sites: BTreeMap::new(),
-            ungreeted: links,
+            ungreeted: Vec::new(),
             leaving: Vec::new(),
             early_renewals: BTreeMap::new(),
             applicants: BTreeMap::new(),

@@ -35,6 +35,8 @@ impl LeaderState {
         };
         session.told = head.head.size;
         let known = known.filter(|_| !diverged).map_or(0, |known| known.size);
+        let shown = hello.configuration.as_ref();
+        let is_news = shown.is_none_or(|shown| shown.configuration != configuration.configuration);
         let listings = state.listings(site);
         let (roster, omitted) = hello.roster.abridge(&listings);
         let welcome = Welcome {
@@ -43,7 +45,7 @@ impl LeaderState {
             halted: state.is_halted(),
             vouched: state.knows_roster(site),
             unheard: state.erasures().is_unheard(site),
-            configuration,
+            configuration: is_news.then_some(configuration),
             last_erasure: state.erasures().last_erasure(site),
             roster,
             omitted,

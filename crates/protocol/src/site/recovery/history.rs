@@ -63,7 +63,9 @@ impl History {
         let consistent = extends(own, welcome.head, &welcome.proof);
         let endorsed = is_endorsed(core, welcome);
         // The hospitals' decisions stand in any history, so they can be taken in first.
-        core.configure(Arc::clone(&welcome.configuration))?;
+        let shown = core.memory.configuration.as_ref();
+        let configuration = welcome.configuration.as_ref().or(shown).ok_or(None)?;
+        core.configure(Arc::clone(configuration))?;
         if !(consistent || endorsed || core.recovery.is_some() || core.is_removed()) {
             return Err(Some(Trouble::Forked));
         }
