@@ -59,8 +59,7 @@ pub(crate) struct Driver {
     has_just_applied: bool,
     /// How long the ledger is once this hub's last write has succeeded.
     written_length: LogIndex,
-    /// The log index of that write, if it was a claim to the lead.
-    last_claim: Option<LogIndex>,
+    before_next_write: ledger_io::Before,
     leading: bool,
     links_compared_at: Instant,
     /// Whoever waits for this hub to stop.
@@ -128,7 +127,7 @@ impl Driver {
             caught_up: false,
             has_just_applied: false,
             written_length: 0,
-            last_claim: None,
+            before_next_write: ledger_io::Before::default(),
             leading: false,
             links_compared_at: Instant::now(),
             stop_signal: None,
@@ -183,6 +182,7 @@ impl Driver {
                 heartbeat,
             } => {
                 self.rules.observe(now, &entries, heartbeat);
+                self.before_next_write.heartbeat = heartbeat;
                 self.has_just_applied = !entries.is_empty();
                 (self.reading, self.caught_up) = (false, self.rules.state().last_index() >= length);
             }
@@ -288,8 +288,9 @@ impl Driver {
             let (Write::Append(length, _) | Write::Touch(length)) = write;
             (self.writing, self.written_length) = (true, length);
             let (ledger, inputs) = (Arc::clone(&self.ledger), self.inputs.clone());
-            let claim = std::mem::replace(&mut self.last_claim, ledger_io::claim_in(&write));
-            self.spawn(ledger_io::write(ledger, write, claim, inputs));
+            let before = self.before_next_write;
+            self.before_next_write.claim = ledger_io::claim_in(&write);
+            self.spawn(ledger_io::write(ledger, write, before, inputs));
         }
         let keeps_order = !self.rules.leases_may_overtake(clock::now());
         (self.exchanges.values()).for_each(|exchange| exchange.set_keeps_order(keeps_order));

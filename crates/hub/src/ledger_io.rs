@@ -119,7 +119,16 @@ pub(crate) fn claim_in(write: &Write) -> Option<LogIndex> {
     }
 }
 
-/// Makes a write. `last_claim` is the log index of this hub's previous one, if that was a claim.
+/// What came before a write.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Before {
+    /// The heartbeat that this hub last read. A claim fails if that has changed.
+    pub heartbeat: u64,
+    /// The log index of this hub's previous write, if that was a claim.
+    pub claim: Option<LogIndex>,
+}
+
+/// Makes a write.
 ///
 /// A new leader must not act until its claim [is shared](Ledger::is_shared), and it acts only after
 /// its next write. So that write waits, while the sites already say hello. Meanwhile the hub keeps up
@@ -127,29 +136,32 @@ pub(crate) fn claim_in(write: &Write) -> Option<LogIndex> {
 pub(crate) async fn write(
     ledger: Arc<dyn Ledger>,
     write: Write,
-    last_claim: Option<LogIndex>,
+    before: Before,
     inputs: mpsc::Sender<Input>,
 ) -> Result<Input, crate::Error> {
-    let (last_claim, mut has_touched) = (last_claim.filter(|_| claim_in(&write).is_none()), false);
+    let (last_claim, mut has_touched) =
+        (before.claim.filter(|_| claim_in(&write).is_none()), false);
     while let Some(length) = last_claim.filter(|&length| !ledger.is_shared(length)) {
         ledger.hurry();
         sleep(SHARE_POLL).await;
-        match commit(&*ledger, Write::Touch(length), &inputs).await? {
+        match commit(&*ledger, Write::Touch(length), before, &inputs).await? {
             Input::Written => has_touched = true,
             failure => return Ok(failure),
         }
     }
     match write {
         Write::Touch(_) if has_touched => Ok(Input::Written),
-        write => commit(&*ledger, write, &inputs).await,
+        write => commit(&*ledger, write, before, &inputs).await,
     }
 }
 
 async fn commit(
     ledger: &dyn Ledger,
     write: Write,
+    before: Before,
     inputs: &mpsc::Sender<Input>,
 ) -> Result<Input, crate::Error> {
+    let is_claim = claim_in(&write).is_some();
     let (length, bytes) = match write {
         Write::Touch(length) => (length, None),
         Write::Append(log_index, entry) => (log_index, Some(Bytes::from(entry.to_bytes()))),
@@ -161,6 +173,11 @@ async fn commit(
         }
         let outcome = match &bytes {
             None => ledger.touch(length).await?,
+            Some(bytes) if is_claim => {
+                ledger
+                    .claim(length, bytes.clone(), before.heartbeat)
+                    .await?
+            }
             Some(bytes) => {
                 let mut appending = ledger.append(length, bytes.clone());
                 let touching = touch_until_warned(ledger, length - 1, inputs);
@@ -291,7 +308,7 @@ mod tests {
         let (time_ms, events) = (0, vec![Event::Resume]);
         for begun in [Write::Touch(1), Write::Append(2, Entry { time_ms, events })] {
             let ledger = Arc::new(RolledBack::default());
-            let outcome = write(ledger.clone(), begun, None, mpsc::channel(1).0).await;
+            let outcome = write(ledger.clone(), begun, Before::default(), mpsc::channel(1).0).await;
             assert_eq!(ledger.tries.load(Ordering::SeqCst), 1, "it was tried again");
             assert!(matches!(outcome, Ok(Input::Warned)));
         }
@@ -306,7 +323,11 @@ mod tests {
         ] {
             let ledger = Arc::new(RolledBack::default());
             ledger.tries.store(2, Ordering::SeqCst);
-            let outcome = write(ledger.clone(), next, Some(1), mpsc::channel(1).0).await;
+            let before = Before {
+                heartbeat: 0,
+                claim: Some(1),
+            };
+            let outcome = write(ledger.clone(), next, before, mpsc::channel(1).0).await;
             assert!(matches!(outcome, Ok(Input::Written)));
             assert_eq!(ledger.tries.load(Ordering::SeqCst), tries);
         }
@@ -319,7 +340,7 @@ mod tests {
             ledger.tries.store(tries, Ordering::SeqCst);
             let (time_ms, events) = (0, vec![Event::Resume; LARGE_ENTRY_BYTES]);
             let large = Write::Append(2, Entry { time_ms, events });
-            let writing = tokio::spawn(write(ledger.clone(), large, None, inputs));
+            let writing = tokio::spawn(write(ledger.clone(), large, Before::default(), inputs));
             assert!(matches!(inbox.recv().await, Some(Input::Touching)));
             assert_eq!(matches!(inbox.recv().await, Some(Input::Touched)), is_sound);
             ledger.arrival.notify_one();

@@ -68,6 +68,12 @@ pub trait Ledger: Send + Sync {
     /// safe, and says [`Outcome::Written`] if these very bytes are at that log index.
     async fn append(&self, log_index: u64, entry: Bytes) -> Result<Outcome, Error>;
 
+    /// Like [`Ledger::append`], but only if the [heartbeat](Page::heartbeat) is still `heartbeat`. So a
+    /// hub whose reads are stale cannot take over from a leader that is alive.
+    async fn claim(&self, log_index: u64, entry: Bytes, _heartbeat: u64) -> Result<Outcome, Error> {
+        self.append(log_index, entry).await
+    }
+
     /// Proves that the log had exactly `length` entries at some moment during the call, by a write
     /// that adds no entry but changes the heartbeat.
     async fn touch(&self, length: u64) -> Result<Outcome, Error>;

@@ -199,15 +199,15 @@ async fn open_archive(
 #[async_trait]
 impl Ledger for Etcd {
     async fn append(&self, log_index: u64, entry: Bytes) -> Result<Outcome, Error> {
-        check_size(&entry)?;
-        let Some(length) = log_index.checked_sub(1) else {
-            return Ok(Outcome::Overtaken);
-        };
-        self.replica.write(length, Some(entry)).await
+        self.replica.append(log_index, entry, None).await
+    }
+
+    async fn claim(&self, log_index: u64, entry: Bytes, heartbeat: u64) -> Result<Outcome, Error> {
+        self.replica.append(log_index, entry, Some(heartbeat)).await
     }
 
     async fn touch(&self, length: u64) -> Result<Outcome, Error> {
-        self.replica.write(length, None).await
+        self.replica.write(length, None, None).await
     }
 
     async fn read(&self, from: u64) -> Result<Page, Error> {
@@ -325,8 +325,27 @@ impl Replica {
         self.member.is_some() && self.hubs == 3
     }
 
-    /// Appends `entry`, or with none just touches, if the log has `length` entries.
-    async fn write(&self, length: u64, entry: Option<Bytes>) -> Result<Outcome, Error> {
+    async fn append(
+        &self,
+        log_index: u64,
+        entry: Bytes,
+        heartbeat: Option<u64>,
+    ) -> Result<Outcome, Error> {
+        check_size(&entry)?;
+        let Some(length) = log_index.checked_sub(1) else {
+            return Ok(Outcome::Overtaken);
+        };
+        self.write(length, Some(entry), heartbeat).await
+    }
+
+    /// Appends `entry`, or with none just touches, if the log has `length` entries, and if it has any
+    /// `heartbeat` that is given.
+    async fn write(
+        &self,
+        length: u64,
+        entry: Option<Bytes>,
+        heartbeat: Option<u64>,
+    ) -> Result<Outcome, Error> {
         if self.asks_after_absence() && self.view().absence.is_open() {
             return Err(catching_up());
         }
@@ -341,7 +360,7 @@ impl Replica {
         });
         let to = entry.as_ref().map_or(from, |entry| from.after(entry));
         let (began_at, asked_at) = (absence::now(), Instant::now());
-        let head = match self.store.swap(from, to, entry.clone()).await? {
+        let head = match self.store.swap(from, to, entry.clone(), heartbeat).await? {
             Swap::Done(head) => {
                 self.view().absence.level(began_at);
                 self.wrote(from, head, entry).await?;
@@ -352,7 +371,9 @@ impl Replica {
             }
             Swap::Refused(head) => head.ok_or_else(catching_up)?,
         };
-        if head.tip.length < length || (entry.is_none() && head.tip.length > length) {
+        let was_touched = head.tip == from && heartbeat.is_some();
+        if was_touched || head.tip.length < length || (entry.is_none() && head.tip.length > length)
+        {
             return Ok(Outcome::Overtaken);
         }
         // The winner may be an earlier attempt at this very write. Only the entry itself can tell.

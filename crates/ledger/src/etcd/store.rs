@@ -162,14 +162,24 @@ pub(super) enum Swap {
 pub(super) struct Store(pub Guarded);
 
 impl Store {
-    /// Moves the head from `from` to `to`, adding the entry between them if there is one.
-    pub async fn swap(&self, from: Tip, to: Tip, entry: Option<Bytes>) -> Result<Swap, Error> {
+    /// Moves the head from `from` to `to`, adding the entry between them if there is one. With a
+    /// `heartbeat`, the head must not have been touched since then either.
+    pub async fn swap(
+        &self,
+        from: Tip,
+        to: Tip,
+        entry: Option<Bytes>,
+        heartbeat: Option<u64>,
+    ) -> Result<Swap, Error> {
         let mut success = vec![Op::put(head_key(), encode(&to))];
         if let Some(entry) = entry {
             let payload = self.wrap(part_key(to.length), entry, Some(from)).await?;
             success.push(Op::put(entry_key(to.length), encode(&(to, payload))));
         }
-        let compare = vec![Compare::equal(head_key(), encode(&from))];
+        let mut compare = vec![Compare::equal(head_key(), encode(&from))];
+        compare.extend(
+            heartbeat.map(|revision| Compare::last_written_at(head_key(), revision as i64)),
+        );
         let reply = self
             .0
             .call(Txn {

@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 
-use tamsin_ledger::Dialect;
+use tamsin_ledger::{Dialect, Outcome};
 use tokio::sync::Semaphore;
 
 use crate::hubs::{Hubs, answered, back_up, grow, large_entry, restore, until};
@@ -191,4 +191,23 @@ async fn the_member_of_the_hub_that_writes_leads_etcd_until_that_hub_hands_over(
     .await;
     assert_eq!(hubs.get(2).hand_over().await, Some(2));
     until("the successor's member leads", async || orders_writes(1)).await;
+}
+
+#[tokio::test]
+async fn a_claim_fails_if_the_leader_has_touched_the_ledger_since_the_claimant_read_it() {
+    let hubs = Hubs::with_external(2).await;
+    let heartbeat = async || answered(async || hubs.get(1).read(1).await).await.heartbeat;
+    let claim =
+        async |seen| answered(async || hubs.get(1).claim(1, "claim".into(), seen).await).await;
+    let stale = heartbeat().await;
+    answered(async || hubs.get(0).touch(0).await).await;
+    assert_eq!(claim(stale).await, Outcome::Overtaken);
+    // A slow touch is sent more than once, and a copy may still arrive.
+    let has_won = async || (claim(heartbeat().await).await == Outcome::Written).then_some(());
+    until("a claim that has seen the last touch wins", has_won).await;
+    assert_eq!(
+        claim(stale).await,
+        Outcome::Written,
+        "this repeats the winner"
+    );
 }

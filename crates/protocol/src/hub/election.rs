@@ -22,8 +22,8 @@ pub(super) struct Election {
     orders_writes: Option<bool>,
     /// Since when it has.
     won_at: Option<Millis>,
-    /// The time between the last two signs of the leader's life.
-    last_silence: Range<Millis>,
+    /// The time between the last two writes of the present leader that this hub has seen.
+    last_silence: Option<Range<Millis>>,
 }
 
 impl Election {
@@ -32,9 +32,15 @@ impl Election {
         self.won_at = (orders_writes == Some(true)).then(|| self.won_at.unwrap_or(now));
     }
 
-    /// Notes that a write of the leader has ended a `silence`.
-    pub(super) fn end_silence(&mut self, silence: Range<Millis>) {
-        self.last_silence = silence;
+    /// Notes that this hub has seen a write of the leader.
+    pub(super) fn end_silence(&mut self, now: Millis) {
+        let start = self.last_silence.as_ref().map_or(now, |last| last.end);
+        self.last_silence = Some(start..now);
+    }
+
+    /// Notes that the silence so far says nothing of whichever hub writes next.
+    pub(super) fn forget_silence(&mut self) {
+        self.last_silence = None;
     }
 
     /// How long this hub waits after the leader's last write, which it saw at `quiet_since`.
@@ -59,7 +65,7 @@ impl Election {
     /// When a leader dies with its member, the write that it had in flight is committed only by etcd's
     /// election. That write is no sign of life, so the silence before it still counts.
     fn grace_ms(&self, quiet_since: Millis) -> Millis {
-        let Range { start, end } = self.last_silence;
+        let Range { start, end } = self.last_silence.clone().unwrap_or_default();
         let election_times = start + ETCD_SILENCE_MS..end + NEWS_MS;
         let was_left_over = end == quiet_since
             && end >= start + ETCD_SILENCE_MS

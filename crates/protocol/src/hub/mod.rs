@@ -305,16 +305,18 @@ impl Hub {
         self.vacancy = entries.last().map_or(self.vacancy, Vacancy::left_by);
         if *heartbeat != Some(latest_heartbeat) || !entries.is_empty() {
             let mut events = entries.iter().flat_map(|entry| &entry.events);
-            self.heartbeats_seen = match events.any(|event| matches!(event, Event::Lead { .. })) {
+            let has_new_leader = events.any(|event| matches!(event, Event::Lead { .. }));
+            self.heartbeats_seen = match has_new_leader {
                 true => 0,
                 false => self
                     .heartbeats_seen
                     .saturating_add(heartbeat.is_some_and(|old| old != latest_heartbeat).into()),
             };
             self.witnessed |= self.heartbeats_seen >= WITNESS_HEARTBEATS;
-            if heartbeat.is_some() {
-                self.election.end_silence(*quiet_since..now);
+            if has_new_leader {
+                self.election.forget_silence();
             }
+            self.election.end_silence(now);
             // A hub that has given way keeps the handicap that it took.
             (*quiet_since, *heartbeat) = (now.max(*quiet_since), Some(latest_heartbeat));
         }
@@ -368,6 +370,7 @@ impl Hub {
         if std::mem::take(&mut self.is_doubting) {
             (self.witnessed, self.heartbeats_seen) = (false, 0);
             // A follower too: the silence that it has measured may be its own absence.
+            self.election.forget_silence();
             self.follow(now);
         }
         let vacancy_wait_ms = self.wait_for_vacancy_ms();
@@ -494,6 +497,7 @@ impl Hub {
             leader.announce(&written, &mut self.outputs);
         } else {
             self.reach.take_office(now, &self.state);
+            self.election.forget_silence();
             let greet = |&link| Output::Send(link, ToSite::Greeting);
             self.outputs.extend(self.links.keys().map(greet));
             let leader = LeaderState::new(&self.state, now, &self.settings, &self.precautions);
