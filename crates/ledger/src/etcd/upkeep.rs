@@ -38,7 +38,7 @@ struct Upkeep {
     /// That of the archive, as it was when etcd was found without a head.
     epoch: Option<Epoch>,
     heard: BTreeMap<u8, Heard>,
-    /// When each of the recent surveys began, and its revision, oldest first.
+    /// When each of the recent surveys was answered, and its revision, oldest first.
     surveys: VecDeque<(Instant, i64)>,
     served_at: Option<Instant>,
     trimmed_at: Instant,
@@ -97,12 +97,12 @@ impl Upkeep {
     async fn round(&mut self) -> Result<(), Error> {
         let replica = &*self.replica.clone();
         let status = self.status().await?;
-        let (began_at, asked_at) = (absence::now(), Instant::now());
+        let began_at = absence::now();
         let Some(mut survey) = replica.store.survey(replica.hub, status).await? else {
             self.at_head = false;
             return super::owner::claim(replica).await;
         };
-        self.surveys.push_back((asked_at, survey.revision));
+        self.surveys.push_back((Instant::now(), survey.revision));
         self.listen(&survey);
         // Trouble with a peer's request must not hold up this hub's own repair.
         let served = self.catch_up.serve(replica, &survey).await;
@@ -162,7 +162,7 @@ impl Upkeep {
     /// what it saw then. A member that names a leader may still be megabytes behind it.
     fn keeps_up(&mut self) -> bool {
         self.surveys
-            .retain(|(began_at, _)| began_at.elapsed() < LAG_MAX);
+            .retain(|(answered_at, _)| answered_at.elapsed() < LAG_MAX);
         let (oldest, member) = (self.surveys.front(), self.replica.member.as_ref());
         oldest.is_some_and(|&(_, revision)| member.is_none_or(|member| member.votes_at(revision)))
     }
@@ -244,7 +244,8 @@ impl Upkeep {
             let before = self.heard.get(&hub).map(|heard| heard.revision);
             if before != Some(revision) {
                 // The first status after a pause or a cut may have been made before it.
-                let was_present = self.present().any(|(present, _)| present == hub);
+                let changed_at = self.heard.get(&hub).and_then(|heard| heard.changed_at);
+                let was_present = changed_at.is_some_and(|at| at.elapsed() < absence::ABSENCE);
                 let voting = status.voting && survey.head.is_some() && was_present;
                 let heard = Heard {
                     status: HubStatus { voting, ..status },
