@@ -1,7 +1,10 @@
 //! Nodes that are stopped cleanly, and leases that change their length.
 
+use std::time::Duration;
+
 use anyhow::{Result, bail};
 use tamsin_client::shapes::State;
+use tokio::time::sleep;
 
 use super::operator::{HOME, name};
 use super::{Fault, Operator};
@@ -9,6 +12,8 @@ use crate::record::*;
 
 /// A stop has a time limit, which a busy machine may miss. So it is repeated until one has handed over.
 const STOPS_MAX: usize = 5;
+/// A hub has closed the link of a site that was silent for this long.
+const LINK_CLOSES_AFTER: Duration = Duration::from_secs(6);
 
 impl Operator<'_> {
     /// An erasure must be fenced while the node is down. The fault fails unless the node hands over.
@@ -38,22 +43,27 @@ impl Operator<'_> {
     }
 
     /// A site is frozen under a long lease, the lease is shortened, and the site wakes as soon as an
-    /// erasure is fenced. It then has requests waiting, and no hub to tell it anything.
+    /// erasure is fenced. It is then asked for a risk, with no hub to tell it anything.
     pub(super) async fn change_lease(&mut self) -> Result<()> {
         let (cluster, lease_ms) = (self.cluster, self.cluster.spec().lease.as_millis());
         let change_to = |lease_ms| format!("lease {} {lease_ms}ms", name(HOME));
         self.until_sound().await?;
-        cluster.decide(&change_to(8 * lease_ms)).await?;
+        cluster
+            .decide(&change_to(8 * lease_ms + LINK_CLOSES_AFTER.as_millis()))
+            .await?;
         self.linger(1.0, 1.5).await;
 
         let site = self.any_other_member();
         cluster.pause(&name(site));
         let began = self.recorder.now();
+        // Otherwise the site would find the clean version in its socket when it wakes.
+        sleep(LINK_CLOSES_AFTER).await;
         cluster.decide(&change_to(lease_ms)).await?;
         self.erase(HOME, State::Fenced).await?;
         self.hubs().iter().for_each(|hub| cluster.pause(hub));
         self.record_outage(began, vec![site], Disk::Intact);
         cluster.resume(&name(site));
+        self.recorder.predict(site, 0, false).await;
         self.linger(0.2, 0.5).await;
         self.hubs().iter().for_each(|hub| cluster.resume(hub));
         Ok(())
