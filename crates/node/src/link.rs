@@ -7,6 +7,7 @@
 mod formats;
 mod handshake;
 mod metered;
+mod redial;
 
 use std::io;
 use std::net::SocketAddr;
@@ -148,7 +149,7 @@ pub async fn connect_speaking(
     let config = handshake::client(identity, hub_key, formats).map_err(io::Error::other)?;
     let connector = TlsConnector::from(config);
     let attempt = async {
-        let socket = TcpStream::connect(address).await?;
+        let socket = redial::first_outcome(|| TcpStream::connect(address)).await?;
         let name = ServerName::from(socket.peer_addr()?.ip());
         let handshake = connector.connect(name, Metered::new(socket)?).await;
         let stream = handshake.map_err(|error| formats.explain(error))?;
