@@ -71,6 +71,7 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [Whom does an erasure erase?](whom-an-erasure-erases.md) What was shown, and the links that came first. It overturns part of the entry above.
 - [When was an erasure complete, if the ledger has lost that?](when-a-recovered-erasure-was-complete.md) Receipts bring back the times.
 - [Welcoming in turns](welcoming-in-turns.md): why no new leader lasted at 400 hospitals.
+- [How can a version arrive without its bytes?](members-travel-apart.md) Bases go with it, and members are fetched at a pace that builds no queue.
 - [Large persons](large-persons.md): a short call that names many identifiers, and what it cost the leader.
 - [What the fixes cost](what-the-fixes-cost.md): little time, and half as much memory again at a hub.
 - [What did the second round of fixes cost a storm?](what-the-second-fixes-cost.md) 2 to 12%, and 11 to 19% with links.
@@ -154,8 +155,6 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [Requests get 503 once half the hospitals have closed, and lookups while too few keepers are up](attack-on-the-keepers.md)
 - [A request that returned alone left its link as a draft](keepers.md#what-is-open)
 - [A hub's memory grew with every load](hub_growth.md)
-- [One large message on a narrow link outlasted a lease](large_message_outlasts_a_lease.md)
-- [A holder whose offer waited for narrow links stayed in service](queued_holder_stays_in_service.md)
 - [A hub never caught up over a narrow link](hub_never_catches_up_on_slow_link.md)
 - [`records_missing` stayed true after a full resend](records_missing_never_clears.md)
 - [Which limits have no fix, and why?](limits-without-a-fix.md)
@@ -193,6 +192,8 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 
 ### Fixed
 
+- [One large message on a narrow link outlasted a lease](large_message_outlasts_a_lease.md)
+- [A holder whose offer waited for narrow links stayed in service](queued_holder_stays_in_service.md)
 - [Two loads joined two strangers who had had one number](split_export_joins_strangers.md)
 - [Two moved numbers stayed joined without a word once the series had started afresh](moved_numbers_stay_joined_after_fresh_export.md)
 - [A load with a bad id was applied in part, and some tables were passed over](load_applies_part_of_bad_input.md)

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tamsin_ledger::{Backend, Ledger};
-use tamsin_node::wire::{Exchange, Message};
 use tamsin_node::{HubConfig, clock};
 use tamsin_protocol::hub::{Hub, LinkId, Output, Settings, Write};
 use tamsin_protocol::{Genesis, LogIndex, Query, State, ToSite, Vocabulary};
@@ -39,8 +38,6 @@ pub(crate) struct Driver {
     ledger: Arc<dyn Ledger>,
     inputs: mpsc::Sender<Input>,
     peers: HashMap<LinkId, Peer>,
-    /// For each of the peers, whether its link is still sending a version.
-    exchanges: HashMap<LinkId, Exchange>,
     reports: Reports,
     tally: Tally,
     bulletin: Bulletin,
@@ -116,7 +113,6 @@ impl Driver {
             shelf,
             inputs: inputs.clone(),
             peers: HashMap::new(),
-            exchanges: HashMap::new(),
             reports: Reports::default(),
             tally: Tally::default(),
             bulletin: bulletin.clone(),
@@ -161,8 +157,7 @@ impl Driver {
             self.rules.state().last_index(),
         );
         match input {
-            Input::Connected(link, key, outbox, exchange) => {
-                self.exchanges.insert(link, exchange);
+            Input::Connected(link, key, outbox) => {
                 self.peers.insert(link, Peer::new(outbox));
                 self.rules.connect(link, *key);
             }
@@ -250,12 +245,6 @@ impl Driver {
         self.rules.set_vocabularies(&all);
     }
 
-    /// Whether most links are still sending a version. A few slow ones must not hold up the rest.
-    fn is_relaying(&self) -> bool {
-        let links = || (self.exchanges.values()).filter_map(Exchange::is_sending_parts);
-        2 * links().filter(|&is_sending| is_sending).count() > links().count()
-    }
-
     /// The hubs' witnesses vouch for the ledger after a cold start. One that cannot begins anew once
     /// the sites have settled the doubt.
     fn consult_witnesses(&mut self) {
@@ -275,7 +264,6 @@ impl Driver {
         self.rules
             .set_orders_writes(clock::now(), self.ledger.orders_writes());
         self.compare_vocabularies();
-        self.rules.set_relaying(self.is_relaying());
         if !self.writing && self.ledger.take_warning() {
             self.rules.doubt_ledger();
         }
@@ -292,8 +280,6 @@ impl Driver {
             self.before_next_write.claim = ledger_io::claim_in(&write);
             self.spawn(ledger_io::write(ledger, write, before, inputs));
         }
-        let keeps_order = !self.rules.leases_may_overtake(clock::now());
-        (self.exchanges.values()).for_each(|exchange| exchange.set_keeps_order(keeps_order));
         if self.rules.is_following() && !self.reading {
             self.reading = true;
             self.spawn(ledger_io::read(
@@ -382,9 +368,6 @@ impl Driver {
     }
 
     fn send(&mut self, link: LinkId, message: ToSite) {
-        if let (Some(_), Some(exchange)) = (message.parts(), self.exchanges.get(&link)) {
-            exchange.set_sending_parts(true);
-        }
         if self
             .peers
             .get_mut(&link)
@@ -396,7 +379,6 @@ impl Driver {
 
     fn close(&mut self, link: LinkId) {
         self.peers.remove(&link);
-        self.exchanges.remove(&link);
         self.rules.disconnect(link);
     }
 

@@ -1,7 +1,6 @@
 //! All that the other tasks and threads send to the driver, over one bounded channel.
 
 use ed25519_dalek::VerifyingKey;
-use tamsin_node::wire::Exchange;
 use tamsin_protocol::hub::{Hub, LinkId};
 use tamsin_protocol::{CallId, Entry, LogIndex, Reply, State, ToHub, ToSite};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
@@ -15,7 +14,7 @@ pub(crate) const INPUTS_MAX: usize = 4_096;
 pub(crate) type Caller = (LinkId, CallId);
 
 pub(crate) enum Input {
-    Connected(LinkId, Box<VerifyingKey>, mpsc::Sender<ToSite>, Exchange),
+    Connected(LinkId, Box<VerifyingKey>, mpsc::Sender<ToSite>),
     Disconnected(LinkId),
     /// The permit is the message's room in its link's window, given back once it is handled.
     Message(LinkId, Box<ToHub>, OwnedSemaphorePermit),

@@ -41,7 +41,7 @@ impl Peer {
             .drain(..self.unsent.len().saturating_sub(queued))
             .sum::<usize>();
         let bytes = match &message {
-            ToSite::Reply(..) | ToSite::Page { .. } => encoded_bytes(&message),
+            ToSite::Reply(..) | ToSite::Page { .. } | ToSite::Pieces(_) => encoded_bytes(&message),
             ToSite::Receipts(receipts) => receipts.len() * RECEIPT_BYTES,
             _ => 0,
         };

@@ -24,6 +24,7 @@ mod message;
 mod model;
 mod names;
 pub mod overview;
+mod parcels;
 mod position;
 mod query;
 mod receipt;
@@ -41,6 +42,7 @@ mod status;
 pub mod systems;
 pub mod trail;
 mod version;
+mod version_update;
 mod vocabulary;
 
 pub use account::Account;
@@ -65,12 +67,13 @@ pub use identity::{
 pub use message::{Call, CallId, ENDED_RUNS_MAX, Hello, Reply, ToHub, ToSite, Welcome};
 pub use model::{
     Contribution, Keep, Layout, Manifest, ModelSpec, Part, Parts, Purge, Retirement, ShardHead,
-    ShardId, TrainingPlan, TrainingPlans, version_name,
+    ShardId, TrainingPlan, TrainingPlans, digest_of_names, version_name,
 };
 pub use names::{
     Digest, HospitalName, Identifier, LogIndex, MalformedHospitalName, MalformedName,
     MalformedSite, Millis, Pseudonym, Revision, SiteId, Tag,
 };
+pub use parcels::{Fetch, Parcel, Parcels, Piece};
 pub use position::Position;
 pub use query::{Answer, Progress, Query, Wanted};
 pub use receipt::{KeyPrefix, Receipt, ReceiptKey, ReceiptTag, Subject, Turn};
@@ -86,4 +89,5 @@ pub use statement::{
 };
 pub use status::{Asker, Completion, ErasureStatus, RosterStatus};
 pub use version::{Presence, Provenance, Version};
+pub use version_update::{SlotUpdate, VersionUpdate};
 pub use vocabulary::Vocabulary;

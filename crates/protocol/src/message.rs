@@ -11,11 +11,11 @@ use crate::runs::RunNews;
 use crate::sealing::{KeyCopy, Keyring, SealedContribution};
 use crate::trail::{Deposit, TrailMark};
 use crate::{
-    Admitted, Answer, Application, Attestation, Bookmark, Commitment, ConfigChange, Denial,
-    Endorsement, ErasureOrder, ErasureStatus, Incarnation, LinkChange, LinkRefusal, Linked,
-    LogIndex, Millis, OmittedBuckets, Page, Part, Provenance, Pseudonym, Query, Receipt,
+    Admitted, Answer, Application, Attestation, Bookmark, Commitment, ConfigChange, Denial, Digest,
+    Endorsement, ErasureOrder, ErasureStatus, Fetch, Incarnation, LinkChange, LinkRefusal, Linked,
+    LogIndex, Millis, OmittedBuckets, Page, Piece, Provenance, Pseudonym, Query, Receipt,
     RosterSignature, RosterStatus, RosterSummary, Seal, SealedCopies, SignedConfiguration,
-    SignedHead, SiteId, Version,
+    SignedHead, SiteId, VersionUpdate,
 };
 
 /// Matches a reply to its call.
@@ -59,6 +59,15 @@ pub enum ToHub {
     /// These runs of the site will never answer a prediction again, so nothing need wait for their
     /// leases. If the sender's own run is among them, this is its last message.
     Ended(Vec<u64>),
+    /// Right behind the hello, the fingerprints of the covers that the site has from earlier sessions,
+    /// with their keys. The hub need not send those.
+    Holds(Vec<Digest>),
+    /// The version at this log index has arrived, so the link has room for another.
+    Received(LogIndex),
+    /// Asks for other hospitals' members.
+    Fetch(Fetch),
+    /// Answers [`ToSite::Fetch`].
+    Pieces(Vec<Piece>),
 }
 
 impl ToHub {
@@ -84,6 +93,7 @@ impl ToHub {
             // Only the ledger knows whose signature an application needs.
             Self::Apply(_) => true,
             Self::Kept(_) | Self::Ended(_) => true,
+            Self::Holds(_) | Self::Received(_) | Self::Fetch(_) | Self::Pieces(_) => true,
             Self::Ping | Self::Ask { .. } | Self::Renew { .. } | Self::Keys(_) | Self::Call(..) => {
                 true
             }
@@ -268,9 +278,9 @@ pub enum ToSite {
     /// Other hospitals' sender keys, as far as the next version needs new ones. A hospital that
     /// has yet to hear of this one has made no copy for it.
     Keys(Vec<(SiteId, Option<KeyCopy>)>),
-    /// The newest version.
+    /// The newest version, which the site answers with [`ToHub::Received`].
     Version {
-        version: Version,
+        version: VersionUpdate,
         provenance: Box<Provenance>,
     },
     /// Asks the site to sign the head last sent, together with its roster.
@@ -288,9 +298,10 @@ pub enum ToSite {
     Whole,
     /// The site has said [`Call::NoteUnknownLoss`], and no operator has written that off.
     UnknownLoss,
-    /// The parts of a large version that is about to be published. The site does nothing with them,
-    /// but its link need not carry them again. A link sends these apart from the rest.
-    Coming(#[serde(skip)] Arc<[Part]>),
+    /// Asks for the site's own members.
+    Fetch(Fetch),
+    /// Answers [`ToHub::Fetch`].
+    Pieces(Vec<Piece>),
     /// Patients whom the site must leave out of the model while a draft waits (true), or take back
     /// (false). The [`Self::Erase`] that follows, even an empty one, calls for the new offer.
     SetAside(Vec<(Pseudonym, bool)>),

@@ -139,7 +139,7 @@ pub enum Keep {
     Head,
 }
 
-/// Some bytes of a model, plain or sealed. Links send only the parts that changed.
+/// Some bytes of a model, plain or sealed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Part {
     digest: Digest,
@@ -276,17 +276,21 @@ pub(crate) fn member_key(secret: &Key, member: &Part) -> Key {
     Digest::of("tamsin member key 1", &[secret, &member.digest().0]).0
 }
 
-/// Names members by their plain bytes. Without their keys, nobody can test a guess at those.
-pub(crate) fn members_digest<'a>(members: impl Iterator<Item = (Key, &'a Part)>) -> Digest {
-    let names: Vec<u8> = members
-        .flat_map(|(key, member)| Digest::of("tamsin member 1", &[&key, &member.digest().0]).0)
-        .collect();
+/// Names a member by its plain bytes. Without its key, nobody can test a guess at those.
+pub(crate) fn member_name(key: &Key, member: &Part) -> Digest {
+    Digest::of("tamsin member 1", &[key, &member.digest().0])
+}
+
+/// Stands for the members with these names, in this order.
+pub fn digest_of_names(names: impl Iterator<Item = Digest>) -> Digest {
+    let names: Vec<u8> = names.flat_map(|name| name.0).collect();
     Digest::of("tamsin members 1", &[&names])
 }
 
 /// The keyed digest of `members`, made at the site whose secret this is.
 fn name_members(secret: &Key, members: &[Part]) -> Digest {
-    members_digest((members.iter()).map(|member| (member_key(secret, member), member)))
+    let name = |member| member_name(&member_key(secret, member), member);
+    digest_of_names(members.iter().map(name))
 }
 
 /// Names a version by its contributions, in order of site.
@@ -311,6 +315,9 @@ pub struct Contribution {
     pub manifest: Manifest,
     /// Its members.
     pub parts: Parts,
+    /// How many of the shared parts, from the first, make up the base. They travel inside offers and
+    /// versions, and the others [apart](crate::Fetch).
+    pub base_parts: usize,
 }
 
 impl Contribution {
@@ -332,7 +339,11 @@ impl Contribution {
             shared: name_members(secret, &parts.shared),
             home: name_members(secret, &parts.home),
         };
-        Self { manifest, parts }
+        Self {
+            manifest,
+            parts,
+            base_parts: 0,
+        }
     }
 }
 

@@ -121,10 +121,6 @@ impl HubProcess {
         {
             self.hub.vouch(log_index);
         }
-        if env.scenario.narrow {
-            let is_relaying = env.network.is_relaying(self.process, env.now + latency_ms);
-            self.hub.set_relaying(is_relaying);
-        }
         if let Some(write) = self.hub.next_write(now, env.now + env.wall_offset_ms) {
             let attempt = env.serial();
             self.writing = Some((attempt, now));

@@ -71,6 +71,8 @@ pub struct Counts {
     pub replaced_keepers: u64,
     /// Cold starts that went on without some hospitals on the keepers' word.
     pub starts_by_keepers: u64,
+    /// Times that a site served a version before all its members had arrived.
+    pub partial_versions: u64,
     /// Hospitals that joined.
     pub admissions: u64,
     /// Changes that took the approval of several hospitals.
@@ -125,6 +127,7 @@ impl std::ops::AddAssign for Counts {
         self.excuses += other.excuses;
         self.replaced_keepers += other.replaced_keepers;
         self.starts_by_keepers += other.starts_by_keepers;
+        self.partial_versions += other.partial_versions;
         self.admissions += other.admissions;
         self.joint_decisions += other.joint_decisions;
         self.contests += other.contests;

@@ -76,6 +76,10 @@ pub enum Violation {
     RetiresTooFew(SiteId, Patients),
     #[error("{0} is at rest with another contribution than training from nothing gives")]
     Inexact(SiteId),
+    #[error("{0} has served two different sets of members under one name")]
+    AmbiguousName(SiteId),
+    #[error("{0} took an honest version for forged: {1}")]
+    RefusedVersion(SiteId, &'static str),
     #[error(transparent)]
     Link(#[from] LinkViolation),
     #[error("the faults are long over, but {0}")]

@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use tamsin_protocol::hub::LinkId;
+use tamsin_protocol::sealing::Members;
 use tamsin_protocol::site::{
     ClientRequest, Disk as _, Note, Outcome, Output, Recalled, Settings, Site, Trouble,
 };
 use tamsin_protocol::{
     Answer, Call, CallId, Digest, ErasureOrder, Holding, Incarnation, LinkRefusal, LogIndex,
-    Millis, Page, PatientLink, Pseudonym, Query, Reply, RosterStatus, SignedHead, SiteId, Tag,
-    ToHub, ToSite, Turn, WaitingLink,
+    Millis, Page, Part, PatientLink, Pseudonym, Query, Reply, RosterStatus, SignedHead, SiteId,
+    Tag, ToHub, ToSite, Turn, Version, WaitingLink,
 };
 use tamsin_unlearn::Report;
 
@@ -18,7 +19,7 @@ use crate::disk::Disk;
 use crate::engine::Engine;
 use crate::env::{Env, Event, Node, Process};
 use crate::officers;
-use crate::oracle::{Told, site_id};
+use crate::oracle::{Told, Violation, site_id};
 use crate::scenario::{Transparent, blank_signer, site_key};
 
 const TICK_MS: Millis = 100;
@@ -100,6 +101,8 @@ pub(crate) struct SiteProcess {
     links: Vec<Option<LinkId>>,
     pub greeted_by: Option<LinkId>,
     installed: Vec<Installed>,
+    /// The shared parts that it has served under each name.
+    functions: BTreeMap<Digest, Vec<Digest>>,
     has_served: bool,
     /// The patients whom a welcome has shown as confirmed while the disk had nothing of them.
     pub shown_lost: Patients,
@@ -134,6 +137,7 @@ impl SiteProcess {
             links: vec![None; env.scenario.hubs],
             greeted_by: None,
             installed: Vec::new(),
+            functions: BTreeMap::new(),
             has_served: false,
             shown_lost: Patients::default(),
             saves: VecDeque::new(),
@@ -239,6 +243,10 @@ impl SiteProcess {
             self.carry_out(env, disk, output);
         }
         self.step_engine(env, disk);
+        if let Some(&Trouble::Forged(why)) = self.site.trouble() {
+            let violation = Violation::RefusedVersion(site_id(self.index), why);
+            env.oracle.violation.get_or_insert(violation);
+        }
         self.has_served |= self.serving(env).is_some();
     }
 
@@ -472,6 +480,7 @@ impl SiteProcess {
                 ..
             } => {
                 self.retire(env);
+                self.check_name(env, version.name, &members);
                 let (log_index, model) = (version.log_index, Patients::in_members(&members));
                 env.note(format_args!(
                     "{:?} installs version {log_index}, of {model:?}",
@@ -513,6 +522,18 @@ impl SiteProcess {
                 env.oracle.require(verdict);
             }
             _ => {}
+        }
+    }
+
+    /// One name must always stand for the same parts, and lead to its version.
+    fn check_name(&mut self, env: &mut Env, version: Digest, members: &Members) {
+        env.counts.partial_versions += u64::from(!members.missing.is_empty());
+        let parts = members.others.iter().flat_map(|(_, parts)| &parts[..]);
+        let (name, parts) = (members.served_name(version), parts.map(Part::digest));
+        let before = self.functions.insert(name, parts.clone().collect());
+        if before.is_some_and(|before| !parts.eq(before)) || !Version::is_served_as(version, name) {
+            let violation = Violation::AmbiguousName(site_id(self.index));
+            env.oracle.violation.get_or_insert(violation);
         }
     }
 

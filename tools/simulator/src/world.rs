@@ -241,7 +241,9 @@ impl<'t> World<'t> {
                 return Some(format!("{id} is down"));
             };
             let serving = process.serving(&self.env);
-            let settled = process.site.settled_at().is_some() && process.engine.is_idle();
+            let settled = process.site.settled_at().is_some()
+                && process.site.has_all_members()
+                && process.engine.is_idle();
             if !kept.is_empty() {
                 Some(format!("{id} still has {kept:?}"))
             } else if process.is_out_of_date(&self.env) {

@@ -145,6 +145,20 @@ fn leases_that_overtake_long_messages_and_slow_entries_keep_every_promise() {
 }
 
 #[test]
+fn versions_that_serve_before_their_members_have_arrived_keep_every_promise() {
+    let mut counts = Counts::default();
+    for seed in 300..500 {
+        let scenario = Scenario {
+            narrow: seed % 2 == 0,
+            always_serving: false,
+            ..Scenario::of(seed)
+        };
+        counts += run(scenario, None).unwrap_or_else(|failure| panic!("{failure}"));
+    }
+    assert!(counts.partial_versions > 200, "{counts:?}");
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let trace = |seed| {
         let mut lines = Vec::new();

@@ -11,6 +11,7 @@
 mod asserting;
 mod calls;
 mod contested_numbers;
+mod depot;
 mod election;
 mod entry_builder;
 mod erasing;
@@ -20,7 +21,6 @@ mod leases;
 mod limited_linking;
 mod linking;
 mod output;
-mod pace;
 mod quota;
 mod reach;
 mod reconfiguring;
@@ -28,6 +28,7 @@ mod recovery;
 mod relay;
 mod restoring;
 mod roster_snapshot;
+mod sent_versions;
 mod session;
 mod settings;
 mod slots;
@@ -79,6 +80,8 @@ pub struct Hub {
     /// Whether this process has seen the ledger alive, or has led. Either way, the ledger itself
     /// says whether a survey is needed.
     witnessed: bool,
+    /// When this hub applied the ledger's last entry.
+    grown_at: Millis,
     /// Whether that has ceased to count, which takes effect once no write is in flight.
     is_doubting: bool,
     precautions: Precautions,
@@ -107,6 +110,7 @@ impl Hub {
                 heartbeat: None,
             },
             witnessed: false,
+            grown_at: now,
             is_doubting: false,
             precautions: Precautions::default(),
             vouched_to: 0,
@@ -249,14 +253,6 @@ impl Hub {
         }
     }
 
-    /// Notes whether the links are still busy with the last version. Call it before each
-    /// [`Hub::next_write`].
-    pub fn set_relaying(&mut self, is_relaying: bool) {
-        if let Role::Leading(leader) = &mut self.role {
-            leader.slots.pace.is_relaying = is_relaying;
-        }
-    }
-
     /// Notes whether this hub's own etcd member leads etcd, if the hub runs one. That hub takes over
     /// first, since its writes need one round trip where the others' need two.
     pub fn set_orders_writes(&mut self, now: Millis, orders_writes: Option<bool>) {
@@ -301,7 +297,10 @@ impl Hub {
         else {
             return;
         };
-        entries.iter().for_each(|entry| self.state.apply(entry));
+        for entry in entries {
+            self.state.apply(entry);
+            self.grown_at = now;
+        }
         self.vacancy = entries.last().map_or(self.vacancy, Vacancy::left_by);
         if *heartbeat != Some(latest_heartbeat) || !entries.is_empty() {
             let mut events = entries.iter().flat_map(|entry| &entry.events);
@@ -443,12 +442,6 @@ impl Hub {
         events
     }
 
-    /// Whether leases may go ahead of a long message on a link, or of a slow entry. Not while an
-    /// erasure is overdue, since they would keep its patient in service for as long as that takes.
-    pub fn leases_may_overtake(&self, now: Millis) -> bool {
-        matches!(&self.role, Role::Leading(leader) if now >= leader.leases_in_turn_until)
-    }
-
     /// The entry in flight is slow to arrive, and the driver is about to touch the ledger beside it.
     pub fn touching(&mut self) {
         if let (Role::Leading(leader), Some(Write::Append(_, entry))) =
@@ -460,8 +453,7 @@ impl Hub {
 
     /// That touch has found the ledger as long as it was before the entry.
     pub fn touched(&mut self, now: Millis) {
-        if self.leases_may_overtake(now)
-            && !self.is_doubting
+        if !self.is_doubting
             && let Role::Leading(leader) = &mut self.role
         {
             let touch = leader::Written {
@@ -482,7 +474,11 @@ impl Hub {
             Some(Write::Touch(_)) => None,
             None => return,
         };
-        entry.iter().for_each(|entry| self.state.apply(entry));
+        let quiet_ms = now.saturating_sub(self.grown_at);
+        if let Some(entry) = &entry {
+            self.state.apply(entry);
+            self.grown_at = now;
+        }
         self.vacancy = entry.as_ref().and_then(Vacancy::left_by);
         if self.vacancy.is_some() {
             self.follow(now);
@@ -500,7 +496,9 @@ impl Hub {
             self.election.forget_silence();
             let greet = |&link| Output::Send(link, ToSite::Greeting);
             self.outputs.extend(self.links.keys().map(greet));
-            let leader = LeaderState::new(&self.state, now, &self.settings, &self.precautions);
+            let mut leader = LeaderState::new(&self.state, now, &self.settings, &self.precautions);
+            let quiet_ms = self.witnessed.then_some(quiet_ms);
+            leader.slots.inherit(&self.state, now, quiet_ms);
             self.witnessed = true;
             self.role = Role::Leading(Box::new(leader));
         }

@@ -157,6 +157,7 @@ pub enum Output {
     Attested(Vec<Pseudonym>),
     /// Serves new predictions from this version, leased until then. Once nothing can answer from it
     /// any more, the driver calls [`Site::released`]. A fence waits for those before `watermark`.
+    /// A version is installed again, and so released again, as more of its members arrive.
     Install {
         version: Version,
         members: Members,

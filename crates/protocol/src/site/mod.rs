@@ -17,6 +17,7 @@ mod requests;
 mod samples;
 mod serving;
 mod session;
+mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -33,6 +34,7 @@ pub use self::memory::{Memory, Note};
 use self::recovery::{History, Recovery};
 use self::serving::Serving;
 use self::session::Session;
+use self::versions::Versions;
 use crate::governance::{Governance, Membership};
 use crate::systems::Declarations;
 use crate::{
@@ -97,6 +99,7 @@ impl Site {
             comparisons: 0,
             serving: Serving::default(),
             exchange: Exchange::default(),
+            versions: Versions::default(),
             requests: BTreeMap::new(),
             last_call: 0,
             last_batch: 0,
@@ -147,6 +150,10 @@ impl Site {
             roster: RosterSummary::of(&self.expected_roster),
         };
         core.send(ToHub::Hello(hello));
+        let held = core.versions.held();
+        if !held.is_empty() {
+            core.send(ToHub::Holds(held));
+        }
         self.name_ended_runs();
     }
 
@@ -185,9 +192,10 @@ impl Site {
                     .renew(&mut core.outputs, now, asked_at, lease_ms, watermark);
             }
             // The last renewals arrive behind the welcome.
-            (_, ToSite::Renewal { .. } | ToSite::Coming(_)) => return,
+            (_, ToSite::Renewal { .. }) => return,
             (Link::Greeted, ToSite::Awaiting(sites)) => {
                 self.core.withdraw();
+                self.core.send(ToHub::Holds(Vec::new()));
                 self.core.trouble = Some(Trouble::Awaiting(sites));
                 return;
             }
@@ -452,6 +460,11 @@ impl Site {
     ) -> Option<BTreeSet<Pseudonym>> {
         self.is_connected()
             .then(|| self.core.holdings.missing(held))
+    }
+
+    /// Whether the newest version that the site could open is installed, with all its members.
+    pub fn has_all_members(&self) -> bool {
+        self.core.versions.is_whole()
     }
 
     /// The log index of the newest version, if it holds the site's latest contribution and nothing

@@ -19,7 +19,25 @@ pub(super) struct Serving {
 }
 
 impl Serving {
-    /// `watermark` is the highest that the site has seen, so every lease so far covers the version.
+    /// The oldest version that the next lease will cover. `watermark` is the highest that the site has
+    /// seen.
+    fn oldest_covered(&self, watermark: LogIndex) -> LogIndex {
+        watermark.max(self.leased_from)
+    }
+
+    /// Whether a version is installed that no further lease will cover.
+    pub(super) fn is_outdated(&self, watermark: LogIndex) -> bool {
+        let oldest = self.oldest_covered(watermark);
+        self.newest.is_some_and(|newest| newest < oldest)
+    }
+
+    /// Whether every lease so far covers `version`. It may be installed again, with more members.
+    pub(super) fn may_install(&self, version: &Version, watermark: LogIndex) -> bool {
+        version.log_index >= self.oldest_covered(watermark)
+            && self.newest <= Some(version.log_index)
+    }
+
+    /// Call it only if the site [may](Self::may_install).
     pub(super) fn install(
         &mut self,
         outputs: &mut Vec<Output>,
@@ -27,16 +45,14 @@ impl Serving {
         members: Members,
         watermark: LogIndex,
     ) {
-        if version.log_index >= watermark && self.newest < Some(version.log_index) {
-            self.newest = Some(version.log_index);
-            self.in_use.push(version.log_index);
-            outputs.push(Output::Install {
-                version,
-                members,
-                watermark,
-                until: self.leased_until,
-            });
-        }
+        self.newest = Some(version.log_index);
+        self.in_use.push(version.log_index);
+        outputs.push(Output::Install {
+            version,
+            members,
+            watermark,
+            until: self.leased_until,
+        });
     }
 
     /// A lease counts from the asking, because the site cannot know how long the grant was under

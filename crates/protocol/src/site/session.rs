@@ -10,11 +10,9 @@ use super::holdings::CatchUp;
 use super::interface::{Disk, Output, Recalled, Trouble, Verdict};
 use super::recovery::{History, Restoring};
 use crate::hub::CALL_PATIENTS_MAX;
-use crate::sealing::Unopened;
 use crate::{
     Attestation, Call, CallId, Claim, Contribution, Digest, LogIndex, Millis, Pseudonym, Purge,
-    Receipt, Reply, RosterSignature, Seal, SignedHead, ToHub, ToSite, TrainingPlans, Version,
-    Welcome,
+    Receipt, Reply, RosterSignature, Seal, SignedHead, ToHub, ToSite, TrainingPlans, Welcome,
 };
 
 /// How long a purge waits for its retraining, so that one signature can cover both. A learner that
@@ -60,10 +58,6 @@ pub(super) struct Session {
     unsent_retrained: Vec<Purge>,
     /// The batch and name of the latest contribution.
     latest: Option<(u64, Digest)>,
-    /// The newest version, until the site has been able to open it.
-    unopened: Option<Version>,
-    /// The name of the site's contribution in the last version that it opened.
-    included: Option<Digest>,
     cosigned_watermark: Option<LogIndex>,
     /// A roster snapshot not yet answered: its head, and the root of the roster at that head.
     roster_snapshot: Option<(Head, Hash)>,
@@ -103,13 +97,12 @@ impl Session {
             unsent_purges: VecDeque::new(),
             unsent_retrained: Vec::new(),
             latest: None,
-            unopened: None,
-            included: None,
             cosigned_watermark: None,
             roster_snapshot: None,
         };
         core.trouble = None;
         core.exchange.begin_session();
+        core.versions.begin_session();
         core.outputs
             .extend([Output::Follow(plans), Output::Attested(catch_up.attested)]);
         core.reset_set_aside(set_aside, &catch_up.to_erase);
@@ -145,11 +138,12 @@ impl Session {
                 // No version is installed below a watermark that the site has heard of. So if the
                 // lease needs the version that has just arrived, this is the last chance.
                 if head.head.watermark > self.head().watermark && core.serving.awaits_version() {
-                    self.open_version(core)?;
+                    self.follow_versions(core, now)?;
                 }
                 return self.history.extend(core, head, &proof);
             }
             ToSite::Grant { .. } | ToSite::Keys(_) | ToSite::Version { .. } if self.removed => {}
+            ToSite::Pieces(_) if self.removed => {}
             // Only the site knows whether its disk is fit to serve, and it says so by asking.
             ToSite::Grant { asked_at, .. } if Some(asked_at) > self.asked_at => return Err(None),
             ToSite::Grant {
@@ -200,10 +194,9 @@ impl Session {
             ToSite::Keys(copies) => {
                 // They are for the version that follows, and may not open the last.
                 if core.serving.awaits_version() {
-                    self.open_version(core)?;
+                    self.follow_versions(core, now)?;
                 }
-                self.unopened = None;
-                core.exchange.learn(&core.settings, copies);
+                core.versions.learn(&core.settings, copies);
             }
             ToSite::Version {
                 version,
@@ -212,8 +205,11 @@ impl Session {
                 if !provenance.shows(&version, self.head()) {
                     return Err(Some(Trouble::Forged("the ledger does not have it")));
                 }
-                self.unopened = Some(version);
+                core.send(ToHub::Received(version.log_index));
+                return core.versions.receive(&version);
             }
+            ToSite::Fetch(fetch) => core.send(ToHub::Pieces(core.exchange.answer(&fetch))),
+            ToSite::Pieces(pieces) => return core.versions.receive_pieces(now, &pieces),
             ToSite::SignRoster => self.roster_snapshot = Some((self.head(), core.holdings.root())),
             ToSite::Configured(signed) => {
                 let (plans, others) = (signed.configuration.plans.clone(), core.others());
@@ -239,7 +235,6 @@ impl Session {
             ToSite::Reply(id, reply) => self.replied(core, now, id, reply),
             ToSite::Greeting
             | ToSite::Renewal { .. }
-            | ToSite::Coming(_)
             | ToSite::Welcome(_)
             | ToSite::Awaiting(_)
             | ToSite::Diverged
@@ -280,7 +275,7 @@ impl Session {
             self.send_offer(core);
             self.send_attestations(core, now);
         }
-        self.open_version(core)?;
+        self.follow_versions(core, now)?;
         // A removed hospital attests in any history, but endorses only one that continues its own.
         if self.history.is_consistent() {
             self.answer_roster_snapshot(core);
@@ -290,24 +285,26 @@ impl Session {
         Ok(core.caught_up)
     }
 
-    /// Opens only the newest of the versions that came together.
-    fn open_version(&mut self, core: &mut Core) -> Verdict {
-        // Around a change of model, a version of the old one may still be on its way.
-        let is_wanted = |it: &&Version| !self.removed && it.spec == self.plans.serving.spec.name();
-        let Some(version) = self.unopened.as_ref().filter(is_wanted) else {
+    /// Opens only the newest of the versions that came together, installs what is due, and asks for
+    /// missing members.
+    fn follow_versions(&self, core: &mut Core, now: Millis) -> Verdict {
+        if self.removed {
             return Ok(());
-        };
-        let (others, last_erasure) = (core.others(), self.last_erasure());
-        let members = match (core.exchange).open(&core.settings, &others, version, last_erasure) {
-            Ok(members) => members,
-            Err(Unopened::Early) => return Ok(()),
-            Err(Unopened::Forged(why)) => return Err(Some(Trouble::Forged(why))),
-        };
-        let site = core.settings.incarnation.site;
-        self.included = members.own.as_ref().map(|own| own.manifest.name(site));
-        let (version, watermark) = (version.clone(), self.head().watermark);
-        (core.serving).install(&mut core.outputs, version, members, watermark);
-        self.unopened = None;
+        }
+        // Around a change of model, a version of the old one may still be on its way.
+        let is_wanted = |spec| spec == self.plans.serving.spec.name();
+        if core.versions.unopened_spec().is_some_and(is_wanted) {
+            let (others, last_erasure) = (core.others(), self.last_erasure());
+            let (settings, offers) = (&core.settings, &mut core.exchange);
+            core.versions
+                .open(now, settings, &others, offers, last_erasure)?;
+        }
+        let (site, watermark) = (core.settings.incarnation.site, self.head().watermark);
+        core.versions
+            .install(now, site, watermark, &mut core.serving, &mut core.outputs);
+        if let Some(fetch) = core.versions.next_fetch(now) {
+            core.send(ToHub::Fetch(fetch));
+        }
         Ok(())
     }
 
@@ -475,7 +472,7 @@ impl Session {
     }
 
     pub(super) fn is_settled(&self, core: &Core) -> bool {
-        let is_included = |(batch, name)| batch == core.last_batch && self.included == Some(name);
+        let is_included = |(batch, name)| batch == core.last_batch && core.versions.includes(name);
         self.latest.is_some_and(is_included)
             && core.holdings.owes_nothing()
             && core.comparisons == 0

@@ -27,6 +27,7 @@ mod lookups;
 mod losses;
 mod lost_links;
 mod lying_hub;
+mod members;
 mod pace;
 mod purges;
 mod reach;

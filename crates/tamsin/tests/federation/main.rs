@@ -34,6 +34,7 @@ mod keepers;
 mod keys;
 mod leases;
 mod links;
+mod members_apart;
 mod membership;
 mod office;
 mod own_hospital;

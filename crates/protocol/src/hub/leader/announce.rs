@@ -10,7 +10,6 @@ use crate::hub::calls::CALL_PATIENTS_MAX;
 use crate::hub::entry_builder::{DeferredReply, LinkReply};
 use crate::hub::output::{LinkId, Output};
 use crate::hub::recovery::Report;
-use crate::hub::relay::Keyrings;
 use crate::hub::settings::GRACE_MS;
 use crate::hub::slots::Slots;
 use crate::{
@@ -125,9 +124,9 @@ impl LeaderState {
             Event::Join(incarnation) => self.leases.grant(*incarnation, now),
             Event::Lapse(incarnation) => self.leases.lapse(*incarnation),
             Event::Publish(_) => {
-                let rekeyed = self.slots.published(state, now);
+                self.slots.published(state);
                 for (site, _) in state.members() {
-                    self.tell_version(state, outputs, site, &rekeyed);
+                    self.tell_version(state, outputs, site);
                 }
             }
             Event::Admit(_) => {
@@ -306,35 +305,6 @@ impl LeaderState {
             let receipts = ToSite::Receipts(some.map(issue).collect());
             self.tell(state, outputs, site, receipts);
         }
-    }
-
-    /// Sends the newest version, after the site's copies from those `keyrings` that it lacks.
-    pub(super) fn tell_version(
-        &mut self,
-        state: &State,
-        outputs: &mut Vec<Output>,
-        site: SiteId,
-        keyrings: &Keyrings,
-    ) {
-        if state.is_halted() || !state.belongs(site) {
-            return;
-        }
-        let Some((relay, provenance)) = self.slots.current().zip(state.provenance()) else {
-            return;
-        };
-        let (version, provenance) = (relay.version.clone(), Box::new(provenance));
-        let others = keyrings.iter().filter(|&(&sender, _)| sender != site);
-        let copies: Vec<_> = others
-            .map(|(&sender, keyring)| (sender, keyring.copy_for(site)))
-            .collect();
-        if !copies.is_empty() {
-            self.tell(state, outputs, site, ToSite::Keys(copies));
-        }
-        let message = ToSite::Version {
-            version,
-            provenance,
-        };
-        self.tell(state, outputs, site, message);
     }
 
     /// Sends a message, after the head that it rests on. A site not yet welcomed learns all from

@@ -6,6 +6,7 @@ mod meanwhile;
 mod next_entry;
 mod receive;
 mod stopping;
+mod versions;
 mod welcome;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
@@ -59,8 +60,6 @@ pub(super) struct LeaderState {
     /// What to grant once the touch beside that write succeeds. Nothing unless the write is one that
     /// grants leases itself.
     meanwhile: Option<Vec<(LinkId, DeferredReply)>>,
-    /// See [`Hub::leases_may_overtake`](super::Hub::leases_may_overtake).
-    pub(super) leases_in_turn_until: Millis,
     pub(super) keeping: Keeping,
     confirmations: Confirmations,
     naming: Naming,
@@ -104,7 +103,6 @@ impl LeaderState {
             roster_snapshots: RosterSnapshots::default(),
             deferred: Vec::new(),
             meanwhile: None,
-            leases_in_turn_until: 0,
             keeping: Keeping::new(settings.receipt_key, precautions),
             confirmations: Confirmations::default(),
             naming: Naming::new(&precautions.fail_together),
@@ -187,10 +185,6 @@ impl LeaderState {
             self.heard_at += deaf_ms;
         }
         self.serve_keepers(state, outputs, now);
-        if self.slots.has_overdue(state, now) {
-            // By then the grants that are waiting on links now have run out.
-            self.leases_in_turn_until = now + state.longest_lease_ms();
-        }
         // When all sites fall silent at once, the fault is more likely here, and withdrawing helps
         // nobody.
         if self.is_trusted(state)
@@ -201,14 +195,8 @@ impl LeaderState {
             excluded
                 .into_iter()
                 .for_each(|site| self.dismiss(outputs, site));
-            if let Some(parts) = self.slots.send_ahead(state, now) {
-                let readers = (self.sessions.iter())
-                    .filter(|&(&site, session)| session.is_welcomed() && state.belongs(site));
-                outputs.extend(readers.map(|(_, session)| {
-                    Output::Send(session.link, ToSite::Coming(Arc::clone(&parts)))
-                }));
-            }
         }
+        self.fetch_members(outputs, now);
     }
 
     /// Sends the pages that are due, and the replies that the keepers no longer hold up. Neither needs

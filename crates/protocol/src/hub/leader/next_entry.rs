@@ -58,12 +58,11 @@ impl LeaderState {
         if !events.is_empty() {
             return Some(events);
         }
-        if self.slots.is_late_with_first_version(state, wall_ms) {
+        if self.slots.is_late_with_first_version(state, now, wall_ms) {
             // Any lease would be for a version that has the patient. Sites ask again by themselves.
             for session in self.sessions.values_mut() {
                 (session.asked_at, session.renewing_at) = (None, None);
             }
-            self.leases_in_turn_until = now + state.longest_lease_ms();
         }
         let mut entry = EntryBuilder::new(state, self.receipt_key, now, wall_ms);
         let trusted = self.is_trusted(state);
@@ -93,7 +92,7 @@ impl LeaderState {
             entry.events.extend(self.leases.fence(state, now));
             let settled = self.leases.settle(state, now, self.keeping.kept_size());
             entry.events.extend(settled);
-            entry.take_share(|| self.slots.next_publishing(state, now));
+            entry.take_share(|| self.slots.next_publishing());
             entry.take_share(|| self.slots.next_attestation());
             entry.resolve_persons(&mut self.slots.held_back);
             self.add_applications(&mut entry);

@@ -58,7 +58,6 @@ impl LeaderState {
         if state.has_unknown_loss(site) {
             outputs.push(Output::Send(link, ToSite::UnknownLoss));
         }
-        let keyrings = self.slots.current().map(|relay| relay.keyrings.clone());
-        self.tell_version(state, outputs, site, &keyrings.unwrap_or_default());
+        self.tell_version(state, outputs, site);
     }
 }
