@@ -220,12 +220,20 @@ impl<'a> Erasures<'a> {
         Ok(())
     }
 
-    /// Lets the `others` share the moment at which the `witness` was seen fenced, where they can.
-    pub(super) fn share_fence(&self, witness: usize, others: &[usize]) {
-        let witness = *self.timeline(witness);
-        for &index in others {
-            self.timeline(index).share_fence(&witness);
+    /// Lets the `others` share the moment at which we saw the last of the `witnesses` fenced, where
+    /// they can.
+    pub(super) fn share_fence(&self, witnesses: &[usize], others: &[usize]) {
+        let witnesses = witnesses.iter().map(|&index| *self.timeline(index));
+        if let Some(last) = witnesses.max_by_key(|witness| witness.fenced_at_ms) {
+            for &index in others {
+                self.timeline(index).share_fence(&last);
+            }
         }
+    }
+
+    /// When the request for an acknowledged erasure was due.
+    pub(super) fn due(&self, index: usize) -> Instant {
+        self.timeline(index).due
     }
 
     fn timeline(&self, index: usize) -> RefMut<'_, Timeline> {

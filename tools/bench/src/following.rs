@@ -3,7 +3,9 @@
 //! Every lookup is answered by the leading hub, so a client that asks again and again slows the
 //! erasures that it is timing. The benchmark therefore asks once, and has the site hold the reply.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -99,15 +101,44 @@ impl Erasures<'_> {
         Ok(())
     }
 
-    /// The fence is awaited for the group's last erasure alone, because a reply about all of them
-    /// would occupy the leader while they are still being carried out.
     async fn wait_for_group(&self, site: &Client, group: Vec<usize>) -> Result<()> {
-        let last = &group[group.len() - 1..];
-        tokio::try_join!(
-            self.wait_until(site, last, State::Fenced),
-            self.wait_until(site, &group, State::Complete)
-        )?;
-        self.share_fence(last[0], &group);
+        let witnesses = self.last_at_each_hospital(&group);
+        let mut completion = pin!(self.wait_until(site, &group, State::Complete));
+        tokio::select! {
+            outcome = &mut completion => outcome?,
+            outcome = self.wait_for_fences(site, &witnesses, &group) => {
+                outcome?;
+                completion.await?;
+            }
+        }
+        self.share_fence(&witnesses, &group);
+        Ok(())
+    }
+
+    /// An erasure is fenced when its holders have done their part, so these few usually include the
+    /// last of the group to be fenced.
+    fn last_at_each_hospital(&self, group: &[usize]) -> Vec<usize> {
+        let mut last_at = BTreeMap::new();
+        for &index in group {
+            let places = self.patients[index].places.iter();
+            last_at.extend(places.map(|&(hospital, _)| (hospital, index)));
+        }
+        Vec::from_iter(BTreeSet::from_iter(last_at.into_values()))
+    }
+
+    /// A reply about the whole group would occupy the leader just as it completes them. So we ask
+    /// about the witnesses, and about the rest only if completion takes as long again.
+    async fn wait_for_fences(
+        &self,
+        site: &Client,
+        witnesses: &[usize],
+        group: &[usize],
+    ) -> Result<()> {
+        self.wait_until(site, witnesses, State::Fenced).await?;
+        if witnesses.len() < group.len() {
+            sleep(self.due(group[0]).elapsed()).await;
+            self.wait_until(site, group, State::Fenced).await?;
+        }
         Ok(())
     }
 
