@@ -2,9 +2,37 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::time::{Duration, Instant};
 
 use serde::Serialize;
 use tamsin_testbed::{Carried, Cluster, Conditions};
+
+/// A network counts as quiet when no node has used more than a tenth of a hub's link for this long.
+const QUIET: Duration = Duration::from_secs(1);
+
+/// A network that is still busy after this long is measured as it is.
+const DRAINING_MAX: Duration = Duration::from_secs(30);
+
+/// The leader goes on sending after the sites have settled, above all after a load. Without this
+/// wait, a scenario's figures would depend on what ran before it.
+pub(super) async fn let_links_drain(cluster: Option<&Cluster>) {
+    let Some(network) = cluster.and_then(Cluster::network) else {
+        return;
+    };
+    let quiet_bytes = u64::from(network.conditions().hub_mbit) * QUIET.as_micros() as u64 / 8 / 10;
+    let started = Instant::now();
+    while started.elapsed() < DRAINING_MAX {
+        let earlier = Meters::read(cluster);
+        tokio::time::sleep(QUIET).await;
+        let later = Meters::read(cluster);
+        if later
+            .since(&earlier, |link| link.sent_bytes)
+            .all(|(_, bytes)| bytes < quiet_bytes)
+        {
+            return;
+        }
+    }
+}
 
 /// The counters of every node's link at one moment. There are none without `--network`.
 pub(super) struct Meters(BTreeMap<String, Carried>);

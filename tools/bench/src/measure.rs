@@ -14,7 +14,7 @@ use super::certificates::Certificates;
 use super::checks::{self, Provenance};
 use super::erasures::{Erasures, Timeline};
 use super::faults::{Faults, Turn};
-use super::links::{Meters, NetworkUse};
+use super::links::{Meters, NetworkUse, let_links_drain};
 use super::promises::{Promise, Violations};
 use super::report::{Accuracy, Arrivals, Outcome, Predictions, Spread};
 use super::traffic::{Sample, Traffic};
@@ -89,6 +89,7 @@ impl ScenarioRun<'_> {
             ..
         } = self;
         bench.all_hubs_voting().await?;
+        let_links_drain(bench.cluster).await;
         let mut before = bench.settle().await?;
         let replays_before = bench.replays().await?;
         // Hospitals weigh the same members differently, so only one's scores can be compared.
