@@ -134,6 +134,7 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [How can every check run in a quarter of an hour?](suites-side-by-side.md) One build, and the suites side by side.
 - [Two programs](two-programs.md): keeping the tools out of what hospitals run.
 - [A benchmark that checks](a-benchmark-that-checks.md): measuring from outside, and checking the answers.
+- [How can the benchmark time erasures without slowing them?](timing-without-polling.md) Lookups that wait, and how little that gained in a storm.
 - [Synthetic hospitals](synthetic-hospitals.md): 120M records from a seed, and what they are no evidence of.
 
 ## Bugs
