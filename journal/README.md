@@ -135,6 +135,7 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [Two programs](two-programs.md): keeping the tools out of what hospitals run.
 - [A benchmark that checks](a-benchmark-that-checks.md): measuring from outside, and checking the answers.
 - [How can the benchmark time erasures without slowing them?](timing-without-polling.md) Lookups that wait, and how little that gained in a storm.
+- [How can one machine measure a regional network?](a-network-on-one-machine.md) A relay of packets between namespaces, checked against another.
 - [Synthetic hospitals](synthetic-hospitals.md): 120M records from a seed, and what they are no evidence of.
 
 ## Bugs
