@@ -64,6 +64,8 @@ The entries use today's names, but quote commands as they were run. To read the 
 
 ## The protocol and the ledger
 
+- [How long should a lease be, and who may end one early?](how-long-a-lease.md) 27 s, changed by approval, and given up by a site that stops or restarts in place.
+- [How can two releases run side by side?](two-releases-side-by-side.md) Links agree on a format, and the ledger names what all hubs read.
 - [One leader, three writes](one-leader-three-writes.md): how erasures, versions and leases are ordered.
 - [The ledger remembers for the site](the-ledger-remembers-for-the-site.md): wiped disks, old backups and rollbacks.
 - [A recovery that forgets nobody](a-recovery-that-forgets-nobody.md): an unknown roster holds everyone.
