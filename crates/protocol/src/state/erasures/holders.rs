@@ -3,6 +3,8 @@
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 
+use itertools::Either;
+
 use super::{Erasures, by_site};
 use crate::{Attestation, Claim, ErasureRequest, LogIndex, Pseudonym, RosterStatus, Seal, SiteId};
 
@@ -17,12 +19,13 @@ impl Erasures {
     ) -> Vec<Pseudonym> {
         let mut gained = Vec::new();
         for &pseudonym in pseudonyms {
-            if self.holders.get((pseudonym, site)).is_some() || self.has_attested(site, pseudonym) {
+            let Some(index) = self.assigned_index(pseudonym) else {
+                if self.holders.get((pseudonym, site)).is_none() {
+                    self.holders.insert((pseudonym, site), None);
+                }
                 continue;
-            }
-            self.holders.insert((pseudonym, site), None);
-            if self.is_assigned(pseudonym) {
-                let index = self.index_of(pseudonym);
+            };
+            if let RosterStatus::Held(_) = self.listing_at(site, index) {
                 if let Some(fence) = self.current_fence(index) {
                     let key = (index as u32, fence.fenced);
                     self.earlier_fences.insert(key, fence.cleared);
@@ -56,10 +59,11 @@ impl Erasures {
         let indexes = self.assigned..self.assigned + count.min(self.unassigned());
         for index in indexes.clone() {
             let (pseudonym, _) = self.all[index];
-            let holders: Vec<SiteId> = self.waiting_for(pseudonym).collect();
-            holders
-                .iter()
-                .for_each(|&site| self.add_pending(log_index, site, index));
+            let holders = Vec::from_iter(by_site(&self.holders, pseudonym).map(|(site, _)| site));
+            for &site in &holders {
+                self.holders.remove((pseudonym, site));
+                self.add_pending(log_index, site, index);
+            }
             if holders.is_empty() {
                 self.all[index].1.cleared = log_index;
                 self.fence_unless_delayed(log_index, index);
@@ -75,6 +79,7 @@ impl Erasures {
         pending.count += 1;
         pending.uncleared.push_back((log_index, index));
         pending.owed.insert(index);
+        self.debtors.insert((index as u32, site), ());
         *self.tainted_slots.entry(index).or_default() += 1;
     }
 
@@ -91,17 +96,17 @@ impl Erasures {
     ) {
         let (mut purged, mut attested) = (Vec::new(), Vec::new());
         for pseudonym in attestation.pseudonyms() {
-            if !self.listing(site, pseudonym).awaits(attestation.claim) {
+            let is_owed = |&index: &usize| self.listing_at(site, index).awaits(attestation.claim);
+            let Some(index) = self.assigned_index(pseudonym).filter(is_owed) else {
                 continue;
-            }
-            let index = self.index_of(pseudonym);
+            };
             match attestation.claim {
                 Claim::Purged => {
                     self.purges.insert((index as u32, site), log_index);
                     purged.push(index);
                 }
                 Claim::Retrained => {
-                    self.holders.remove((pseudonym, site));
+                    self.debtors.remove((index as u32, site));
                     self.attestations.insert((index as u32, site), log_index);
                     self.pending.entry(site).or_default().owed.remove(&index);
                     attested.push(index);
@@ -131,9 +136,12 @@ impl Erasures {
 
     /// Whether the holders of `pseudonym` are settled, so that no site may enrol it any more.
     pub fn is_assigned(&self, pseudonym: Pseudonym) -> bool {
-        self.indexes
-            .get(pseudonym)
-            .is_some_and(|index| (index as usize) < self.assigned)
+        self.assigned_index(pseudonym).is_some()
+    }
+
+    fn assigned_index(&self, pseudonym: Pseudonym) -> Option<usize> {
+        let index = self.indexes.get(pseudonym)? as usize;
+        (index < self.assigned).then_some(index)
     }
 
     /// The sites that have attested for `pseudonym`, in order, each with the log index of its
@@ -147,16 +155,32 @@ impl Erasures {
 
     /// The sites that have enrolled `pseudonym` and not attested their retraining.
     pub fn waiting_for(&self, pseudonym: Pseudonym) -> impl Iterator<Item = SiteId> {
-        by_site(&self.holders, pseudonym).map(|(site, _)| site)
+        match self.assigned_index(pseudonym) {
+            Some(index) => Either::Left(self.debtors_of(index)),
+            None => Either::Right(by_site(&self.holders, pseudonym).map(|(site, _)| site)),
+        }
+    }
+
+    /// The holders that have yet to retrain for the erasure at `index`, which must be assigned.
+    pub(super) fn debtors_of(&self, index: usize) -> impl Iterator<Item = SiteId> {
+        by_site(&self.debtors, index as u32).map(|(site, ())| site)
     }
 
     /// Where `pseudonym` stands at `site`.
     pub fn listing(&self, site: SiteId, pseudonym: Pseudonym) -> RosterStatus {
-        match self.holders.get((pseudonym, site)) {
-            Some(_) if self.early_purge(site, pseudonym).is_some() => RosterStatus::Purged,
-            Some(_) if self.is_assigned(pseudonym) => RosterStatus::Owed,
-            Some(seal) => RosterStatus::Held(seal),
-            None if self.has_attested(site, pseudonym) => RosterStatus::Attested,
+        match self.assigned_index(pseudonym) {
+            Some(index) => self.listing_at(site, index),
+            None => RosterStatus::Held(self.holders.get((pseudonym, site)).flatten()),
+        }
+    }
+
+    /// Where the assigned erasure at `index` stands at `site`.
+    fn listing_at(&self, site: SiteId, index: usize) -> RosterStatus {
+        let key = (index as u32, site);
+        match self.debtors.get(key) {
+            Some(()) if self.purges.get(key).is_some() => RosterStatus::Purged,
+            Some(()) => RosterStatus::Owed,
+            None if self.attestations.get(key).is_some() => RosterStatus::Attested,
             None => RosterStatus::Held(None),
         }
     }

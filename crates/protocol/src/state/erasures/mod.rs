@@ -128,8 +128,11 @@ pub struct Erasures {
     causes: Map<u32, Pseudonym>,
     /// The index of each request that was accepted or amended, oldest first.
     changes: Vector<u32>,
-    /// Who may hold whom, and what they last confirmed. A holder stays until it has retrained.
+    /// Who may hold whom, and what they last confirmed, until the patient's erasure is assigned.
     holders: Map<(Pseudonym, SiteId), Option<Seal>>,
+    /// The holders of each assigned erasure that have yet to retrain. A storm's rows lie side by side
+    /// here, whereas `holders` has them scattered among those of every patient.
+    debtors: Map<(u32, SiteId), ()>,
     /// Where each holder attested that. The erasure's index takes far less room than its pseudonym.
     attestations: Map<(u32, SiteId), LogIndex>,
     /// Where a holder attested its purge, if it did so before it had retrained.
