@@ -10,9 +10,10 @@ use std::collections::BTreeSet;
 
 use itertools::Itertools;
 
-use super::State;
 use super::late_holdings::Moment;
 use super::previews::Remainders;
+use super::reports::Reporter;
+use super::{ErasureKey, Located, State};
 use crate::{
     Account, Completion, CompletionDetail, CompletionTimes, Finding, LogIndex, PatientLink,
     Pseudonym, SiteId, Subject,
@@ -127,29 +128,29 @@ impl State {
             || completions.any(|(holder, _)| holder.is_some())
     }
 
-    /// Whether a hospital held `pseudonym` in any history.
-    pub(crate) fn was_ever_held(&self, pseudonym: Pseudonym) -> bool {
-        self.holders_of(pseudonym).next().is_some() || self.was_held_earlier(pseudonym)
+    /// Whether a hospital held `key` in any history.
+    pub(crate) fn was_ever_held(&self, key: impl ErasureKey) -> bool {
+        self.holders_of(key).next().is_some() || self.was_held_earlier(key.pseudonym())
     }
 
-    pub(super) fn holders_of(&self, pseudonym: Pseudonym) -> impl Iterator<Item = SiteId> {
-        let attested = self.erasures.attestations(pseudonym).map(|(site, _)| site);
-        attested.chain(self.erasures.waiting_for(pseudonym))
+    pub(super) fn holders_of(&self, key: impl ErasureKey) -> impl Iterator<Item = SiteId> {
+        let attested = self.erasures.attestations(key).map(|(site, _)| site);
+        attested.chain(self.erasures.waiting_for(key))
     }
 
     /// What sites keep of the complete identifiers of these persons. Identifiers that earlier requests
     /// erased are included, or their holders would later seem to have turned up since.
-    pub(crate) fn completion_subjects(&self, erased: Vec<Pseudonym>) -> Vec<Subject> {
+    pub(crate) fn completion_subjects(&self, erased: Vec<Located>) -> Vec<Subject> {
         let mut seen = BTreeSet::new();
-        let persons = erased.into_iter().filter(|&pseudonym| {
-            let person = self.erasures.person_number(pseudonym);
+        let persons = erased.into_iter().filter(|&erased| {
+            let person = self.erasures.person_number(erased);
             person.is_none_or(|person| seen.insert(person))
         });
-        let members = persons.flat_map(|pseudonym| self.erasures.members(pseudonym));
-        let pseudonyms = members.map(|&(member, _)| member).unique().collect_vec();
+        let members = persons.flat_map(|erased| self.erasures.locate_members(erased));
         let (mut subjects, mut unsure) = (Vec::new(), BTreeSet::new());
-        for status in self.statuses(&pseudonyms).into_iter().flatten() {
-            let pseudonym = status.pseudonym;
+        let mut reporter = Reporter::new(self);
+        for erased in members.unique_by(|member| member.pseudonym) {
+            let (pseudonym, status) = (erased.pseudonym, reporter.unmarked_status(erased));
             // The details come first, so that whoever has a completion has them too.
             subjects.extend(self.addendum_details(pseudonym).map(Subject::Detail));
             let (Some(completed_ms), Some(purged_ms), Some(fenced_ms), Some(outcome)) = (
@@ -166,7 +167,7 @@ impl State {
                     subjects.push(Subject::Detail(detail));
                 }
             }
-            let holders = self.holders_of(pseudonym);
+            let holders = self.holders_of(erased);
             let in_time = holders.filter(|&site| !self.addenda.has_own(pseudonym, site));
             let mut holders: Vec<_> = in_time.map(Some).collect();
             if holders.is_empty() {
@@ -177,12 +178,10 @@ impl State {
                 purged_ms,
                 fenced_ms,
             };
-            let request = self.erasures.request_for(pseudonym);
-            let request = request.expect("only an accepted erasure has a status");
             subjects.push(Subject::Account(Account {
-                era: self.standing_era(request),
-                request,
-                origin: self.erasures.origin(pseudonym),
+                era: self.standing_era(erased),
+                request: self.erasures.request_at(erased),
+                origin: self.erasures.origin(erased),
                 ending: Some((times, outcome)),
             }));
             subjects.extend(holders.into_iter().map(|holder| {
@@ -202,44 +201,38 @@ impl State {
     /// Fixes the outcome of each erasure that the entry being applied has completed.
     pub(super) fn conclude(&mut self, now: Moment, completions_before: usize) {
         let completed = self.erasures.completed_after(completions_before);
-        let lacks_outcome = |&pseudonym: &Pseudonym| {
-            let erasure = self.erasures.get(pseudonym);
-            erasure.is_some_and(|erasure| erasure.completed == now.log_index)
-        };
+        let lacks_outcome = |&erased: &Located| self.erasures.at(erased).completed == now.log_index;
         let completed = completed.filter(lacks_outcome).collect_vec();
         let mut remainders = Remainders::new(self);
-        let outcome = |&pseudonym: &Pseudonym| self.find_outcome(pseudonym, &mut remainders);
+        let outcome = |&erased: &Located| self.find_outcome(erased, &mut remainders);
         let outcomes = completed.iter().map(outcome).collect_vec();
-        for (&pseudonym, outcome) in completed.iter().zip(outcomes) {
-            self.erasures.set_outcome(pseudonym, outcome);
+        for (&erased, outcome) in completed.iter().zip(outcomes) {
+            self.erasures.set_outcome(erased, outcome);
         }
         // Its receipts may have come back only after its holders were assigned.
         if self.epoch() > 0 {
             let amended = self.erasures.completed_after(completions_before);
+            let amended = amended.map(|erased| erased.pseudonym);
             let complete = amended.filter(|&pseudonym| self.erasures.is_complete(pseudonym));
             self.find_late_holders(now, &complete.collect_vec());
         }
     }
 
-    pub(super) fn find_outcome(
-        &self,
-        pseudonym: Pseudonym,
-        remainders: &mut Remainders,
-    ) -> Finding {
+    pub(super) fn find_outcome(&self, erased: Located, remainders: &mut Remainders) -> Finding {
+        let pseudonym = erased.pseudonym;
         if let Some((_, outcome)) = self.earlier_ending(pseudonym) {
             return outcome;
         }
         // The receipts of earlier releases name the holders, but not the outcome.
-        let members = self.erasures.members(pseudonym);
-        let mut members = members.map(|&(member, _)| member);
+        let mut located = self.erasures.locate_members(erased);
+        let mut members = located.clone().map(|member| member.pseudonym);
         let is_found = match self.earlier_completion(pseudonym) {
             Some(_) => members.any(|member| {
                 let is_covered = |site| self.covers(pseudonym, member, site);
                 self.was_held_earlier(member) || self.holders_of(member).any(is_covered)
             }),
             None => {
-                members.clone().any(|member| self.was_ever_held(member))
-                    || remainders.of(members).found
+                located.any(|member| self.was_ever_held(member)) || remainders.of(members).found
             }
         };
         match is_found {
@@ -383,11 +376,11 @@ impl State {
         Some(returned)
     }
 
-    /// When the erasure of `pseudonym` was first complete, in any history.
-    pub(crate) fn completed_ms(&self, pseudonym: Pseudonym) -> Option<u64> {
-        let erasure = self.erasures.get(pseudonym)?;
+    /// When the erasure of `key` was first complete, in any history.
+    pub(crate) fn completed_ms(&self, key: impl ErasureKey) -> Option<u64> {
+        let erasure = self.erasures.get(key)?;
         let written_ms = self.time_ms(erasure.completed);
-        match self.earlier_completion(pseudonym) {
+        match self.earlier_completion(key.pseudonym()) {
             Some(times) => Some(times.completed_ms),
             None => written_ms.map(|written_ms| written_ms.max(erasure.accepted_ms)),
         }

@@ -9,9 +9,9 @@ use itertools::Itertools;
 
 use super::earlier_completions::Returned;
 use super::late_holdings::Moment;
-use super::{KEEPERS_MAX, State};
+use super::{KEEPERS_MAX, Located, State};
 use crate::era::LastEra;
-use crate::{Account, Era, ErasureRequest, LogIndex, Pseudonym, SiteId, Subject};
+use crate::{Account, Era, LogIndex, Pseudonym, SiteId, Subject};
 
 impl State {
     /// Counts the entry being applied towards an era, and begins a new one after a survey or a halt.
@@ -55,12 +55,12 @@ impl State {
         !self.has_three_hospitals() || 2 * missing.count() > sites().take(KEEPERS_MAX).count()
     }
 
-    /// The latest era that has stood by the ledger's erasure of `request`.
-    pub(super) fn standing_era(&self, request: ErasureRequest) -> Era {
-        let returned = self.earlier_completions.accounts.get(request.pseudonym);
+    /// The latest era that has stood by the ledger's erasure.
+    pub(super) fn standing_era(&self, erased: Located) -> Era {
+        let request = self.erasures.request_at(erased);
+        let returned = self.earlier_completions.accounts.get(erased.pseudonym);
         let era = returned.map_or(Account::of_request(request, None).era, |known| known.era);
-        let erasure = self.erasures.get(request.pseudonym);
-        erasure.map_or(era, |erasure| self.era_behind(erasure.accepted, era))
+        self.era_behind(self.erasures.at(erased).accepted, era)
     }
 
     /// The latest era that has stood by something which this ledger has had `since` a log index, and
@@ -75,12 +75,12 @@ impl State {
     /// Whether `account` outranks what the ledger says of its erasure.
     pub(crate) fn yields_to(&self, account: &Account) -> bool {
         let pseudonym = account.request.pseudonym;
-        let Some(request) = self.erasures.request_for(pseudonym) else {
+        let Some(erased) = self.erasures.locate(pseudonym) else {
             return true;
         };
         let returned = self.earlier_completions.accounts.get(pseudonym);
         let is_complete = self.completed_ms(pseudonym).is_some();
-        let rank = self.standing_era(request).rank(is_complete);
+        let rank = self.standing_era(erased).rank(is_complete);
         self.may_replace(is_complete)
             && account.rank() > rank
             && !(returned.is_none() && self.has_completed_as(account))
@@ -136,17 +136,18 @@ impl State {
         Some(self.erasures.get(pseudonym)?.accepted_ms)
     }
 
-    /// What the keepers save of `request`. If this ledger has completed the erasure, the account
+    /// What the keepers save of a request. If this ledger has completed the erasure, the account
     /// follows with that completion's holders.
-    pub(super) fn kept_subject(&self, request: ErasureRequest) -> Subject {
+    pub(super) fn kept_subject(&self, erased: Located) -> Subject {
+        let request = self.erasures.request_at(erased);
         let ending = self.earlier_ending(request.pseudonym);
-        if ending.is_none() && self.completed_ms(request.pseudonym).is_some() {
-            return self.subject_of(request);
+        if ending.is_none() && self.completed_ms(erased).is_some() {
+            return self.subject_of(erased);
         }
         Subject::Account(Account {
-            era: self.standing_era(request),
+            era: self.standing_era(erased),
             request,
-            origin: self.erasures.origin(request.pseudonym),
+            origin: self.erasures.origin(erased),
             ending,
         })
     }

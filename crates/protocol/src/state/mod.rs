@@ -42,8 +42,8 @@ use std::sync::Arc;
 
 pub(crate) use crossing::Crossing;
 use earlier_completions::EarlierCompletions;
-pub(crate) use erasures::{Age, STEP_ERASURES};
-pub use erasures::{Erasure, Erasures, Fence};
+pub(crate) use erasures::{Age, Located, STEP_ERASURES};
+pub use erasures::{Erasure, ErasureKey, Erasures, Fence};
 pub(crate) use guards::Guard;
 use guards::Guards;
 use imbl::OrdMap;

@@ -2,7 +2,7 @@
 
 use std::iter::repeat_n;
 
-use super::{Erasure, Erasures};
+use super::{Erasure, ErasureKey, Erasures};
 use crate::{Account, ErasureRequest, LogIndex, Origin, Pseudonym, SiteId};
 
 impl Erasures {
@@ -124,7 +124,7 @@ impl Erasures {
         }
     }
 
-    /// The same, as requests.
+    /// The requests of the erasures that this one waits for, its own among them.
     pub(in crate::state) fn requests_with(
         &self,
         pseudonym: Pseudonym,
@@ -133,23 +133,25 @@ impl Erasures {
             .map(|index| self.request(index))
     }
 
-    /// Who and what caused the erasure of `pseudonym`, if that was recorded.
-    pub(crate) fn origin(&self, pseudonym: Pseudonym) -> Option<Origin> {
-        let index = self.indexes.get(pseudonym)?;
+    /// Who and what caused the erasure of `key`, if that was recorded.
+    pub(crate) fn origin(&self, key: impl ErasureKey) -> Option<Origin> {
+        let index = key.index_in(self)?;
         Some(Origin {
             requester: self.all[index as usize].1.requester?,
             erased_with: self.causes.get(index),
         })
     }
 
-    /// The log index at which a client asked for `pseudonym`, or for the identifier that took it
-    /// along. Zero if that request came back from a lost ledger.
-    pub(crate) fn taken_from_client(&self, pseudonym: Pseudonym) -> LogIndex {
-        let position = self.get(pseudonym).map(|erasure| erasure.position);
-        let cause = self.origin(pseudonym).and_then(|origin| origin.erased_with);
-        self.get(cause.unwrap_or(pseudonym))
-            .filter(|it| it.asked && !it.restored && Some(it.position) == position)
-            .map_or(0, |request| request.accepted)
+    /// The log index at which a client asked for `key`, or for the identifier that took it along.
+    /// Zero if that request came back from a lost ledger.
+    pub(crate) fn taken_from_client(&self, key: impl ErasureKey) -> LogIndex {
+        let own = self.get(key);
+        let position = own.map(|erasure| erasure.position);
+        let cause = self.origin(key).and_then(|origin| origin.erased_with);
+        cause
+            .map_or(own, |cause| self.get(cause))
+            .filter(|cause| cause.asked && !cause.restored && Some(cause.position) == position)
+            .map_or(0, |cause| cause.accepted)
     }
 
     /// The identifier whose request took the erasure at `index` with it.

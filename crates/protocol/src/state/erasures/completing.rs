@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use super::{Erasure, Erasures, STEP_ERASURES};
+use super::{ErasureKey, Erasures, Located, STEP_ERASURES};
 use crate::{Finding, LogIndex, Pseudonym, Stage};
 
 impl Erasures {
-    pub(in crate::state) fn set_outcome(&mut self, pseudonym: Pseudonym, outcome: Finding) {
-        let index = self.index_of(pseudonym);
+    pub(in crate::state) fn set_outcome(&mut self, erased: Located, outcome: Finding) {
+        let index = erased.index as usize;
         self.all[index].1.outcome.get_or_insert(outcome);
     }
 
@@ -54,24 +54,27 @@ impl Erasures {
 
     /// Whether nothing is left to do for this one identifier.
     fn is_done(&self, index: usize) -> bool {
-        let (pseudonym, erasure) = self.all[index];
-        let fenced = erasure.fenced != 0 && !self.tainted_slots.contains_key(&index);
-        let retrained =
-            self.unknown_at(index).next().is_none() && self.waiting_for(pseudonym).next().is_none();
-        let fenced = fenced && !self.fence_delays.contains_key(&index);
-        fenced && retrained && !self.persons.unresolved().contains(&index)
+        let is_fenced = self.all[index].1.fenced != 0
+            && !self.tainted_slots.contains_key(&index)
+            && !self.fence_delays.contains_key(&index);
+        is_fenced
+            && self.unknown_at(index).next().is_none()
+            && self.waiting_for(self.located(index)).next().is_none()
+            && !self.persons.unresolved().contains(&index)
     }
 
     /// How far the erasure of the whole person has come.
-    pub fn stage(&self, pseudonym: Pseudonym) -> Option<Stage> {
+    pub fn stage(&self, key: impl ErasureKey) -> Option<Stage> {
         let sure = 1..self.lacks_links_since.unwrap_or(LogIndex::MAX);
-        let is_fenced = |(_, member): &(_, Erasure)| sure.contains(&member.first_fenced);
-        let index = self.indexes.get(pseudonym)? as usize;
+        let is_fenced = |member: usize| {
+            sure.contains(&self.all[member].1.first_fenced)
+                && !self.fence_delays.contains_key(&member)
+        };
+        let index = key.index_in(self)? as usize;
         Some(if self.all[index].1.completed != 0 {
             Stage::Complete
-        } else if self.members(pseudonym).all(is_fenced)
-            && self.is_resolved(pseudonym)
-            && !self.is_delayed(pseudonym)
+        } else if self.persons.members(index).all(is_fenced)
+            && self.is_resolved(self.located(index))
         {
             Stage::Fenced
         } else {

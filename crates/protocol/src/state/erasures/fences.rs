@@ -76,11 +76,6 @@ impl Erasures {
         *self.fence_delays.entry(index).or_default() += 1;
     }
 
-    pub(super) fn is_delayed(&self, pseudonym: Pseudonym) -> bool {
-        let mut members = self.member_indexes(pseudonym);
-        members.any(|index| self.fence_delays.contains_key(&index))
-    }
-
     pub(in crate::state) fn end_fence_delays(
         &mut self,
         log_index: LogIndex,

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 
 use itertools::Either;
 
-use super::{Erasures, by_site};
-use crate::{Attestation, Claim, ErasureRequest, LogIndex, Pseudonym, RosterStatus, Seal, SiteId};
+use super::{ErasureKey, Erasures, Located, by_site};
+use crate::{Attestation, Claim, LogIndex, Pseudonym, RosterStatus, Seal, SiteId};
 
 impl Erasures {
     /// Only a site that restores its roster can enrol patients who are erased. It then owes their
@@ -139,25 +139,24 @@ impl Erasures {
         self.assigned_index(pseudonym).is_some()
     }
 
-    fn assigned_index(&self, pseudonym: Pseudonym) -> Option<usize> {
-        let index = self.indexes.get(pseudonym)? as usize;
+    fn assigned_index(&self, key: impl ErasureKey) -> Option<usize> {
+        let index = key.index_in(self)? as usize;
         (index < self.assigned).then_some(index)
     }
 
-    /// The sites that have attested for `pseudonym`, in order, each with the log index of its
+    /// The sites that have attested for `key`, in order, each with the log index of its
     /// attestation.
-    pub fn attestations(&self, pseudonym: Pseudonym) -> impl Iterator<Item = (SiteId, LogIndex)> {
-        self.indexes
-            .get(pseudonym)
+    pub fn attestations(&self, key: impl ErasureKey) -> impl Iterator<Item = (SiteId, LogIndex)> {
+        key.index_in(self)
             .into_iter()
             .flat_map(|index| by_site(&self.attestations, index))
     }
 
-    /// The sites that have enrolled `pseudonym` and not attested their retraining.
-    pub fn waiting_for(&self, pseudonym: Pseudonym) -> impl Iterator<Item = SiteId> {
-        match self.assigned_index(pseudonym) {
+    /// The sites that have enrolled `key` and not attested their retraining.
+    pub fn waiting_for(&self, key: impl ErasureKey) -> impl Iterator<Item = SiteId> {
+        match self.assigned_index(key) {
             Some(index) => Either::Left(self.debtors_of(index)),
-            None => Either::Right(by_site(&self.holders, pseudonym).map(|(site, _)| site)),
+            None => Either::Right(by_site(&self.holders, key.pseudonym()).map(|(site, _)| site)),
         }
     }
 
@@ -205,7 +204,7 @@ impl Erasures {
     pub(crate) fn pending_at(
         &self,
         log_index: LogIndex,
-    ) -> impl Iterator<Item = (SiteId, Vec<ErasureRequest>)> {
+    ) -> impl Iterator<Item = (SiteId, Vec<Located>)> {
         self.pending
             .iter()
             .filter(move |(_, pending)| pending.last == log_index)
@@ -217,7 +216,7 @@ impl Erasures {
                     .take_while(|(erased_at, _)| *erased_at == log_index);
                 (
                     site,
-                    newest.map(|&(_, index)| self.request(index)).collect(),
+                    newest.map(|&(_, index)| self.located(index)).collect(),
                 )
             })
     }

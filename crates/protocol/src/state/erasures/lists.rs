@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use imbl::Vector;
 
-use super::{Age, Erasure, Erasures};
-use crate::{ErasureRequest, LogIndex, Pseudonym};
+use super::{Age, Erasure, Erasures, Located};
+use crate::{LogIndex, Pseudonym};
 
 impl Erasures {
     pub(super) fn set_open(&mut self, log_index: LogIndex, index: usize) {
@@ -78,20 +78,14 @@ impl Erasures {
         self.changes.extend(self.indexes.get(pseudonym));
     }
 
-    /// The requests that were accepted or amended after the first `count`, as they stand now.
-    pub(in crate::state) fn changed_after(
-        &self,
-        count: usize,
-    ) -> impl Iterator<Item = ErasureRequest> {
-        (count..self.changes.len()).map(|change| self.request(self.changes[change] as usize))
+    /// The erasures whose requests were accepted or amended after the first `count`.
+    pub(in crate::state) fn changed_after(&self, count: usize) -> impl Iterator<Item = Located> {
+        (count..self.changes.len()).map(|change| self.located(self.changes[change] as usize))
     }
 
     /// The identifiers of the completions after the first `count`.
-    pub(in crate::state) fn completed_after(
-        &self,
-        count: usize,
-    ) -> impl Iterator<Item = Pseudonym> {
-        (count..self.completions.len()).map(|place| self.all[self.completions[place] as usize].0)
+    pub(in crate::state) fn completed_after(&self, count: usize) -> impl Iterator<Item = Located> {
+        (count..self.completions.len()).map(|place| self.located(self.completions[place] as usize))
     }
 
     /// Those asked for and not complete, in order of acceptance.

@@ -1,6 +1,6 @@
 //! The identifiers that are erased together as one person.
 
-use super::{Erasure, Erasures};
+use super::{Erasure, ErasureKey, Erasures};
 use crate::{LogIndex, Position, Pseudonym};
 
 impl Erasures {
@@ -51,35 +51,35 @@ impl Erasures {
     }
 
     /// Tells apart the lists that [`Self::covered_members`] gives.
-    pub(in crate::state) fn covered_number(&self, pseudonym: Pseudonym) -> Option<u32> {
-        let index = self.indexes.get(pseudonym)?;
+    pub(in crate::state) fn covered_number(&self, key: impl ErasureKey) -> Option<u32> {
+        let index = key.index_in(self)?;
         self.persons.covered_number(index as usize)
     }
 
     /// The same for all erasures of one person, and nothing for one that stands alone.
-    pub(in crate::state) fn person_number(&self, pseudonym: Pseudonym) -> Option<u32> {
-        self.persons.number(self.indexes.get(pseudonym)? as usize)
+    pub(in crate::state) fn person_number(&self, key: impl ErasureKey) -> Option<u32> {
+        self.persons.number(key.index_in(self)? as usize)
     }
 
     pub(super) fn member_indexes(
         &self,
-        pseudonym: Pseudonym,
+        key: impl ErasureKey,
     ) -> impl Iterator<Item = usize> + Clone {
-        let index = self.indexes.get(pseudonym).into_iter();
+        let index = key.index_in(self).into_iter();
         index.flat_map(|index| self.persons.members(index as usize))
     }
 
     /// The erasures that this one waits for, itself among them.
     pub fn members(
         &self,
-        pseudonym: Pseudonym,
+        key: impl ErasureKey,
     ) -> impl Iterator<Item = &(Pseudonym, Erasure)> + Clone {
-        self.member_indexes(pseudonym).map(|index| &self.all[index])
+        self.member_indexes(key).map(|index| &self.all[index])
     }
 
     /// Whether all the person's identifiers and holders are known, but for unknown rosters.
-    pub fn is_resolved(&self, pseudonym: Pseudonym) -> bool {
-        (self.member_indexes(pseudonym))
+    pub fn is_resolved(&self, key: impl ErasureKey) -> bool {
+        (self.member_indexes(key))
             .all(|index| index < self.assigned && !self.persons.unresolved().contains(&index))
     }
 

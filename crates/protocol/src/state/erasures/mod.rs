@@ -7,6 +7,7 @@ mod completing;
 mod fences;
 mod holders;
 mod lists;
+mod located;
 mod members;
 mod purges;
 mod rosters;
@@ -15,6 +16,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
 use imbl::Vector;
+pub use located::ErasureKey;
+pub(crate) use located::Located;
 use serde::{Deserialize, Serialize};
 
 use super::paged::Map;
@@ -174,11 +177,9 @@ impl Erasures {
             .expect("only accepted erasures take steps") as usize
     }
 
-    /// The erasure of `pseudonym`, if one was accepted.
-    pub fn get(&self, pseudonym: Pseudonym) -> Option<&Erasure> {
-        self.indexes
-            .get(pseudonym)
-            .map(|index| &self.all[index as usize].1)
+    /// The erasure of `key`, if one was accepted.
+    pub fn get(&self, key: impl ErasureKey) -> Option<&Erasure> {
+        key.index_in(self).map(|index| &self.all[index as usize].1)
     }
 
     /// All of them, in order of acceptance.

@@ -13,7 +13,9 @@ impl Erasures {
 
     /// Each holder of the identifier at `index`, and where it first attested anything, if it has.
     fn purges(&self, index: usize) -> impl Iterator<Item = (SiteId, Option<LogIndex>)> {
-        let waiting = self.waiting_for(self.all[index].0).map(|site| (site, None));
+        let waiting = self
+            .waiting_for(self.located(index))
+            .map(|site| (site, None));
         let retrained = by_site(&self.attestations, index as u32);
         let holders = waiting.chain(retrained.map(|(site, at)| (site, Some(at))));
         holders.map(move |(site, at)| (site, self.purges.get((index as u32, site)).or(at)))
@@ -21,10 +23,11 @@ impl Erasures {
 
     /// Whether every holder of this one identifier is known, and has purged.
     fn is_purged(&self, index: usize) -> bool {
+        let has_purged = |site| self.purges.get((index as u32, site)).is_some();
         index < self.assigned
             && self.unknown_at(index).next().is_none()
             && !self.persons.unresolved().contains(&index)
-            && self.purges(index).all(|(_, at)| at.is_some())
+            && self.debtors_of(index).all(has_purged)
     }
 
     /// Fixes the time of each purge that these identifiers' steps have finished.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::Erasures;
+use super::{ErasureKey, Erasures};
 use crate::{LogIndex, Pseudonym, SiteId};
 
 impl Erasures {
@@ -54,12 +54,12 @@ impl Erasures {
         unknown.filter(move |site| self.unheard.get(site).is_none_or(|&first| first <= index))
     }
 
-    /// The same for any identifier of the person whom `pseudonym` was erased with.
+    /// The same for any identifier of the person whom `key` was erased with.
     pub(in crate::state) fn unknown_holders(
         &self,
-        pseudonym: Pseudonym,
+        key: impl ErasureKey,
     ) -> impl Iterator<Item = SiteId> {
-        let newest = self.member_indexes(pseudonym).max();
+        let newest = self.member_indexes(key).max();
         newest.into_iter().flat_map(|index| self.unknown_at(index))
     }
 
