@@ -39,7 +39,7 @@ impl Erasures {
             completed: 0,
             outcome: None,
         };
-        self.all.push_back((request.pseudonym, erasure));
+        self.all.push((request.pseudonym, erasure));
         self.changes.push_back(index as u32);
         self.set_open(log_index, index);
         if request.linked {

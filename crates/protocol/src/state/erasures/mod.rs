@@ -20,7 +20,7 @@ pub use located::ErasureKey;
 pub(crate) use located::Located;
 use serde::{Deserialize, Serialize};
 
-use super::paged::Map;
+use super::paged::{List, Map};
 use super::persons::Persons;
 use crate::{Finding, LogIndex, Position, Pseudonym, Seal, SiteId, Tag};
 
@@ -106,7 +106,7 @@ struct PendingErasures {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Erasures {
     /// In order of acceptance.
-    all: Vector<(Pseudonym, Erasure)>,
+    all: List<(Pseudonym, Erasure)>,
     /// Where each is in `all`.
     indexes: Map<Pseudonym, u32>,
     /// How many of `all` have been assigned to their holders.
@@ -183,7 +183,7 @@ impl Erasures {
     }
 
     /// All of them, in order of acceptance.
-    pub fn all(&self) -> &Vector<(Pseudonym, Erasure)> {
+    pub fn all(&self) -> &List<(Pseudonym, Erasure)> {
         &self.all
     }
 
