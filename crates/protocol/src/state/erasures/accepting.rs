@@ -40,11 +40,17 @@ impl Erasures {
             outcome: None,
         };
         self.all.push((request.pseudonym, erasure));
+        self.note_asker(index);
         self.changes.push_back(index as u32);
         self.set_open(log_index, index);
         if request.linked {
             self.doubt_person(index);
         }
+    }
+
+    fn note_asker(&mut self, index: usize) {
+        let asked = self.asked_by.entry(self.all[index].1.asked_at);
+        asked.or_default().insert(index as u32, ());
     }
 
     /// An identifier that went with its person enters the lists when somebody asks for it by name.
@@ -101,6 +107,7 @@ impl Erasures {
             (erasure.position, erasure.reviewed) = (request.position, request.reviewed);
             (erasure.accepted, erasure.taken_at) = (log_index, site);
         }
+        self.note_asker(index);
         if self.open_by_age.remove(&age).is_some() {
             self.aging.remove(&age);
             self.set_open(log_index, index);

@@ -77,6 +77,7 @@ impl Erasures {
         let pending = self.pending.entry(site).or_default();
         pending.last = log_index;
         pending.count += 1;
+        pending.held.insert(index as u32, ());
         pending.uncleared.push_back((log_index, index));
         pending.owed.insert(index);
         self.debtors.insert((index as u32, site), ());

@@ -1,11 +1,13 @@
 //! The lists of open, complete and changed erasures that the overview and the keepers read.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use imbl::Vector;
+use itertools::Itertools;
 
 use super::{Age, Erasure, Erasures, Located};
-use crate::{LogIndex, Pseudonym};
+use crate::{LogIndex, Pseudonym, SiteId};
 
 impl Erasures {
     pub(super) fn set_open(&mut self, log_index: LogIndex, index: usize) {
@@ -86,6 +88,26 @@ impl Erasures {
     /// The identifiers of the completions after the first `count`.
     pub(in crate::state) fn completed_after(&self, count: usize) -> impl Iterator<Item = Located> {
         (count..self.completions.len()).map(|place| self.located(self.completions[place] as usize))
+    }
+
+    /// Those of the assigned erasures in a range of indexes that `site` took the request for or is a
+    /// holder of, in order. Each comes with whether the site is a holder.
+    pub(in crate::state) fn concerning(
+        &self,
+        site: SiteId,
+        Range { start, end }: Range<usize>,
+    ) -> impl Iterator<Item = (usize, bool)> {
+        let held = self.pending.get(&site).map(|pending| &pending.held);
+        let [held, asked] = [held, self.asked_by.get(&site)].map(|map| {
+            let rows = map
+                .into_iter()
+                .flat_map(move |map| map.starting_at(start as u32));
+            let indexes = rows.map(|(index, ())| index as usize);
+            indexes.take_while(move |&index| index < end)
+        });
+        let asked = asked.filter(move |&index| self.all[index].1.asked_at == site);
+        let both = held.merge_join_by(asked, usize::cmp);
+        both.map(|found| (found.clone().into_left(), found.has_left()))
     }
 
     /// Those asked for and not complete, in order of acceptance.

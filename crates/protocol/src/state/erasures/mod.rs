@@ -96,6 +96,8 @@ struct PendingErasures {
     last: LogIndex,
     /// How many there have ever been.
     count: u64,
+    /// The indexes of all of those.
+    held: Map<u32, ()>,
     /// Those that the site's slot may still owe something to, oldest first.
     uncleared: VecDeque<(LogIndex, usize)>,
     /// The indexes in `Erasures::all` of those that the site has not attested.
@@ -141,6 +143,8 @@ pub struct Erasures {
     /// Where a holder attested its purge, if it did so before it had retrained.
     purges: Map<(u32, SiteId), LogIndex>,
     pending: BTreeMap<SiteId, PendingErasures>,
+    /// For each site, the indexes of the erasures that it has asked for, in any account of them.
+    asked_by: BTreeMap<SiteId, Map<u32, ()>>,
     /// The sites whose rosters may lack somebody. Each counts as a holder of everyone, so nothing
     /// completes.
     unknown_rosters: BTreeSet<SiteId>,
