@@ -1,6 +1,6 @@
 //! How a request for one identifier becomes the erasure of a person.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use itertools::Itertools;
 
@@ -29,10 +29,10 @@ const LISTINGS_A_DRAFT: usize = 8;
 struct Batch {
     requests: Vec<ErasureRequest>,
     /// The last of `requests` for each identifier.
-    latest: BTreeMap<Pseudonym, ErasureRequest>,
+    latest: HashMap<Pseudonym, ErasureRequest>,
     /// The identifiers that are new to the ledger, in order, and what caused their erasures.
     opened: Vec<Pseudonym>,
-    origins: BTreeMap<Pseudonym, Origin>,
+    origins: HashMap<Pseudonym, Origin>,
     persons: Vec<Vec<Pseudonym>>,
     /// How many identifiers they list.
     listed: usize,
@@ -127,6 +127,7 @@ impl EntryBuilder<'_> {
             return Err(Reply::Unavailable(reason.into()));
         }
         let asked = orders.iter().map(|order| order.pseudonym);
+        let asked = asked.filter(|&id| !self.links.is_alone(id));
         self.hold_bridges(asked.filter(|&id| !self.is_erased(id)).collect_vec());
         let position = self.next_position();
         let (mut batch, mut outcome) = (Batch::default(), Ok(()));
@@ -182,6 +183,9 @@ impl EntryBuilder<'_> {
                         self.follow_links(&mut trial, order.pseudonym, &[]);
                         batch.listed += trial.remarks.len();
                         remarks.extend(trial.remarks);
+                        continue;
+                    }
+                    if !has_rivals && self.links.is_alone(order.pseudonym) {
                         continue;
                     }
                     let reviewed = order.reviewed.as_deref().unwrap_or_default();

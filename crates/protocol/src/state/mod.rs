@@ -58,7 +58,7 @@ pub use member::Member;
 use paged::Map;
 pub(crate) use pair::Pair;
 use serde::{Deserialize, Serialize};
-use tamsin_transparency::{Branch, Hash, Head, Shelf, Spool, Tree};
+use tamsin_transparency::{Branch, Hash, Head, Shelf, Spool, Tree, root_of};
 use timeline::as_of;
 use unsure::UnknownLosses;
 use versions::Versions;
@@ -238,11 +238,11 @@ impl State {
         self.extend_era(now);
         self.expire_invitations(entry.time_ms);
         let facts = entry.facts();
-        let fact_tree: Tree = facts.iter().map(Fact::leaf).collect();
+        let leaves = Vec::from_iter(facts.iter().map(Fact::leaf));
         let header = Header {
             log_index,
             time_ms: entry.time_ms,
-            facts: fact_tree.root(),
+            facts: root_of(&leaves),
             rosters: rosters.unwrap_or_else(|| self.rosters_root()),
             epoch: self.epoch(),
         };
@@ -253,6 +253,7 @@ impl State {
         }
         self.header = Some(header);
         if let Some(place) = (facts.iter()).position(|fact| matches!(fact, Fact::Version { .. })) {
+            let fact_tree = Tree::from_iter(leaves);
             self.publication = Some((header, fact_tree.branch(place as u64)));
         }
         if entry

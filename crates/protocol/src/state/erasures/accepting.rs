@@ -163,7 +163,7 @@ impl Erasures {
 
     /// The identifier whose request took the erasure at `index` with it.
     pub(in crate::state) fn erased_with(&self, index: usize) -> Option<Pseudonym> {
-        if let Some(origin) = self.origin(self.all[index].0) {
+        if let Some(origin) = self.origin(self.located(index)) {
             return origin.erased_with;
         }
         // Earlier releases did not record it, but accepted a request ahead of those that it took.
