@@ -148,6 +148,7 @@ fn main() {
     for some in patients.chunks(size).take(rounds) {
         script.pass(2_000, &sites);
         script.said.clear();
+        script.entries.clear();
         storm(&mut script, &mut steps, &sites, some);
     }
     steps.print_medians();
@@ -164,6 +165,8 @@ fn main() {
         };
         *bytes.entry(kind).or_default() += encoded_bytes(message);
     }
+    let entries = script.entries.iter().map(|entry| entry.to_bytes().len());
+    bytes.insert("entries, for each other hub", entries.sum());
     for (kind, bytes) in bytes {
         println!("{:8} kB  {kind}", bytes / 1_000);
     }

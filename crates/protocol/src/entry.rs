@@ -1,6 +1,7 @@
 //! What the ledger holds.
 
 use std::num::NonZeroU16;
+use std::ops::RangeInclusive;
 
 use ed25519_dalek::{Signature, VerifyingKey};
 use serde::{Deserialize, Serialize};
@@ -8,6 +9,7 @@ use tamsin_transparency::{Hash, Tree, leaf_hash};
 
 use crate::encoding::encode;
 use crate::governance::{Approval, Attachment, Ballot, Governance, OpenProposal, Proposal};
+use crate::packing::{pack, unpack};
 use crate::runs::RunNews;
 use crate::systems::Declaration;
 use crate::trail::{Deposit, TrailMark};
@@ -17,8 +19,13 @@ use crate::{
     PatientLink, Pseudonym, Seal, SignedHead, SiteId, Slot, TrainingPlan, Vocabulary,
 };
 
-/// The first byte of every entry.
+/// The first byte of an ordinary entry.
 const FORMAT: u8 = 5;
+/// The first byte of an entry whose other bytes are [packed](pack).
+const PACKED_FORMAT: u8 = 6;
+/// Entries of these sizes are packed, since the leader sends each to every other hub. The ledger takes
+/// no larger ones.
+const PACKED_BYTES: RangeInclusive<usize> = 32 << 10..=32 << 20;
 
 /// One write to the ledger: all that the leading hub decided since its last.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -35,8 +42,8 @@ pub struct Entry {
 pub enum UnreadableEntry {
     /// A newer release wrote it.
     #[error(
-        "the ledger has an entry of format {0}, and this release reads format {FORMAT}; \
-         upgrade this hub"
+        "the ledger has an entry of format {0}, and this release reads formats {FORMAT} and \
+         {PACKED_FORMAT}; upgrade this hub"
     )]
     Format(u8),
     /// Every hub once ran a newer release than this one.
@@ -54,14 +61,20 @@ pub enum UnreadableEntry {
 impl Entry {
     /// The bytes to append.
     pub fn to_bytes(&self) -> Vec<u8> {
-        encode(&(FORMAT, self))
+        let plain = encode(&(FORMAT, self));
+        match PACKED_BYTES.contains(&plain.len()) {
+            true => [&[PACKED_FORMAT], &pack(&plain[1..])[..]].concat(),
+            false => plain,
+        }
     }
 
     /// The inverse of [`Entry::to_bytes`].
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, UnreadableEntry> {
+        let parse = |plain: &[u8]| postcard::from_bytes(plain).or(Err(UnreadableEntry::Malformed));
         let entry: Self = match bytes {
-            [FORMAT, rest @ ..] => {
-                postcard::from_bytes(rest).map_err(|_| UnreadableEntry::Malformed)?
+            [FORMAT, plain @ ..] => parse(plain)?,
+            [PACKED_FORMAT, packed @ ..] => {
+                parse(&unpack(packed, *PACKED_BYTES.end()).ok_or(UnreadableEntry::Malformed)?)?
             }
             [format, ..] => return Err(UnreadableEntry::Format(*format)),
             [] => return Err(UnreadableEntry::Malformed),

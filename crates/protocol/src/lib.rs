@@ -24,6 +24,7 @@ mod message;
 mod model;
 mod names;
 pub mod overview;
+pub mod packing;
 mod parcels;
 mod position;
 mod query;
