@@ -77,9 +77,9 @@ impl Question {
         let state = rules.state();
         let overview = || rules.overview(clock::now(), clock::wall_ms());
         let answer = match &self.query {
-            Query::Erasures { pseudonyms, .. } => {
-                Ok(Some(Answer::Erasures(state.statuses(pseudonyms))))
-            }
+            Query::Erasures { pseudonyms, .. } => Ok(Some(Answer::Erasures(
+                state.status_list(self.site, pseudonyms),
+            ))),
             Query::Preview(pseudonyms) => Ok(Some(Answer::Preview(
                 state.previews(pseudonyms),
                 state.erasures().unknown_rosters().iter().copied().collect(),

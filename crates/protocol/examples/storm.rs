@@ -114,10 +114,9 @@ fn storm(script: &mut Script, steps: &mut Steps, sites: &[u16], patients: &[Pseu
     steps.time("fence, complete and copy", || deliver(script, cosignatures));
 
     let state = script.hub.state();
-    steps.time("look all up", || {
-        let mut statuses = state.statuses(patients).into_iter();
-        assert!(statuses.all(|status| status.unwrap().stage == Stage::Complete));
-    });
+    steps.time("look all up", || state.status_list(SiteId(1), patients));
+    let mut statuses = state.statuses(patients).into_iter();
+    assert!(statuses.all(|status| status.unwrap().stage == Stage::Complete));
     steps.time("every site's audit trail", || {
         for &site in sites {
             follow_trail(state, site, place);

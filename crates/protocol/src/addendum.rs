@@ -8,7 +8,7 @@ use crate::{CompletionTimes, Era, Pseudonym, SiteId, Stage};
 /// Times are since 1970.
 ///
 /// Certificates contain this, so a change to any field needs a new format of those.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Addendum {
     /// The hospital.
     pub site: SiteId,

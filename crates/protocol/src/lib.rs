@@ -40,6 +40,7 @@ mod stage;
 mod state;
 mod statement;
 mod status;
+mod status_list;
 pub mod systems;
 pub mod trail;
 mod version;
@@ -89,6 +90,7 @@ pub use statement::{
     Work,
 };
 pub use status::{Asker, Completion, ErasureStatus, RosterStatus};
+pub use status_list::StatusList;
 pub use version::{Presence, Provenance, Version};
 pub use version_update::{SlotUpdate, VersionUpdate};
 pub use vocabulary::Vocabulary;

@@ -12,10 +12,10 @@ use crate::sealing::{KeyCopy, Keyring, SealedContribution};
 use crate::trail::{Deposit, TrailMark};
 use crate::{
     Admitted, Answer, Application, Attestation, Bookmark, Commitment, ConfigChange, Denial, Digest,
-    Endorsement, ErasureOrder, ErasureStatus, Fetch, Incarnation, LinkChange, LinkRefusal, Linked,
-    LogIndex, Millis, OmittedBuckets, Page, Piece, Provenance, Pseudonym, Query, Receipt,
-    RosterSignature, RosterStatus, RosterSummary, Seal, SealedCopies, SignedConfiguration,
-    SignedHead, SiteId, VersionUpdate,
+    Endorsement, ErasureOrder, Fetch, Incarnation, LinkChange, LinkRefusal, Linked, LogIndex,
+    Millis, OmittedBuckets, Page, Piece, Provenance, Pseudonym, Query, Receipt, RosterSignature,
+    RosterStatus, RosterSummary, Seal, SealedCopies, SignedConfiguration, SignedHead, SiteId,
+    StatusList, VersionUpdate,
 };
 
 /// Matches a reply to its call.
@@ -193,7 +193,7 @@ pub enum Reply {
     Done,
     /// These requests are in the ledger, in the order asked. If links make a list long, they are only
     /// its first ones, and the rest must be sent again.
-    Accepted(Vec<ErasureStatus>),
+    Accepted(StatusList),
     /// The links are in the ledger.
     Linked(Box<Linked>),
     /// Nothing has changed, because of the list at this place, counted from zero.

@@ -11,7 +11,7 @@ use crate::sealing::{Sample, Sampling};
 use crate::trail::{DamagedDeposit, Deposit, Deposited, TrailPage, TrailPlace};
 use crate::{
     Digest, ErasureStatus, LogIndex, Manifest, Millis, PatientLink, Position, Preview, Pseudonym,
-    SiteId, Stage, WaitingLink,
+    SiteId, Stage, StatusList, WaitingLink,
 };
 
 /// How far a site has come with a candidate.
@@ -127,7 +127,7 @@ pub enum Wanted {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Answer {
     /// In the order asked; nothing for a pseudonym that nobody asked to erase.
-    Erasures(Vec<Option<ErasureStatus>>),
+    Erasures(StatusList),
     /// In the order asked, and perhaps only for the first ones; and the sites whose rosters are
     /// unknown, which may hold anyone.
     Preview(Vec<Preview>, Vec<SiteId>),

@@ -10,7 +10,7 @@ use crate::{
 };
 
 /// What a client is told of an erasure. It covers the whole person. Times are since 1970.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ErasureStatus {
     /// The identifier, and the erasure's id.
     pub pseudonym: Pseudonym,
@@ -69,13 +69,14 @@ impl ErasureStatus {
 }
 
 /// Lets a site tell the request that caused an erasure from those that only asked for it again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Asker {
     /// The site that took that request.
     pub site: SiteId,
     /// The identifier that the request named, if that was another one of the same person.
     pub erased_with: Option<Pseudonym>,
-    /// See [`Asker::mark`]. Earlier releases did not record who had asked.
+    /// See [`Asker::mark`]. Earlier releases did not record who had asked, and a
+    /// [`StatusList`](crate::StatusList) has it only for the site that took the request.
     pub mark: Option<[u8; 8]>,
     /// The entry that took that request from a client. Zero if it came back from a lost ledger.
     pub taken_in: LogIndex,

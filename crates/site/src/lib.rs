@@ -227,15 +227,14 @@ impl Site {
         loop {
             let rest = &orders[accepted.len()..];
             let some = persons::batches(rest, CALL_PATIENTS_MAX, persons::weight)[0];
-            // The leader may take only the first ones, but it takes at least one.
-            let answers = |statuses: &[ErasureStatus]| {
-                let asked = some.iter().take(statuses.len().max(1));
-                let taken = statuses.iter().map(|status| status.pseudonym);
-                taken.eq(asked.map(|order| order.pseudonym))
-            };
-            match self.call(ClientRequest::Erase(some.to_vec())).await? {
-                Reply::Accepted(statuses) if answers(&statuses) => accepted.extend(statuses),
-                other => return Err(other.into()),
+            let reply = self.call(ClientRequest::Erase(some.to_vec())).await?;
+            let ordered = &pseudonyms[accepted.len()..][..some.len()];
+            if let Reply::Accepted(list) = &reply
+                && let Some(statuses) = list.of_accepted(ordered)
+            {
+                accepted.extend(statuses);
+            } else {
+                return Err(reply.into());
             }
             if accepted.len() == orders.len() {
                 break;
@@ -343,11 +342,14 @@ impl Site {
         pseudonyms: Vec<Pseudonym>,
         wait: Option<(Stage, u64)>,
     ) -> Result<Vec<Option<ErasureStatus>>, Error> {
-        let asked = pseudonyms.len();
-        match self.ask(Query::Erasures { pseudonyms, wait }).await? {
-            Answer::Erasures(statuses) if statuses.len() == asked => Ok(statuses),
-            other => Err(other.into()),
+        let named = pseudonyms.clone();
+        let answer = self.ask(Query::Erasures { pseudonyms, wait }).await?;
+        if let Answer::Erasures(list) = &answer
+            && let Some(statuses) = list.of(&named)
+        {
+            return Ok(statuses);
         }
+        Err(answer.into())
     }
 
     async fn done(&self, request: ClientRequest) -> Result<(), Error> {

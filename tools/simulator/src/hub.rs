@@ -199,7 +199,7 @@ impl HubProcess {
                 let state = self.hub.state();
                 let answer = match query {
                     Query::Erasures { pseudonyms, .. } => {
-                        Answer::Erasures(state.statuses(&pseudonyms))
+                        Answer::Erasures(state.status_list(site, &pseudonyms))
                     }
                     Query::Preview(pseudonyms) => {
                         Answer::Preview(state.previews(&pseudonyms), Vec::new())

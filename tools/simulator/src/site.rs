@@ -400,12 +400,16 @@ impl SiteProcess {
                 let pseudonyms = Vec::from_iter(orders.iter().map(|order| order.pseudonym));
                 env.oracle
                     .acknowledged(pseudonyms.iter().copied().collect(), disk);
+                let statuses = statuses.of_accepted(&pseudonyms);
+                let statuses = statuses.expect("the leader answers what it was asked");
                 env.oracle.answered(&pseudonyms, statuses.iter(), before);
             }
             (
                 Some(Waiting::Statuses(pseudonyms, before)),
                 Outcome::Reply(Reply::Answer(Answer::Erasures(statuses))),
             ) => {
+                let statuses = statuses.of(&pseudonyms);
+                let statuses = statuses.expect("the leader answers what it was asked");
                 env.oracle
                     .answered(&pseudonyms, statuses.iter().flatten(), before);
             }

@@ -8,7 +8,7 @@ use super::previews::Remainders;
 use super::{Located, State};
 use crate::{
     Asker, CompletionTimes, ErasureStatus, Finding, Pseudonym, Remainder, RosterStatus, SiteId,
-    Stage,
+    Stage, StatusList,
 };
 
 /// What the erasures of one person must share to have the same status: the person's number, when
@@ -147,6 +147,17 @@ impl State {
         let mut reporter = Reporter::new(self);
         let status = |&pseudonym| reporter.status(pseudonym);
         pseudonyms.iter().map(status).collect()
+    }
+
+    /// The same, as they are sent to the site `reader`.
+    pub fn status_list(&self, reader: SiteId, pseudonyms: &[Pseudonym]) -> StatusList {
+        let mut reporter = Reporter::new(self);
+        StatusList::new(pseudonyms.iter().map(|&pseudonym| {
+            let erased = self.erasures.locate(pseudonym)?;
+            let erasure = self.erasures.at(erased);
+            let requester = erasure.requester.filter(|_| erasure.asked_at == reader);
+            Some((reporter.unmarked_status(erased), requester))
+        }))
     }
 
     /// Where each pseudonym of a site's roster stands.

@@ -86,7 +86,7 @@ fn a_request_that_too_few_keepers_can_save_is_carried_out_and_refused() {
     kill(&mut script, 2..=3);
     script.said.clear();
     script.call(1, Call::erase([PATIENT]));
-    let statuses = Answer::Erasures(script.hub.state().statuses(&[PATIENT]));
+    let statuses = Answer::Erasures(script.hub.state().status_list(SiteId(1), &[PATIENT]));
     script.hub.answer(script.now, 1, 1, Reply::Answer(statuses));
     script.pass(6_000, &[1]);
     assert_eq!(replies(&mut script, 1), [Reply::Unkept, Reply::Unkept]);
@@ -101,7 +101,9 @@ fn one_of_two_hospitals_hears_of_a_completion_only_once_a_copy_of_it_is_saved() 
     script.stalled.extend([1, 2]);
     script.call(1, Call::erase([UNHELD]));
     assert_eq!(script.status(UNHELD).unwrap().stage, Stage::Complete);
-    let statuses = Reply::Answer(Answer::Erasures(script.hub.state().statuses(&[UNHELD])));
+    let statuses = Reply::Answer(Answer::Erasures(
+        script.hub.state().status_list(SiteId(1), &[UNHELD]),
+    ));
     script.hub.answer(script.now, 1, 1, statuses.clone());
     script.pass(100, &[1, 2]);
     assert!(!replies(&mut script, 1).contains(&statuses));

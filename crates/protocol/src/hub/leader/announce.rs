@@ -259,7 +259,12 @@ impl LeaderState {
             DeferredReply::Statuses(id, pseudonyms) => {
                 let subjects = state.subjects_for(pseudonyms.iter().copied());
                 self.tell_receipts(state, outputs, site, subjects);
-                let reply = ToSite::Reply(id, Reply::Accepted(statuses(state, &pseudonyms)));
+                let statuses = state.status_list(site, &pseudonyms);
+                assert!(
+                    statuses.has_all(),
+                    "invariant 3: a request is in the ledger before it is acknowledged"
+                );
+                let reply = ToSite::Reply(id, Reply::Accepted(statuses));
                 return self.confirm(state, outputs, now, site, Report::Request, reply);
             }
             DeferredReply::Linked(id, reply) => {
