@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use tamsin_ledger::{Backend, Ledger};
 use tamsin_node::{HubConfig, clock};
 use tamsin_protocol::hub::{Hub, LinkId, Output, Settings, Write};
-use tamsin_protocol::{Genesis, LogIndex, Query, State, ToSite, Vocabulary};
+use tamsin_protocol::{Genesis, LogIndex, Millis, Query, State, ToSite, Vocabulary};
 use tamsin_transparency::Shelf;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
@@ -19,7 +19,7 @@ use crate::answers::Question;
 use crate::changeover::Reports;
 use crate::health::Bulletin;
 use crate::input::{INPUTS_MAX, Input};
-use crate::peer::Peer;
+use crate::peer::{self, Peer};
 use crate::prover::ProofQueue;
 use crate::pulse::Pulse;
 use crate::shelf::FileShelf;
@@ -186,7 +186,7 @@ impl Driver {
             Input::Written => {
                 self.writing = false;
                 self.rules.set_hubs_voting(self.ledger.voting());
-                self.rules.written(now);
+                self.announce_write(now);
                 self.consult_witnesses();
                 self.carry_out();
             }
@@ -321,6 +321,15 @@ impl Driver {
         if let Some(signal) = self.stop_signal.take_if(|_| self.rules.has_resigned()) {
             _ = signal.send(());
         }
+    }
+
+    /// Tells the rules that their write is durable, and sends their first messages while they make the rest.
+    fn announce_write(&mut self, now: Millis) {
+        let mut full = Vec::new();
+        self.rules.written_with(now, &mut |outputs| {
+            full.extend(peer::send_first(&mut self.peers, outputs));
+        });
+        full.into_iter().for_each(|link| self.close(link));
     }
 
     fn carry_out(&mut self) {

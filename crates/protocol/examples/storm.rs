@@ -17,16 +17,18 @@ use script::Script;
 use tamsin_protocol::trail::TrailPlace;
 use tamsin_protocol::*;
 
+/// How long this thread has run.
+fn now_ms() -> f64 {
+    let time = clock_gettime(ClockId::ThreadCPUTime);
+    time.tv_sec as f64 * 1e3 + time.tv_nsec as f64 / 1e6
+}
+
 /// The milliseconds that each step took in each round.
 #[derive(Default)]
 struct Steps(Vec<(&'static str, f64)>);
 
 impl Steps {
     fn time<T>(&mut self, name: &'static str, work: impl FnOnce() -> T) {
-        let now_ms = || {
-            let time = clock_gettime(ClockId::ThreadCPUTime);
-            time.tv_sec as f64 * 1e3 + time.tv_nsec as f64 / 1e6
-        };
         let start_ms = now_ms();
         black_box(work());
         self.0.push((name, now_ms() - start_ms));
@@ -86,10 +88,19 @@ fn storm(script: &mut Script, steps: &mut Steps, sites: &[u16], patients: &[Pseu
         script.hub.receive(script.now, 1, call);
         script.hub.next_write(script.now, script.now)
     });
-    steps.time("apply it, until holders are told", || {
-        script.hub.written(script.now)
+    let mut moments = vec![now_ms()];
+    steps.time("apply it, copy it and reply", || {
+        script
+            .hub
+            .written_with(script.now, &mut |_| moments.push(now_ms()));
+        script.write_all();
     });
-    steps.time("copies, receipts and reply", || script.write_all());
+    steps
+        .0
+        .push(("(of which until holders are told)", moments[1] - moments[0]));
+    steps
+        .0
+        .push(("(and until keepers are)", moments[2] - moments[0]));
 
     let erasures = script.hub.state().erasures();
     let erased_at = erasures.get(patients[0]).unwrap().accepted;

@@ -41,7 +41,7 @@ pub use calls::CALL_PATIENTS_MAX;
 use ed25519_dalek::VerifyingKey;
 use election::Election;
 use leader::LeaderState;
-pub use output::{LinkId, Output, Write};
+pub use output::{Dispatch, LinkId, Output, Write};
 pub use quota::QUOTA_BYTES_DEFAULT;
 use reach::Reach;
 pub use reconfiguring::PROPOSALS_A_SITE_MAX;
@@ -469,6 +469,12 @@ impl Hub {
 
     /// The write in flight is durable.
     pub fn written(&mut self, now: Millis) {
+        self.written_with(now, &mut |_| {});
+    }
+
+    /// The same, but `dispatch` is offered the outputs whenever urgent ones are ready. Holders and keepers
+    /// can then start on a storm while the leader is still making its receipts and its reply.
+    pub fn written_with(&mut self, now: Millis, dispatch: Dispatch) {
         let entry = match self.in_flight.take() {
             Some(Write::Append(_, entry)) => Some(entry),
             Some(Write::Touch(_)) => None,
@@ -490,7 +496,7 @@ impl Hub {
                 hubs_voting: self.hubs_voting,
                 now,
             };
-            leader.announce(&written, &mut self.outputs);
+            leader.announce(&written, &mut self.outputs, dispatch);
         } else {
             self.reach.take_office(now, &self.state);
             self.election.forget_silence();

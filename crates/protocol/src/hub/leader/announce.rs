@@ -8,7 +8,7 @@ use super::{LeaderState, Written};
 use crate::governance::Change;
 use crate::hub::calls::CALL_PATIENTS_MAX;
 use crate::hub::entry_builder::{DeferredReply, LinkReply};
-use crate::hub::output::{LinkId, Output};
+use crate::hub::output::{Dispatch, LinkId, Output};
 use crate::hub::recovery::Report;
 use crate::hub::settings::GRACE_MS;
 use crate::hub::slots::Slots;
@@ -19,7 +19,12 @@ use crate::{
 
 impl LeaderState {
     /// Tells the sites what a write has changed, and then sends the replies that waited for it.
-    pub(in crate::hub) fn announce(&mut self, written: &Written, outputs: &mut Vec<Output>) {
+    pub(in crate::hub) fn announce(
+        &mut self,
+        written: &Written,
+        outputs: &mut Vec<Output>,
+        dispatch: Dispatch,
+    ) {
         let Written { state, now, .. } = *written;
         self.meanwhile = None;
         if self.head.is_none() {
@@ -46,6 +51,7 @@ impl LeaderState {
         if !written.events.is_empty() {
             // Pending erasures go first: they start the longest work.
             self.announce_erasures(written, outputs);
+            dispatch(outputs);
         }
         if self
             .configuration
@@ -74,6 +80,7 @@ impl LeaderState {
         for event in written.events {
             self.announce_event(written, outputs, event);
         }
+        dispatch(outputs);
         for (link, reply) in std::mem::take(&mut self.deferred) {
             self.send_deferred(written, outputs, link, reply);
         }
