@@ -15,12 +15,15 @@ use std::io;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
+use tamsin_protocol::packing::unpack;
 use tokio::time::{Instant, timeout};
 
 use crate::link::FrameReader;
 pub use message::{Message, Overtaking};
 pub use sending::send_all;
 
+/// The first byte of an envelope that holds another one, compressed. No wire format has this number.
+const PACKED: u8 = 0;
 /// The longest frame that is read.
 const FRAME_BYTES: usize = 256 << 10;
 /// The most bytes of one envelope.
@@ -43,6 +46,10 @@ fn invalid(problem: impl Into<String>) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, problem.into())
 }
 
+fn malformed() -> io::Error {
+    invalid("the peer sent a message that is malformed or too large")
+}
+
 /// The first byte of an envelope is the link's [format](crate::link::Formats).
 fn open_envelope<M: Message>(
     format: u8,
@@ -50,8 +57,9 @@ fn open_envelope<M: Message>(
     parsed_bytes_max: usize,
 ) -> io::Result<M> {
     match envelope {
-        [first, rest @ ..] if *first == format => bounded::from_bytes(rest, parsed_bytes_max)
-            .map_err(|_| invalid("the peer sent a message that is malformed or too large")),
+        [first, rest @ ..] if *first == format => {
+            bounded::from_bytes(rest, parsed_bytes_max).map_err(|_| malformed())
+        }
         _ => Err(invalid(format!(
             "the peer agreed to wire format {format}, and then sent another"
         ))),
@@ -107,7 +115,13 @@ impl Inbox {
         mut progress: impl FnMut(),
     ) -> io::Result<M> {
         match self.envelope(&mut progress).await? {
-            Envelope::InTurn(envelope) => self.open(&envelope),
+            Envelope::InTurn(envelope) => match &envelope[..] {
+                [PACKED, packed @ ..] if M::MAY_BE_PACKED => {
+                    let plain = unpack(packed, self.envelope_bytes_max);
+                    self.open(&plain.ok_or_else(malformed)?)
+                }
+                plain => self.open(plain),
+            },
             Envelope::Overtaking(envelope) => {
                 let message: M = self.open(&envelope)?;
                 match message.overtaking() {

@@ -2,10 +2,19 @@
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tamsin_protocol::{LogIndex, ToHub, ToSite};
+use tamsin_protocol::{Answer, LogIndex, Reply, ToHub, ToSite};
 
 /// A message of either direction.
 pub trait Message: Serialize + DeserializeOwned {
+    /// Whether messages of this direction may arrive compressed. A hub must know what a message will
+    /// cost it from the bytes that it has read, so sites compress nothing.
+    const MAY_BE_PACKED: bool = false;
+
+    /// Whether it lists things that differ in little but their pseudonyms, and so is worth compressing.
+    fn is_repetitive(&self) -> bool {
+        false
+    }
+
     /// Whether it need not be sent if a later message of its kind is waiting too.
     fn is_replaceable(&self) -> bool {
         false
@@ -43,6 +52,21 @@ impl Message for ToHub {
 }
 
 impl Message for ToSite {
+    const MAY_BE_PACKED: bool = true;
+
+    fn is_repetitive(&self) -> bool {
+        match self {
+            Self::Reply(
+                _,
+                Reply::Answer(Answer::Proof(_) | Answer::Sample(_) | Answer::Deposits(_)),
+            ) => false,
+            other => matches!(
+                other,
+                Self::Erase { .. } | Self::Receipts(_) | Self::Reply(..)
+            ),
+        }
+    }
+
     fn overtaking(&self) -> Option<Overtaking> {
         match *self {
             Self::Grant { watermark, .. } | Self::Renewal { watermark, .. } => {

@@ -5,15 +5,18 @@ use std::io;
 use std::time::Duration;
 
 use tamsin_protocol::LogIndex;
+use tamsin_protocol::packing::pack;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
-use super::{Message, OUTBOX_MESSAGES, Overtaking};
+use super::{Message, OUTBOX_MESSAGES, Overtaking, PACKED};
 use crate::link::FrameWriter;
 
 const KEEPALIVE: Duration = Duration::from_secs(1);
 /// Messages get the chance to overtake whenever a busy link has taken this many more bytes.
 const TURN_BYTES: usize = 16 << 10;
+/// A shorter envelope fits in one packet as it is.
+const PACKED_BYTES_MIN: usize = 1 << 10;
 
 /// Sends all that is put in `outbox`, until it is closed or the link breaks.
 pub async fn send_all<M: Message>(
@@ -106,6 +109,11 @@ impl<M: Message> Sender<M> {
     }
 
     fn envelope(&self, message: M) -> io::Result<Vec<u8>> {
-        postcard::to_stdvec(&(self.frames.format(), &message)).map_err(io::Error::other)
+        let plain = postcard::to_stdvec(&(self.frames.format(), &message));
+        let plain = plain.map_err(io::Error::other)?;
+        if message.is_repetitive() && plain.len() >= PACKED_BYTES_MIN {
+            return Ok([&[PACKED], &pack(&plain)[..]].concat());
+        }
+        Ok(plain)
     }
 }

@@ -6,8 +6,8 @@ use ed25519_dalek::SigningKey;
 use tamsin_node::link::{self, FrameReader, Listener};
 use tamsin_node::wire::{self, Inbox};
 use tamsin_protocol::{
-    Call, LinkAction, LinkChange, Provenance, Pseudonym, SignedHead, SiteId, SlotUpdate, Tag,
-    ToHub, ToSite, VersionUpdate,
+    Call, Digest, ErasureRequest, LinkAction, LinkChange, Position, Provenance, Pseudonym,
+    ReceiptKey, SignedHead, SiteId, SlotUpdate, Tag, ToHub, ToSite, VersionUpdate,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -170,4 +170,38 @@ async fn a_message_in_another_format_than_the_agreed_one_is_refused() {
         assert_eq!(error.kind(), std::io::ErrorKind::InvalidData);
         assert!(error.to_string().contains("and then sent another"));
     }
+}
+
+#[tokio::test]
+async fn a_storms_receipts_travel_in_half_their_size_and_no_hub_unpacks_anything() {
+    let receipt = |number: u32| {
+        let digest = Digest::of("test", &[&number.to_le_bytes()]);
+        let request = ErasureRequest {
+            position: Position {
+                epoch: 0,
+                tick: 1 << 50,
+            },
+            ..ErasureRequest::new(Pseudonym(*digest.0.first_chunk().unwrap()), 1 << 40)
+        };
+        ReceiptKey([1; 32]).issue(request, None)
+    };
+    let receipts = ToSite::Receipts((0..5_000).map(receipt).collect());
+    let send = async || {
+        let (outbox, reader) = connect(Duration::ZERO).await;
+        outbox.send(receipts.clone()).await.unwrap();
+        (outbox, reader)
+    };
+
+    let (_outbox, mut reader) = send().await;
+    let length = reader.recv().await.unwrap().unwrap();
+    let length = u32::from_le_bytes(length[..].try_into().unwrap());
+    // A pseudonym and a tag take 28 bytes.
+    assert!(length < 5_000 * 30, "{length}");
+
+    let (_outbox, reader) = send().await;
+    assert!(Inbox::new(reader).receive::<ToSite>().await.unwrap() == receipts);
+
+    let (_outbox, reader) = send().await;
+    let refusal = Inbox::new(reader).receive::<ToHub>().await.unwrap_err();
+    assert!(refusal.to_string().contains("and then sent another"));
 }
