@@ -273,8 +273,8 @@ pub enum ToSite {
     /// Answers [`ToHub::Kept`], once there is news. If the page `replaces_all`, the site is no keeper,
     /// and drops the copies that it has.
     Page { page: Box<Page>, replaces_all: bool },
-    /// The ledger has the site's word that it has retrained without these.
-    Attested(Vec<Pseudonym>),
+    /// The ledger has the site's word that it has retrained: the [`Attestation`] with this root.
+    Attested(Hash),
     /// Other hospitals' sender keys, as far as the next version needs new ones. A hospital that
     /// has yet to hear of this one has made no copy for it.
     Keys(Vec<(SiteId, Option<KeyCopy>)>),

@@ -127,7 +127,7 @@ async fn a_lease_overtakes_a_version_but_never_the_news_of_its_watermark_or_anot
         asked_at,
         watermark,
     };
-    let long = ToSite::Attested(vec![Pseudonym::default(); 10_000]);
+    let long = ToSite::SetAside(vec![(Pseudonym::default(), true); 10_000]);
     let messages = [renewal(1, 5), long, renewal(2, 5), renewal(3, 6)];
     assert_eq!(arrivals(&messages, 4).await, [0, 2, 1, 3]);
 }

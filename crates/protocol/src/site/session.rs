@@ -1,6 +1,6 @@
 //! One conversation with a leading hub, from its welcome on.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use tamsin_transparency::{Hash, Head};
@@ -56,6 +56,8 @@ pub(super) struct Session {
     /// Purges whose retraining may yet overtake them, oldest first, and when each is due.
     unsent_purges: VecDeque<(Millis, Vec<Purge>)>,
     unsent_retrained: Vec<Purge>,
+    /// The patients of each attestation of retraining that is on its way into the ledger, by its root.
+    attesting: BTreeMap<Hash, Vec<Pseudonym>>,
     /// The batch and name of the latest contribution.
     latest: Option<(u64, Digest)>,
     cosigned_watermark: Option<LogIndex>,
@@ -96,6 +98,7 @@ impl Session {
             unsent_offer: None,
             unsent_purges: VecDeque::new(),
             unsent_retrained: Vec::new(),
+            attesting: BTreeMap::new(),
             latest: None,
             cosigned_watermark: None,
             roster_snapshot: None,
@@ -185,7 +188,8 @@ impl Session {
                     replaces_all,
                 });
             }
-            ToSite::Attested(pseudonyms) => {
+            ToSite::Attested(root) => {
+                let pseudonyms = self.attesting.remove(&root).unwrap_or_default();
                 pseudonyms
                     .iter()
                     .for_each(|&pseudonym| core.holdings.discharge(pseudonym));
@@ -452,7 +456,7 @@ impl Session {
     }
 
     /// Signs for those of the patients of whom `claim` is news.
-    fn attest(&self, core: &mut Core, claim: Claim, mut purges: Vec<Purge>) {
+    fn attest(&mut self, core: &mut Core, claim: Claim, mut purges: Vec<Purge>) {
         for Purge { pseudonyms, .. } in &mut purges {
             pseudonyms.retain(|&pseudonym| core.holdings.attest(claim, pseudonym));
         }
@@ -467,6 +471,10 @@ impl Session {
                 &settings.origin,
                 &settings.signer,
             );
+            if claim == Claim::Retrained {
+                let patients = attestation.pseudonyms().collect();
+                self.attesting.insert(attestation.root, patients);
+            }
             core.send(ToHub::Attest(attestation));
         }
     }

@@ -37,6 +37,7 @@ mod relay;
 mod script;
 mod set_aside;
 mod stopping;
+mod storms;
 mod takeover;
 mod taking_back;
 mod vocabulary;

@@ -143,15 +143,14 @@ impl LeaderState {
                     .for_each(|site| self.slots.admit(now, site));
             }
             Event::Attest { site, attestation } => {
-                let (claim, pseudonyms) = (attestation.claim, attestation.pseudonyms());
+                let claim = attestation.claim;
                 if let Some(session) = self.sessions.get_mut(site) {
                     for pseudonym in attestation.pseudonyms() {
                         session.attesting.remove(&(claim, pseudonym));
                     }
                 }
                 if claim == Claim::Retrained {
-                    let message = ToSite::Attested(pseudonyms.collect());
-                    self.tell(state, outputs, *site, message);
+                    self.tell(state, outputs, *site, ToSite::Attested(attestation.root));
                 }
             }
             Event::Enact(ballot) if matches!(ballot.proposal.change, Change::Switch(_)) => {
