@@ -15,6 +15,7 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [The `mlp` learner](mlp-ensemble.md): tiny slices, and serving 800 networks.
 - [Cumulative slices](cumulative-slices.md): a step draws on every slice so far, and slicing stops costing accuracy.
 - [A base that always serves](a-base-that-always-serves.md): replayed members over the subtracted base, their share, and what hubs relay.
+- [Who sets the members' weight, and where is it kept?](the-members-weight.md) The hospitals, in the model spec but outside what is trained.
 - [Learners in Python](python-learners.md): our own ONNX interpreter, and what a worker costs.
 - [Ray only places workers](ray.md): keeping records out of Ray, telling slow from hung, and eight machines against one.
 - [Each hospital pins its own hardware](unlike-hardware.md): one model spec for processors and GPUs, and what a GPU showed.

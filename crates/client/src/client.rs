@@ -363,6 +363,13 @@ impl Client {
         self.post_bytes(path, Format::Csv.media_type(), body).await
     }
 
+    /// The served model's risks for the same rows, if its members had the weights 0 and 1.
+    pub async fn try_weights(&self, stays: &[Stay]) -> Result<ServedWeights, Error> {
+        let body = self.columns.to_csv(stays).into();
+        self.post_bytes("/v1/model/weights", Format::Csv.media_type(), body)
+            .await
+    }
+
     /// Drops the candidate and its checkpoints.
     pub async fn abandon(&self) -> Result<Model, Error> {
         self.json(self.request(Method::DELETE, "/v1/model/candidate"))

@@ -46,6 +46,7 @@ pub mod trail;
 mod version;
 mod version_update;
 mod vocabulary;
+mod weight;
 
 pub use account::Account;
 pub use addendum::{Addendum, CompletionDetail, LateHolding};
@@ -94,3 +95,4 @@ pub use status_list::StatusList;
 pub use version::{Presence, Provenance, Version};
 pub use version_update::{SlotUpdate, VersionUpdate};
 pub use vocabulary::Vocabulary;
+pub use weight::Weight;

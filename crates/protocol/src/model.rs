@@ -22,7 +22,8 @@ pub struct ModelSpec {
     pub features: String,
     /// The learner's own settings, as TOML.
     pub settings: String,
-    /// The settings of the base that the learner's members are served over, if there is one.
+    /// The settings of the base that the learner's members are served over, if there is one. They
+    /// may begin with the members' [weight](Self::weight).
     pub base: Option<String>,
 }
 
@@ -33,23 +34,28 @@ impl ModelSpec {
     /// What the base learns. A federation that serves nothing else has this very model spec, so
     /// members can come and go without the base being trained again.
     pub fn base_spec(&self) -> Option<Self> {
-        self.base.as_ref().map(|settings| Self {
+        self.base_settings().map(|settings| Self {
             learner: Self::BASE_LEARNER.into(),
             seed: self.seed,
             features: self.features.clone(),
-            settings: settings.clone(),
+            settings: settings.into(),
             base: None,
         })
     }
 
     /// Names the model spec by its content.
     pub fn name(&self) -> Digest {
+        self.name_with_base(self.base.as_deref())
+    }
+
+    /// The name that it would have with these settings of the base.
+    pub(crate) fn name_with_base(&self, base: Option<&str>) -> Digest {
         let Self {
             learner,
             seed,
             features,
             settings,
-            base,
+            base: _,
         } = self;
         let seed = seed.to_le_bytes();
         let mut fields = vec![
@@ -58,7 +64,7 @@ impl ModelSpec {
             features.as_bytes(),
             settings.as_bytes(),
         ];
-        fields.extend(base.as_deref().map(str::as_bytes));
+        fields.extend(base.map(str::as_bytes));
         Digest::of("tamsin recipe 1", &fields)
     }
 }

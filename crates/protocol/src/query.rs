@@ -21,6 +21,8 @@ pub struct Progress {
     pub candidate: Digest,
     /// Whether every shard has been trained to the end.
     pub ready: bool,
+    /// How many in a hundred of the site's records it has learned from.
+    pub percent_trained: u8,
     /// Why training fails, if it does.
     pub trouble: Option<String>,
 }

@@ -204,6 +204,8 @@ impl Combining {
 
     fn extent(&self, version: &Version, learner: &dyn Learner) -> Extent {
         let makeup = match learner.base() {
+            // Members that have no weight are not missed.
+            Some(_) if learner.blending().weight == 0.0 => Makeup::BaseAlone,
             Some(_) => Makeup::MembersOverBase,
             None if self.verdicts.members.is_empty() => Makeup::BaseAlone,
             None => Makeup::MembersAlone,

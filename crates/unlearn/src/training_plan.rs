@@ -231,9 +231,9 @@ impl TrainingPlan {
         self.layout == other.layout && self.is_same_model(other)
     }
 
-    /// Whether the two differ in their layout at most.
+    /// Whether the two differ at most in their layout and the members' weight.
     pub(crate) fn is_same_model(&self, other: &Self) -> bool {
-        self.spec == other.spec && self.learner.identity() == other.learner.identity()
+        self.learner.identity() == other.learner.identity() && self.spec.trains_like(&other.spec)
     }
 
     /// Names what this training plan's lineage, and that of its base, have to give. Also says why of

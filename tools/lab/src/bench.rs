@@ -138,6 +138,9 @@ pub(super) struct Federation {
     /// Serve its members alone, without the base under them
     #[arg(long)]
     no_base: bool,
+    /// The members' share of the model, from 0 to 1
+    #[arg(long, value_name = "SHARE", conflicts_with = "no_base")]
+    weight: Option<String>,
     /// Shards at each site
     #[arg(long)]
     shards: Option<String>,
@@ -159,6 +162,7 @@ impl Federation {
             lease,
             learner,
             no_base,
+            weight,
             shards,
             slices,
             checkpoints,
@@ -170,6 +174,7 @@ impl Federation {
                 (population.ids == Ids::Local).then(|| "local".into()),
             ),
             ("learner", learner),
+            ("weight", weight),
             ("shards", shards),
             ("slices", slices),
             ("checkpoints", checkpoints),

@@ -22,6 +22,7 @@ mod proposals;
 mod records;
 mod recovery;
 mod room;
+mod scoring;
 mod search;
 mod standby;
 pub mod status;
@@ -72,8 +73,8 @@ pub fn lanes() -> Vec<(Lane, OpenApiRouter<App>)> {
             proof::head, proof::entry, proof::keys
         ),
         lane!(&[Admin], 16 => recovery::consent, records::write_off, workers::write_off),
-        lane!(&[Admin], 4 => model::propose, model::abandon, model::switch),
-        lane!(&[Admin], 2 => predict::try_candidate),
+        lane!(&[Admin], 4 => model::propose, model::abandon, model::switch, scoring::note_score),
+        lane!(&[Admin], 2 => scoring::try_candidate, scoring::try_weights),
         lane!(&[Admin], 2 => standby::check_standby),
         lane!(&[Admin], 16 => proposals::approve, proposals::withdraw, lease::change),
         lane!(&[Erase, Audit], 16 => proposals::list, proposals::proposal),

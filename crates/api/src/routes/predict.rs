@@ -5,7 +5,7 @@ use axum::Json;
 use axum::extract::{Request, State};
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
-use tamsin_client::shapes::{BatchPrediction, CandidatePrediction, Driver, Prediction, Warning};
+use tamsin_client::shapes::{BatchPrediction, Driver, Prediction, Warning};
 use tamsin_learn::{Model, Vote};
 use tamsin_records::{Batch, Doubts, Labels, Row, STAY_HOURS_MAX, parse_question, screen};
 use utoipa::IntoParams;
@@ -168,50 +168,13 @@ fn ask_federation_for_table(
     })
 }
 
-/// Ask the candidate for a risk for every row of a table, in order to judge it
-///
-/// The site gathers every hospital's part of the candidate, combines them as it would after a
-/// switch, and keeps nothing. The answer owes nothing to a patient whose erasure was accepted
-/// before it was worked out.
-#[utoipa::path(
-    post, path = "/v1/model/candidate/predict", tag = "model",
-    request_body(content((Table = "text/csv"), (Table = "application/vnd.apache.parquet"))),
-    responses(
-        (status = 200, description = "The candidate's risks.", body = CandidatePrediction),
-        (status = 422, description = "There is no candidate, or the table is not valid."),
-    )
-)]
-pub async fn try_candidate(
-    State(app): State<App>,
-    request: Request,
-) -> Result<Json<CandidatePrediction>> {
-    let (mut batch, room) = table(request, app.columns.schema(Labels::Optional)).await?;
-    let systems = app.site.known_systems();
-    let trial = app.site.try_candidate(move |model| {
-        let patients = batch.stays.iter().map(|stay| systems.key(&stay.patient));
-        batch.unite(patients.collect())?;
-        // The candidate is judged on the inputs that it would be served.
-        screen_table(&mut batch);
-        let stays = batch.stays.iter();
-        let by_stay = stays.map(|stay| (!room.is_abandoned()).then(|| model.risks(&stay.rows)));
-        let risks = batch.in_row_order(by_stay.collect::<Option<Vec<_>>>().ok_or_else(hung_up)?);
-        require_known(&risks).map(|()| risks)
-    });
-    let trial = trial.await?;
-    Ok(Json(CandidatePrediction {
-        candidate_version: trial.version,
-        without: trial.without.iter().map(ToString::to_string).collect(),
-        risks: trial.value?,
-    }))
-}
-
 /// Ends work whose reply nobody would read.
-fn hung_up() -> Refusal {
+pub(super) fn hung_up() -> Refusal {
     Refusal::Malformed("the caller has hung up".into())
 }
 
 /// Refuses a prediction on which every member has failed, in a model without a base.
-fn require_known(risks: &[f64]) -> Result<()> {
+pub(super) fn require_known(risks: &[f64]) -> Result<()> {
     if risks.iter().any(|risk| risk.is_nan()) {
         let reason = "no member of the model gives a probability for these measurements, and it \
                       has no base; the site's status names the members";

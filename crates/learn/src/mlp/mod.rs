@@ -90,7 +90,7 @@ impl Mlp {
             )));
         }
         Ok(Self {
-            identity: Digest::of(CODE_VERSION, &[&spec.name().0]),
+            identity: Digest::of(CODE_VERSION, &[&spec.trained().0]),
             shape: Shape {
                 inputs: features.width(),
                 width: settings.width,

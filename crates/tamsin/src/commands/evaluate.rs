@@ -20,7 +20,7 @@ use crate::held_out::read_cohort;
 use crate::progress;
 use crate::target::{PATIENCE, Target};
 
-const STAYS_A_REQUEST: usize = 200;
+pub const STAYS_A_REQUEST: usize = 200;
 
 /// Judge the served model on patients that it was not trained on
 ///

@@ -140,6 +140,9 @@ pub fn run(args: Args) -> Result<()> {
     println!("  hubs     {hubs}");
     let over = options.spec.base.as_ref().map_or("", |_| ", over the base");
     println!("  learner  {}{over}", options.spec.learner);
+    if let Some(weight) = options.spec.weight() {
+        println!("  weight   {weight}");
+    }
     match ids {
         IdScope::Shared => println!("  ids      shared: an id is one person at every hospital"),
         IdScope::Local => println!("  ids      local: each hospital numbers its own patients"),

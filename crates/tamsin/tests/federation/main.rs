@@ -55,6 +55,7 @@ mod unruly;
 mod unsound;
 mod up;
 mod warnings;
+mod weights;
 mod whole_stays;
 mod workers;
 

@@ -205,6 +205,7 @@ async fn a_standby_and_the_federation_never_share_a_patient() -> Result<()> {
     try_to_install(&region, "site-1", &public[..12]).fails(1, "at least 10 stays with sepsis");
 
     try_to_install(&region, "site-1", &public).succeeds();
+    tamsin(region.dir(), "audit site-1").succeeds();
     let file = fs::read_to_string(region.dir().join("site-1/standby.json"))?;
     assert!(!file.contains(public[0].patient.expose()));
     let disguised = renamed(public[..3].to_vec(), "y");

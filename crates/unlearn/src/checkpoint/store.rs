@@ -229,7 +229,7 @@ impl CheckpointStore {
             checkpoint: digest_of(&self.secret, &state),
         };
         let label = Arc::new(Label {
-            spec: plan.spec.name(),
+            spec: plan.spec.trained(),
             layout: plan.layout,
             shard,
             head,
