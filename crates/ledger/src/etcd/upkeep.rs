@@ -52,6 +52,8 @@ struct Heard {
     revision: i64,
     /// When the revision was last seen to change. A status found at the start may be of any age.
     changed_at: Option<Instant>,
+    /// How long the ledger was when the hub last returned.
+    length_at_return: u64,
 }
 
 pub(super) async fn run(replica: Arc<Replica>) {
@@ -243,13 +245,19 @@ impl Upkeep {
         for (&hub, &(status, revision)) in &survey.statuses {
             let before = self.heard.get(&hub).map(|heard| heard.revision);
             if before != Some(revision) {
-                // The first status after a pause or a cut may have been made before it.
+                // The first few statuses after a pause or a cut may have been made before it.
                 let changed_at = self.heard.get(&hub).and_then(|heard| heard.changed_at);
                 let was_present = changed_at.is_some_and(|at| at.elapsed() < absence::ABSENCE);
-                let voting = status.voting && survey.head.is_some() && was_present;
+                let length = survey.head.map_or(0, |head| head.tip.length);
+                let earlier = self.heard.get(&hub).filter(|_| was_present);
+                let length_at_return =
+                    earlier.map_or(length, |heard| length.min(heard.length_at_return));
+                let has_returned = was_present && status.tip.length >= length_at_return;
+                let voting = status.voting && survey.head.is_some() && has_returned;
                 let heard = Heard {
                     status: HubStatus { voting, ..status },
                     revision,
+                    length_at_return,
                     changed_at: before.map(|_| Instant::now()),
                 };
                 self.heard.insert(hub, heard);
