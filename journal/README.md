@@ -92,6 +92,8 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [Libraries or handwork](libraries-or-handwork.md): what we gave up to libraries, and why a map and the etcd messages stay ours.
 - [What happens to a complete erasure when a holder turns up?](a-completion-never-changes.md) [A second reading](attacking-addenda.md) found nine faults in that.
 - [Which times stand when two histories of the ledger both have some?](which-times-stand.md)
+- [How does a hub catch up without filling the leader's link?](hub_never_catches_up_on_slow_link.md) Each hub drops the probes that its etcd member repeats.
+- [Where do the seconds of a change of leader go?](a-change-of-leader.md) Two elections in a row, and every roster sent again.
 
 ## Proof and security
 
@@ -160,7 +162,6 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [Requests get 503 once half the hospitals have closed, and lookups while too few keepers are up](attack-on-the-keepers.md)
 - [A request that returned alone left its link as a draft](keepers.md#what-is-open)
 - [A hub's memory grew with every load](hub_growth.md)
-- [A hub never caught up over a narrow link](hub_never_catches_up_on_slow_link.md)
 - [`records_missing` stayed true after a full resend](records_missing_never_clears.md)
 - [Which limits have no fix, and why?](limits-without-a-fix.md)
 
