@@ -21,6 +21,7 @@ mod leases;
 mod limited_linking;
 mod linking;
 mod output;
+mod pace;
 mod quota;
 mod reach;
 mod reconfiguring;

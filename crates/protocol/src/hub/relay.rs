@@ -9,9 +9,12 @@ use tamsin_transparency::Hash;
 use crate::model::version_name;
 use crate::sealing::{Cover, KeyringTree, SealedContribution};
 use crate::{
-    Budget, Digest, LogIndex, Manifest, Presence, SiteId, Slot, SlotUpdate, VersionUpdate,
-    encoded_bytes,
+    Budget, Digest, Layout, LogIndex, Manifest, Presence, ShardHead, SiteId, Slot, SlotUpdate,
+    VersionUpdate, encoded_bytes,
 };
+
+/// About what a version's provenance, and the head that it rests on, add to it.
+const PROOF_BYTES: usize = 700;
 
 /// A contribution that owes nothing to its site's pending erasures up to `applied`.
 pub(super) struct Offer {
@@ -20,6 +23,8 @@ pub(super) struct Offer {
     pub(super) manifest: Manifest,
     /// What a hub can see of its members' cost. The room for a base is not charged.
     pub(super) cost: Budget,
+    /// Whether every shard has all its slices.
+    pub(super) is_whole: bool,
     sealed: Arc<Sealed>,
     /// Whether it reaches the readers of this generation.
     reaches: Cell<Option<(u64, bool)>>,
@@ -47,11 +52,15 @@ impl Offer {
             keyring: keyring.root,
             parts: cover.part_fingerprints(),
         });
+        let are_whole =
+            |heads: &[ShardHead], slices| heads.iter().all(|head| head.slices == slices);
         is_possible.then(|| Self {
             applied,
             name,
             manifest: manifest.clone(),
             cost: Budget::relaying(bytes.saturating_sub(Budget::BASE_BYTES)),
+            is_whole: are_whole(&manifest.shards, manifest.slices)
+                && are_whole(&manifest.base, Layout::BASE.slices),
             sealed: Arc::new(Sealed {
                 cover,
                 keyring,
@@ -59,6 +68,16 @@ impl Offer {
             }),
             reaches: Cell::new(None),
         })
+    }
+
+    pub(super) fn has_key_of(&self, other: &Self) -> bool {
+        self.sealed.keyring.root == other.sealed.keyring.root
+    }
+
+    /// How many bytes of its cover a site lacks, if that has the offer `before`.
+    pub(super) fn bytes_since(&self, before: Option<&Self>) -> usize {
+        let known = before.map_or(&[][..], |before| &before.sealed.outline.parts);
+        encoded_bytes(&self.sealed.cover.change_from(known))
     }
 
     /// Whether every reader but `maker` has a copy of its key.
@@ -89,10 +108,12 @@ impl Readers {
         self.sites = sites;
     }
 
-    /// How many they are, if `site` is one of them.
-    pub(super) fn count_with(&self, site: SiteId) -> Option<usize> {
-        let is_reader = self.sites.binary_search(&site).is_ok();
-        is_reader.then_some(self.sites.len())
+    pub(super) fn has(&self, site: SiteId) -> bool {
+        self.sites.binary_search(&site).is_ok()
+    }
+
+    pub(super) fn count(&self) -> usize {
+        self.sites.len()
     }
 }
 
@@ -244,7 +265,7 @@ impl Relay {
             slots: slots.into(),
         };
         Update {
-            bytes: encoded_bytes(&version),
+            bytes: encoded_bytes(&version) + PROOF_BYTES,
             version,
             keyrings,
         }

@@ -1,6 +1,7 @@
 //! Which version one session was sent last, and whether its link has room for the next.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use super::relay::{Outline, Relay, Update};
@@ -9,8 +10,6 @@ use crate::{Digest, LogIndex};
 /// A site is sent no version while this many bytes of earlier ones are on their way to it. So a
 /// narrow link skips versions, and holds up no other site.
 const UNDER_WAY_BYTES_MAX: usize = 16 << 10;
-/// About what a version's provenance adds to it.
-const PROVENANCE_BYTES: usize = 512;
 
 #[derive(Default)]
 pub(super) struct SentVersions {
@@ -19,6 +18,8 @@ pub(super) struct SentVersions {
     held: BTreeSet<Digest>,
     /// The log index and the bytes of each that the site has yet to say it has received.
     under_way: VecDeque<(LogIndex, usize)>,
+    /// The log index of the last that it has received.
+    received: LogIndex,
 }
 
 impl SentVersions {
@@ -28,8 +29,13 @@ impl SentVersions {
         }
     }
 
-    pub(super) fn note_received(&mut self, log_index: LogIndex) {
-        self.under_way.retain(|&(sent, _)| sent > log_index);
+    /// Returns the log indexes of the versions that the site has now received or skipped.
+    pub(super) fn note_received(&mut self, log_index: LogIndex) -> RangeInclusive<LogIndex> {
+        let before = self.received;
+        while let Some((sent, _)) = self.under_way.pop_front_if(|(sent, _)| *sent <= log_index) {
+            self.received = sent;
+        }
+        before + 1..=self.received
     }
 
     /// What to send now, unless the site has been sent this version or its link has no room.
@@ -40,8 +46,8 @@ impl SentVersions {
             None => relay.first_update(&std::mem::take(&mut self.held)),
         };
         self.last = Some(Arc::clone(&relay.outline));
-        let bytes = update.bytes + PROVENANCE_BYTES;
-        self.under_way.push_back((update.version.log_index, bytes));
+        self.under_way
+            .push_back((update.version.log_index, update.bytes));
         Some(update)
     }
 

@@ -1,9 +1,11 @@
 //! Which contributions make the next version, and when a holder has kept an erasure waiting too
 //! long.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
 use super::depot::Depot;
+use super::pace::Pace;
 use super::quota::{OVERHEAD_BYTES, Priority, Quotas};
 use super::recovery::HeldBack;
 use super::relay::{Offer, Place, Readers, Relay};
@@ -13,8 +15,6 @@ use crate::{
     State, encoded_bytes,
 };
 
-/// Versions that clear no erasure are at least this far apart.
-const REFRESH_MS: Millis = 250;
 /// A holder that is alive but has nothing clean to offer is withdrawn after this long. It is far
 /// longer than the grace of a silent one, because withdrawing every busy site would stop all
 /// serving.
@@ -53,8 +53,10 @@ impl Pending {
 struct SiteProgress {
     heard_at: Millis,
     offer: Option<Offer>,
-    /// A newer offer, whose manifest the site's quota has yet to pay for.
-    unpaid: Option<Offer>,
+    /// A newer offer, which waits for room in a version or for the site's quota.
+    waiting: Option<Offer>,
+    /// When an offer was last taken in the site's present session.
+    taken_at: Option<Millis>,
     /// When it joined, if that was under this leader.
     admitted_at: Option<Millis>,
     /// The site's pending erasures that its slot is not yet clean of.
@@ -68,7 +70,60 @@ struct SiteProgress {
     released: Vec<Attestation>,
 }
 
+/// How soon a waiting offer should be in a version.
+enum Urgency {
+    /// No erasure waits for it.
+    Refresh,
+    /// One does, so it goes in the hospital's next turn.
+    Erasure,
+    /// Without it, the hospital could lose its slot, or some site be unable to open the version.
+    Immediate,
+}
+
 impl SiteProgress {
+    fn urgency(
+        &self,
+        state: &State,
+        now: Millis,
+        is_fit: impl Fn(&Offer) -> bool,
+    ) -> Option<Urgency> {
+        let waiting = self.waiting.as_ref()?;
+        let taken = self.offer.as_ref().filter(|_| self.taken_at.is_some());
+        let Some(taken) = taken.filter(|taken| taken.has_key_of(waiting) && is_fit(taken)) else {
+            return Some(Urgency::Immediate);
+        };
+        if waiting.applied == taken.applied && !self.attests_waiting_offer() {
+            return Some(Urgency::Refresh);
+        }
+        let oldest = self.oldest_pending(taken.applied);
+        let is_late = oldest.is_some_and(|oldest| now >= oldest.written_at + state.away_after_ms());
+        Some(match is_late || now >= self.heard_at + GRACE_MS {
+            true => Urgency::Immediate,
+            false => Urgency::Erasure,
+        })
+    }
+
+    /// Whether the site has attested a retraining that only its waiting offer may have. If the taken
+    /// offer has every shard, then it or the offer that fences the erasure has the retrained ones.
+    fn attests_waiting_offer(&self) -> bool {
+        let lacks_shards = |taken: &Offer| !taken.is_whole;
+        !self.attestations.is_empty()
+            && self.waiting.is_some()
+            && self.offer.as_ref().is_some_and(lacks_shards)
+    }
+
+    /// Takes the waiting offer, and returns about how many bytes each site must be sent for it. A site
+    /// that is over its quota keeps its last offer, or loses its slot if an erasure will wait no longer.
+    fn take_offer(&mut self, quotas: &mut Quotas, now: Millis, site: SiteId) -> Option<usize> {
+        let offer = self.waiting.take_if(|offer| {
+            let bytes = encoded_bytes(&offer.manifest) + 2 * OVERHEAD_BYTES;
+            quotas.spend(now, site, bytes, Priority::Ordinary)
+        })?;
+        let bytes = offer.bytes_since(self.offer.as_ref());
+        (self.offer, self.taken_at) = (Some(offer), Some(now));
+        Some(bytes)
+    }
+
     /// The oldest of the site's pending erasures after `clean_through`.
     fn oldest_pending(&self, clean_through: LogIndex) -> Option<&Pending> {
         let mut pending = self.pending.iter();
@@ -107,10 +162,10 @@ pub(super) struct Slots {
     /// When sites were last asked for all their contributions: at a takeover or a change of model
     /// spec.
     called_at: Millis,
-    planned_at: Millis,
     next: Option<Next>,
     current: Option<Relay>,
     pub(super) depot: Depot,
+    pub(super) pace: Pace,
     readers: Readers,
     /// When an erasure that earlier leaders did not clear runs out of time.
     inherited_due_at: Option<Millis>,
@@ -138,10 +193,10 @@ impl Slots {
         Self {
             sites,
             called_at: now,
-            planned_at: 0,
             next: None,
             current: None,
             depot: Depot::default(),
+            pace: Pace::default(),
             readers: Readers::default(),
             inherited_due_at: None,
             late_since: None,
@@ -212,7 +267,7 @@ impl Slots {
     }
 
     pub(super) fn offer(&mut self, site: SiteId, offer: Offer) {
-        self.progress(site).unpaid = Some(offer);
+        self.progress(site).waiting = Some(offer);
     }
 
     pub(super) fn attest(&mut self, site: SiteId, attestation: Attestation) {
@@ -236,17 +291,38 @@ impl Slots {
         ) = Default::default();
     }
 
-    /// A site that is over its quota keeps its last offer, or loses its slot if an erasure will
-    /// wait no longer.
-    fn pay_for_offers(&mut self, quotas: &mut Quotas, now: Millis) {
+    /// Takes the waiting offers that the next version has room for.
+    fn take_offers(&mut self, state: &State, quotas: &mut Quotas, now: Millis) {
+        let mut room_bytes = self.pace.advance(now);
+        let (is_fit, mut refreshes) = (fitness(state, &self.readers), Vec::new());
         for (&site, progress) in &mut self.sites {
-            let bytes = |offer: &Offer| encoded_bytes(&offer.manifest) + 2 * OVERHEAD_BYTES;
-            if let Some(offer) = progress
-                .unpaid
-                .take_if(|offer| quotas.spend(now, site, bytes(offer), Priority::Ordinary))
-            {
-                progress.offer = Some(offer);
+            match progress.urgency(state, now, |offer| is_fit(site, offer)) {
+                None => {}
+                Some(Urgency::Refresh) => refreshes.push((site, progress)),
+                Some(Urgency::Erasure) if !self.pace.has_turn(site) => {}
+                Some(Urgency::Erasure | Urgency::Immediate) => {
+                    let taken_bytes = progress.take_offer(quotas, now, site);
+                    if taken_bytes.is_some() {
+                        self.pace.use_turn(site);
+                    }
+                }
             }
+        }
+        if room_bytes == 0 {
+            return;
+        }
+        refreshes.sort_by_key(|(_, progress)| Reverse(progress.taken_at));
+        let mut has_taken = false;
+        while room_bytes > 0
+            && let Some((site, progress)) = refreshes.pop()
+        {
+            if let Some(bytes) = progress.take_offer(quotas, now, site) {
+                room_bytes = room_bytes.saturating_sub(bytes * self.readers.count());
+                has_taken = true;
+            }
+        }
+        if has_taken {
+            self.pace.took_refreshes(now, refreshes.is_empty());
         }
     }
 
@@ -260,25 +336,13 @@ impl Slots {
         if self.next.is_some() {
             return None;
         }
-        self.pay_for_offers(quotas, now);
         self.readers.set(self.readers(state, now));
+        self.take_offers(state, quotas, now);
         let spec = state.plans().serving.spec.name();
-        let present = state
-            .members()
-            .filter(|(_, member)| !member.removed)
-            .count();
-        let is_fit = |site, offer: &Offer| {
-            // A hospital's share shrinks when another joins, once it has had time to hear of that.
-            let sharers = self.readers.count_with(site).unwrap_or(present);
-            let budget = state.plans().serving.budget.among(sharers);
-            offer.manifest.spec == spec
-                && budget.spend(offer.cost).is_ok()
-                && offer.reaches(site, &self.readers)
-        };
+        let is_fit = fitness(state, &self.readers);
         let (mut choices, mut withheld) = (Vec::new(), Vec::new());
         // A cover does not name its model spec, and two specs can train the same members.
         let mut changed = (self.current.as_ref()).is_none_or(|relay| relay.spec != spec);
-        let mut urgent = false;
         for (site, member) in state.members() {
             let is_fit = |offer: &Offer| is_fit(site, offer);
             let (offer, clean_through) = match self.judge(state, now, site, member, is_fit) {
@@ -296,21 +360,15 @@ impl Slots {
                 "invariant 8: the log index that a slot is clean through never goes back"
             );
             changed |= (self.current.as_ref()).is_some_and(|relay| !relay.has(site, offer));
-            urgent |= clean_through != member.slot.clean_through;
+            changed |= clean_through != member.slot.clean_through;
             choices.push((site, member, offer, clean_through));
         }
-        if !changed && !urgent {
-            self.sites
-                .values_mut()
+        drop(is_fit);
+        if !changed {
+            self.attesters()
                 .for_each(|progress| progress.released.append(&mut progress.attestations));
             return None;
         }
-        let mut sites = self.sites.values();
-        urgent |= sites.any(|progress| !progress.attestations.is_empty());
-        if !urgent && now < self.planned_at + REFRESH_MS {
-            return None;
-        }
-
         let (next, mut excluded) = assemble(spec, choices);
 
         // These offers are sound, and return once nothing is held back.
@@ -321,17 +379,15 @@ impl Slots {
             let progress = self.progress(site);
             let clean_through = state.erasures().last_erasure(site);
             let tainted = progress
-                .unpaid
+                .waiting
                 .take_if(|offer| offer.applied < clean_through);
             let is_dropped = progress.offer.take().or(tainted).is_some();
-            is_dropped && progress.unpaid.is_none()
+            is_dropped && progress.waiting.is_none()
         });
-        self.sites
-            .values_mut()
+        self.attesters()
             .for_each(|progress| progress.publishing.append(&mut progress.attestations));
         self.depot.follow(&next.relay);
         self.next = Some(next);
-        self.planned_at = now;
         Some(excluded)
     }
 
@@ -382,6 +438,15 @@ impl Slots {
             let progress = self.sites.get(&site)?;
             let oldest = progress.oldest_pending(member.slot.clean_through)?;
             Some((site, oldest.written_at))
+        })
+    }
+
+    /// The sites whose attestations need not wait for an offer's turn.
+    fn attesters(&mut self) -> impl Iterator<Item = &mut SiteProgress> {
+        let sites = self.sites.iter_mut();
+        sites.filter_map(|(&site, progress)| {
+            let awaits_turn = progress.attests_waiting_offer() && !self.pace.has_turn(site);
+            (!awaits_turn).then_some(progress)
         })
     }
 
@@ -471,15 +536,35 @@ impl Slots {
             .map(|attestation| Event::Attest { site, attestation })
     }
 
-    /// The publication is in the ledger.
-    pub(super) fn published(&mut self, state: &State) {
+    /// The publication is in the ledger. Returns how many bytes of it a site lacks that has the last.
+    pub(super) fn published(&mut self, state: &State) -> usize {
         for (site, member) in state.members() {
             self.progress(site)
                 .pending
                 .retain(|erasure| erasure.log_index > member.slot.clean_through);
         }
         let relay = self.next.take().map(|next| next.relay);
+        let before = self.current.take().map(|relay| relay.outline);
         self.current = relay.map(|relay| relay.published_at(state.last_index()));
+        let bytes = |relay: &mut Relay| relay.update_since(&before.unwrap_or_default()).bytes;
+        self.current.as_mut().map_or(0, bytes)
+    }
+}
+
+/// Tells whether a version may have an offer of a site.
+fn fitness(state: &State, readers: &Readers) -> impl Fn(SiteId, &Offer) -> bool {
+    let plan = &state.plans().serving;
+    let present = state.members().filter(|(_, member)| !member.removed);
+    let (spec, present) = (plan.spec.name(), present.count());
+    move |site, offer| {
+        // A hospital's share shrinks when another joins, once it has had time to hear of that.
+        let sharers = match readers.has(site) {
+            true => readers.count(),
+            false => present,
+        };
+        offer.manifest.spec == spec
+            && plan.budget.among(sharers).spend(offer.cost).is_ok()
+            && offer.reaches(site, readers)
     }
 }
 

@@ -34,6 +34,7 @@ mod reach;
 mod real_site;
 mod recovery;
 mod relay;
+mod rounds;
 mod script;
 mod set_aside;
 mod stopping;

@@ -64,6 +64,8 @@ fn a_touch_beside_a_slow_entry_grants_the_leases_that_were_asked_for_before_it()
 #[test]
 fn a_touch_grants_nothing_beside_a_lapse_or_once_the_ledger_is_in_doubt() {
     let mut script = Script::new();
+    // A write answers the last askings, and then every lease runs out.
+    script.pass(200, &[]);
     script.now += LEASE_MS;
     assert!(granted_beside_an_entry(&mut script, |_| {}).is_empty());
 

@@ -130,12 +130,7 @@ impl LeaderState {
         match event {
             Event::Join(incarnation) => self.leases.grant(*incarnation, now),
             Event::Lapse(incarnation) => self.leases.lapse(*incarnation),
-            Event::Publish(_) => {
-                self.slots.published(state);
-                for (site, _) in state.members() {
-                    self.tell_version(state, outputs, site);
-                }
-            }
+            Event::Publish(_) => self.announce_version(state, outputs, now),
             Event::Admit(_) => {
                 let newcomer = state.members().map(|(site, _)| site).last();
                 newcomer

@@ -111,7 +111,8 @@ impl LeaderState {
             }
             ToHub::Keys(_) | ToHub::Offer { .. } | ToHub::Fetch(_) if !state.belongs(site) => true,
             ToHub::Received(log_index) => {
-                session.versions.note_received(log_index);
+                let versions = session.versions.note_received(log_index);
+                self.slots.pace.received(now, versions);
                 self.tell_version(state, outputs, site);
                 true
             }

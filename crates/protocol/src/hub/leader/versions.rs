@@ -2,9 +2,29 @@
 
 use super::LeaderState;
 use crate::hub::output::Output;
+use crate::hub::settings::GRACE_MS;
 use crate::{Millis, SiteId, State, ToSite};
 
 impl LeaderState {
+    /// A version has just been published.
+    pub(super) fn announce_version(
+        &mut self,
+        state: &State,
+        outputs: &mut Vec<Output>,
+        now: Millis,
+    ) {
+        let bytes = self.slots.published(state);
+        for (site, _) in state.members() {
+            self.tell_version(state, outputs, site);
+        }
+        let listening = self.sessions.iter().filter(|&(&site, session)| {
+            let is_heard = self.slots.silence_ms(now, site) < GRACE_MS;
+            session.is_welcomed() && state.belongs(site) && is_heard
+        });
+        let (sites, log_index) = (listening.count(), state.last_index());
+        self.slots.pace.sent(now, log_index, sites, sites * bytes);
+    }
+
     /// Sends what the site lacks of the newest version, after its copies of any new keys.
     pub(super) fn tell_version(&mut self, state: &State, outputs: &mut Vec<Output>, site: SiteId) {
         if state.is_halted() || !state.belongs(site) {
@@ -12,10 +32,9 @@ impl LeaderState {
         }
         let session = self.sessions.get_mut(&site);
         let session = session.filter(|session| session.is_welcomed());
-        let (Some(relay), Some(session)) = (self.slots.current(), session) else {
-            return;
-        };
-        let Some(update) = session.versions.next_update(relay) else {
+        let Some(update) =
+            session.and_then(|session| session.versions.next_update(self.slots.current()?))
+        else {
             return;
         };
         let others = update.keyrings.iter().filter(|(maker, _)| *maker != site);
