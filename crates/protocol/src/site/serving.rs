@@ -78,11 +78,6 @@ impl Serving {
         now < self.leased_until
     }
 
-    /// Whether the last lease covers no version that is installed.
-    pub(super) fn awaits_version(&self) -> bool {
-        self.newest < Some(self.leased_from)
-    }
-
     /// Never brings back a lease that has run out, not even that of one old version.
     pub(super) fn renew(
         &mut self,

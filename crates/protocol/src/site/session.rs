@@ -19,6 +19,9 @@ use crate::{
 /// subtracts needs a few milliseconds.
 const ONE_SIGNATURE_MS: Millis = 250;
 
+/// A site that is further behind than this many low watermarks signs for none of the older ones.
+const EARLIER_HEADS_MAX: usize = 64;
+
 /// The one enrolment in flight. There is only one, because each commits to the roster after the
 /// last.
 pub(super) struct Enrolment {
@@ -61,6 +64,8 @@ pub(super) struct Session {
     /// The batch and name of the latest contribution.
     latest: Option<(u64, Digest)>,
     cosigned_watermark: Option<LogIndex>,
+    /// The last head under each of the latest low watermarks but the present one, newest first.
+    earlier_heads: VecDeque<Head>,
     /// A roster snapshot not yet answered: its head, and the root of the roster at that head.
     roster_snapshot: Option<(Head, Hash)>,
 }
@@ -101,6 +106,7 @@ impl Session {
             attesting: BTreeMap::new(),
             latest: None,
             cosigned_watermark: None,
+            earlier_heads: VecDeque::new(),
             roster_snapshot: None,
         };
         core.trouble = None;
@@ -138,10 +144,12 @@ impl Session {
     pub(super) fn receive(&mut self, core: &mut Core, now: Millis, message: ToSite) -> Verdict {
         match message {
             ToSite::Head { head, proof } => {
-                // No version is installed below a watermark that the site has heard of. So if the
-                // lease needs the version that has just arrived, this is the last chance.
-                if head.head.watermark > self.head().watermark && core.serving.awaits_version() {
+                if head.head.watermark > self.head().watermark {
+                    // No version is installed below a watermark that the site has heard of, so this is
+                    // the last chance for the one that has just arrived.
                     self.follow_versions(core, now)?;
+                    self.earlier_heads.truncate(EARLIER_HEADS_MAX);
+                    self.earlier_heads.push_front(self.head());
                 }
                 return self.history.extend(core, head, &proof);
             }
@@ -197,9 +205,7 @@ impl Session {
             }
             ToSite::Keys(copies) => {
                 // They are for the version that follows, and may not open the last.
-                if core.serving.awaits_version() {
-                    self.follow_versions(core, now)?;
-                }
+                self.follow_versions(core, now)?;
                 core.versions.learn(&core.settings, copies);
             }
             ToSite::Version {
@@ -320,9 +326,15 @@ impl Session {
         }
     }
 
+    /// Signs the newest head whose low watermark the site has left behind. While erasures keep coming,
+    /// a site that lags a little never gets as far as the very newest.
     fn cosign(&mut self, core: &mut Core) {
-        let (head, settings) = (self.head(), &core.settings);
-        if self.cosigned_watermark < Some(head.watermark) && core.serving.has_left(head.watermark) {
+        let heads = [self.head()]
+            .into_iter()
+            .chain(self.earlier_heads.iter().copied());
+        let mut unsigned = heads.take_while(|head| self.cosigned_watermark < Some(head.watermark));
+        if let Some(head) = unsigned.find(|head| core.serving.has_left(head.watermark)) {
+            let settings = &core.settings;
             self.cosigned_watermark = Some(head.watermark);
             core.send(ToHub::Cosign(SignedHead::sign(
                 head,

@@ -132,13 +132,19 @@ fn a_version_that_the_lease_covers_is_installed_though_the_next_watermark_comes_
 }
 
 #[test]
+fn a_site_signs_for_the_watermark_that_it_has_left_though_it_has_heard_of_the_next() {
+    assert!(assert_is_installed_before(|head| head));
+}
+
+#[test]
 fn a_version_that_the_lease_covers_is_installed_though_the_next_keys_come_with_it() {
     assert_is_installed_before(|_| ToSite::Keys(Vec::new()));
 }
 
 /// On a link that is a little behind, the first news of the next version follows the last version at
-/// once. `news` makes that of the head with the next watermark.
-fn assert_is_installed_before(news: impl Fn(ToSite) -> ToSite) {
+/// once. `news` makes that of the head with the next watermark. Returns whether the site has signed for
+/// the first watermark, and for no later one.
+fn assert_is_installed_before(news: impl Fn(ToSite) -> ToSite) -> bool {
     let mut script = Script::founded(2);
     let patients = [PATIENT, Pseudonym([8; 16])];
     for patient in patients {
@@ -172,14 +178,16 @@ fn assert_is_installed_before(news: impl Fn(ToSite) -> ToSite) {
     }
     site.rules.advance(10 * LEASE_MS, &Empty);
 
-    let (mut installed, mut leased_from) = (None, 0);
+    let (mut installed, mut leased_from, mut signed) = (None, 0, None);
     for output in site.rules.take_outputs() {
         match output {
             Output::Install { version, .. } => installed = Some(version.log_index),
+            Output::Send(ToHub::Cosign(cosigned)) => signed = Some(cosigned.head.watermark),
             Output::Extend { watermark, .. } => leased_from = watermark,
             _ => {}
         }
     }
     assert!(site.rules.is_connected() && leased_from == watermarks[0]);
     assert!(installed >= Some(leased_from), "the lease covers nothing");
+    signed == Some(watermarks[0])
 }
