@@ -141,13 +141,19 @@ impl Driver {
             pulse.begin_step(self.leading.then_some(self.written_length));
             self.bulletin
                 .post(&self.rules, &*self.ledger, self.caught_up);
-            _ = timeout(TICK, inbox.recv_many(&mut batch, INPUTS_MAX)).await;
+            _ = timeout(self.rest(), inbox.recv_many(&mut batch, INPUTS_MAX)).await;
             for input in batch.drain(..) {
                 if let Err(error) = self.handle(input).and_then(|()| self.check_origin()) {
                     return error;
                 }
             }
         }
+    }
+
+    /// How long the rules can do without hearing of the time.
+    fn rest(&self) -> Duration {
+        let left = |until: Millis| Duration::from_millis(until.saturating_sub(clock::now()));
+        self.rules.gathers_until().map_or(TICK, left).min(TICK)
     }
 
     fn handle(&mut self, input: Input) -> Result<(), Error> {
@@ -183,6 +189,10 @@ impl Driver {
             }
             Input::Touching => self.rules.touching(),
             Input::Touched => self.rules.touched(now),
+            Input::SideTouchEnded(has_succeeded) => {
+                self.rules.set_hubs_voting(self.ledger.voting());
+                self.rules.end_side_touch(now, has_succeeded);
+            }
             Input::Written => {
                 self.writing = false;
                 self.rules.set_hubs_voting(self.ledger.voting());
@@ -273,12 +283,7 @@ impl Driver {
             && !self.has_just_applied
             && let Some(write) = self.rules.next_write(clock::now(), clock::wall_ms())
         {
-            let (Write::Append(length, _) | Write::Touch(length)) = write;
-            (self.writing, self.written_length) = (true, length);
-            let (ledger, inputs) = (Arc::clone(&self.ledger), self.inputs.clone());
-            let before = self.before_next_write;
-            self.before_next_write.claim = ledger_io::claim_in(&write);
-            self.spawn(ledger_io::write(ledger, write, before, inputs));
+            self.begin(write);
         }
         if self.rules.is_following() && !self.reading {
             self.reading = true;
@@ -311,6 +316,18 @@ impl Driver {
         }
         self.carry_out();
         self.advance_stop();
+    }
+
+    fn begin(&mut self, write: Write) {
+        let (Write::Append(length, _) | Write::Touch(length)) = write;
+        if self.rules.begin_side_touch() {
+            return self.spawn(ledger_io::side_touch(Arc::clone(&self.ledger), length));
+        }
+        (self.writing, self.written_length) = (true, length);
+        let (ledger, inputs) = (Arc::clone(&self.ledger), self.inputs.clone());
+        let before = self.before_next_write;
+        self.before_next_write.claim = ledger_io::claim_in(&write);
+        self.spawn(ledger_io::write(ledger, write, before, inputs));
     }
 
     fn advance_stop(&mut self) {

@@ -31,6 +31,8 @@ pub(crate) enum Input {
     Touching,
     /// That touch has succeeded.
     Touched,
+    /// A [side touch](Hub::begin_side_touch) has ended, and whether it has succeeded.
+    SideTouchEnded(bool),
     Written,
     /// The write in flight lost to another hub's.
     Overtaken,

@@ -155,6 +155,15 @@ pub(crate) async fn write(
     }
 }
 
+/// Tries a side touch once. The write that follows a failure persists, and looks for warnings.
+pub(crate) async fn side_touch(
+    ledger: Arc<dyn Ledger>,
+    length: LogIndex,
+) -> Result<Input, crate::Error> {
+    let has_succeeded = matches!(ledger.touch(length).await, Ok(Outcome::Written));
+    Ok(Input::SideTouchEnded(has_succeeded))
+}
+
 async fn commit(
     ledger: &dyn Ledger,
     write: Write,

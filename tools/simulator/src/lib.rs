@@ -113,6 +113,8 @@ pub struct Counts {
     pub lease_changes: u64,
     /// Fences that were written while leases of an earlier, greater length may have been running.
     pub fences_after_shortening: u64,
+    /// Writes that began while a touch was in flight, and may have overtaken it.
+    pub writes_beside_a_touch: u64,
     /// Erasures completed.
     pub erasures: u64,
 }
@@ -147,6 +149,7 @@ impl std::ops::AddAssign for Counts {
         self.resignations += other.resignations;
         self.lease_changes += other.lease_changes;
         self.fences_after_shortening += other.fences_after_shortening;
+        self.writes_beside_a_touch += other.writes_beside_a_touch;
         self.erasures += other.erasures;
     }
 }

@@ -64,6 +64,7 @@ fn ten_thousand_seeds_keep_every_promise() {
         "{counts:?}"
     );
     assert!(counts.joint_decisions > 1_000, "{counts:?}");
+    assert!(counts.writes_beside_a_touch > 10_000, "{counts:?}");
 }
 
 #[test]

@@ -6,7 +6,7 @@
 //!
 //! The driver loops: feed it what arrives, call [`Hub::next_write`], perform the [`Write`], report
 //! the outcome, and carry out [`Hub::take_outputs`]. One write is in flight at a time, so work
-//! batches itself.
+//! batches itself. Only [a touch](Hub::begin_side_touch) may run beside it.
 
 mod asserting;
 mod calls;
@@ -15,12 +15,14 @@ mod depot;
 mod election;
 mod entry_builder;
 mod erasing;
+mod gathering;
 mod handover;
 mod leader;
 mod leases;
 mod limited_linking;
 mod linking;
 mod output;
+mod overlap;
 mod pace;
 mod quota;
 mod reach;
@@ -92,6 +94,10 @@ pub struct Hub {
     heartbeats_seen: u32,
     links: BTreeMap<LinkId, VerifyingKey>,
     in_flight: Option<Write>,
+    /// Whether the driver has yet to end a side touch, which may be one of an earlier term of office.
+    has_side_touch: bool,
+    /// See [`Hub::gathers_until`].
+    gathers_until: Option<Millis>,
     hubs_voting: u32,
     election: Election,
     reach: Reach,
@@ -118,6 +124,8 @@ impl Hub {
             heartbeats_seen: 0,
             links: BTreeMap::new(),
             in_flight: None,
+            has_side_touch: false,
+            gathers_until: None,
             hubs_voting: 0,
             election: Election::default(),
             reach: Reach::default(),
@@ -358,6 +366,7 @@ impl Hub {
     /// Lets time pass, and returns the next write if one is due. Call it after every batch of
     /// input.
     pub fn next_write(&mut self, now: Millis, wall_ms: u64) -> Option<Write> {
+        self.gathers_until = None;
         if let Role::Leading(leader) = &mut self.role {
             if self.vouched_to >= self.state.started_at() {
                 leader.vouch();
@@ -404,7 +413,16 @@ impl Hub {
                 self.follow(now + GRACE_MS);
                 return None;
             }
-            Role::Leading(leader) => leader.next_events(&self.state, now, wall_ms)?,
+            Role::Leading(leader) => {
+                self.gathers_until = leader.gathers_until(&self.state, now);
+                if self.gathers_until.is_some() {
+                    return None;
+                }
+                leader.plan_version(&self.state, &mut self.outputs, now);
+                let events = leader.next_events(&self.state, now, wall_ms)?;
+                leader.gathering.note_write(now);
+                events
+            }
         };
         assert!(
             events.iter().all(|event| self.state.may_hold(event)),

@@ -123,6 +123,16 @@ impl Calls {
             .inspect(|(.., bytes)| self.bytes -= bytes)
     }
 
+    pub(super) fn has_erasure(&self) -> bool {
+        let mut calls = self.queue.iter();
+        calls.any(|(_, call, _)| matches!(call, Call::Erase(_)))
+    }
+
+    pub(super) fn are_all_queries(&self) -> bool {
+        let mut calls = self.queue.iter();
+        calls.all(|(_, call, _)| matches!(call, Call::Query(_)))
+    }
+
     pub(super) fn has_lookup(&self) -> bool {
         !self.lookups.is_empty()
     }

@@ -432,6 +432,22 @@ impl Slots {
         ends_at.min(self.late_since.map_or(ends_at, hurried))
     }
 
+    /// Whether every holder of one entry's erasures has made an offer that is clean of them, and that
+    /// is not published yet.
+    pub(super) fn has_all_offers_for_an_entry(&self, state: &State) -> bool {
+        let mut by_entry = BTreeMap::new();
+        for (site, member) in state.members() {
+            if let Some(progress) = self.sites.get(&site)
+                && let Some(oldest) = progress.oldest_pending(member.slot.clean_through)
+            {
+                let newest = progress.waiting.as_ref().or(progress.offer.as_ref());
+                let has_offered = newest.is_some_and(|offer| offer.applied >= oldest.log_index);
+                *by_entry.entry(oldest.log_index).or_insert(true) &= has_offered;
+            }
+        }
+        by_entry.into_values().any(|has_all| has_all)
+    }
+
     /// The sites whose slots are not clean of every erasure, and when the oldest of those was written.
     fn uncleared(&self, state: &State) -> impl Iterator<Item = (SiteId, Millis)> {
         state.members().filter_map(|(site, member)| {

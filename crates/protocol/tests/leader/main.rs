@@ -28,6 +28,7 @@ mod losses;
 mod lost_links;
 mod lying_hub;
 mod members;
+mod overlap;
 mod pace;
 mod purges;
 mod reach;

@@ -27,6 +27,7 @@ impl LeaderState {
     ) {
         let Written { state, now, .. } = *written;
         self.meanwhile = None;
+        self.supersede_side_touch();
         if self.head.is_none() {
             // Sites that connected during the first write are greeted only now, however long it took.
             self.heard_at = now;
@@ -49,6 +50,7 @@ impl LeaderState {
             .for_each(|survey| survey.listened(listened_ms));
         self.announce_wait(state, outputs);
         if !written.events.is_empty() {
+            self.gathering.note_entry(state, written.events, now);
             // Pending erasures go first: they start the longest work.
             self.announce_erasures(written, outputs);
             dispatch(outputs);

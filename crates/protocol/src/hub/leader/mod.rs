@@ -2,9 +2,11 @@
 //! the `next_entry`, and once that is written, `announce` it and `welcome` the sites that wait.
 
 mod announce;
+mod gathering;
 mod meanwhile;
 mod next_entry;
 mod receive;
+mod side_touch;
 mod stopping;
 mod versions;
 mod welcome;
@@ -15,6 +17,7 @@ use std::sync::Arc;
 use ed25519_dalek::VerifyingKey;
 
 use super::entry_builder::DeferredReply;
+use super::gathering::Gathering;
 use super::leases::Leases;
 use super::output::{LinkId, Output};
 use super::quota::{Quotas, Welcomes};
@@ -39,6 +42,13 @@ pub(super) struct Written<'a> {
     pub(super) now: Millis,
 }
 
+/// What waits for a [side touch](side_touch).
+struct SideTouch {
+    /// Only answers and grants.
+    replies: Vec<(LinkId, DeferredReply)>,
+    has_failed: bool,
+}
+
 pub(super) struct LeaderState {
     sessions: BTreeMap<SiteId, Session>,
     sites: BTreeMap<LinkId, SiteId>,
@@ -60,6 +70,8 @@ pub(super) struct LeaderState {
     /// What to grant once the touch beside that write succeeds. Nothing unless the write is one that
     /// grants leases itself.
     meanwhile: Option<Vec<(LinkId, DeferredReply)>>,
+    side_touch: Option<SideTouch>,
+    pub(super) gathering: Gathering,
     pub(super) keeping: Keeping,
     confirmations: Confirmations,
     naming: Naming,
@@ -103,6 +115,8 @@ impl LeaderState {
             roster_snapshots: RosterSnapshots::default(),
             deferred: Vec::new(),
             meanwhile: None,
+            side_touch: None,
+            gathering: Gathering::default(),
             keeping: Keeping::new(settings.receipt_key, precautions),
             confirmations: Confirmations::default(),
             naming: Naming::new(&precautions.fail_together),
@@ -185,6 +199,11 @@ impl LeaderState {
             self.heard_at += deaf_ms;
         }
         self.serve_keepers(state, outputs, now);
+        self.fetch_members(outputs, now);
+    }
+
+    /// Call this only when a write may begin, so that the version has every offer that has come by then.
+    pub(super) fn plan_version(&mut self, state: &State, outputs: &mut Vec<Output>, now: Millis) {
         // When all sites fall silent at once, the fault is more likely here, and withdrawing helps
         // nobody.
         if self.is_trusted(state)
@@ -196,7 +215,6 @@ impl LeaderState {
                 .into_iter()
                 .for_each(|site| self.dismiss(outputs, site));
         }
-        self.fetch_members(outputs, now);
     }
 
     /// Sends the pages that are due, and the replies that the keepers no longer hold up. Neither needs

@@ -104,6 +104,15 @@ impl LeaderState {
                 .filter(|(_, it)| it.has_unnoted_records);
             entry.unnoted = unnoted.map(|(&site, _)| site).collect();
         }
+        let has_only_queries = entry.events.is_empty()
+            && self.deferred.is_empty()
+            && self
+                .sessions
+                .values()
+                .all(|session| session.calls.are_all_queries());
+        if has_only_queries && self.is_touching() {
+            return None;
+        }
         self.add_calls(&mut entry);
         self.add_lookups(&mut entry);
         if must_begin_setting_aside(&entry, trusted) {
@@ -111,7 +120,7 @@ impl LeaderState {
         }
         // Leases ride on writes that happen anyway, so many sites cost no more writes than few.
         let is_idle = entry.events.is_empty() && self.deferred.is_empty();
-        if is_idle && now < self.built_at + HEARTBEAT_MS {
+        if is_idle && now < self.built_at + HEARTBEAT_MS && !self.has_failed_touch() {
             return None;
         }
         if trusted {

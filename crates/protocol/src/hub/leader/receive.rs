@@ -164,6 +164,7 @@ impl LeaderState {
                 possible
             }
             ToHub::Call(id, call) => {
+                self.gathering.note_call(now);
                 if !session.calls.push(now, id, call) {
                     let busy = Reply::Unavailable("the hub is overloaded".into());
                     outputs.push(Output::Send(session.link, ToSite::Reply(id, busy)));
