@@ -155,7 +155,7 @@ impl CatchUp {
                 page: Some(page), ..
             }) => {
                 let store = match &replica.member {
-                    Some(member) => Store(Guarded::new(member.local_client(), None)),
+                    Some(member) => Store::new(Guarded::new(member.local_client(), None)),
                     None => replica.store.clone(),
                 };
                 let entries = store.open(page).await;

@@ -11,6 +11,7 @@ mod loan;
 mod loss;
 mod member;
 mod owner;
+mod parts;
 mod store;
 mod upkeep;
 mod wire;
@@ -156,7 +157,7 @@ impl Etcd {
         losses: Losses,
         member: Option<Arc<Signals>>,
     ) -> Self {
-        let (store, archive) = (Store(client), Arc::new(archive));
+        let (store, archive) = (Store::new(client), Arc::new(archive));
         let replica = Arc::new(Replica {
             hub,
             hubs,
