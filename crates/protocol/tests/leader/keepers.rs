@@ -146,6 +146,7 @@ fn a_storm_costs_each_keeper_about_forty_bytes_a_request_and_the_others_nothing(
     let mut script = founded();
     script.said.clear();
     script.call(SITES, Call::erase((0..STORM).map(random)));
+    script.pass(2_050, &sites(1..=SITES));
     for site in 1..=SITES {
         let bytes = encoded_bytes(&script.copies(site)) / STORM;
         let expected = if site <= 7 { 32..=42 } else { 0..=0 };
@@ -429,4 +430,31 @@ fn hospitals_that_are_gone_for_good_can_be_removed_if_the_hubs_wait_for_all_site
         let reply = script.call(1, Call::erase([PATIENT]));
         assert_eq!(reply.is_some(), waits_for_all_sites, "{reply:?}");
     }
+}
+
+#[test]
+fn a_storms_copies_go_to_five_keepers_first_and_to_a_sixth_as_soon_as_one_is_slow() {
+    let mut script = founded();
+    let served = |script: &Script| {
+        let has_copies = |&site: &u16| !script.copies(site).is_empty();
+        Vec::from_iter((1..=7).filter(has_copies))
+    };
+    script.stalled.extend([1, 2]);
+    assert_eq!(
+        script.call(SITES, Call::erase((0..1_000).map(numbered))),
+        None
+    );
+    assert_eq!(served(&script), sites(1..=5));
+    script.pass(550, &sites(1..=SITES));
+    assert!(matches!(
+        replies(&mut script, SITES)[..],
+        [.., Reply::Accepted(_)]
+    ));
+
+    let mut script = founded();
+    let reply = script.call(SITES, Call::erase((0..1_000).map(numbered)));
+    assert!(matches!(reply, Some(Reply::Accepted(_))));
+    assert_eq!(served(&script), sites(1..=5));
+    script.pass(2_050, &sites(1..=SITES));
+    assert_eq!(served(&script), sites(1..=7));
 }
