@@ -40,6 +40,7 @@ use self::settings::Settings;
 pub use self::settings::narrowed_to;
 use crate::ensemble::BASE_RATE;
 use crate::features::{Direction, Features};
+use crate::vectors::vectorised;
 use crate::{Combiner, Error, Learner, Model, Reversible, Run, Seed, Summation, Tally};
 
 pub(crate) const DEFAULT_SETTINGS: &str = include_str!("settings.toml");
@@ -119,9 +120,15 @@ impl Form {
         for stay in stays {
             self.features.each_example(stay, |row, inputs| {
                 let septic = row.label == Some(true);
-                self.basis.expand(inputs, &mut columns);
+                self.basis.expand(self.arch, inputs, &mut columns);
                 columns.push(if septic { ONE } else { 0.0 });
-                batches[usize::from(septic)].push(&columns, cells);
+                vectorised(
+                    self.arch,
+                    #[inline(always)]
+                    || {
+                        batches[usize::from(septic)].push(&columns, cells);
+                    },
+                );
             });
         }
         batches.iter_mut().for_each(|batch| batch.flush(cells));
