@@ -10,13 +10,10 @@ use crate::error::Error;
 const SAMPLE_PATIENTS: usize = 5_000;
 
 impl Engine {
-    /// A number that changes whenever the records in [`Self::sample_census`] do.
-    pub fn sample_fingerprint(&self) -> u128 {
-        let fingerprints = self
-            .sample()
-            .into_iter()
-            .map(|(_, fingerprint)| fingerprint);
-        fingerprints.fold(0, u128::wrapping_add)
+    /// For each patient in [`Self::sample_census`], a number that changes whenever their records do.
+    pub fn sample_fingerprints(&self) -> Vec<u128> {
+        let sample = self.sample().into_iter();
+        sample.map(|(_, fingerprint)| fingerprint).collect()
     }
 
     /// Reads and counts the records of a fair sample of the patients, or of all if they are few.
