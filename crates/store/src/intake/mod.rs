@@ -37,7 +37,8 @@ impl Chart {
     pub fn take_rows(&mut self, encounter: u128, sent: &[Row], as_of: AsOf) -> Taken {
         let guard = self.guard(encounter);
         let (mut times, stored) = (guard.times.clone(), self.stay(encounter));
-        let (mut changes, mut rows_left_out, mut is_relabelled) = (Vec::new(), 0, false);
+        let (mut rows_left_out, mut is_relabelled) = (0, false);
+        let mut changes = Vec::with_capacity(sent.len());
         let mut taken = Vec::with_capacity(sent.len());
         let (arrival_ms, mut kept_absent) = (times.of_arrival(as_of.received_ms), Vec::new());
         for row in sent {
