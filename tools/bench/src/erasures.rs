@@ -24,6 +24,8 @@ pub(super) struct Timeline {
     pub fenced: Option<Instant>,
     /// The time of the fence on the ledger's clock, which only serves to put fences in order.
     pub fenced_at_ms: Option<u64>,
+    /// The moment by which the ledger's clock says that it was fenced, which may be before we saw it.
+    pub fenced_by: Option<Instant>,
     pub purged: Option<Instant>,
     pub complete: Option<Instant>,
 }
@@ -36,6 +38,7 @@ impl Timeline {
             accepted,
             fenced: None,
             fenced_at_ms: None,
+            fenced_by: None,
             purged: None,
             complete: None,
         }
@@ -71,8 +74,19 @@ impl Timeline {
             self.purged
                 .get_or_insert(now - earlier.min(now - self.accepted));
         }
-        self.fenced_at_ms = self.fenced_at_ms.or(erasure.fenced_at.map(|time| time.0));
+        if let Some(fenced_at) = erasure.fenced_at {
+            self.date_fence(fenced_at.0, newest_ms, now);
+        }
         self.see(erasure.state, now);
+    }
+
+    /// Counts back to the fence from a reply that came after `newest_ms`.
+    fn date_fence(&mut self, fenced_at_ms: u64, newest_ms: u64, now: Instant) {
+        self.fenced_at_ms.get_or_insert(fenced_at_ms);
+        // The ledger rounds its times down, so the fence may be up to a millisecond later.
+        let earlier = Duration::from_millis(newest_ms.saturating_sub(fenced_at_ms + 1));
+        let moment = now - earlier.min(now - self.accepted);
+        self.fenced_by = self.fenced_by.into_iter().chain([moment]).min();
     }
 
     /// If the ledger fenced this erasure no later than the `witness`, then it was fenced by the
@@ -248,6 +262,17 @@ impl<'a> Erasures<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_fence_is_dated_by_the_ledger_though_the_reply_waited_for_slower_erasures() {
+        let start = Instant::now();
+        let at = |ms| start + Duration::from_millis(ms);
+        let mut timeline = Timeline::new(Pseudonym::default(), start, at(10));
+        timeline.date_fence(5_100, 5_900, at(950));
+        assert_eq!(timeline.fenced_by, Some(at(151)));
+        timeline.date_fence(5_100, 5_900, at(2_000));
+        assert_eq!(timeline.fenced_by, Some(at(151)));
+    }
 
     #[test]
     fn an_erasure_shares_a_witnessed_fence_only_if_the_ledger_fenced_it_no_later() {
