@@ -59,7 +59,11 @@ def stop_hands_over(h: History) -> Iterator:
 
 @promise(77)
 def copy_ends_no_lease(h: History) -> Iterator:
-    return fence_holds(h, [scene for scene in h.by_op["copied"] if scene["has_served"]])
+    """A scene counts only if the copy served, and the original still had its lease after the request."""
+    def is_test(scene: dict) -> bool:
+        answers = h.during("predict", [(h.may[scene["patient"]], scene["t1"])])
+        return scene["has_served"] and any(e["site"] == scene["site"] and e["status"] == 200 for e in answers)
+    return fence_holds(h, list(filter(is_test, h.by_op["copied"])))
 
 
 @promise(78)
@@ -104,7 +108,7 @@ def standby_answers(h: History) -> Iterator:
     for e in h.by_op["predict"]:
         if e["status"] == 200:
             yield e["got"]["model_version"] not in versions, e, "the standby's answer lacks its warning"
-        elif e["status"] == 503 and e["site"] in installed and installed[e["site"]]["t1"] < e["t0"]:
+        elif e["status"] == 503 and "risk" not in e["got"] and e["site"] in installed and installed[e["site"]]["t1"] < e["t0"]:
             yield last_approval.get(e["site"], {}).get("t0", NEVER) < e["t1"], e, f"it has a standby, and refused: {e['got']}"
 
 

@@ -87,9 +87,10 @@ class ServingScenes(Scenes):
         """A site with a long lease is frozen while the others shorten it. It wakes out of the hubs' reach when only a short one would have ended."""
         site, holder = self.rng.sample(self.members, 2)
         patient = self.patient_at(holder)
-        with self.long_lease(), self.cut([site], HUBS):
+        with self.long_lease(), ExitStack() as stack:
             t0 = now()
             with self.ambushed(site):
+                stack.enter_context(self.cut([site], HUBS))
                 self.change_lease(LEASE, [other for other in self.members if other != site])
                 if changes_leader:
                     with self.killed(self.leader):
@@ -140,6 +141,7 @@ class ServingScenes(Scenes):
         """Starts a copy of the site's folder on another port, where no cut applies to it. Gives whether it has begun to serve."""
         folder, port = self.out / "copy", int(ports(site)[:4])
         system("cp", "-a", "--sparse=always", self.dir / site, folder)
+        (folder / "mounts.json").unlink(missing_ok=True)  # The copy has no disks of its own.
         settings = folder / "site.toml"
         settings.write_text(settings.read_text().replace(f"127.0.0.1:{port}", f"127.0.0.1:{port + 1}"))
         process = self.spawn(folder, FIRST_GROUP - 1)
@@ -158,12 +160,12 @@ class ServingScenes(Scenes):
         with self.long_lease():
             self.close_office(), until(lambda: self.backlog() == 0, 40)
             t0 = now()
-            with self.cut([site], HUBS):
-                with ExitStack() as copy:
-                    with self.ambushed(site):
-                        has_served = copy.enter_context(self.copy_running(site))
-                        self.request(holder, patient, patience=0)
-                    self.time_fence(holder, patient), self.linger()
+            with ExitStack() as stack:
+                with self.ambushed(site):
+                    stack.enter_context(self.cut([site], HUBS))
+                    has_served = stack.enter_context(self.copy_running(site))
+                    self.request(holder, patient, patience=0)
+                self.time_fence(holder, patient), self.linger()
                 self.note("copied", t0=t0, site=site, patient=patient, has_served=has_served)
             self.open_office(True)
         yield
