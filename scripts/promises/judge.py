@@ -578,7 +578,7 @@ def removal(h):
     if (agreed := h.ok("agree")) and len(agreed) == h.by_op["propose"][0]["members"] // 2:  # with the proposer, a majority
         site, agreed = agreed[0]["leaving"], agreed[-2:]
         yield any(e["site"] == site and e["status"] == 200 for e in h.during("predict", [(agreed[0]["t1"], agreed[1]["t0"])])), agreed[0], "too few approvals were enough"
-        for e in h.during("predict", [(agreed[1]["t1"], NEVER)], h.grace):
+        for e in h.during("predict", [(agreed[1]["t1"] + h.grace, NEVER)]):
             yield e["status"] != 200 or e["site"] != site and site not in h.slots.get(e["got"].get("model_version"), {}), e, f"{site} still has a part"
 
 @promise(55)
