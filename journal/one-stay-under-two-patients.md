@@ -9,7 +9,7 @@
 | Refuse it if the id is long | A date of admission is long, is unique for its patient, and is shared by everyone who came that day. |
 | Refuse it if the values are equal too | The interface promises that such a table loads. And a refusal would keep out the right copy, while the wrong one stayed. |
 | Move the stay to the later patient | A guess would then delete confirmed records, and an older table would move it back. |
-| **Store it, and name it in every reply until one copy is gone** | The operator learns as much as from a refusal, and no valid table fails. |
+| **Store it, and name it in every reply until one copy is gone** | The operator learns as much as from a refusal, and no valid table is kept out. `tamsin load` exits with 4, since nobody reads what a scheduled load prints. |
 
 A stay's *likeness* is a keyed hash of its encounter id and its first measured hour. The id alone would name every pair of patients with one date of admission. Ids with fewer than three digits have none,
 since among thousands of stays that are all called `1`, some begin with the same pulse and nothing else.

@@ -34,8 +34,9 @@ def test_each_interface_names_a_stay_until_its_wrong_copy_is_removed(net: Federa
     file = tmp_path / "tonight.csv"
     file.write_text(HEADER + table)
     done = subprocess.run(
-        [TAMSIN, "load", net.folder / "site-1", file], capture_output=True, text=True, check=True
+        [TAMSIN, "load", net.folder / "site-1", file], capture_output=True, text=True, check=False
     )
+    assert done.returncode == 4, done.stderr
     assert "ANOTHER PATIENT" in done.stderr and "tonight.csv, row 3" in done.stderr
     assert tamsin.Client.from_cluster(net.folder).load(pandas.read_csv(file)).stays_duplicated == [3]
 

@@ -42,7 +42,8 @@ const UNFINISHED: &str = "the load is unfinished; it is safe to run again";
 /// harmless. Given a whole federation, each file or folder named site-1, site-2, ... goes to the
 /// site of that name, and the command exits with 4 if a file is left over. A FHIR Patient's identifiers are linked first, so that erasing any of them
 /// erases the patient; with an admin's token, their systems are declared if they are new. The
-/// command exits with 4 if one of those links is a draft or stays withdrawn.
+/// command exits with 4 if one of those links is a draft or stays withdrawn. It also does if a stay of
+/// a table is now stored under two patients.
 ///
 /// It first shows what it has read: records, septic stays, and what is missing or out of range. It
 /// refuses a large load whose labels or units are grossly implausible.
@@ -169,7 +170,7 @@ pub fn run(args: Args) -> Result<()> {
         .collect::<Result<Vec<_>>>();
     bar.finish_and_clear();
 
-    let loads = loads.context(UNFINISHED)?;
+    let (loads, duplicated): (Vec<_>, Vec<_>) = loads.context(UNFINISHED)?.into_iter().unzip();
     report(loads.into_iter().fold(LoadReply::default(), add), args.json)?;
     ensure!(
         unowned == 0,
@@ -177,6 +178,12 @@ pub fn run(args: Args) -> Result<()> {
             "{unowned} files were NOT loaded, since they are not named after a site in this folder; \
              load each into its site, as with `tamsin load DIR/site-1 FILE`"
         ))
+    );
+    ensure!(
+        !duplicated.contains(&true),
+        Exit::NeedsAttention(
+            "the records were loaded, but some stays are now stored under two patients".into()
+        )
     );
     Ok(())
 }
@@ -346,14 +353,15 @@ impl<'a> Upload<'a> {
         Ok(())
     }
 
-    fn finish(mut self) -> Result<LoadReply> {
+    /// Returns the counts, and whether the site has any of the stays under another patient too.
+    fn finish(mut self) -> Result<(LoadReply, bool)> {
         if !self.last_patient.is_empty() {
             self.send()?;
         }
         for message in self.remarks.messages() {
             self.bar.suspend(|| eprintln!("{message}"));
         }
-        Ok(self.total)
+        Ok((self.total, self.remarks.has_duplicates()))
     }
 }
 

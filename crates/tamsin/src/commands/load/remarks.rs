@@ -39,6 +39,10 @@ impl Remarks {
         self.records_sent = self.records_read;
     }
 
+    pub fn has_duplicates(&self) -> bool {
+        !self.duplicated.is_empty()
+    }
+
     /// What to tell the user.
     pub fn messages(&self) -> Vec<String> {
         let left_out = format!(
