@@ -231,6 +231,30 @@ fn removing_keepers_that_are_down_does_not_lower_the_quorum() {
     assert_eq!(script.call(1, Call::erase([PATIENT])), None);
 }
 
+/// Three of the five that remain could have recovered a lost history, and one of those may have gone back with it.
+#[test]
+fn a_survey_just_after_a_removal_hears_enough_of_the_remaining_members() {
+    let mut past = Script::founded(6);
+    let (proposal, _) = past.propose(1, removal(6));
+    (2..=5).for_each(|site| _ = past.approve(site, proposal));
+    let removes = |entry: &Entry| {
+        entry
+            .events
+            .iter()
+            .any(|event| matches!(event, Event::Enact(_)))
+    };
+    let length = past.entries.iter().position(removes).unwrap() + 1;
+    let mut script = Script::of(unvouched_hub(1, 1, 6, false), &past.entries[..length]);
+    assert_eq!(keepers(&script), sites(1..=6));
+
+    let founded = Script::founded(6);
+    (3..=6).for_each(|site| script.show(hello_of(&founded, site)));
+    script.pass(3 * LEASE_MS, &[]);
+    assert!(!is_welcomed(&script, 3));
+    script.show(hello_of(&founded, 2));
+    assert!(is_welcomed(&script, 3));
+}
+
 /// A backup of the lost ledger could be surveyed without any of them.
 #[test]
 fn a_minority_that_has_recovered_the_ledger_confirms_nothing() {

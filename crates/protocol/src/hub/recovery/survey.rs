@@ -27,6 +27,9 @@ pub(in crate::hub) struct Survey {
     listened_ms: Millis,
     /// The guard that the ledger named when the survey began.
     guard: Guard,
+    /// The members when it began, who may differ from the guard's. A lost history may have been recovered by
+    /// a quorum of these alone.
+    members: Vec<SiteId>,
     /// The members whose rosters were unknown already. These keepers cannot speak for them.
     in_doubt: BTreeSet<SiteId>,
     heard: BTreeSet<SiteId>,
@@ -48,6 +51,7 @@ impl Survey {
         state.is_surveying().then(|| Self {
             listened_ms: 0,
             guard: state.guards().current.clone(),
+            members: state.governance().membership().present().collect(),
             in_doubt: state.members_in_doubt().collect(),
             heard: BTreeSet::new(),
             forgetful: BTreeSet::new(),
@@ -101,6 +105,7 @@ impl Survey {
         !self.waits_for_all_sites
             && meets_every_quorum(&self.guard.keepers, counts)
             && meets_every_quorum(&self.guard.members, counts)
+            && meets_every_quorum(&self.members, counts)
     }
 
     /// The hubs' word is taken only if the missing are one, or fewer than half. Then an erasure that
