@@ -8,7 +8,8 @@
 //!   has carried the number that it names.
 //! - An unreviewed request for a chart erases the person's other charts that carry the same number.
 //!   Only while a recovery lacks a hospital, which may hold records under that number, does a number that
-//!   a stranger has carried too wait in a draft instead.
+//!   a stranger has carried too wait in a draft instead. So does the number of a person of whom an officer
+//!   has said, wrongly, that two of their charts are different people's.
 //! - A chart and a number of which only one is erased are in a draft, until somebody cancels that.
 //! - If a request for a chart spares one of its numbers, each other chart with that number gets a draft.
 
@@ -207,7 +208,12 @@ impl Charts {
                 .ever_carried
                 .iter()
                 .any(|&(carried, by)| carried == number && by != person);
-            let may_wait = is_contested && !self.history.left_out.is_empty();
+            let is_parted = self
+                .history
+                .cancelled
+                .iter()
+                .any(|ends| ends.iter().all(|&end| owner(end) == Some(person)));
+            let may_wait = is_contested && !self.history.left_out.is_empty() || is_parted;
             if self.carries(id, number) && !self.history.erased.has(number) && !may_wait {
                 let own = CHARTS
                     .pseudonyms()
