@@ -279,7 +279,7 @@ impl EntryBuilder<'_> {
                     pair.holds_since(request.position) && other.position.precedes(request.position)
                 };
                 let was_due = pair.is_followed_at(cause.position) && !cause.reviewed;
-                return was_known(first) || was_known(cause) || was_due;
+                return (was_known(first) || was_known(cause) || was_due) && !pair.is_question();
             }
             let was_shown = || taken_along.contains(&from) && reviewed.contains(&to);
             let follows = pair.is_surely_followed_at(cause.position, *seen)

@@ -443,6 +443,14 @@ impl Pair {
         first.or_else(|| self.retractions().pop())
     }
 
+    /// Whether only a hub has paired the two, to ask an officer about charts that share a number.
+    /// Nobody has then said that they are one person. A sender's word is late only if its list is.
+    pub(crate) fn is_question(&self) -> bool {
+        let mut standing = self.words.iter().filter(|word| word.holds()).peekable();
+        standing.peek().is_some()
+            && standing.all(|word| word.state == Made && word.late && !word.list.late)
+    }
+
     /// Whether a list that stands had joined the two by `position`.
     pub(crate) fn holds_since(&self, position: Position) -> bool {
         self.standing()

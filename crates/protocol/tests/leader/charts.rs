@@ -264,6 +264,19 @@ fn an_officer_decides_once_about_a_contested_number_and_once_about_each_carrier(
 }
 
 #[test]
+fn a_drafted_chart_that_is_asked_for_is_not_made_one_person_with_the_erased_chart() {
+    let mut script = with_charts(&MISTYPED[..2]);
+    script.check_erasing(10, &[10], &[1, 20]);
+    script.call(1, Call::erase([id(20)]));
+    let state = script.hub.state();
+    let person = Vec::from_iter(state.erasures().members(id(20)).map(|(member, _)| *member));
+    assert!(
+        person.contains(&id(2)) && !person.contains(&id(10)),
+        "{person:?}"
+    );
+}
+
+#[test]
 fn a_number_stays_contested_when_its_draft_is_cancelled() {
     let mut script = with_charts(&MISTYPED);
     script.check_erasing(20, &[20], &[1, 10, 30]);
