@@ -103,11 +103,14 @@ fn warning(doubt: Doubt, detail: String) -> Warning {
 
 /// Each doubt that some row has, with the indices of those rows.
 fn places_of_each(rows: &[Doubts], columns: &Columns) -> impl Iterator<Item = (Doubt, Vec<usize>)> {
-    let doubtful = Vec::from_iter((0..rows.len()).filter(|&place| !rows[place].is_empty()));
-    let candidates = (!doubtful.is_empty()).then(|| Doubt::all(columns));
-    candidates.into_iter().flatten().filter_map(move |doubt| {
-        let mut places = doubtful.clone();
-        places.retain(|&place| rows[place].has(doubt));
-        (!places.is_empty()).then_some((doubt, places))
+    let present = Doubts::union(rows);
+    let candidates = (!present.is_empty()).then(|| Doubt::all(columns));
+    let found = candidates
+        .into_iter()
+        .flatten()
+        .filter(move |&doubt| present.has(doubt));
+    found.map(move |doubt| {
+        let places = (0..rows.len()).filter(|&place| rows[place].has(doubt));
+        (doubt, places.collect())
     })
 }
