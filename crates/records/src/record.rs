@@ -8,14 +8,34 @@ use crate::screening::DEMOGRAPHICS;
 /// federation has declared in its [`Columns`](crate::Columns).
 pub const MEASUREMENT_COUNT: usize = 55;
 
-/// The standard measurements' column names, in the order of [`Row::values`].
-#[rustfmt::skip]
-pub const MEASUREMENTS: [&str; 39] = [
+/// Declares the standard measurements once, both as a list and as a search. The search is written
+/// out name by name, so that it compiles to a few comparisons of integers.
+macro_rules! measurements {
+    ($($name:literal,)+) => {
+        /// The standard measurements' column names, in the order of [`Row::values`].
+        pub const MEASUREMENTS: [&str; 39] = [$($name),+];
+
+        /// Where `name` is in [`MEASUREMENTS`].
+        #[inline(always)]
+        pub(crate) fn measurement_index(name: &str) -> Option<usize> {
+            let mut indices = 0..;
+            $(
+                let index = indices.next();
+                if name == $name {
+                    return index;
+                }
+            )+
+            None
+        }
+    };
+}
+
+measurements! {
     "HR", "O2Sat", "Temp", "SBP", "MAP", "DBP", "Resp", "EtCO2", "BaseExcess", "HCO3", "FiO2", "pH", "PaCO2",
     "SaO2", "AST", "BUN", "Alkalinephos", "Calcium", "Chloride", "Creatinine", "Bilirubin_direct", "Glucose",
     "Lactate", "Magnesium", "Phosphate", "Potassium", "Bilirubin_total", "TroponinI", "Hct", "Hgb", "PTT",
     "WBC", "Fibrinogen", "Platelets", "Age", "Gender", "Unit1", "Unit2", "HospAdmTime",
-];
+}
 
 /// One hour of one stay.
 #[derive(Clone, Copy, Debug)]
