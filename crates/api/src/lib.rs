@@ -27,6 +27,7 @@ mod plausibility;
 mod pools;
 mod problem;
 mod reference;
+mod repoll;
 mod review;
 mod routes;
 mod schemas;
@@ -93,20 +94,15 @@ pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
     tokio::spawn(plausibility::watch(app.clone()));
     tokio::spawn(routes::follower::run(app.clone()));
 
-    let mut router = Router::from(routes::public());
+    let mut router = Router::from(routes::public()).route_layer(from_fn_with_state(
+        app.requests.clone(),
+        metrics::time_request,
+    ));
     for (lane, routes) in routes::lanes() {
         router = router.merge(admission::guard(lane, app.clone(), routes.into()));
     }
     let document = bytes::Bytes::from(openapi::document());
     let router = router
-        .route_layer(from_fn_with_state(
-            app.office.clone(),
-            admission::note_refusal,
-        ))
-        .route_layer(from_fn_with_state(
-            app.requests.clone(),
-            metrics::time_request,
-        ))
         .with_state(app.clone())
         .route(
             "/openapi.json",
