@@ -15,6 +15,7 @@ use crate::download::Download;
 use crate::error::ChartError;
 use crate::identity::{Doubts, Fault, Identity, LeftOut, identities};
 use crate::labels::{LabelledStay, Labels, read_labels};
+use crate::line::Line;
 use crate::mapping::Mapping;
 use crate::naming::Naming;
 use crate::resources::Patient;
@@ -166,9 +167,11 @@ pub fn read_export(
         let mut download = Download::default();
         for path in files {
             let shared: Arc<Path> = path.as_path().into();
-            download.read(path, |text, line| {
-                server.take(text, Version::new(&shared, line, number, text))
-            })?;
+            let parse = |text: &str, line| {
+                let version = Version::new(&shared, line, number, text);
+                Line::parse(text, version, mapping, &labels)
+            };
+            download.read(path, parse, |line, text| server.take(line?, text))?;
         }
         gaps.extend(download.gaps());
         as_of = download.as_of().map(SystemTime::from);
