@@ -307,6 +307,24 @@ impl Client {
             .await
     }
 
+    /// The certificates of up to [`CERTIFICATES_MAX`] complete erasures, in the order asked.
+    pub async fn certificates(&self, ids: &[Pseudonym]) -> Result<Vec<Bytes>, Error> {
+        let wanted = CertificateRequest {
+            ids: ids.iter().map(Pseudonym::to_string).collect(),
+        };
+        let request = self.request(Method::POST, "/v1/erasures/certificates");
+        let body = self.send(request.json(&wanted)).await?;
+        let files = body.split(|&byte| byte == RECORD_SEPARATOR).skip(1);
+        let files = Vec::from_iter(files.map(|file| body.slice_ref(file)));
+        if files.len() != ids.len() {
+            return Err(Error::Garbled {
+                site: self.name.to_string(),
+                reason: format!("it has {} certificates, not {}", files.len(), ids.len()),
+            });
+        }
+        Ok(files)
+    }
+
     /// Where this site keeps each of up to [`IDS_MAX`] patients.
     pub async fn placements(&self, patients: &[PatientId]) -> Result<Vec<Vec<Placement>>, Error> {
         Ok(self

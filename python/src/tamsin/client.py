@@ -8,6 +8,8 @@ import re
 import subprocess
 import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass, field
 from datetime import date, datetime
 from pathlib import Path
@@ -22,6 +24,9 @@ _STATES: list[State] = ["accepted", "fenced", "complete"]
 _PARQUET = "application/vnd.apache.parquet"
 _MAX_DECISIONS = 500
 _MAX_IDS = 50_000
+_MAX_CERTIFICATES = 32
+_CERTIFICATE_REQUESTS_AT_ONCE = 4
+_RECORD_SEPARATOR = b"\x1e"
 # Well within a site's 64 MiB even if nothing compresses.
 _LOAD_ROWS = 100_000
 _KEY = ["patient_id", "encounter_id", "hour"]
@@ -434,38 +439,14 @@ class Client:
 
     def erasures(self, ids: Sequence[str]) -> list[Erasure | None]:
         """Where each erasure stands, or None for an unknown id."""
-        return [
-            found
-            and Erasure(
-                found["id"],
-                found["state"],
-                found["waiting_for"],
-                datetime.fromisoformat(found["due_at"]),
-                found["purged_at"] and datetime.fromisoformat(found["purged_at"]),
-                found["outcome"],
-                found["reference"],
-                found["requested_by"],
-                found.get("drafts", []),
-                found.get("unfinished", []),
-                [
-                    Addendum(
-                        late["site"],
-                        late["state"],
-                        datetime.fromisoformat(late["accepted_at"]),
-                        datetime.fromisoformat(late["due_at"]),
-                        late["completed_at"] and datetime.fromisoformat(late["completed_at"]),
-                    )
-                    for late in found.get("addenda", [])
-                ],
-                found.get("unsure_sites", []),
-            )
-            for found in self._in_batches("/v1/erasures/lookup", "ids", ids)
-        ]
+        return [found and _erasure(found) for found in self._in_batches("/v1/erasures/lookup", "ids", ids)]
 
     def wait(self, ids: Sequence[str], *, state: State = "complete", timeout: float = 600) -> list[Erasure]:
         """Returns once every erasure has reached `state`. For "complete", so have its `unfinished` and `addenda`."""
+        deadline = time.monotonic() + timeout
+        # The site waits for 30 seconds at most, and not for `unfinished` or `addenda`.
         for _ in _polls(timeout):
-            erasures = [erasure for erasure in self.erasures(ids) if erasure]
+            erasures = [erasure for erasure in self._await_state(ids, state, deadline) if erasure]
             if len(erasures) < len(ids):
                 raise TamsinError("there is no such erasure")
             behind = [erasure for erasure in erasures if not _has_reached(erasure, state)]
@@ -477,6 +458,21 @@ class Client:
     def certificate(self, erasure_id: str) -> bytes:
         """The proof of a complete erasure, to keep and to `verify`."""
         return self._call("GET", f"/v1/erasures/{erasure_id}/certificate").content
+
+    def certificates(self, erasure_ids: Sequence[str]) -> list[bytes]:
+        """The proofs of many complete erasures, in the order asked. This is far faster than one at a time."""
+        if isinstance(erasure_ids, str):
+            raise TypeError("erasure_ids must be a list of ids, not one id")
+        ids = list(erasure_ids)
+
+        def fetch(start: int) -> list[bytes]:
+            request = {"ids": ids[start : start + _MAX_CERTIFICATES]}
+            reply = self._call("POST", "/v1/erasures/certificates", json=request)
+            return reply.content.split(_RECORD_SEPARATOR)[1:]
+
+        with ThreadPoolExecutor(_CERTIFICATE_REQUESTS_AT_ONCE) as pool:
+            parts = pool.map(fetch, range(0, len(ids), _MAX_CERTIFICATES))
+            return [certificate for part in parts for certificate in part]
 
     def placements(self, patient_ids: Sequence[str]) -> list[tuple[int, int] | None]:
         """The shard and slice in which this site trains each patient, or None if it holds nothing of them."""
@@ -501,6 +497,20 @@ class Client:
             if (status := self.status())["settled"]:
                 return
         raise TimeoutError(f"{status['site']} has not settled: {status['trouble'] or 'it is still training'}")
+
+    def _await_state(self, ids: Sequence[str], state: State, deadline: float) -> list[Erasure | None]:
+        """As `erasures`, but the site holds its reply until all have reached `state`, or until the deadline."""
+        ids = list(ids)
+        erasures: list[Erasure | None] = []
+        with suppress(requests.ReadTimeout, Unavailable):
+            while len(erasures) < len(ids) and (seconds := deadline - time.monotonic()) > 0:
+                request = {"ids": ids[len(erasures) : len(erasures) + _MAX_IDS]}
+                timeout = (self._timeout, min(self._timeout, seconds))
+                reply = self._call(
+                    "POST", f"/v1/erasures/lookup?wait={state}", json=request, timeout=timeout, patience=0
+                )
+                erasures += [found and _erasure(found) for found in reply.json()["erasures"]]
+        return erasures + self.erasures(ids[len(erasures) :])
 
     def _in_batches(self, route: str, key: str, ids: Sequence[str], reply: str = "erasures") -> list[Any]:
         return [item for batch in self._send_ids(route, key, ids) for item in batch[reply]]
@@ -548,13 +558,14 @@ class Client:
         pyarrow.parquet.write_table(table, body)
         return self._call("POST", route, data=body.getvalue(), headers={"Content-Type": _PARQUET}).json()
 
-    def _call(self, method: str, route: str, **options: Any) -> requests.Response:
+    def _call(
+        self, method: str, route: str, *, patience: float | None = None, **options: Any
+    ) -> requests.Response:
+        options = {"verify": self._ca, "timeout": self._timeout} | options
         # Every route is idempotent, so a request whose fate is unknown can be sent again too.
-        for _ in _polls(self._patience):
+        for _ in _polls(self._patience if patience is None else patience):
             try:
-                reply = self._session.request(
-                    method, self._url + route, verify=self._ca, timeout=self._timeout, **options
-                )
+                reply = self._session.request(method, self._url + route, **options)
             except requests.exceptions.SSLError:
                 raise
             except requests.ConnectionError:
@@ -586,6 +597,32 @@ def verify(certificate: bytes, trust: str | Path, *, program: str | Path = "tams
     if done.returncode != 0:
         raise TamsinError(done.stderr.decode().strip())
     return done.stdout.decode()
+
+
+def _erasure(found: Any) -> Erasure:
+    return Erasure(
+        found["id"],
+        found["state"],
+        found["waiting_for"],
+        datetime.fromisoformat(found["due_at"]),
+        found["purged_at"] and datetime.fromisoformat(found["purged_at"]),
+        found["outcome"],
+        found["reference"],
+        found["requested_by"],
+        found.get("drafts", []),
+        found.get("unfinished", []),
+        [
+            Addendum(
+                late["site"],
+                late["state"],
+                datetime.fromisoformat(late["accepted_at"]),
+                datetime.fromisoformat(late["due_at"]),
+                late["completed_at"] and datetime.fromisoformat(late["completed_at"]),
+            )
+            for late in found.get("addenda", [])
+        ],
+        found.get("unsure_sites", []),
+    )
 
 
 def _has_reached(erasure: Erasure, state: State) -> bool:

@@ -42,6 +42,12 @@ pub const BODY_BYTES_MAX: usize = 64 << 20;
 /// The most ids that one request may name.
 pub const IDS_MAX: usize = 50_000;
 
+/// The most certificates that one request may ask for.
+pub const CERTIFICATES_MAX: usize = 32;
+
+/// Stands before each certificate in a reply that has several, as RFC 7464 says.
+pub const RECORD_SEPARATOR: u8 = 0x1e;
+
 /// An error, as RFC 9457 describes it. It never holds a patient's id or a measurement.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Problem {
@@ -355,6 +361,14 @@ impl InvitationRequest {
 pub struct Lookup {
     /// As the site gave them. Any other text is an unknown id.
     #[schema(max_items = 50_000)]
+    pub ids: Vec<String>,
+}
+
+/// Complete erasures whose certificates are wanted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CertificateRequest {
+    /// As the site gave them. Any other text is an unknown id.
+    #[schema(max_items = 32)]
     pub ids: Vec<String>,
 }
 
