@@ -33,6 +33,8 @@ The entries use today's names, but quote commands as they were run. To read the 
 
 ## A site
 
+- [What does one prediction cost?](the-cost-of-a-prediction.md) The parser, the features and HTTP, and why bursts are still slow.
+- [How long does each command and route take?](the-time-of-every-command.md) A survey, and FHIR import on several threads.
 - [Subtract or replay](subtract-or-replay.md): two ways to train, and the default layout.
 - [Finish the run](finish-the-run.md): never restart a replay, and spend checkpoints on shards.
 - [Planning over a base](planning-over-a-base.md): what `tamsin plan` asks now, and why no layout saves members from a storm.
@@ -97,6 +99,7 @@ The entries use today's names, but quote commands as they were run. To read the 
 
 ## Proof and security
 
+- [How can 5,000 certificates be fetched and verified in seconds?](certificates-by-the-thousand.md) With 32 to a request, and on all cores.
 - [Checkpoints that know whom they saw](checkpoints-that-know-whom-they-saw.md): the end of the checkpoint too many.
 - [How can a certificate name a checkpoint whose label is damaged?](a-label-at-both-ends.md) The label has several copies.
 - [A disk that is not mounted](a-disk-that-is-not-mounted.md): its files seem to be gone, and are not.
