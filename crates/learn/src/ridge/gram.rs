@@ -4,6 +4,9 @@
 //! can change a bit. Hours are stored four to a word, because x86 multiplies and adds four pairs of
 //! bytes in one instruction.
 
+use pulp::bytemuck::cast;
+use wide::{i16x8, i32x4};
+
 use super::basis::{TERM_LIMIT, whole};
 use super::checkpoint::Cell;
 use super::triangle;
@@ -81,23 +84,29 @@ impl Batch {
 
     /// Goes through the triangle a strip of rows at a time, which is the order of its memory.
     ///
-    /// `tile` multiplies a strip's columns with a panel's. It may add `bias` to each of the panel's
-    /// bytes first, and the effect of that is taken out here.
+    /// `tile` multiplies a strip's columns, in the form that `prepare` has given them, with a panel's.
+    /// It may add `bias` to each of the panel's bytes first, and the effect of that is taken out here.
     // Inlined, so that it is compiled anew for each instruction set.
     #[inline(always)]
-    fn add_tiles(&self, cells: &mut [Cell], bias: i32, tile: impl Fn(&Strip, &[Words]) -> Tile) {
-        let mut strip = Vec::new();
+    fn add_tiles<Prepared>(
+        &self,
+        cells: &mut [Cell],
+        bias: i32,
+        prepare: impl Fn(Strip) -> Prepared,
+        tile: impl Fn(&Prepared, &[Words]) -> Tile,
+    ) {
         let mut sums = [(); TILE_ROWS].map(|()| vec![[0; PANEL]; self.panels.len()]);
         for top in (0..self.side).step_by(TILE_ROWS) {
             let in_strip = |words: &Words| words.0.as_chunks().0[top % PANEL / TILE_ROWS];
-            strip.clear();
-            strip.extend(self.panels[top / PANEL].iter().map(in_strip));
+            let strip = Vec::from_iter(self.panels[top / PANEL].iter().map(in_strip));
+            let totals = totals(&strip);
+            let strip = prepare(strip);
             for (number, panel) in self.panels[..=top / PANEL].iter().enumerate() {
                 for (sums, of_tile) in sums.iter_mut().zip(&tile(&strip, panel)) {
                     sums[number] = *of_tile;
                 }
             }
-            for ((row, sums), total) in (top..self.side).zip(&sums).zip(totals(&strip)) {
+            for ((row, sums), total) in (top..self.side).zip(&sums).zip(totals) {
                 let (excess, weight) = (bias * total, i64::from(self.weight));
                 for (cell, sum) in cells[triangle::row(row)]
                     .iter_mut()
@@ -113,7 +122,7 @@ impl Batch {
 }
 
 /// The words of the few columns that make the rows of a tile.
-type Strip = [[u32; TILE_ROWS]];
+type Strip = Vec<[u32; TILE_ROWS]>;
 
 /// The four hours in a word.
 #[inline(always)]
@@ -185,42 +194,60 @@ impl Kernel {
             // SAFETY: as above.
             #[cfg(target_arch = "x86_64")]
             Instructions::Avx2 => unsafe { x86::add_with_avx2(batch, cells) },
-            Instructions::Portable => batch.add_tiles(cells, 0, portable_tile),
+            Instructions::Portable => batch.add_tiles(cells, 0, without_zeros, portable_tile),
         }
     }
 }
 
+/// For each column of a strip, the words that are not zero, each after its place. A stay lacks many
+/// signals, and passing over their zeros pays unless products are as cheap as with VNNI.
+type SparseStrip = [Vec<(u32, u32)>; TILE_ROWS];
+
+fn without_zeros(strip: Strip) -> SparseStrip {
+    std::array::from_fn(|column| {
+        let (mut kept, mut count) = (vec![(0, 0); strip.len()], 0);
+        for (place, words) in (0..).zip(&strip) {
+            // A branch here would often be mispredicted.
+            kept[count] = (place, words[column]);
+            count += usize::from(words[column] != 0);
+        }
+        kept.truncate(count);
+        kept
+    })
+}
+
 /// The sums of each column of `strip` times each column of `panel`.
-fn portable_tile(strip: &Strip, panel: &[Words]) -> Tile {
-    let mut tile = [[0; PANEL]; TILE_ROWS];
-    for (down, across) in strip.iter().zip(panel) {
-        let across: [[i16; PANEL]; HOURS_PER_WORD] =
-            std::array::from_fn(|hour| across.0.map(|word| hours_in(word)[hour] as i16));
-        for (sums, down) in tile.iter_mut().zip(down) {
-            let down = hours_in(*down);
-            for (lane, sum) in sums.iter_mut().enumerate() {
-                // The sum of two products still fits 16 bits.
-                let product = |hour: usize| down[hour] as i16 * across[hour][lane];
-                *sum += i32::from(product(0) + product(1)) + i32::from(product(2) + product(3));
+fn portable_tile(strip: &SparseStrip, panel: &[Words]) -> Tile {
+    // The low and the high byte of each half of a word.
+    let widen = |halves: i16x8| -> [i16x8; 2] { [(halves << 8_u32) >> 8_u32, halves >> 8_u32] };
+    strip.each_ref().map(|column| {
+        let mut sums = [i32x4::ZERO; PANEL / 4];
+        for &(place, down) in column {
+            let [down_low, down_high] = widen(cast([down; 4]));
+            let across: [i16x8; PANEL / 4] = cast(panel[place as usize].0);
+            for (sum, across) in sums.iter_mut().zip(across) {
+                let [low, high] = widen(across);
+                *sum += low.dot(down_low) + high.dot(down_high);
             }
         }
-    }
-    tile
+        cast(sums)
+    })
 }
 
 #[cfg(target_arch = "x86_64")]
 mod x86 {
     use std::arch::x86_64::*;
+    use std::convert::identity;
 
     use pulp::bytemuck::cast;
 
-    use super::{Batch, Cell, TILE_ROWS};
+    use super::{Batch, Cell, TILE_ROWS, without_zeros};
 
     #[target_feature(enable = "avx512f,avx512vnni")]
     pub(super) fn add_with_vnni(batch: &Batch, cells: &mut [Cell]) {
         // The instruction takes one side's bytes as unsigned. Flipping their top bits adds 128.
         let top_bits = _mm512_set1_epi8(i8::MIN);
-        batch.add_tiles(cells, 128, |strip, panel| {
+        batch.add_tiles(cells, 128, identity, |strip, panel| {
             let mut sums = [[_mm512_setzero_si512(); 2]; TILE_ROWS];
             for (down, across) in strip.iter().zip(panel) {
                 let [left, right]: [__m512i; 2] = cast(across.0);
@@ -242,25 +269,22 @@ mod x86 {
     #[target_feature(enable = "avx2")]
     pub(super) fn add_with_avx2(batch: &Batch, cells: &mut [Cell]) {
         let ones = _mm256_set1_epi16(1);
-        batch.add_tiles(cells, 0, |strip, panel| {
-            let mut tile = [[[_mm256_setzero_si256(); 4]; 2]; TILE_ROWS / 2];
-            // There are only 16 registers, so the tile is made two rows at a time.
-            for (rows, top) in tile.iter_mut().zip((0..).step_by(2)) {
-                let mut sums = *rows;
-                for (down, across) in strip.iter().zip(panel) {
-                    let across: [__m256i; 4] = cast(across.0);
-                    for (sums, down) in sums.iter_mut().zip(&down[top..top + 2]) {
-                        // One side must be unsigned, so its signs move to the other. No term is
-                        // -128, so the sum of two products never saturates.
-                        let down = _mm256_set1_epi32(down.cast_signed());
-                        let size = _mm256_abs_epi8(down);
-                        for (sum, across) in sums.iter_mut().zip(across) {
-                            let pairs = _mm256_maddubs_epi16(size, _mm256_sign_epi8(across, down));
-                            *sum = _mm256_add_epi32(*sum, _mm256_madd_epi16(pairs, ones));
-                        }
+        batch.add_tiles(cells, 0, without_zeros, |strip, panel| {
+            let mut tile = [[_mm256_setzero_si256(); 4]; TILE_ROWS];
+            for (row, column) in tile.iter_mut().zip(strip) {
+                let mut sums = *row;
+                for &(place, down) in column {
+                    let across: [__m256i; 4] = cast(panel[place as usize].0);
+                    // One side must be unsigned, so its signs move to the other. No term is -128,
+                    // so the sum of two products never saturates.
+                    let down = _mm256_set1_epi32(down.cast_signed());
+                    let size = _mm256_abs_epi8(down);
+                    for (sum, across) in sums.iter_mut().zip(across) {
+                        let pairs = _mm256_maddubs_epi16(size, _mm256_sign_epi8(across, down));
+                        *sum = _mm256_add_epi32(*sum, _mm256_madd_epi16(pairs, ones));
                     }
                 }
-                *rows = sums;
+                *row = sums;
             }
             cast(tile)
         });
