@@ -39,6 +39,7 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [Finish the run](finish-the-run.md): never restart a replay, and spend checkpoints on shards.
 - [Planning over a base](planning-over-a-base.md): what `tamsin plan` asks now, and why no layout saves members from a storm.
 - [What may answer when no lease does?](a-standby-model.md) A model of public records, which the site keeps apart from the federation's.
+- [How little can a holder do for an erasure, and for a load?](what-a-holder-does.md) Products of bytes, and checkpoints that are written afterwards.
 - [Zeros in place](zeros-in-place.md): erasing records durably, on disks that fail.
 - [Which copy of a patient's records is newer?](which-copy-is-newer.md) The one that names the other as its ancestor.
 - [Which history's version of an hour is newer?](which-hour-is-newer.md) The one that descends from the other's last load of that hour.
