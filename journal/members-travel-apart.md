@@ -29,7 +29,7 @@ Without a base, a storm leaves a site only its own members, which is a fortieth 
 That is the one case in which a fence still waits for model bytes. We chose it over refusing.
 
 **A slow link.** The links used to skip stale versions, by comparing every part for every link. The leader now works out a difference once for all sites that had the same version, and sends a site
-no version while 16 KiB of earlier ones are unanswered. That moved from the wire into the rules, where the simulator sees it.
+no version while four earlier ones, or 16 KiB of them, are unanswered. That moved from the wire into the rules, where the simulator sees it.
 
 **A new leader and an overdue erasure.** We had written that only the wall clocks can tell a new leader how long an erasure has waited. That was wrong: a hub that followed the leader saw the last entry arrive, on its own clock.
 A hub that has started cold allows three seconds. A leader that is late grants no lease, as before, but now publishes within a quarter of a lease, without the sites that have not offered.

@@ -10,6 +10,8 @@ use crate::{Digest, LogIndex};
 /// A site is sent no version while this many bytes of earlier ones are on their way to it. So a
 /// narrow link skips versions, and holds up no other site.
 const UNDER_WAY_BYTES_MAX: usize = 16 << 10;
+/// Nor is it sent one while this many are on their way, however small they are.
+const UNDER_WAY_VERSIONS_MAX: usize = 4;
 
 #[derive(Default)]
 pub(super) struct SentVersions {
@@ -53,6 +55,6 @@ impl SentVersions {
 
     fn has_room(&self) -> bool {
         let bytes = self.under_way.iter().map(|&(_, bytes)| bytes);
-        bytes.sum::<usize>() < UNDER_WAY_BYTES_MAX
+        bytes.len() < UNDER_WAY_VERSIONS_MAX && bytes.sum::<usize>() < UNDER_WAY_BYTES_MAX
     }
 }
