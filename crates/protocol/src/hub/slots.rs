@@ -308,7 +308,7 @@ impl Slots {
                 }
             }
         }
-        if room_bytes == 0 {
+        if room_bytes == 0 || self.pace.puts_off_refreshes(now, state.awaits_fence()) {
             return;
         }
         refreshes.sort_by_key(|(_, progress)| Reverse(progress.taken_at));
