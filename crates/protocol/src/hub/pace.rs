@@ -29,9 +29,6 @@ const REFRESH_MS: Millis = 250;
 const PORTION_MS: Millis = 25;
 /// They take one part in so many of the line's time.
 const REFRESH_DIVISOR: Millis = 8;
-/// They also wait while an erasure is on its way to its fence, but no longer than this after the last
-/// portion, since erasures may never pause.
-const PUT_OFF_MAX_MS: Millis = 500;
 
 /// A version on its way to the sites.
 struct UnderWay {
@@ -64,8 +61,6 @@ pub(super) struct Pace {
     /// When the line has been free for as long as versions have used it.
     repaid_at: Millis,
     refresh_at: Millis,
-    /// When the last portion of refreshes was taken.
-    refreshed_at: Millis,
     portion_bytes: usize,
     /// Whether the next version has a portion of refreshes.
     is_refreshing: bool,
@@ -98,14 +93,9 @@ impl Pace {
         self.round.insert(site);
     }
 
-    /// Whether refreshes should leave the line to an erasure's version, or to the copies of its completion.
-    pub(super) fn puts_off_refreshes(&self, now: Millis, is_erasing: bool) -> bool {
-        is_erasing && now < self.refreshed_at + PUT_OFF_MAX_MS
-    }
-
     /// A portion of refreshes has been taken, which was the last if `are_all`.
     pub(super) fn took_refreshes(&mut self, now: Millis, are_all: bool) {
-        (self.is_refreshing, self.refreshed_at) = (true, now);
+        self.is_refreshing = true;
         self.refresh_at = now + if are_all { REFRESH_MS } else { 0 };
     }
 

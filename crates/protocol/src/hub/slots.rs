@@ -308,7 +308,7 @@ impl Slots {
                 }
             }
         }
-        if room_bytes == 0 || self.pace.puts_off_refreshes(now, state.awaits_fence()) {
+        if room_bytes == 0 {
             return;
         }
         refreshes.sort_by_key(|(_, progress)| Reverse(progress.taken_at));

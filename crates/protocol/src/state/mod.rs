@@ -206,11 +206,6 @@ impl State {
         state
     }
 
-    /// Whether some erasure has yet to be published or fenced.
-    pub(crate) fn awaits_fence(&self) -> bool {
-        self.watermark > self.fenced_watermark || self.erasures.oldest_uncleared().is_some()
-    }
-
     /// Applies the next entry.
     pub fn apply(&mut self, entry: &Entry) {
         let log_index = self.last_index() + 1;

@@ -8,7 +8,7 @@ impl LeaderState {
     pub(in crate::hub) fn gathers_until(&self, state: &State, now: Millis) -> Option<Millis> {
         let for_step = self.gathering.step_wait_end(now).filter(|_| {
             let mut sessions = self.sessions.values();
-            state.awaits_fence() && !sessions.any(|session| session.calls.has_erasure())
+            awaits_step(state) && !sessions.any(|session| session.calls.has_erasure())
         });
         let until = for_step.max(self.gathering.call_wait_end(now))?;
         let is_urgent = !self.is_trusted(state)
@@ -17,4 +17,9 @@ impl LeaderState {
             || self.leases.fence(state, now).is_some();
         (!is_urgent).then_some(until)
     }
+}
+
+/// Whether some erasure has yet to be published or fenced.
+fn awaits_step(state: &State) -> bool {
+    state.watermark() > state.fenced_watermark() || state.erasures().oldest_uncleared().is_some()
 }
