@@ -33,7 +33,22 @@ Three smaller changes came from the same traces.
   A storm's `Erase` of 175 kB took 213 ms to write before, and 113 after, in one trace each.
 - **A storm's pages go to five of seven keepers first.** That takes two sevenths of 1.3 MB of pages off the leader's link while the storm lasts. Four would save more, but one slow keeper would then delay every reply.
 
-FIGURES
+## What each change gained
+
+These are single runs of 40 erasures on the regional network, in ms. The machine was overloaded, at a load of 250 to 350, and 1 to 5% of the packets were late. So the differences say more than the times, and one of 15 ms is noise.
+
+| | median | p99 | a load's median wait |
+|---|---|---|---|
+| before (137ba490) | 569 | 1,313 | 402 |
+| with the hold, side touches and the deposits' lock | 425 | 1,033 | 423 |
+| *at a later commit, three federations side by side:* | | | |
+| every change | 450 | 571 | 452 |
+| without the hold | 505 | 615 | 414 |
+| without side touches | 437 | 525 | 439 |
+
+The hold gains about 55 ms, and **costs a load about 40**. Side touches gain nothing that we can measure under arriving records. They are for a quiet federation, where heartbeats alone would fill over a quarter of the time, and we have not measured one.
+The deposits' lock has no figure of its own. Nor do the two changes for storms have one from end to end: a storm took 3.0 s with them and 2.4 s without, once each, and in the first the starved holders were still making their offers after 2.4 s.
+A run at a load of 420, in which single small writes took up to 500 ms, had medians of 1,410 with the changes and 578 without. All this needs repeating on a quiet machine, and on the loopback.
 
 ## What gained nothing
 
@@ -45,6 +60,8 @@ FIGURES
 | appending | 0.90 and 4.24 | 0.82 and 4.24 |
 
 So we left the files as they are. The head must be durable before the page that names it, and each spare is what lets a site with a bad block keep its word. Riding saves syncs instead: each write less is three fewer in etcd, and up to fourteen at the keepers.
+
+**Putting off other hospitals' refreshes** while an erasure is on its way. They lengthen its version, and often add one to its fence. Held back for up to 500 ms, they went out just after the fence and slowed the next write instead. The median was 442 either way, so we took that out again.
 
 **Socket options against slow start.** We sent 120 kB, a storm's request, after ten seconds in which the link carried only a small message every 200 ms, as a site's link does. The floor is 60 ms.
 
