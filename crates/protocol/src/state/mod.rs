@@ -74,6 +74,9 @@ use crate::{
     TrainingPlans, Vocabulary,
 };
 
+/// Each entry [sweeps](Erasures::sweep) the rows of this many erasures away, in about 0.2 ms.
+const SWEPT_AN_ENTRY: usize = 64;
+
 /// Why a leader listens to the members before it acts.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 enum Survey {
@@ -218,6 +221,7 @@ impl State {
         // The root of all rosters is recomputed only when an event may have changed one.
         let mut rosters = self.header.map(|header| header.rosters);
         self.set_aside.begin_entry();
+        self.erasures.sweep(SWEPT_AN_ENTRY);
         for event in &entry.events {
             if matches!(
                 event,

@@ -17,6 +17,8 @@ impl Erasures {
         site: SiteId,
         pseudonyms: &[Pseudonym],
     ) -> Vec<Pseudonym> {
+        // The table then grows no more than if each erasure had freed its rows at once.
+        self.sweep(pseudonyms.len());
         let mut gained = Vec::new();
         for &pseudonym in pseudonyms {
             let Some(index) = self.assigned_index(pseudonym) else {
@@ -61,7 +63,6 @@ impl Erasures {
             let (pseudonym, _) = self.all[index];
             let holders = Vec::from_iter(by_site(&self.holders, pseudonym).map(|(site, _)| site));
             for &site in &holders {
-                self.holders.remove((pseudonym, site));
                 self.add_pending(log_index, site, index);
             }
             if holders.is_empty() {
@@ -71,6 +72,18 @@ impl Erasures {
         }
         self.assigned = indexes.end;
         self.complete_if_done(log_index, indexes);
+    }
+
+    /// Frees some of the rows that assigned erasures have left in the table of all patients. Each costs
+    /// several misses of the cache, so a storm leaves that to the entries which follow it.
+    pub(in crate::state) fn sweep(&mut self, erasures_max: usize) {
+        let end = self.assigned.min(self.swept + erasures_max);
+        for index in std::mem::replace(&mut self.swept, end)..end {
+            let (pseudonym, _) = self.all[index];
+            for (site, _) in Vec::from_iter(by_site(&self.holders, pseudonym)) {
+                self.holders.remove((pseudonym, site));
+            }
+        }
     }
 
     fn add_pending(&mut self, log_index: LogIndex, site: SiteId, index: usize) {

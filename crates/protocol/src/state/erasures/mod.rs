@@ -133,8 +133,11 @@ pub struct Erasures {
     causes: Map<u32, Pseudonym>,
     /// The index of each request that was accepted or amended, oldest first.
     changes: Vector<u32>,
-    /// Who may hold whom, and what they last confirmed, until the patient's erasure is assigned.
+    /// Who may hold whom, and what they last confirmed. A patient's rows mean nothing once the erasure
+    /// is assigned, and are then [swept](Self::sweep) away.
     holders: Map<(Pseudonym, SiteId), Option<Seal>>,
+    /// How many of `all` have no rows left in `holders`.
+    swept: usize,
     /// The holders of each assigned erasure that have yet to retrain. A storm's rows lie side by side
     /// here, whereas `holders` has them scattered among those of every patient.
     debtors: Map<(u32, SiteId), ()>,
