@@ -22,6 +22,7 @@ use crate::input::{INPUTS_MAX, Input};
 use crate::peer::{self, Peer};
 use crate::prover::ProofQueue;
 use crate::pulse::Pulse;
+use crate::readers::Readers;
 use crate::shelf::FileShelf;
 use crate::snapshots::{self, SnapshotWriter};
 use crate::tally::Tally;
@@ -42,6 +43,7 @@ pub(crate) struct Driver {
     tally: Tally,
     bulletin: Bulletin,
     proofs: ProofQueue,
+    readers: Readers,
     snapshot_writer: SnapshotWriter,
     shelf: Arc<dyn Shelf>,
     data_dir: PathBuf,
@@ -109,6 +111,7 @@ impl Driver {
                 config.signing_key.clone(),
                 inputs.clone(),
             )?,
+            readers: Readers::new(inputs.clone()),
             ledger,
             shelf,
             inputs: inputs.clone(),
@@ -382,6 +385,9 @@ impl Driver {
         let now = clock::now();
         for (&link, peer) in &mut self.peers {
             for question in peer.take_due(self.rules.state(), now) {
+                let Some(question) = self.readers.take(self.rules.state(), link, question) else {
+                    continue;
+                };
                 let reply = question.answer(
                     &self.rules,
                     &*self.ledger,

@@ -15,6 +15,7 @@ mod links;
 mod peer;
 mod prover;
 mod pulse;
+mod readers;
 mod samples;
 mod shelf;
 mod snapshots;
