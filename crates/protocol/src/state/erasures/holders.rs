@@ -235,3 +235,35 @@ impl Erasures {
             })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ErasureRequest;
+
+    #[test]
+    fn a_sweep_frees_the_rows_of_erased_patients_and_changes_no_answer() {
+        let (mut erasures, site) = (Erasures::default(), SiteId(1));
+        let patients = [1, 2, 3].map(|byte| Pseudonym([byte; 16]));
+        erasures.enrol(1, site, &patients);
+        for &patient in &patients[..2] {
+            erasures.accept(2, site, ErasureRequest::new(patient, 0), false);
+        }
+        erasures.assign(2);
+        for rows in [3, 2, 1, 1] {
+            let first = (Pseudonym::default(), site);
+            assert_eq!(erasures.holders.starting_at(first).count(), rows);
+            assert_eq!(
+                patients.map(|patient| erasures.listing(site, patient)),
+                [
+                    RosterStatus::Owed,
+                    RosterStatus::Owed,
+                    RosterStatus::Held(None)
+                ]
+            );
+            let is_held = |patient| erasures.waiting_for(patient).eq([site]);
+            assert!(patients.into_iter().all(is_held));
+            erasures.sweep(1);
+        }
+    }
+}
