@@ -56,6 +56,9 @@ Once the tables are in a database whose snapshots cost nothing, that condition c
 
 ## What stands between this and the floor
 
+No whole storm was timed on a quiet machine with these changes alone, and none on the regional network. The trace below was taken under a load of several hundred, with 3M records,
+and before other work began to ride on an erasure's writes. It shows the order of the waits, and not their lengths.
+
 - **Applying `Erase` takes 21 to 30 ms,** and building it 7 to 11, where the floor allows 15 for all of the hub's work. The largest part is one search of the table of all patients for each request, at 8 to 10 ms.
   It could run while the entry is being written. Fetching a page's keys all at once, in place of a binary search, was written but not measured.
 - **The acknowledgement waits for the trail's deposit,** a second entry of 81 kB. In the one usable trace, the leader had the keepers' word at 351 ms and confirmed the deposit at 459.
