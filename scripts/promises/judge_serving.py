@@ -19,12 +19,14 @@ def sure_end(scene: dict) -> float:
 
 
 def fence_holds(h: History, scenes: list[dict]) -> Iterator:
-    """Each scene's patient was fenced while its site was out of reach, and that site served nobody past their fence."""
+    """Each scene's patient was trained on before its site went out of reach, and was fenced meanwhile. From then on that site must refuse.
+    Promise 17 alone could miss that, since it needs to know whom the site's last version saw."""
     for scene in scenes:
-        yield h.fenced[scene["patient"]] < scene["t1"], scene, f"{scene['patient']} was not fenced within two leases"
-    for kept, e, seen in h.served_after(h.fenced) if scenes else []:
-        if any(e["site"] == scene["site"] and scene["t0"] < e["t0"] < scene["t1"] for scene in scenes):
-            yield kept, e, seen
+        fenced = h.fenced[scene["patient"]]
+        yield fenced < scene["t1"], scene, f"{scene['patient']} was not fenced within two leases"
+        for e in h.during("predict", [(fenced, scene["t1"])]):
+            if e["site"] == scene["site"]:
+                yield e["status"] != 200, e, f"it was out of reach, and answered {e['t0'] - fenced:.3f} s after {scene['patient']} was fenced"
 
 
 @promise(74)
