@@ -63,6 +63,23 @@ fn a_longer_lease_is_granted_only_once_the_keepers_have_saved_the_change() {
     assert_about(ms_to_fence(&mut script), LONG_MS);
 }
 
+/// One of two keepers is a quorum, and a recovery may go on without that very one.
+#[test]
+fn two_hospitals_get_a_longer_lease_only_once_both_have_saved_the_change() {
+    let mut script = serving(2, SHORT_MS);
+    let (id, _) = script.propose(1, lease(LONG_MS));
+    script.stalled.insert(1);
+    script.approve(2, id);
+    script.pass(1_000, &[2]);
+    assert_eq!(script.hub.state().lease_ms(), LONG_MS);
+    assert_eq!(last_granted_ms(&script), SHORT_MS);
+
+    script.stalled.clear();
+    script.hello(1, 0, None);
+    script.pass(500, &[1, 2]);
+    assert_eq!(last_granted_ms(&script), LONG_MS);
+}
+
 #[test]
 fn a_shorter_lease_is_granted_at_once_and_fences_wait_for_the_longer_ones() {
     let mut script = serving(2, LONG_MS);

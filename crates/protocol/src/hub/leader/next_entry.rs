@@ -90,8 +90,10 @@ impl LeaderState {
                 entry.events.push(Event::Judge(STEP_ERASURES));
             }
             entry.events.extend(self.leases.fence(state, now));
-            let settled = self.leases.settle(state, now, self.keeping.kept_size());
-            entry.events.extend(settled);
+            let kept_size = self.keeping.kept_size_for_lease(state);
+            entry
+                .events
+                .extend(self.leases.settle(state, now, kept_size));
             entry.take_share(|| self.slots.next_publishing());
             entry.take_share(|| self.slots.next_attestation());
             entry.resolve_persons(&mut self.slots.held_back);

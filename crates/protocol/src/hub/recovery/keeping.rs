@@ -174,6 +174,17 @@ impl Keeping {
         self.kept.size
     }
 
+    /// The same, as far as a change of the lease may rely on it. One of two hospitals is a quorum, but a
+    /// recovery may leave that one out and still take erasures. So both must know of a longer lease.
+    pub(in crate::hub) fn kept_size_for_lease(&self, state: &State) -> LogIndex {
+        if state.has_three_hospitals() || state.lease_ms() == state.granted_lease_ms() {
+            return self.kept.size;
+        }
+        let members = state.governance().membership().present();
+        let sizes = members.map(|site| self.saved_by(site).size);
+        sizes.fold(self.kept.size, LogIndex::min)
+    }
+
     /// How far `site` has been sent the history, if it saves its pages promptly.
     fn sent_to_prompt(&self, now: Millis, site: SiteId) -> Option<Reach> {
         let saver = self
