@@ -1,12 +1,25 @@
-//! Recognises a stay by its values, whatever ids and hours it is given.
+//! Recognises a patient by their id, and a stay by its values, whatever ids and hours it is given.
 //!
 //! A stay's *mark* is a hash of its fullest hour. Any table that has that hour has the mark, so a
 //! stay is also recognised when it is sent an hour at a time.
 
-use tamsin_records::{MEASUREMENTS, Row};
+use tamsin_node::SiteConfig;
+use tamsin_protocol::Digest;
+use tamsin_records::{MEASUREMENTS, PatientId, Row};
 
 /// Two patients' hours can agree by chance on a few vital signs, but not on this many values.
 const VALUES_MIN: usize = 12;
+
+/// The mark of a patient at this site. It is keyed, so that nobody can try ids against it. It leaves
+/// out the id's system, since a table and a FHIR export may name one number with and without that.
+pub(super) fn mark_of_patient(site: &SiteConfig, patient: &PatientId) -> u64 {
+    let (_, number) = patient.split();
+    let hash = Digest::of(
+        "tamsin standby patient 1",
+        &[&site.secret, number.as_bytes()],
+    );
+    u64::from_le_bytes(*hash.0.first_chunk().expect("a digest has 32 bytes"))
+}
 
 /// The mark of a stay, unless none of its hours has enough values to tell it from others.
 pub fn mark_of_stay(rows: &[Row]) -> Option<u64> {

@@ -2,8 +2,8 @@
 //!
 //! A model that learned from the federation's patients needs a lease, because one of them may have
 //! been erased. A standby learned from none of them, so it needs no hub. Two checks keep it so: none
-//! is installed from records that the federation has had, and a site loads no stay that its standby
-//! was trained on.
+//! is installed from records that the federation has had, and a site loads no stay and no patient
+//! that its standby was trained on.
 
 mod marks;
 mod model;
@@ -14,10 +14,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
-use arc_swap::ArcSwap;
+use arc_swap::{ArcSwap, ArcSwapOption};
 use tamsin_node::Stamp;
 use tamsin_protocol::{Digest, Pseudonym};
-use tamsin_records::{Batch, Row};
+use tamsin_records::{Batch, Row, Stay};
 use tokio::task::spawn_blocking;
 
 pub use self::marks::mark_of_stay;
@@ -33,6 +33,8 @@ const READ_EVERY: Duration = Duration::from_secs(600);
 pub(crate) struct Post {
     /// The file as it was last read, or what is wrong with it.
     installed: ArcSwap<Result<Option<Arc<Standby>>, String>>,
+    /// The standby as the file last had it while it was sound. The file may become readable again.
+    last_sound: ArcSwapOption<Standby>,
     /// How many shards the federation's model had when it last served here, and 1 before it has.
     shards_total: AtomicU32,
     /// The driver sets this when the site hears that its hospital was removed.
@@ -43,6 +45,7 @@ impl Post {
     pub(crate) fn new(folder: &Path, is_removed: bool) -> Self {
         let post = Self {
             installed: ArcSwap::from_pointee(Ok(None)),
+            last_sound: ArcSwapOption::empty(),
             shards_total: AtomicU32::new(1),
             is_removed: is_removed.into(),
         };
@@ -55,6 +58,9 @@ impl Post {
         let read = read.map_err(|error| {
             format!("{error}, so no standby would answer; run `tamsin standby install` again")
         });
+        if let Ok(standby) = &read {
+            self.last_sound.store(standby.clone());
+        }
         self.installed.store(Arc::new(read));
     }
 }
@@ -144,17 +150,20 @@ impl Site {
         Ok(counted.map_err(|_| Error::stopping())??)
     }
 
-    /// Refuses a load with a stay that the standby was trained on. No erasure would reach the standby.
+    /// Refuses a load with a stay or a patient that the standby was trained on. No erasure would reach
+    /// the standby.
     pub(crate) fn refuse_stays_of_standby(&self, batch: &Batch) -> Result<(), Error> {
-        let Ok(Some(standby)) = self.installed_standby() else {
-            // A damaged standby is never served, and installing it again checks what was loaded.
+        let Some(standby) = self.standby.last_sound.load_full() else {
             return Ok(());
         };
-        let mut stays = batch.stays.iter();
-        match stays.position(|stay| standby.has_seen(&stay.rows)) {
+        let is_known = |stay: &Stay| {
+            standby.has_seen_patient(&self.config, &stay.patient) || standby.has_seen(&stay.rows)
+        };
+        match batch.stays.iter().position(is_known) {
             Some(stay) => Err(Error::Invalid(format!(
-                "row {}: this site's standby model was trained on that stay, and no erasure could \
-                 take it out of the standby, so nothing was stored; run `tamsin standby remove` first",
+                "row {}: this site's standby model was trained on that stay, or on a patient with that \
+                 id. No erasure could reach the standby, so nothing was stored; run \
+                 `tamsin standby remove` first",
                 batch.first_rows()[stay]
             ))),
             None => Ok(()),

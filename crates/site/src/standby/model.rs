@@ -12,10 +12,11 @@ use std::sync::Arc;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tamsin_learn::{Members, Model};
+use tamsin_node::SiteConfig;
 use tamsin_protocol::{Digest, ModelSpec, Part, Parts};
-use tamsin_records::{MEASUREMENTS, Row};
+use tamsin_records::{MEASUREMENTS, PatientId, Row};
 
-use super::marks::{mark_of_row, mark_of_stay};
+use super::marks::{mark_of_patient, mark_of_row, mark_of_stay};
 
 /// The installed standby.
 pub(super) const MODEL_FILE: &str = "standby.json";
@@ -105,6 +106,16 @@ struct Contents {
     weights: Vec<u8>,
     /// Those of the stays that it was trained on.
     marks: BTreeSet<u64>,
+    /// Those of their patients, at the site where it is installed.
+    patients: BTreeSet<u64>,
+}
+
+impl Contents {
+    /// Covers all that is the same at every hospital.
+    fn shared_checksum(&self) -> Digest {
+        let spec = (&self.features, &self.settings);
+        checksum(&(&self.origin, spec, &self.weights, &self.marks))
+    }
 }
 
 /// A model that was trained on records from outside the federation.
@@ -133,6 +144,7 @@ impl Standby {
             features: spec.features,
             settings: spec.settings,
             marks: stays.iter().filter_map(|rows| mark_of_stay(rows)).collect(),
+            patients: BTreeSet::new(),
         })
     }
 
@@ -147,7 +159,7 @@ impl Standby {
             home: vec![Part::new(contents.weights.clone())],
         };
         let model = learner.combiner().combine(&Members::alone(&parts)).model;
-        let names = [&learner.identity().0[..], &checksum(&contents).0];
+        let names = [&learner.identity().0[..], &contents.shared_checksum().0];
         Ok(Self {
             version: Digest::of("tamsin standby version 1", &names),
             model: model.ok_or(StandbyError::Damaged(MODEL_FILE))?,
@@ -176,6 +188,12 @@ impl Standby {
         marks.any(|mark| self.contents.marks.contains(&mark))
     }
 
+    /// Whether it was trained on a stay of this patient. `site` is the one where it is installed.
+    pub fn has_seen_patient(&self, site: &SiteConfig, patient: &PatientId) -> bool {
+        let mark = mark_of_patient(site, patient);
+        self.contents.patients.contains(&mark)
+    }
+
     /// The standby that is installed in a site's folder, if any.
     pub fn read(folder: &Path) -> Result<Option<Self>, StandbyError> {
         read(folder, MODEL_FILE)?.map(Self::of).transpose()
@@ -186,8 +204,16 @@ impl Standby {
         Ok(read(folder, HISTORY_FILE)?.unwrap_or_default())
     }
 
-    /// Durably takes the place of any standby in a site's folder.
-    pub fn install(&self, folder: &Path) -> Result<(), StandbyError> {
+    /// Durably takes the place of any standby in a site's folder. `patients` are those of the stays
+    /// that it was trained on.
+    pub fn install<'a>(
+        &mut self,
+        site: &SiteConfig,
+        patients: impl Iterator<Item = &'a PatientId>,
+    ) -> Result<(), StandbyError> {
+        let marks = patients.map(|patient| mark_of_patient(site, patient));
+        self.contents.patients = marks.collect();
+        let folder = &site.folder;
         // Without the lock, one of two commands could write a history that lacks the other's version.
         let locked = File::open(folder).and_then(|opened| opened.lock().map(|()| opened));
         let _locked = locked.map_err(|error| StandbyError::File(HISTORY_FILE, error))?;

@@ -117,7 +117,7 @@ fn local_sites(target: &Target) -> Result<Vec<LocalSite>> {
 
 async fn install(sites: &[LocalSite], paths: &[PathBuf]) -> Result<()> {
     let stays = read_records(paths)?;
-    let standby = Standby::train(&Vec::from_iter(stays.iter().map(|stay| &stay.rows[..])))?;
+    let mut standby = Standby::train(&Vec::from_iter(stays.iter().map(|stay| &stay.rows[..])))?;
     let mut census = Census::default();
     stays.iter().for_each(|stay| census.add_stay(&stay.rows));
     if let Some(finding) = census.findings().first() {
@@ -133,7 +133,8 @@ async fn install(sites: &[LocalSite], paths: &[PathBuf]) -> Result<()> {
     )
     .await?;
     for site in sites {
-        standby.install(&site.folder)?;
+        let patients = stays.iter().map(|stay| &stay.patient);
+        standby.install(&SiteConfig::open(&site.folder)?, patients)?;
     }
     let version = Some(standby.version());
     try_join_all(sites.iter().map(|site| until_taken_up(site, version))).await?;
