@@ -2,6 +2,7 @@
 //! [repeats](super::repeats). The member itself listens on a loopback port, where it still demands a
 //! hub's certificate.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -33,6 +34,9 @@ use crate::locked;
 /// A connection is dropped if its handshake, or its peer's silence about what was sent, lasts this
 /// long.
 const SILENCE_MAX: Duration = Duration::from_secs(10);
+/// Beyond this many connections that have yet to show a certificate, the oldest is closed. They use the
+/// hub's own file descriptors, which its archive needs too.
+const STRANGERS_MAX: usize = 128;
 /// etcd closes a stream that accepts nothing for five seconds, and then probes again. So the gate
 /// reads this far ahead of a narrow link.
 const READ_AHEAD_BYTES: usize = 32 << 20;
@@ -111,15 +115,22 @@ impl Drop for Gate {
 
 impl Passage {
     async fn accept_all(self: Arc<Self>, listener: TcpListener) {
+        let mut strangers = VecDeque::<oneshot::Sender<Infallible>>::new();
         loop {
             let Ok((socket, _)) = listener.accept().await else {
                 // The process is probably out of descriptors, and trying again at once would spin.
                 sleep(POLL_EVERY).await;
                 continue;
             };
+            strangers.retain(|place| !place.is_closed());
+            if strangers.len() >= STRANGERS_MAX {
+                strangers.pop_front();
+            }
+            let (place, evicted) = oneshot::channel();
+            strangers.push_back(place);
             let passage = Arc::clone(&self);
             tokio::spawn(async move {
-                if let Err(error) = passage.serve(socket).await {
+                if let Err(error) = passage.serve(socket, evicted).await {
                     tracing::trace!(%error, "a connection from another etcd member ended");
                 }
             });
@@ -127,11 +138,18 @@ impl Passage {
     }
 
     /// Joins one connection from a peer to a new one to the member, until either ends.
-    async fn serve(&self, socket: TcpStream) -> io::Result<()> {
+    async fn serve(
+        &self,
+        socket: TcpStream,
+        evicted: oneshot::Receiver<Infallible>,
+    ) -> io::Result<()> {
         socket.set_nodelay(true)?;
         socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(SILENCE_MAX))?;
         let connect = async {
-            let outer = self.acceptor.accept(socket).await?;
+            let outer = tokio::select! {
+                accepted = self.acceptor.accept(socket) => accepted?,
+                _ = evicted => return Err(io::ErrorKind::ConnectionAborted.into()),
+            };
             let inner = TcpStream::connect(self.member_address).await?;
             inner.set_nodelay(true)?;
             let inner = self.connector.connect(self.member_name.clone(), inner);
