@@ -184,3 +184,19 @@ fn new_records_take_little_of_the_line_and_every_hospitals_are_served_within_sec
         "{bytes} bytes, {queue_ms} ms"
     );
 }
+
+#[test]
+fn links_that_never_take_their_version_hold_up_no_erasure_for_good() {
+    let mut line = Line::new();
+    line.free_at = usize::MAX / 2;
+    for _ in 0..3 {
+        line.erase();
+        let erased_at = line.script.hub.state().erasures().last_erasure(SiteId(1));
+        (1..=SITES).for_each(|site| line.offer(site));
+        line.pass(3_000);
+        for site in 1..=SITES {
+            let slot = line.slot(site);
+            assert!(slot.clean_through == erased_at && slot.contribution.is_some());
+        }
+    }
+}

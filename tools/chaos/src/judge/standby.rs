@@ -38,7 +38,7 @@ pub(super) fn check(history: &History, verdict: &mut Verdict) {
                 if let Some(said) = said_removed.get(&site).filter(|said| said.1 < span.0) {
                     verdict.check(
                         Promise::InForce,
-                        may_have_forgotten(history, site, *said),
+                        may_have_forgotten(history, site, *said, span),
                         example,
                     );
                 }
@@ -102,9 +102,10 @@ fn first_said_removed(history: &History) -> HashMap<Site, Span> {
     said
 }
 
-/// Whether the site has lost its disk since it `said` so.
-fn may_have_forgotten(history: &History, site: Site, said: Span) -> bool {
+/// Whether the site lost its disk after it `said` so, and before it `answered`.
+fn may_have_forgotten(history: &History, site: Site, said: Span, answered: Span) -> bool {
     history.outages.iter().any(|outage| {
-        outage.disk != Disk::Intact && outage.down.contains(&site) && outage.span.1 > said.0
+        let is_between = outage.span.1 > said.0 && outage.span.0 < answered.1;
+        outage.disk != Disk::Intact && outage.down.contains(&site) && is_between
     })
 }
