@@ -161,6 +161,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [An abandoned mirror changes a row that was since sent unchanged](attack-on-stored-records.md#what-stays-open)
 - [A mistyped number is erased with the chart that carried it](attack-on-who-is-one-person.md#what-stays-open)
 - [A site that lacks nothing says `records_missing` after it and the hubs were restored](which-hour-is-newer.md#what-is-left)
+- [A recovery misses a longer lease](attack-on-leases-and-standbys.md#what-stays-open)
 - [A storm cost eleven points, in silence](storm_loses_accuracy_silently.md)
 - [A returning request backdates an open erasure](a-completion-never-changes.md#what-stays-open)
 - [Four gaps in addenda and in who gets the credit for a request](attacking-addenda.md)
@@ -199,6 +200,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [A third attack, on audits that erasures wait for, and on memory](third-attack-on-custody.md)
 - [A third attack on links, and a second reading of the model's new allowances](third-attack-on-links.md)
 - [A third attack, on leases that overtake](third-attack-on-leases.md)
+- [An attack on leases, stops, the gate and the standby](attack-on-leases-and-standbys.md)
 - [An attack on the keepers](attack-on-the-keepers.md)
 - [An attack on who is one person](attack-on-who-is-one-person.md)
 
