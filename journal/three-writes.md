@@ -48,7 +48,8 @@ These are single runs of 40 erasures on the regional network, in ms. The machine
 
 The hold gains about 55 ms, and **costs a load about 40**. Side touches gain nothing that we can measure under arriving records. They are for a quiet federation, where heartbeats alone would fill over a quarter of the time, and we have not measured one.
 The deposits' lock has no figure of its own. Nor do the two changes for storms have one from end to end: a storm took 3.0 s with them and 2.4 s without, once each, and in the first the starved holders were still making their offers after 2.4 s.
-A run at a load of 420, in which single small writes took up to 500 ms, had medians of 1,410 with the changes and 578 without. All this needs repeating on a quiet machine, and on the loopback.
+A run at a load of 420, in which single small writes took up to 500 ms, had medians of 1,410 with the changes and 578 without.
+At a load of 210, the loopback median was 315, and loads waited up to 26 s while 2,500 erasures arrived a second. All this needs repeating on a quiet machine, and on the loopback.
 
 ## What gained nothing
 
