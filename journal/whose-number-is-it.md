@@ -30,6 +30,9 @@ Two details came from asking what an officer would do next.
 - Approving the number would have made a second draft for each carrier, even for one that was cancelled already. So that approval parts those charts from the number.
 - Cancelling the number's draft would have left the other chart as its only carrier, and a request by that number would then have erased it unasked. An officer may cancel what is merely unsure, so the erased chart goes on contesting the number.
 
+The pairs being ordinary late links was also a bug, which the check of promises found within the hour. If the drafted chart's own erasure was then asked for, its certificate named the erased stranger's hospital as a holder.
+A pair that only a hub has made now joins nobody into one person. The preview of such a chart still counts the erased chart among its identifiers.
+
 ## What no design can tell
 
 He is erased while his is the only chart with the number. In one past it is his, and records that come under it must be suppressed. In the other it is hers, and they must be stored. The federation has been sent the same bytes in both.

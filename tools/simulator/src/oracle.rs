@@ -266,7 +266,7 @@ impl Oracle {
         let erasures = self.ledger.erasures().all().iter();
         let statuses = Vec::from_iter(erasures.filter_map(|&(id, _)| self.ledger.status(id)));
         self.in_ledger = Told::of(statuses.iter());
-        let changed = self.completions.changed(&statuses);
+        let changed = self.completions.changed(&statuses, self.ledger.is_halted());
         self.forbid(changed, Violation::CompletionChanged);
         let falsely_named = completions::with_false_addenda(&self.ledger, &statuses);
         self.forbid(falsely_named, Violation::FalseAddendum);
@@ -296,7 +296,7 @@ impl Oracle {
         self.persons.roll_back();
         (self.ledger, self.rolled_back, self.heard) = (State::new(genesis), true, false);
         self.in_ledger = Told::default();
-        self.completions = Completions::default();
+        self.completions.roll_back();
         self.waiting = Patients::default();
         self.said_at.clear();
         self.guarded.roll_back(entries.len() as u64);
