@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use itertools::Itertools;
 
 use super::entry_builder::EntryBuilder;
-use crate::state::ends;
+use crate::state::{Pair, ends};
 use crate::{
     Author, CARRIERS_MAX, Identifier, LinkState, PairRemark, PatientLink, Pseudonym, Relation,
     Remark, SiteId,
@@ -21,6 +21,16 @@ pub(super) struct Rivals {
     number: Pseudonym,
     /// The site that sent the second chart.
     site: SiteId,
+}
+
+/// Whether a pair with one erased end is a draft, or was one that an officer has cancelled. A link
+/// that was withdrawn before the erasure has put no question to anybody.
+fn has_been_draft(pair: &Pair) -> bool {
+    let is_decision =
+        |word: &PatientLink| word.state == LinkState::Cancelled && !pair.is_limited(word);
+    let mut retractions = pair.words().iter().filter(|word| !word.holds());
+    pair.summary()
+        .is_some_and(|word| word.holds() || retractions.all(is_decision))
 }
 
 impl EntryBuilder<'_> {
@@ -82,7 +92,7 @@ impl EntryBuilder<'_> {
         let mut carriers = self.links.charts_with(number).take(CARRIERS_MAX);
         carriers.any(|(_, other, _)| {
             self.is_erased(other)
-                && self.links.get(ends(chart, other)).is_some()
+                && has_been_draft(&self.links.pair(ends(chart, other)))
                 && self.links.pair(ends(other, number)).carried().is_some()
         })
     }

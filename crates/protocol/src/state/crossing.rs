@@ -44,7 +44,7 @@ struct Search<'a> {
     person: BTreeSet<Pseudonym>,
     /// What the person's charts assert now.
     asserted: Vec<Carrier>,
-    /// The identifiers of the erased people to whom the person was joined too late.
+    /// The identifiers of the erased people whose erasure this one [may continue](Self::may_continue).
     erased: BTreeSet<Pseudonym>,
     /// What those had asserted. A chart that came late must lead no further than an early one would.
     asserted_by_erased: Vec<Carrier>,
@@ -161,6 +161,15 @@ fn is_merge(one: &Carrier, other: &Carrier) -> bool {
     one.evidence.hospital == other.evidence.hospital && (one.is(Merged) || other.is(Merged))
 }
 
+/// Whether the number that `ours` carry names the chart of `other`. A merge names its chart by the
+/// number, and a hospital's own number stands for its chart.
+fn is_named(ours: &[Carrier], other: &Carrier) -> bool {
+    match ours.is_empty() {
+        true => other.evidence.is_local,
+        false => ours.iter().all(|own| is_merge(own, other)),
+    }
+}
+
 impl<'a> Search<'a> {
     fn new(state: &'a State, graph: &'a Graph, is_erased: &'a dyn Fn(Pseudonym) -> bool) -> Self {
         Self {
@@ -232,11 +241,15 @@ impl<'a> Search<'a> {
         }
     }
 
-    /// Whether a link, or a number that names a person, has joined the two since one was erased.
-    fn joined_late(&self, ends: [Pseudonym; 2]) -> bool {
-        let pair = self.graph.pair(ends);
+    /// Whether a link, or a number that names a person, has joined `member` to `erased` since that was
+    /// erased. For a chart without a date of birth, a draft that the erasure itself left counts too.
+    fn may_continue(&self, member: Pseudonym, erased: Pseudonym) -> bool {
+        let pair = self.graph.pair(ends(member, erased));
         let mut evidence = pair.evidence();
-        pair.standing().any(|word| word.list.late)
+        let mut own = self.graph.said_of(member, member).into_iter();
+        let lacks_birth_date = own.any(|own| !own.evidence.traits.has_birth_date());
+        pair.standing()
+            .any(|word| word.list.late || lacks_birth_date)
             && evidence
                 .all(|said| said.relation == Merged || said.relation == Number && said.names_person)
     }
@@ -249,7 +262,7 @@ impl<'a> Search<'a> {
         {
             for id in self.graph.neighbours(next).take(IDENTIFIERS_MAX) {
                 if (self.is_erased)(id)
-                    && (next != member || self.joined_late(ends(member, id)))
+                    && (next != member || self.may_continue(member, id))
                     && self.erased.insert(id)
                 {
                     self.asserted_by_erased.extend(self.graph.asserted_by(id));
@@ -347,12 +360,7 @@ impl<'a> Search<'a> {
         if ours.iter().any(|own| self.conflict(own, other)) {
             return true;
         }
-        // A merge names its chart by the number, and a hospital's own number stands for its chart.
-        let is_named = match ours.is_empty() {
-            true => other.evidence.is_local,
-            false => ours.iter().all(|own| is_merge(own, other)),
-        };
-        if is_named {
+        if is_named(ours, other) {
             return false;
         }
         let is_erased = |carrier: &&Carrier| (self.is_erased)(carrier.chart);
@@ -410,9 +418,11 @@ impl<'a> Search<'a> {
                     && ours.iter().all(|own| is_merge(own, one))
                     && !self.is_held_beyond(*number, one.evidence.hospital);
             }
+            // A rival that is ruled out without a contradiction may yet be the person's own chart.
+            let is_stranger = |rival| ours.iter().any(|own| contradict(own, rival));
             rivals.all(|(rival, &is_ruled_out)| match is_ruled_out {
                 // Otherwise this chart could as well be the rival's patient's.
-                true => contradict(one, rival),
+                true => contradict(one, rival) && (is_stranger(rival) || is_named(ours, one)),
                 false => !self.conflict(one, rival),
             })
         };

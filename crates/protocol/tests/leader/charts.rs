@@ -150,6 +150,51 @@ fn a_chart_without_traits_matches_anybody_but_joins_no_two_who_may_differ() {
 }
 
 #[test]
+fn her_second_chart_without_traits_leads_to_no_stranger_whom_her_first_contradicts() {
+    let charts = [(10, 50, &[1][..]), (11, UNSTATED, &[1]), (20, 90, &[1])];
+    with_charts(&charts).check_erasing(11, &[11], &[1, 10, 20]);
+    let mut script = with_charts(&charts);
+    script.check_erasing(10, &[10], &[1, 11, 20]);
+    script.cancel_draft_of(20);
+    assert_eq!(script.hub.state().set_aside_at(SiteId(2)), []);
+    script.approve_draft_of(11);
+    assert_eq!(script.fates(), [vec![10, 11], vec![1]]);
+}
+
+#[test]
+fn an_approved_chart_without_traits_joins_no_two_who_may_differ() {
+    let mut script = with_charts(&[(10, 50, &[1]), (11, UNSTATED, &[1, 2]), (20, 90, &[2])]);
+    script.check_erasing(10, &[10], &[1, 11]);
+    script.approve_draft_of(11);
+    assert_eq!(script.fates(), [[10, 11], [2, 20]]);
+}
+
+#[test]
+fn a_carrier_whose_link_was_withdrawn_gets_its_draft_once_the_number_is_approved() {
+    for is_limited in [false, true] {
+        let mut script = with_charts(&[(10, 50, &[1]), (20, 50, &[1])]);
+        let both = [id(10), id(20)];
+        for call in [add(&[&both]), withdraw(&both)] {
+            let Call::Link(change) = call else {
+                unreachable!();
+            };
+            linked(script.call(
+                3,
+                Call::Link(LinkChange {
+                    is_limited,
+                    ..change
+                }),
+            ));
+        }
+        script.check_erasing(10, &[10], &[1]);
+        assert_eq!(script.hub.state().set_aside_at(SiteId(2)), [id(20)]);
+        script.approve_draft_of(1);
+        assert_eq!(script.fates(), [[10], [20]]);
+        assert_eq!(script.status(id(10)).unwrap().drafts.len(), 1);
+    }
+}
+
+#[test]
 fn a_merge_by_a_mistyped_number_erases_no_stranger() {
     for (asked, other) in [(10, 20), (20, 10)] {
         let mut script = with_charts(&MISTYPED[..1]);
