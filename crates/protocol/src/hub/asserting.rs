@@ -217,6 +217,20 @@ impl<'a> EntryBuilder<'a> {
         }
     }
 
+    /// If `order` approves the draft of a chart or of its number, notes that the two ends are one
+    /// person, since no link says so. Returns how many remarks that took.
+    pub(super) fn note_approval(&mut self, order: &ErasureOrder, request: Position) -> usize {
+        let is_no_link = |word: &&PatientLink| {
+            word.state == LinkState::Carried || self.links.pair(word.ends).is_question()
+        };
+        let Some(&PatientLink { ends, .. }) = order.approves.as_deref().filter(is_no_link) else {
+            return 0;
+        };
+        let remark = Remark::Crossed { request };
+        self.restore_links(vec![PairRemark { ends, remark }], Vec::new());
+        1
+    }
+
     /// Notes that the request at `position` follows the pairs of `crossing`, as far as its review
     /// allows. Returns how many remarks that took.
     pub(super) fn note_crossing(

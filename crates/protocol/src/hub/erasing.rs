@@ -161,6 +161,7 @@ impl EntryBuilder<'_> {
                         .state
                         .crossing(&self.links, order.pseudonym, &is_erased);
                     batch.listed += self.note_crossing(order, position, crossing);
+                    batch.listed += self.note_approval(order, position);
                     batch.open(request, Some(origin));
                     if order.approves.is_none() && self.links.has_charts() {
                         requested.push(order);
@@ -279,6 +280,12 @@ impl EntryBuilder<'_> {
                     pair.holds_since(request.position) && other.position.precedes(request.position)
                 };
                 let was_due = pair.is_followed_at(cause.position) && !cause.reviewed;
+                let was_approved = pair.is_chosen_by(cause.position)
+                    && other.position != cause.position
+                    && other.position.precedes(cause.position);
+                if was_approved {
+                    return true;
+                }
                 return (was_known(first) || was_known(cause) || was_due) && !pair.is_question();
             }
             let was_shown = || taken_along.contains(&from) && reviewed.contains(&to);

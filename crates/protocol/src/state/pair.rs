@@ -451,6 +451,11 @@ impl Pair {
             && standing.all(|word| word.state == Made && word.late && !word.list.late)
     }
 
+    /// Whether the request at `request` was found to cross this pair, or has approved its draft.
+    pub(crate) fn is_chosen_by(&self, request: Position) -> bool {
+        self.remarks().contains(&Remark::Crossed { request })
+    }
+
     /// Whether a list that stands had joined the two by `position`.
     pub(crate) fn holds_since(&self, position: Position) -> bool {
         self.standing()

@@ -322,6 +322,23 @@ fn a_drafted_chart_that_is_asked_for_is_not_made_one_person_with_the_erased_char
 }
 
 #[test]
+fn approving_a_charts_draft_gives_an_addendum_to_an_erasure_that_found_nobody() {
+    // The first request leaves a draft between two charts, and the second one of a chart and a number.
+    for asked in [10, 1] {
+        let mut script = with_charts(&MISTYPED[1..2]);
+        script.chart(10, 50, &[1]);
+        script.call(1, Call::erase([id(asked)]));
+        script.pass(3 * LEASE_MS, &[1, 2, 3]);
+        let outcome = script.status(id(asked)).unwrap().outcome;
+        assert_eq!(outcome, Some(Finding::NotFound));
+        script.approve_draft_of(20);
+        let addenda = script.status(id(asked)).unwrap().addenda;
+        let sites = Vec::from_iter(addenda.iter().map(|addendum| addendum.site));
+        assert_eq!(sites, [SiteId(2)]);
+    }
+}
+
+#[test]
 fn a_number_stays_contested_when_its_draft_is_cancelled() {
     let mut script = with_charts(&MISTYPED);
     script.check_erasing(20, &[20], &[1, 10, 30]);
