@@ -129,3 +129,26 @@ def test_a_request_that_a_crashed_site_never_answered_is_not_credited(federation
         assert cases == ["ANSWERED", "AGAIN"]
         net.kill("site-1")
         net.start("site-1")
+
+
+def test_an_acknowledged_request_that_returns_keeps_its_deadline_though_somebody_has_asked_again(
+    federation: Callable[..., Federation],
+) -> None:
+    net = federation(2, "--lease", "1s").start()
+    net.load("site-2", ["patient", "other"])
+    net.settle()
+    net.kill("site-1")
+    (erasure,) = net.erase("site-2", ["patient"])
+    first = net.persist("site-2", f"/v1/erasures/{erasure}")["due_at"]
+    net.kill("site-2")
+    net.kill("hub-1")
+    shutil.rmtree(net.folder / "hub-1/data")
+    net.start("hub-1", "site-1")
+    tamsin("recover", net.folder, "--without", "site-2")
+    net.erase("site-1", ["patient"])
+    assert net.persist("site-1", f"/v1/erasures/{erasure}")["due_at"] > first
+
+    net.start("site-2")
+    tamsin("recover", net.folder / "site-2")
+    net.erase("site-1", ["patient"], wait="complete")
+    assert net.persist("site-1", f"/v1/erasures/{erasure}")["due_at"] == first
