@@ -40,7 +40,8 @@ pub fn claim(folder: &Path, node: &str, identity: &VerifyingKey) -> Result<(), E
         require_match(owner.ends_with(&key), &entry.path(), IDENTITY_KEY)?;
         if !format.parse().is_ok_and(|format: u32| format <= FORMAT) {
             return Err(Error::Refused(format!(
-                "{} was written by a later release of Tamsin, in format {format}, and this one                  reads formats up to {FORMAT}; start the later release",
+                "{} was written by a later release of Tamsin, in format {format}, and this one \
+                 reads formats up to {FORMAT}; start the later release",
                 folder.display()
             )));
         }
