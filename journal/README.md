@@ -158,13 +158,10 @@ One page for each: how it showed, its cause, the fix and its test, and what the 
 These are the README's [known issues](../README.md#known-issues). Most are fixed in part, and their pages say what remains.
 
 - [The system `MRN` joined two hospitals' patients](fhir_local_system_name_joins_hospitals.md)
-- [An abandoned mirror changes a row that was since sent unchanged](attack-on-stored-records.md#what-stays-open)
 - [A mistyped number is erased with the chart that carried it](attack-on-who-is-one-person.md#what-stays-open)
 - [A site that lacks nothing says `records_missing` after it and the hubs were restored](which-hour-is-newer.md#what-is-left)
 - [A recovery misses a longer lease](attack-on-leases-and-standbys.md#what-stays-open)
 - [A storm cost eleven points, in silence](storm_loses_accuracy_silently.md)
-- [A returning request backdates an open erasure](a-completion-never-changes.md#what-stays-open)
-- [Four gaps in addenda and in who gets the credit for a request](attacking-addenda.md)
 - [Without manifests, an older export can store a retracted value](old-record-or-correction.md)
 - [Requests get 503 once half the hospitals have closed, and lookups while too few keepers are up](attack-on-the-keepers.md)
 - [A request that returned alone left its link as a draft](keepers.md#what-is-open)
@@ -203,6 +200,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [An attack on leases, stops, the gate and the standby](attack-on-leases-and-standbys.md)
 - [An attack on the keepers](attack-on-the-keepers.md)
 - [An attack on who is one person](attack-on-who-is-one-person.md)
+- [An attack on contested numbers, rival copies and eras](attack-on-contested-numbers.md)
 
 ### Fixed
 
