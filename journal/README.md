@@ -78,6 +78,7 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [When was an erasure complete, if the ledger has lost that?](when-a-recovered-erasure-was-complete.md) Receipts bring back the times.
 - [Welcoming in turns](welcoming-in-turns.md): why no new leader lasted at 400 hospitals.
 - [How can a version arrive without its bytes?](members-travel-apart.md) Bases go with it, and members are fetched at a pace that builds no queue.
+- [How often should a version be published?](the-pace-of-versions.md) In rounds, on half of the leader's line.
 - [Large persons](large-persons.md): a short call that names many identifiers, and what it cost the leader.
 - [What the fixes cost](what-the-fixes-cost.md): little time, and half as much memory again at a hub.
 - [What did the second round of fixes cost a storm?](what-the-second-fixes-cost.md) 2 to 12%, and 11 to 19% with links.
@@ -157,6 +158,7 @@ One page for each: how it showed, its cause, the fix and its test, and what the 
 
 These are the README's [known issues](../README.md#known-issues). Most are fixed in part, and their pages say what remains.
 
+- [Without a base, a storm's fence waits for members](members-travel-apart.md#what-it-gained)
 - [The system `MRN` joined two hospitals' patients](fhir_local_system_name_joins_hospitals.md)
 - [A mistyped number is erased with the chart that carried it](attack-on-who-is-one-person.md#what-stays-open)
 - [A site that lacks nothing says `records_missing` after it and the hubs were restored](which-hour-is-newer.md#what-is-left)

@@ -34,6 +34,20 @@ no version while four earlier ones, or 16 KiB of them, are unanswered. That move
 **A new leader and an overdue erasure.** We had written that only the wall clocks can tell a new leader how long an erasure has waited. That was wrong: a hub that followed the leader saw the last entry arrive, on its own clock.
 A hub that has started cold allows three seconds. A leader that is late grants no lease, as before, but now publishes within a quarter of a lease, without the sites that have not offered.
 
+## What it gained
+
+The same storm of 5,000, once each. No prediction was refused in any row. The aim was a fence in 1.5 s.
+
+| | machine | fenced | complete |
+|---|---|---|---|
+| this change alone | load 373 on 32 cores | 8.0 s | 18.1 s |
+| with [the pace of versions](the-pace-of-versions.md), and compressed entries | load 227 | 2.6 s | 8.1 s |
+| the same | quiet | 1.7 s | 7.3 s |
+| the same with `--no-base` | load 434 | 22.0 s | 22.1 s |
+
+An earlier run of the first row, at load 137, showed 16.2 s for both. The leader's line needs about half a minute for all the new members, and the sites serve subsets meanwhile.
+We did not trace the last row. The likely cause is that every retrained slice replaces a member faster than the line carries it, so that a site is long in gathering a twentieth of the newest ones.
+
 ## What stayed
 
 Leases still overtake long messages, since a welcome with a large roster, or a candidate's sample, is as long as ever. A version cannot overtake the welcome, so after a change of leader a site's link must still carry its roster within a lease.
@@ -44,4 +58,6 @@ While members change faster than the links carry them, a site serves some of the
 
 ## Wrong guesses
 
+- We took the simulator to cover skipped versions. A bug that was planted there passed 200 seeds, because its versions never add up to 16 KiB. With the bound of four versions, the 57th seed caught it.
+- The windows do not keep the queue as short as their model does. The quiet storm still lost 3,925 packets.
 - The first fetch had 8 KiB. In a model of 400 sites behind one line of 50 Mbit/s, the sites took the queue that they had made together for the length of the route, and kept it at 187 ms. The first answer is now empty.
