@@ -83,13 +83,14 @@ Between d40d6cfb and b3ed65d5, the wording of promises 7, 19 and 62 changed, for
 - **A recovery that leaves out every hospital which knew of a longer lease** may let them serve past a fence. The guarantees listed that as a limit, and the list of promises did not say that it breaks 16 and 17.
 - **The default lease is 27 s, where it was 5.** Promises 18, 19 and 72 count in leases. So by default a site that is cut off can use a patient's shards for 27 s after the request, though never after `fenced`.
 
-## Three seeds that new messages led onto other paths
+## Seeds that new messages led onto other paths
 
 Any change to what nodes send moves every seed onto another path, so each such change runs about 25,000 seeds that nobody has run before.
 
 | seeds | what failed | cause | what was done |
 |---|---|---|---|
 | 200000276, 200000323 | A matching chart became a draft and was not erased. | The model. An officer had cancelled the draft between two charts of that very person, so the third could be either's. | The model lets such a person's charts wait. The draft must still be listed. |
+| 200000477 | The same. | The model. The chart was sent without its number after a recovery, and an older word with the number came back later. The ledger could not compare the two, and made drafts. | The model counts a number only if it is as new as the chart's own last word. |
 | 12656 | A complete addendum changed its time. | The model. During a halt, one site gave back the first history's time, and then another gave back the last one's. No client is answered in between. | During a halt, an addendum may take the time of the last lost history, and no other. |
 | 100009702 | A survey overlooked a loss. | **The product.** One of six hospitals had just been removed, and three of the other five recovered the ledger. Rolled back to before that, the hubs counted by the six, and missed two of those three. The third had gone back unseen. | A survey must also hear enough of the present members. It is still open if the ledger has lost the removal too, and no quorum had saved that. |
 

@@ -187,10 +187,13 @@ impl Charts {
 
     fn carries(&self, chart: Pseudonym, number: Pseudonym) -> bool {
         let (history, ends) = (&self.history, [chart.min(number), chart.max(number)]);
+        // A recovery can bring back a number of a chart that has since been sent without it.
+        let own = history.carries.get(&[chart, chart]);
+        let is_current = |since| own.is_none_or(|&(last_sent, _)| since >= last_sent);
         history
             .carries
             .get(&[chart, number])
-            .is_some_and(|&(_, carries)| carries)
+            .is_some_and(|&(since, carries)| carries && is_current(since))
             && history.had.contains(&ends)
             && !history.cancelled.contains(&ends)
     }
