@@ -185,7 +185,9 @@ class History:
         self.reached, self.fenced, self.purged, self.complete = Earliest(), Earliest(), Earliest(), Earliest()
         for e, p, r in self.said:
             for rank in range(1, RANK[r["state"]] + 1 if r else 0):
-                self.reached.note((p, self.epoch(e), rank), e["t1"])
+                # A request that was under way when the ledger was lost may report the lost ledger's fence, which the new one repeats.
+                may_be_lost = r["state"] == "fenced" and rank == RANK["fenced"]
+                self.reached.note((p, bisect(self.losses, e["t0"]) if may_be_lost else self.epoch(e), rank), e["t1"])
             for first, holds in r and [(self.fenced, r["state"] != "accepted"), (self.complete, r["state"] == "complete"),
                                        (self.purged, r["state"] == "complete" or r.get("purged_at"))] or []:
                 first.note(p, e["t1"] if holds else NEVER)

@@ -79,20 +79,20 @@ def ready_is_caught_up(h: History) -> Iterator:
 
 @promise(79)
 def subset_is_named(h: History) -> Iterator:
-    """Promise 15 judges that each name has its own bits, 21 that it can be traced, and 16 to 18 judge it as the whole version."""
-    counts, whole = {}, {}
+    """Promise 15 judges that each name has its own bits, 21 that it can be traced, and 16 to 18 judge it as the whole version.
+    Only counts out of the same total are compared, since a hospital without members can join or leave that under one name."""
+    counts, whole = defaultdict(dict), defaultdict(int)
+    contributions = lambda version: tuple(h.slots[version].values()) if version in h.slots else version
     for e in h.ok("predict"):
         if "shards_serving" in e["got"]:
-            first = counts.setdefault((e["site"], e["got"]["model_version"]), e)["got"]["shards_serving"]
-            yield first == e["got"]["shards_serving"] <= e["got"]["shards_total"], e, f"it serves {e['got']}, and had {first} shards under that name"
-    contributions = lambda version: tuple(h.slots[version].values())
-    for (site, version), e in counts.items():
-        if version in h.slots:
-            whole[site, contributions(version)] = max(whole.get((site, contributions(version)), 0), e["got"]["shards_serving"])
+            site, version, served, total = e["site"], *(e["got"][key] for key in ("model_version", "shards_serving", "shards_total"))
+            first = counts[site, version].setdefault(total, served)
+            whole[site, contributions(version), total] = max(whole[site, contributions(version), total], served)
+            yield first == served <= total, e, f"it serves {e['got']}, and had {first} shards under that name"
     for e in h.ok("status"):
         site, version = e["site"], e["got"]["model_version"]
-        if e["got"]["settled"] and (site, version) in counts and version in h.slots:
-            served, most = counts[site, version]["got"]["shards_serving"], whole[site, contributions(version)]
+        for total, served in counts[site, version].items() if e["got"]["settled"] else []:
+            most = whole[site, contributions(version), total]
             yield served == most, e, f"it is settled with {served} shards of a version that has {most}"
 
 
