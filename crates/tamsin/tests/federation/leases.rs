@@ -58,7 +58,7 @@ async fn hospitals_change_the_lease_by_approval_and_it_outlasts_a_restart() -> R
 #[tokio::test]
 async fn no_erasure_waits_for_the_lease_of_a_site_that_was_stopped_whoever_leads() -> Result<()> {
     let region = launch(3, HOUR).await?;
-    region.stop("site-3").await?;
+    region.terminate("site-3").await?;
     erase_fully(&region, 0).await?;
 
     eventually("three hubs to vote", PATIENCE, || async {
@@ -67,7 +67,7 @@ async fn no_erasure_waits_for_the_lease_of_a_site_that_was_stopped_whoever_leads
     })
     .await?;
     let leader = region.leader().await?;
-    region.stop(&leader).await?;
+    region.terminate(&leader).await?;
     assert!(region.log(&leader).contains("has given up its office"));
     erase_fully(&region, 1).await
 }
@@ -84,8 +84,8 @@ async fn no_erasure_waits_for_the_lease_of_a_site_that_crashed_and_restarted_in_
 #[tokio::test]
 async fn a_site_that_stopped_with_no_hub_in_reach_gives_its_lease_up_from_a_copy() -> Result<()> {
     let region = launch(1, HOUR).await?;
-    region.stop("hub-1").await?;
-    region.stop("site-3").await?;
+    region.terminate("hub-1").await?;
+    region.terminate("site-3").await?;
     region.restore("site-3", &region.backup("site-3")?)?;
     region.start_all().await?;
     erase_fully(&region, 0).await

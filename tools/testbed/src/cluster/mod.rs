@@ -129,20 +129,6 @@ impl Cluster {
         lock(&self.paused).remove(node);
     }
 
-    /// Sends SIGTERM to a node alone, as its systemd unit does, and waits until it has ended.
-    pub async fn stop(&self, node: &str) -> Result<()> {
-        if let Some(process) = self.pid(node) {
-            processes::signal_all(&[process], Signal::TERM);
-            eventually(format!("{node} to stop"), PATIENCE, || async {
-                anyhow::ensure!(!processes::is_running(process), "it is still running");
-                Ok(())
-            })
-            .await?;
-        }
-        self.kill(node);
-        Ok(())
-    }
-
     /// `kill -9` of every node at the same moment.
     pub fn kill_all(&self) {
         self.federation.kill_all();

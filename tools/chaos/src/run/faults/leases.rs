@@ -29,7 +29,7 @@ impl Operator<'_> {
             };
             let handovers = || cluster.log(&node).matches(handover).count();
             let handovers_before = handovers();
-            cluster.stop(&node).await?;
+            cluster.terminate(&node).await?;
             let began = self.recorder.now();
             self.erase(HOME, State::Fenced).await?;
             self.linger(0.05, 1.0).await;
