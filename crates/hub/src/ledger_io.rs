@@ -244,6 +244,7 @@ mod tests {
     use std::sync::atomic::{AtomicU32, Ordering};
 
     use tamsin_ledger::{Backend, ENTRY_BYTES_MAX, Fingerprint, Integrity, Page};
+    use tamsin_protocol::{Digest, Pseudonym};
 
     use super::*;
 
@@ -347,7 +348,7 @@ mod tests {
         for (tries, is_sound) in [(0, false), (2, true)] {
             let (ledger, (inputs, mut inbox)) = (Arc::new(RolledBack::default()), mpsc::channel(8));
             ledger.tries.store(tries, Ordering::SeqCst);
-            let (time_ms, events) = (0, vec![Event::Resume; LARGE_ENTRY_BYTES]);
+            let (time_ms, events) = (0, vec![Event::WereHeld(incompressible_patients())]);
             let large = Write::Append(2, Entry { time_ms, events });
             let writing = tokio::spawn(write(ledger.clone(), large, Before::default(), inputs));
             assert!(matches!(inbox.recv().await, Some(Input::Touching)));
@@ -356,6 +357,13 @@ mod tests {
             let outcome = writing.await.unwrap();
             assert_eq!(matches!(outcome, Ok(Input::Warned)), !is_sound);
         }
+    }
+
+    /// They make a large entry even after it is packed.
+    fn incompressible_patients() -> Vec<Pseudonym> {
+        let hash = |number: usize| Digest::of("test", &[&number.to_le_bytes()]);
+        let patient = |number| Pseudonym(*hash(number).0.first_chunk().unwrap());
+        (0..LARGE_ENTRY_BYTES / 8).map(patient).collect()
     }
 
     #[tokio::test]
