@@ -34,7 +34,7 @@ pub async fn check_standby(
     let event = Event::new(Action::LookedUp, &caller.name).about(pseudonyms.clone());
     let event = event.detail("records for a standby model");
     app.office.record(event).await?;
-    let marks = records.marks.into_iter().collect();
+    let marks = records.marks.into_iter().map(i64::cast_unsigned).collect();
     Ok(Json(StandbyOverlap {
         patients: app.site.count_known_patients(&pseudonyms).await?,
         stays: app.site.count_marked_stays(marks).await?,

@@ -36,14 +36,14 @@ pub struct StandbyOrigin {
 /// Records that a standby model is to be trained on.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
-#[schema(examples(json!({"patient_ids": ["p000001"], "marks": [4_052_555_153_018_976_267_u64]})))]
+#[schema(examples(json!({"patient_ids": ["p000001"], "marks": [4_052_555_153_018_976_267_i64]})))]
 pub struct StandbyRecords {
     /// Their patients.
     #[schema(max_items = 50_000)]
     pub patient_ids: Vec<String>,
     /// A hash of each stay's fullest hour, as `tamsin standby install` makes them.
     #[schema(max_items = 50_000)]
-    pub marks: Vec<u64>,
+    pub marks: Vec<i64>,
 }
 
 /// How much of those records is the federation's. A standby may be trained on them only if both are 0.

@@ -189,6 +189,7 @@ async fn require_strangers(site: &LocalSite, stays: &[Stay], check: Check) -> Re
             marks: some
                 .iter()
                 .filter_map(|stay| mark_of_stay(&stay.rows))
+                .map(u64::cast_signed)
                 .collect(),
         };
         let checked = retry(PATIENCE, || site.client.post("/v1/standby/check", &records)).await;
