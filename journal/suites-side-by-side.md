@@ -17,3 +17,8 @@ No test's limits, timing, workload or seed changed. The first such run took 686 
 Running everything at once showed a race that three runs of the test alone did not. With two hospitals, a site is a quorum by itself, and its replies did not wait for pages of copies.
 That is right for a request, whose receipt the site saves, but only a page has a completion. A ledger that was lost just after the reply completed the erasure again, with other times.
 Such a reply now waits for the page, for two seconds at most, and not at all for a site that cannot save one.
+
+## The suite needs the machine to itself
+
+Started beside six release and debug builds, `scripts/test` took the load to 1,035. After 25 minutes it had finished about 60 of 1,487 Rust tests, of which 11 had failed, and it was stopped.
+An hour of merges later, on an otherwise idle machine, it took 12 minutes. Five tests failed: two that were outdated, a race between two ways of stopping a node in the test bed, a range in the OpenAPI document, and one seed of the simulator.

@@ -31,7 +31,8 @@ Two details came from asking what an officer would do next.
 - Cancelling the number's draft would have left the other chart as its only carrier, and a request by that number would then have erased it unasked. An officer may cancel what is merely unsure, so the erased chart goes on contesting the number.
 
 The pairs being ordinary late links was also a bug, which the check of promises found within the hour. If the drafted chart's own erasure was then asked for, its certificate named the erased stranger's hospital as a holder.
-A pair that only a hub has made now joins nobody into one person. The preview of such a chart still counts the erased chart among its identifiers.
+A pair that only a hub has made now joins nobody into one person until an officer approves it. The first fix left out that exception, and [lost an addendum](attack-on-contested-numbers.md).
+A chart that arrives after the erasure, one whose link to the erased chart was withdrawn, and the carriers of a placeholder get no draft of their own while the number's waits. The preview of such a chart still counts the erased chart among its identifiers.
 
 ## What no design can tell
 
