@@ -149,7 +149,8 @@ pub async fn switch(
             .map(|straggler| straggler.site)
             .collect();
         return Err(Refusal::Invalid(format!(
-            "the candidate is not ready at {}",
+            "{} at {}",
+            Switch::NOT_READY,
             sites.join(", ")
         )));
     }

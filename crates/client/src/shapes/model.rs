@@ -160,6 +160,11 @@ pub struct Switch {
     pub force: bool,
 }
 
+impl Switch {
+    /// How the refusal begins if some hospital is not ready. One that was ready can cease to be for a moment.
+    pub const NOT_READY: &str = "the candidate is not ready";
+}
+
 /// What the candidate would predict. It is for judging the candidate, and not for care.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct CandidatePrediction {

@@ -165,8 +165,23 @@ async fn switch(site: &Client, mut now: Model, wait: bool, force: bool) -> Resul
         .as_ref()
         .context("there is no candidate; see `tamsin model propose`")?
         .spec;
+    loop {
+        if !force {
+            until_ready(site, now, wait).await?;
+        }
+        match retry(PATIENCE, || site.switch(Switch { spec, force })).await {
+            Err(error) if wait && error.to_string().contains(Switch::NOT_READY) => {
+                now = retry(PATIENCE, || site.model()).await?;
+            }
+            outcome => return Ok(outcome?),
+        }
+    }
+}
+
+/// Returns once every site is ready with the candidate. Without `wait`, it fails if one is not.
+async fn until_ready(site: &Client, mut now: Model, wait: bool) -> Result<()> {
     let bar = progress::bar("sites ready", Some(now.waiting_for.len() as u64));
-    while let Some(first) = now.waiting_for.first().filter(|_| !force) {
+    while let Some(first) = now.waiting_for.first() {
         let holdup = format!("{}: {}", first.site, holdup_of(first));
         if !wait {
             let count = now.waiting_for.len();
@@ -185,7 +200,7 @@ async fn switch(site: &Client, mut now: Model, wait: bool, force: bool) -> Resul
         );
     }
     bar.finish_and_clear();
-    Ok(retry(PATIENCE, || site.switch(Switch { spec, force })).await?)
+    Ok(())
 }
 
 fn print(model: &Model) {
