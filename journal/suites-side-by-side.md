@@ -22,3 +22,6 @@ Such a reply now waits for the page, for two seconds at most, and not at all for
 
 Started beside six release and debug builds, `scripts/test` took the load to 1,035. After 25 minutes it had finished about 60 of 1,487 Rust tests, of which 11 had failed, and it was stopped.
 An hour of merges later, on an otherwise idle machine, it took 12 minutes. Five tests failed: two that were outdated, a race between two ways of stopping a node in the test bed, a range in the OpenAPI document, and one seed of the simulator.
+
+The next run shared the machine with two checks of promises, at a load of 600 to 830, and two other tests failed. One found a real race: `tamsin model switch --wait` gave up if a hospital ceased to be ready between its last look and the switch. It now goes on waiting.
+The other, `loads_whose_senders_have_hung_up_keep_their_places`, needs 256 of 384 requests to reach the site within half a second each. It had also failed at the load of 1,035, was not traced further, and is unchanged.
