@@ -11,7 +11,6 @@ mod error;
 mod hospital;
 mod identity;
 mod labels;
-mod line;
 mod malformed;
 mod mapping;
 mod moment;

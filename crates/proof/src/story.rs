@@ -94,15 +94,9 @@ impl Story {
             entries: Vec::new(),
         };
         story.write(
-            [
-                Event::Genesis(genesis),
-                Event::Survey,
-                Event::Surveyed {
-                    unheard: Vec::new(),
-                },
-            ]
-            .into_iter()
-            .chain(SITES.map(|site| Event::Vouch { site })),
+            [Event::Genesis(genesis)]
+                .into_iter()
+                .chain(SITES.map(|site| Event::Vouch { site })),
         );
         story
     }

@@ -2,7 +2,6 @@
 
 use std::fmt;
 
-use crate::record::measurement_index;
 use crate::{MEASUREMENTS, NotAnId, PatientId, Row, is_padded};
 
 pub(crate) const NAME_BYTES_MAX: usize = 24;
@@ -105,9 +104,12 @@ impl Column {
     }
 
     /// The standard column with exactly this name.
-    #[inline(always)]
+    #[inline]
     pub(crate) fn standard(name: &str) -> Option<Self> {
-        match measurement_index(name) {
+        match MEASUREMENTS
+            .iter()
+            .position(|&measurement| measurement == name)
+        {
             Some(index) => Some(Self::Measurement(index)),
             None => [Self::Hour, Self::Patient, Self::Encounter, Self::Label]
                 .into_iter()

@@ -13,7 +13,6 @@ mod files;
 mod header;
 pub mod headings;
 mod ids;
-mod json_cursor;
 mod listing;
 mod numbers;
 mod panics;

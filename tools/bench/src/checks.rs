@@ -125,8 +125,9 @@ impl Provenance {
         for (site, (shard, slice)) in shards {
             for (&(slices, _), used) in self.shards.get(&(site, shard)).into_iter().flatten() {
                 let tainted = slices > slice && used.first_answered < timeline.due;
-                let mut fences = timeline.fenced.into_iter().chain(timeline.fenced_by);
-                let used_late = fences.any(|fenced| used.last_sent > fenced);
+                let used_late = timeline
+                    .fenced
+                    .is_some_and(|fenced| used.last_sent > fenced);
                 violations.unless(!(tainted && used_late), Promise::FencedMeansUnused);
             }
         }
@@ -161,8 +162,12 @@ mod tests {
             )],
         };
         let timeline = Timeline {
+            id: Default::default(),
+            due: at(10),
+            accepted: at(11),
             fenced: Some(at(20)),
-            ..Timeline::new(Default::default(), at(10), at(11))
+            purged: None,
+            complete: None,
         };
         for (slices, first, last, broken) in [
             (5, 1, 21, true),

@@ -10,11 +10,8 @@ use tokio::time::{sleep, sleep_until};
 use tokio::try_join;
 
 use super::census::{Census, Held, by_shard};
-use super::certificates::Certificates;
 use super::checks::{self, Provenance};
 use super::erasures::{Erasures, Timeline};
-use super::faults::{Faults, Turn};
-use super::links::{Meters, NetworkUse, let_links_drain};
 use super::promises::{Promise, Violations};
 use super::report::{Accuracy, Arrivals, Outcome, Predictions, Spread};
 use super::traffic::{Sample, Traffic};
@@ -29,7 +26,6 @@ struct ScenarioRun<'a> {
     bench: &'a Bench<'a>,
     scenario: Scenario,
     erasures: Erasures<'a>,
-    faults: Option<Faults<'a>>,
     /// The patients whom nobody has asked to erase.
     left: &'a [Held],
     violations: &'a Violations,
@@ -44,14 +40,9 @@ impl Bench<'_> {
         scenario: Scenario,
         census: &mut Census,
     ) -> Result<Outcome> {
-        let faults = match self.cluster {
-            Some(cluster) => Faults::of(scenario, cluster, self.settings).await?,
-            None => None,
-        };
-        let patients = match (scenario, &faults) {
-            (_, Some(faults)) => census.evenly(faults.erasures().max(1))?,
-            (Scenario::Single, _) => census.evenly(self.settings.singles)?,
-            (Scenario::Concentrated, _) => census.concentrated(self.settings.storm)?,
+        let patients = match scenario {
+            Scenario::Single => census.evenly(self.settings.singles)?,
+            Scenario::Concentrated => census.concentrated(self.settings.storm)?,
             _ => census.evenly(self.settings.storm)?,
         };
         let violations = &Violations::default();
@@ -59,17 +50,11 @@ impl Bench<'_> {
         let up = (0..self.sites.len())
             .filter(|&site| Some(site) != down)
             .collect();
-        let erasures = Erasures::new(
-            &patients,
-            violations,
-            self.following,
-            self.settings.patience,
-        );
+        let erasures = Erasures::new(&patients, violations, self.settings.patience);
         ScenarioRun {
             bench: self,
             scenario,
             erasures,
-            faults,
             left: census.left(),
             violations,
             down,
@@ -88,13 +73,11 @@ impl ScenarioRun<'_> {
             violations,
             ..
         } = self;
-        bench.all_hubs_voting().await?;
-        let_links_drain(bench.cluster).await;
         let mut before = bench.settle().await?;
         let replays_before = bench.replays().await?;
         // Hospitals weigh the same members differently, so only one's scores can be compared.
         let judged = &bench.sites[up[up.len() / 2]];
-        let auroc_before = bench.score(judged).await?;
+        let auroc_before = bench.test_set.score(judged).await?;
         let traffic = Traffic::start(
             &bench.dir,
             up,
@@ -104,38 +87,30 @@ impl ScenarioRun<'_> {
         .await?;
         sleep(MARGIN).await;
 
-        let (cpu_before, meters_before) = (bench.cpu(), Meters::read(bench.cluster));
+        let cpu_before = bench.cpu();
         let (began, over) = (Instant::now(), &Cell::new(false));
         let erase = async {
-            let ((), faults) = try_join!(self.erase(&traffic), self.inflict_faults())?;
+            self.erase(&traffic).await?;
             over.set(true);
-            Ok((Instant::now(), Meters::read(bench.cluster), faults))
+            Ok(Instant::now())
         };
-        let ((ended, meters_ended, faults), arrivals, aurocs, peak_bytes) = try_join!(
+        let (ended, arrivals, aurocs, peak_bytes) = try_join!(
             erase,
             bench.admit(up, over),
-            bench.sample_accuracy(judged, &self.erasures, over),
+            bench.sample_accuracy(judged, over),
             bench.sample_disk(up, over)
         )?;
         let cpu_s = bench.cpu().since(cpu_before);
         sleep_until((ended + MARGIN).into()).await;
         let samples = traffic.stop().await?;
         let after = bench.settle().await?;
-        let network = NetworkUse::of(&meters_before, &meters_ended, &Meters::read(bench.cluster));
 
         let timelines = self.erasures.timelines();
         let versions = self.check(&timelines, &samples).await?;
-        let certificates = match (self.scenario, bench.cluster) {
-            (Scenario::Certificates, Some(cluster)) => {
-                Some(Certificates::measure(cluster, &timelines).await?)
-            }
-            _ => None,
-        };
 
-        let stopped = (self.scenario == Scenario::SiteRestarted).then_some(before.len() - 1);
-        if let Some(restarted) = self.down.or(stopped) {
+        if let Some(down) = self.down {
             // It counts from its restart.
-            before[restarted].rows_trained = 0;
+            before[down].rows_trained = 0;
         }
         let rows_trained =
             total(&after, |s| s.rows_trained).saturating_sub(total(&before, |s| s.rows_trained));
@@ -165,13 +140,10 @@ impl ScenarioRun<'_> {
                 .unwrap_or(0),
             predictions: Predictions::of(&samples, began..ended, versions),
             arrivals: Arrivals::of(&arrivals),
-            auroc: Accuracy::of(auroc_before, &aurocs, bench.score(judged).await?),
+            auroc: Accuracy::of(auroc_before, &aurocs, bench.test_set.score(judged).await?),
             peak_checkpoint_bytes: peak_bytes.max(settled_bytes),
             peak_lineages: peak_bytes.max(settled_bytes) as f64 / settled_bytes as f64,
             cpu_s,
-            network,
-            faults,
-            certificates,
             violations: violations.counts(),
         })
     }
@@ -195,12 +167,12 @@ impl ScenarioRun<'_> {
     }
 
     /// Sends the requests one by one on a fixed schedule, however slowly they are answered.
-    async fn trickle(&self, over: Duration) -> Result<()> {
+    async fn trickle(&self) -> Result<()> {
         let Self {
             bench, erasures, ..
         } = self;
         let start = Instant::now();
-        let gap = over / erasures.all().len() as u32;
+        let gap = bench.settings.trickle / erasures.all().len() as u32;
         let schedule = stream::unfold(erasures.all(), async |mut rest| {
             let index = rest.next()?;
             let due = start + gap * index as u32;
@@ -215,21 +187,11 @@ impl ScenarioRun<'_> {
         Ok(())
     }
 
-    async fn inflict_faults(&self) -> Result<Vec<Turn>> {
-        match &self.faults {
-            Some(faults) => faults.inflict().await,
-            None => Ok(Vec::new()),
-        }
-    }
-
-    /// Sends the requests, with a storm's fault, and returns when all are complete.
+    /// Sends the requests, with the scenario's fault, and returns when all are complete.
     async fn erase(&self, traffic: &Traffic) -> Result<()> {
         let Self {
             bench, erasures, ..
         } = self;
-        if let Some(faults) = &self.faults {
-            return self.trickle(faults.duration()).await;
-        }
         let office = &bench.sites[0];
         let storm = || erasures.send(office, erasures.all(), Instant::now());
         let cluster = || {
@@ -248,7 +210,7 @@ impl ScenarioRun<'_> {
                         .await?;
                 }
             }
-            (Scenario::Trickle, _) => self.trickle(bench.settings.trickle).await?,
+            (Scenario::Trickle, _) => self.trickle().await?,
             (Scenario::HubKilled, _) => {
                 let leader = cluster()?.leader().await?;
                 storm().await?;
@@ -262,7 +224,6 @@ impl ScenarioRun<'_> {
                 erasures
                     .watch(office, |index| !erasures.patients[index].is_at(down))
                     .await?;
-                erasures.look_at_open(office).await?;
                 for (_, timeline) in erasures
                     .timelines()
                     .iter()

@@ -3,7 +3,6 @@
 use std::collections::{BTreeSet, HashSet};
 
 use anyhow::Result;
-use futures_util::{StreamExt, TryStreamExt, stream};
 use tamsin_client::Client;
 use tamsin_client::shapes::LoadReply;
 use tamsin_testbed::synth::Population;
@@ -12,7 +11,6 @@ use super::census::{Held, placements};
 use super::promises::{Promise, Violations};
 
 const STAYS_A_REQUEST: usize = 10_000;
-const HOSPITALS_AT_ONCE: usize = 16;
 
 /// One hospital's patients.
 struct Ward<'a> {
@@ -29,7 +27,7 @@ pub(super) async fn check(
     violations: &Violations,
 ) -> Result<()> {
     let namesakes = namesakes(population, erased, left);
-    let check_hospital = async |(hospital, site): (usize, &Client)| {
+    for (hospital, site) in sites.iter().enumerate() {
         let ward = Ward {
             population,
             hospital,
@@ -60,13 +58,8 @@ pub(super) async fn check(
                 Promise::NoStrangerErased,
             );
         }
-        Ok(())
-    };
-    stream::iter(sites.iter().enumerate())
-        .map(check_hospital)
-        .buffer_unordered(HOSPITALS_AT_ONCE)
-        .try_collect()
-        .await
+    }
+    Ok(())
 }
 
 /// For each erased id, a stranger who has the same number elsewhere, by hospital.

@@ -5,9 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Electorate;
 use crate::encoding::encode;
-use crate::{
-    Digest, HospitalName, Invitation, Millis, Revision, SiteId, Succession, Ticket, TrainingPlan,
-};
+use crate::{Digest, HospitalName, Invitation, Revision, SiteId, Succession, Ticket, TrainingPlan};
 
 /// A change to the federation. Training plans go by [their names](TrainingPlan::name).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,8 +22,13 @@ pub enum Change {
     Switch(Digest),
     /// Drops the candidate that the proposal with this id began. One hospital is enough.
     Abandon(Digest),
-    /// Gives leases this length.
-    Lease(Millis),
+}
+
+impl Change {
+    /// Whether a later change can take its place. Of those, the highest revision is in force.
+    pub(super) fn is_revisable(&self) -> bool {
+        matches!(self, Self::Train(_) | Self::Switch(_))
+    }
 }
 
 /// A change, and the circumstances in which alone it may be made.

@@ -29,7 +29,7 @@ impl State {
         self.contains(&bookmark.head) && self.reach().covers(bookmark.reach)
     }
 
-    /// The keepers need new copies of these requests, with all that sites have given back about them.
+    /// Sites have given back more about these erasures, which the keepers are sent with the requests.
     /// A ledger that never had keepers counts nothing, so earlier releases' bookmarks keep their meaning.
     pub(super) fn note_given_back(&mut self, pseudonyms: impl Iterator<Item = Pseudonym>) {
         if self.guards.named_at > 0 {
@@ -51,28 +51,27 @@ impl State {
             reach.links += 1;
         }
 
-        for erased in self.erasures.changed_after(reach.requests) {
-            let request = self.erasures.request_at(erased);
+        for request in self.erasures.changed_after(reach.requests) {
             // A request stays on one page with the identifiers that it took along.
             let limit = PAGE_SUBJECTS * if request.asked { 1 } else { 2 };
             if subjects.len() >= limit {
                 return (subjects, reach);
             }
-            subjects.push(self.kept_subject(erased));
-            let is_held = self.was_ever_held(erased);
+            subjects.push(self.subject_of(request));
+            let is_held = self.was_ever_held(request.pseudonym);
             subjects.extend(is_held.then_some(Subject::Held(request.pseudonym)));
             subjects.extend(self.given_back_of(request.pseudonym));
             reach.requests += 1;
         }
 
         let (mut completed, mut counted) = (Vec::new(), subjects.len());
-        for erased in self.erasures.completed_after(reach.completions) {
+        for pseudonym in self.erasures.completed_after(reach.completions) {
             if counted >= PAGE_COMPLETIONS {
                 break;
             }
             // Each completion brings those of its whole person.
-            counted += self.erasures.members(erased).count();
-            completed.push(erased);
+            counted += self.erasures.members(pseudonym).count();
+            completed.push(pseudonym);
             reach.completions += 1;
         }
         subjects.extend(self.completion_subjects(completed));

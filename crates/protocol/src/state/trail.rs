@@ -5,7 +5,7 @@ use super::{Erasure, State};
 use crate::trail::{DamagedDeposit, TrailItem, TrailPage, TrailPlace};
 use crate::{LogIndex, Pseudonym, SiteId};
 
-/// One page covers this many erasures, all of which may concern the site.
+/// One page looks at this many erasures, on the thread that also accepts new ones.
 const SEARCHED_MAX: usize = 5000;
 
 impl State {
@@ -33,13 +33,15 @@ impl State {
         let after = after.filter(|place| place.epoch == epoch && place.searched <= all.len());
         let start = after.map_or(0, |place| place.searched);
         // During a halt, the rosters are not all back yet.
-        let assigned = start.max(all.len() - self.erasures.unassigned());
-        let total = if self.is_halted() { start } else { assigned };
+        let total = if self.is_halted() { start } else { all.len() };
         let searched = total.min(start + SEARCHED_MAX);
-        let item = |(index, is_held)| {
+        let item = |index| {
             let (pseudonym, erasure): (Pseudonym, Erasure) = all[index];
-            let is_own = erasure.asked_at == site;
-            TrailItem {
+            let (is_held, is_own) = (
+                member.roster.contains(&pseudonym.0),
+                erasure.asked_at == site,
+            );
+            (is_held || is_own).then(|| TrailItem {
                 pseudonym,
                 asked_at: erasure.asked_at,
                 accepted_ms: erasure.accepted_ms,
@@ -47,12 +49,11 @@ impl State {
                 is_asked: erasure.asked,
                 erased_with: is_own.then(|| self.erasures().erased_with(index)).flatten(),
                 requester: erasure.requester.filter(|_| is_own),
-            }
+            })
         };
-        let concerning = self.erasures.concerning(site, start..searched);
         Some(TrailPage {
             mark: member.trail,
-            items: concerning.map(item).collect(),
+            items: (start..searched).filter_map(item).collect(),
             reached: TrailPlace { epoch, searched },
             has_more: searched < total,
         })

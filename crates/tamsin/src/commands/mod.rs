@@ -15,7 +15,6 @@ mod init;
 mod invite;
 mod join;
 mod learner;
-mod lease;
 mod link;
 mod load;
 mod missing;
@@ -28,7 +27,6 @@ mod recover;
 mod remove;
 mod run;
 mod score;
-mod standby;
 mod status;
 mod synth;
 mod systems;
@@ -75,7 +73,6 @@ commands! {
     Audit => audit,
     Evaluate => evaluate,
     Model => model,
-    Standby => standby,
     Export => export,
     Trail => trail,
     Learner => learner,
@@ -83,7 +80,6 @@ commands! {
     Invite => invite,
     Join => join,
     Remove => remove,
-    Lease => lease,
     Proposals => proposals,
     Approve => approve,
     Recover => recover,

@@ -9,7 +9,6 @@ mod changeover;
 mod churn;
 mod cluster;
 mod damage;
-mod disk_work;
 mod exactness;
 mod faults;
 mod forecast;

@@ -8,7 +8,6 @@ mod linking;
 mod patients;
 mod python;
 mod recorder;
-mod standby;
 mod telltale;
 
 use std::path::Path;
@@ -48,8 +47,6 @@ pub struct Settings {
     pub storm: usize,
     /// How long the federation may take to settle, at the start and after the faults.
     pub patience: Duration,
-    /// Whether every other founder gets a standby model. Only for a federation on this machine.
-    pub standby: bool,
 }
 
 /// The federation under test.
@@ -113,9 +110,6 @@ pub async fn run(
         None => load_population(sites, &population, |_| {}).await?,
     }
     settle(sites, settings.patience).await?;
-    if let (true, Subject::Local(cluster, ..)) = (settings.standby, subject) {
-        standby::install(cluster, &recorder).await?;
-    }
     let expected = match subject {
         Subject::Local(cluster, faults, _) => settings
             .duration
@@ -166,9 +160,6 @@ pub async fn run(
         .write(&Event::Healed(clients.recorder.now()));
     final_checks::question(&clients).await;
     final_checks::trace(&clients).await;
-    if settings.standby {
-        standby::trace(&clients.recorder).await;
-    }
 
     say("Training the twin.");
     if let Subject::Local(cluster, ..) = subject {

@@ -173,7 +173,6 @@ impl Hubs {
                     has_unnoted_records: false,
                     witnessed: None,
                     may_have_forgotten: false,
-                    roster: Default::default(),
                 }),
             ),
             3 => {

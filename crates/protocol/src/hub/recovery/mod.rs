@@ -17,7 +17,6 @@ mod held_back;
 mod keeping;
 mod naming;
 mod pages;
-mod spares;
 mod survey;
 
 pub(super) use confirming::{Confirmations, Report};

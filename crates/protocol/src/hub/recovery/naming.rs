@@ -8,8 +8,7 @@ use std::collections::BTreeMap;
 
 use itertools::Itertools;
 
-use super::keeping::Keeping;
-use crate::state::KEEPERS_MAX;
+use super::keeping::{KEEPERS_MAX, Keeping};
 use crate::state::is_quorum;
 use crate::{Event, Millis, SiteId, State};
 
