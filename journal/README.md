@@ -15,6 +15,7 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [The `mlp` learner](mlp-ensemble.md): tiny slices, and serving 800 networks.
 - [Cumulative slices](cumulative-slices.md): a step draws on every slice so far, and slicing stops costing accuracy.
 - [A base that always serves](a-base-that-always-serves.md): replayed members over the subtracted base, their share, and what hubs relay.
+- [Who sets the members' weight, and where is it kept?](the-members-weight.md) The hospitals, in the model spec but outside what is trained.
 - [Learners in Python](python-learners.md): our own ONNX interpreter, and what a worker costs.
 - [Ray only places workers](ray.md): keeping records out of Ray, telling slow from hung, and eight machines against one.
 - [Each hospital pins its own hardware](unlike-hardware.md): one model spec for processors and GPUs, and what a GPU showed.
@@ -32,11 +33,18 @@ The entries use today's names, but quote commands as they were run. To read the 
 
 ## A site
 
+- [What does one prediction cost?](the-cost-of-a-prediction.md) The parser, the features and HTTP, and why bursts are still slow.
+- [How long does each command and route take?](the-time-of-every-command.md) A survey, and FHIR import on several threads.
 - [Subtract or replay](subtract-or-replay.md): two ways to train, and the default layout.
 - [Finish the run](finish-the-run.md): never restart a replay, and spend checkpoints on shards.
 - [Planning over a base](planning-over-a-base.md): what `tamsin plan` asks now, and why no layout saves members from a storm.
+- [What may answer when no lease does?](a-standby-model.md) A model of public records, which the site keeps apart from the federation's.
+- [How little can a holder do for an erasure, and for a load?](what-a-holder-does.md) Products of bytes, and checkpoints that are written afterwards.
 - [Zeros in place](zeros-in-place.md): erasing records durably, on disks that fail.
 - [Which copy of a patient's records is newer?](which-copy-is-newer.md) The one that names the other as its ancestor.
+- [Which history's version of an hour is newer?](which-hour-is-newer.md) The one that descends from the other's last load of that hour.
+- [How is an earlier release kept off newer folders?](keeping-earlier-releases-out.md) By a name that it already refuses.
+- [What should a site do with one stay under two patients?](one-stay-under-two-patients.md) Store it, and say so.
 - [Reading records](reading-records.md): parsers, and the choice of allocator.
 - [Further columns](further-columns.md): a fixed row with spare places, named at founding.
 - [A form refuses, and never rewrites](forms-refuse.md): identifier systems, and why no id is folded.
@@ -60,6 +68,8 @@ The entries use today's names, but quote commands as they were run. To read the 
 
 ## The protocol and the ledger
 
+- [How long should a lease be, and who may end one early?](how-long-a-lease.md) 27 s, changed by approval, and given up by a site that stops or restarts in place.
+- [How can two releases run side by side?](two-releases-side-by-side.md) Links agree on a format, and the ledger names what all hubs read.
 - [One leader, three writes](one-leader-three-writes.md): how erasures, versions and leases are ordered.
 - [The ledger remembers for the site](the-ledger-remembers-for-the-site.md): wiped disks, old backups and rollbacks.
 - [A recovery that forgets nobody](a-recovery-that-forgets-nobody.md): an unknown roster holds everyone.
@@ -67,6 +77,8 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [Whom does an erasure erase?](whom-an-erasure-erases.md) What was shown, and the links that came first. It overturns part of the entry above.
 - [When was an erasure complete, if the ledger has lost that?](when-a-recovered-erasure-was-complete.md) Receipts bring back the times.
 - [Welcoming in turns](welcoming-in-turns.md): why no new leader lasted at 400 hospitals.
+- [How can a version arrive without its bytes?](members-travel-apart.md) Bases go with it, and members are fetched at a pace that builds no queue.
+- [How often should a version be published?](the-pace-of-versions.md) In rounds, on half of the leader's line.
 - [Large persons](large-persons.md): a short call that names many identifiers, and what it cost the leader.
 - [What the fixes cost](what-the-fixes-cost.md): little time, and half as much memory again at a hub.
 - [What did the second round of fixes cost a storm?](what-the-second-fixes-cost.md) 2 to 12%, and 11 to 19% with links.
@@ -75,16 +87,24 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [Loss by content](loss-by-content.md): recognising lost rows inside a stay that went on, and the scrub.
 - [A member that forgets](a-member-that-forgets.md): etcd after a wipe or a restore.
 - [How can a few hospitals guard the ledger for all?](keepers.md) Quorums of keepers that meet in two.
+- [How can an erasure wait for only three writes?](three-writes.md) Other work rides on them, and touches run beside them.
+- [What must the leader's thread do for a storm?](the-leaders-thread.md) A quarter of the processor time, by searching each table once.
 - [What did the keepers gain?](what-the-keepers-gain.md) A regional storm takes 1.9 s instead of 5.1, and a single erasure one round trip more.
+- [What did the work on speed gain as a whole?](what-the-speed-work-gained.md) A regional storm takes 1.2 s instead of 4.4, loads wait longer, and most aims are missed.
 - [Rot and rollbacks at the hubs](rot-and-rollbacks.md): mend in place, seal the end, and ask the peers.
 - [What becomes of a chart while its draft waits?](setting-a-chart-aside.md) It is kept and unlearned, and the fence waits for that.
 - [What may a data feed say of other hospitals' patients?](a-token-speaks-for-its-hospital.md) Nothing, and its links are judged when somebody is erased.
+- [How far does a data feed's link lead?](a-feed-knows-only-its-charts.md) To and from its own charts, and never from one shared number to another hospital.
 - [Years of requests](years-of-requests.md): a hub's memory and restart at five million.
 - [Libraries or handwork](libraries-or-handwork.md): what we gave up to libraries, and why a map and the etcd messages stay ours.
 - [What happens to a complete erasure when a holder turns up?](a-completion-never-changes.md) [A second reading](attacking-addenda.md) found nine faults in that.
+- [Which times stand when two histories of the ledger both have some?](which-times-stand.md)
+- [How does a hub catch up without filling the leader's link?](hub_never_catches_up_on_slow_link.md) Each hub drops the probes that its etcd member repeats.
+- [Where do the seconds of a change of leader go?](a-change-of-leader.md) Two elections in a row, and every roster sent again.
 
 ## Proof and security
 
+- [How can 5,000 certificates be fetched and verified in seconds?](certificates-by-the-thousand.md) With 32 to a request, and on all cores.
 - [Checkpoints that know whom they saw](checkpoints-that-know-whom-they-saw.md): the end of the checkpoint too many.
 - [How can a certificate name a checkpoint whose label is damaged?](a-label-at-both-ends.md) The label has several copies.
 - [A disk that is not mounted](a-disk-that-is-not-mounted.md): its files seem to be gone, and are not.
@@ -92,6 +112,7 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [What an erasure waits for](what-an-erasure-waits-for.md): not for a candidate, and not for free space.
 - [Certificates and the roster snapshot](certificates-and-the-roll-call.md): proving who did not hold the patient.
 - [When does a shared number make two charts one person?](a-number-is-evidence.md) When nothing contradicts it, judged once at the erasure.
+- [Whose is a number that two charts claim?](whose-number-is-it.md) An officer says, and every carrier has a draft of its own.
 - [Who a FHIR Patient is](who-a-fhir-patient-is.md): which identifiers to link, and the certificate of a person.
 - [Auditing a running site](auditing-a-running-site.md): catching a lie without false alarms.
 - [Whose worker retrains the members in an audit?](the-auditors-learner.md) The auditor's, or else they are taken on trust.
@@ -126,6 +147,8 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [How can every check run in a quarter of an hour?](suites-side-by-side.md) One build, and the suites side by side.
 - [Two programs](two-programs.md): keeping the tools out of what hospitals run.
 - [A benchmark that checks](a-benchmark-that-checks.md): measuring from outside, and checking the answers.
+- [How can the benchmark time erasures without slowing them?](timing-without-polling.md) Lookups that wait, and how little that gained in a storm.
+- [How can one machine measure a regional network?](a-network-on-one-machine.md) A relay of packets between namespaces, checked against another.
 - [Synthetic hospitals](synthetic-hospitals.md): 120M records from a seed, and what they are no evidence of.
 
 ## Bugs
@@ -136,19 +159,17 @@ One page for each: how it showed, its cause, the fix and its test, and what the 
 
 These are the README's [known issues](../README.md#known-issues). Most are fixed in part, and their pages say what remains.
 
+- [Without a base, a storm's fence waits for members](members-travel-apart.md#what-it-gained)
 - [The system `MRN` joined two hospitals' patients](fhir_local_system_name_joins_hospitals.md)
-- [A mistyped number is erased with the chart that carried it](attack-on-who-is-one-person.md#what-stays-open)
-- [An abandoned mirror changes a row that was since sent unchanged](attack-on-stored-records.md#what-stays-open)
+- [Some carriers of a contested number get their drafts late](whose-number-is-it.md)
+- [A survey can overlook a loss after a removal](checking-the-changed-fault-tests.md#seeds-that-new-messages-led-onto-other-paths)
+- [A site that lacks nothing says `records_missing` after it and the hubs were restored](which-hour-is-newer.md#what-is-left)
+- [A recovery misses a longer lease](attack-on-leases-and-standbys.md#what-stays-open)
 - [A storm cost eleven points, in silence](storm_loses_accuracy_silently.md)
-- [Without manifests, an older export can store a retracted value](old-record-or-correction.md)
-- [A returning request backdates an open erasure](a-completion-never-changes.md#what-stays-open)
-- [Four gaps in addenda and in who gets the credit for a request](attacking-addenda.md)
+- [An open erasure takes its lost steps again](which-times-stand.md#what-stays)
 - [Requests get 503 once half the hospitals have closed, and lookups while too few keepers are up](attack-on-the-keepers.md)
 - [A request that returned alone left its link as a draft](keepers.md#what-is-open)
 - [A hub's memory grew with every load](hub_growth.md)
-- [One large message on a narrow link outlasted a lease](large_message_outlasts_a_lease.md)
-- [A holder whose offer waited for narrow links stayed in service](queued_holder_stays_in_service.md)
-- [A hub never caught up over a narrow link](hub_never_catches_up_on_slow_link.md)
 - [`records_missing` stayed true after a full resend](records_missing_never_clears.md)
 - [Which limits have no fix, and why?](limits-without-a-fix.md)
 
@@ -180,11 +201,15 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [A third attack, on audits that erasures wait for, and on memory](third-attack-on-custody.md)
 - [A third attack on links, and a second reading of the model's new allowances](third-attack-on-links.md)
 - [A third attack, on leases that overtake](third-attack-on-leases.md)
+- [An attack on leases, stops, the gate and the standby](attack-on-leases-and-standbys.md)
 - [An attack on the keepers](attack-on-the-keepers.md)
 - [An attack on who is one person](attack-on-who-is-one-person.md)
+- [An attack on contested numbers, rival copies and eras](attack-on-contested-numbers.md)
 
 ### Fixed
 
+- [One large message on a narrow link outlasted a lease](large_message_outlasts_a_lease.md)
+- [A holder whose offer waited for narrow links stayed in service](queued_holder_stays_in_service.md)
 - [Two loads joined two strangers who had had one number](split_export_joins_strangers.md)
 - [Two moved numbers stayed joined without a word once the series had started afresh](moved_numbers_stay_joined_after_fresh_export.md)
 - [A load with a bad id was applied in part, and some tables were passed over](load_applies_part_of_bad_input.md)

@@ -33,7 +33,7 @@ The hub signs the supplement in the same statement as the completion, so an issu
 
 ## What stays open
 
-`scripts/promises` found both. The first has an expected failure in `crates/protocol/tests/leader/completions.rs`.
+`scripts/promises` found both. They have [since been fixed](which-times-stand.md).
 
 - **A returning request backdates an open erasure** (promise 7). The rule that the earliest deadline stands cannot tell a request that was acknowledged from one that never was. One erasure ended up complete 26 s before it was reported open.
 - **An open erasure loses its `purged_at` when a holder turns up** (promise 7), until that holder has purged too. Only complete erasures get addenda.

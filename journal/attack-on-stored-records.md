@@ -36,6 +36,8 @@ Where a lone frame lacks what the ledger has, only the ledger's values are expec
 
 ## What stays open
 
+This is how the attack ended. All of it but the alarm that only a write-off ends [was taken up later](which-hour-is-newer.md).
+
 **An abandoned mirror can change a row that was since sent unchanged.** A backup has a pulse of 85, which is then changed to 250. Every node goes back to the backup, without the mirror, and 85 is sent again.
 That load changes nothing, so it makes no new holding. When the mirror returns, it names the confirmed holding as its ancestor, and 250 stands, even if the 85 had the later time.
 A new holding for every load would prevent it. But each nightly table would then write to the ledger for every patient, and would make a rival of every honest mirror, whose corrections would be dropped.

@@ -43,8 +43,6 @@ That check now takes the ledger's choice for such links, and is still exact.
 
 ## What stays open
 
-- **A mistyped number is erased with the chart that carried it,** so its owner's later records under that very number are suppressed. Nothing shows whose number it is.
-  Sparing every contested number would instead store the records of an erased owner unseen, and would not help when the owner's chart comes later. A fix needs a way to lift an erasure.
 - A link that 6881317d made of a mistyped number still erases the stranger, and loading only the corrected export does not list it.
-- A feed's link between two shared numbers is followed when only one of them leads to another hospital's chart. It cannot be told from an honest chart with two numbers.
-- A feed that guesses two shared numbers is told if somebody has withdrawn their link. It can also still fill their pair, so that a list of just those two is refused.
+
+Its other findings have pages of their own: [a mistyped number that was erased with its carrier](whose-number-is-it.md), and [a feed's links between two shared numbers](a-feed-knows-only-its-charts.md).

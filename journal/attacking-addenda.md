@@ -38,5 +38,7 @@ No state, outcome, time, addendum or line of the export changed, and every certi
 
 ## What stays open
 
+These have [since been fixed](which-times-stand.md), as have the addenda that collided and the credit after a crash.
+
 - A hospital that lost its disk together with the ledger under 9c4fe45 is not in `unsure_sites` after the upgrade.
 - The reply to a request has no `addenda`, though its status has.

@@ -1,7 +1,7 @@
 # Are the changed fault tests as strict as before?
 
 Keepers, addenda, ancestry and the rules for charts changed several promises after 6881317d, and many fault tests changed with them. A test may follow a changed promise, but it must not lose anything else.
-Somebody who had written none of the changes compared each test with its form at 6881317d. **All verdicts come from reading. Nothing was run, and the tightenings are proposals.**
+Somebody who had written none of the changes compared each test with its form at 6881317d. All verdicts come from reading. [What became of the proposed tightenings](#what-was-tightened) is below.
 
 ## Tests that are looser
 
@@ -42,6 +42,59 @@ Somebody who had written none of the changes compared each test with its form at
 | Leader: a holder that had attested, in `completions` | Its found backup opens no addendum, where a new test had expected one. | As strict. The times must stand, and the certificate must wait for its new signature. |
 | Leader: `losses` | Ancestors take the place of epochs. | As strict. Only assertions about epochs went. |
 | Leader: the newcomers in `copies`; `held_back` | A newcomer hears of its admission only once that is saved. `held_back` has five sites, so that most are heard while two are away. | As strict. |
+
+## What was tightened
+
+| test | what it checks now | what the first run showed |
+|---|---|---|
+| `ServesWaiting` | The count `kept_waiting` has a minimum. | It guarded 4,964 identifiers in 936 seeds with charts, and 380 in 1,000 seeds with links. |
+| `completions::qualify` | Without a rollback, the holders are checked when the status first says complete. | It passed. |
+| The last check of the seeds with charts | What the ledger sets aside must be reachable from an erased identifier. | **64 of 1,000 seeds failed, and the proposal was wrong.** It left out the links that an officer's approval makes, which can put a chart into a new draft after its own pairs were cancelled. With those links, all passed. |
+| `restore-ledger-unseen` | It also runs among 11 hospitals. | It passed. |
+| `never-early` | The operator looks up every open erasure before the loss, and no earlier date is believed. A complete erasure must stay complete through every rollback. | It passed. |
+| `certified` | An addendum stands in for a holder's attestation only if that holder's disk was lost with the ledger. | It passed. |
+| `neither_a_welcome_nor_a_removal_*` | The receipts must be distinct. | It passed. **The bound on one step is still eight times that of 6881317d,** because a storm must fit in one stretch. |
+| `taking_back` | Twelve members recover at once. Only keepers give anything, and each gives one history at most. | It passed. That is seven histories, where 6881317d allowed two. |
+
+## A second reader
+
+Somebody who had written neither the product nor these changes read the changes to `scripts/promises` since 6881317d, the tightenings above (e004bc86), and the benchmark's new way to follow erasures (adef0586 and 82221944).
+
+| test | verdict | what was done |
+|---|---|---|
+| `scripts/promises`: the token that sends links | Looser, as said above. | In the story `own_number`, `load` tokens at two hospitals link their own charts to one number, and the second may withdraw. The second chart must be erased with the first exactly if its link stands. |
+| `scripts/promises`: `only_witness_down` | Looser, as said above. | The fault `leave-quorum-out` recovers without the whole quorum that confirmed a withdrawal. Lookups get 503 then, so the stranger's records must be found on the disk. |
+| The load that waits 15 s at most | Looser in two ways. A quorum that took longer had confirmed nothing, so its scene lost nothing. And at a lone site the load queued behind the feed's, which gets 503, so it might not be sent before the loss. | A quorum's load is awaited in full, as at 6881317d. A lone site's is sent beside the feed's. |
+| A chart in a draft is not taken as trained on | Sound, and needed. It is a little wide, since a chart stays in doubt after its draft is cancelled. Its certificate still names its checkpoints, and the twin shows whether it came back. | Nothing. |
+| A patient's first placement counts | As strict, since the old judge also kept one placement. Both assume that it never changes, which nothing checked. | Promise 26 fails if a patient changes shards at a member hospital. |
+| The judge of promise 8 | It follows the promise, which now allows an addendum from `purged_at` on. But the judge of promise 62 still took any backup from before the *completion* for a cause. | The backup must be from before the purge. The new promise 82 holds an open erasure to its `accepted_at` across a lost ledger. |
+| The judges of promises 19 and 47 | As strict. Each search by halves selects exactly the events that the old scan did. The judge of 19 knew nothing of a standby, since no site had one. | Two sites have one. Its answers count as refusals for every promise but 80, so they cannot satisfy 20, 72 or 73. |
+| The second of promise 69 | Looser than the promise. The timing began 0.1 to 0.2 s after the keeper failed. And it counts on top of the slowest earlier request, however slow that was. | Requests are under way when the keeper fails. A case whose earlier requests took over a second can fail, but no longer counts as a test. The allowance stays, since a busy machine needs it. |
+| e004bc86 | Each of its eight changes is stricter than what it replaced. `taking_back` bounds the bytes only from above, but `is_all_back` shows that enough came. | Nothing. The bound on one step in `copies` is still eight times the old one. |
+| The benchmark: states move forward | As strict for each reply, and it now also sees `complete` go back. But it has two or three replies for each erasure where it had dozens, so a brief step back passes. | Nothing, since polling is what it was meant to lose. Promise 3 has chaos and `scripts/promises`. |
+| The benchmark: nothing stale after a fence | Looser, even with 82221944. An erasure counted as fenced only when the slowest of its group was seen so. A stale answer in between passed. | The check also counts back to each erasure's own `fenced_at`. The reported times are unchanged. The same rule gave no false alarm on 985 fences and 33,744 predictions of seed 71002. |
+| The benchmark: accuracy | Looser. It is scored at the first fence that is seen and then once a second, where it was scored every 100 ms. A dip between two samples passes. | Nothing, since scoring slows what is timed. Its lowest score cannot be compared with that of 6881317d. |
+
+That reader made three changes that a further one should check. The judges of promises 18, 19 and 66 go by the longer lease while a scene has one in force.
+The Python learner adds a digest of its rows to each checkpoint. And the last batch of a run is asked again if a standby answered it.
+
+Between d40d6cfb and b3ed65d5, the wording of promises 7, 19 and 62 changed, for addenda and the standby. No other promise's did, but two things weaken promises in effect:
+
+- **A recovery that leaves out every hospital which knew of a longer lease** may let them serve past a fence. The guarantees listed that as a limit, and the list of promises did not say that it breaks 16 and 17.
+- **The default lease is 27 s, where it was 5.** Promises 18, 19 and 72 count in leases. So by default a site that is cut off can use a patient's shards for 27 s after the request, though never after `fenced`.
+
+## Seeds that new messages led onto other paths
+
+Any change to what nodes send moves every seed onto another path, so each such change runs about 25,000 seeds that nobody has run before.
+
+| seeds | what failed | cause | what was done |
+|---|---|---|---|
+| 200000276, 200000323 | A matching chart became a draft and was not erased. | The model. An officer had cancelled the draft between two charts of that very person, so the third could be either's. | The model lets such a person's charts wait. The draft must still be listed. |
+| 200000477 | The same. | The model. The chart was sent without its number after a recovery, and an older word with the number came back later. The ledger could not compare the two, and made drafts. | The model counts a number only if it is as new as the chart's own last word. |
+| 12656 | A complete addendum changed its time. | The model. During a halt, one site gave back the first history's time, and then another gave back the last one's. No client is answered in between. | During a halt, an addendum may take the time of the last lost history, and no other. |
+| 100009702 | A survey overlooked a loss. | **The product.** One of six hospitals had just been removed, and three of the other five recovered the ledger. Rolled back to before that, the hubs counted by the six, and missed two of those three. The third had gone back unseen. | A survey must also hear enough of the present members. It is still open if the ledger has lost the removal too, and no quorum had saved that. |
+
+Seeds 100010076 and 100010486 failed on a build that was never committed, passed on the next, and were not traced.
 
 ## What this shows
 

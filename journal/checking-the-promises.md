@@ -1,6 +1,6 @@
 # Does Tamsin keep its promises, seen from outside?
 
-[The list](../docs/promises.md) has 73 promises, and [`scripts/promises`](../scripts/promises/README.md) judges 55 of them from a record of requests and replies.
+[The list](../docs/promises.md) has 82 promises, and [`scripts/promises`](../scripts/promises/README.md) judges 64 of them from a record of requests and replies.
 It was written from the documents by someone who wrote none of the fixes. This page has every run, failed ones included.
 
 ## Why it was widened
@@ -223,11 +223,14 @@ The judge caught all 55 planted lies: 53 in the record of seed 70007, and those 
 |---|---|---|---|
 | 70005, 70006 | 7, 61 | A request that got no 202 was lost with the ledger, and its retry completed. When the first site returned, the complete erasure took the earlier `accepted_at`. | Fixed in ce0e6b52. |
 | 70009 to 70012, 70015 | 62 | A backup that turns up gives addenda to patients whom its hospital had purged long before the backup was made. Seed 70009 had at least 70. No judge saw that until promise 62 also asked for a cause of each addendum. | Fixed in c87a6d1d, and not seen in the one short run since. |
-| 70008, 70009, 70011, 70015 | 7, 65 | An open erasure takes the times of an unacknowledged request that a recovery brings back, even a completion 26 s before it was last reported open. The retry's line in the export then has another hospital's time. | [Open](a-completion-never-changes.md#what-stays-open). |
-| 70007, 70016 | 7 | An open erasure's `purged_at` vanishes when a backup turns up, and returns with a later time. | [Open](a-completion-never-changes.md#what-stays-open). |
-| 70015 | 7, 61, 65 | A lone site's request got no 202 and was lost with the ledger, and its retry was reported complete. Three losses of the ledger later, that complete erasure took the lost request's times, 13 s earlier. | Open, and not traced to the code. |
-| 70011, 70012 | 67 | While a recovery has left a hospital out, charts with a contested number are loaded, and one is erased. Its only draft lists the number, with no holder. So the other carriers are in no draft, and one of them was a true match. The other 351 cases of those runs were right. | Open, and not traced to the code. |
-| 70011, 70013 | 62 | A load gets 503 for want of keepers, and no scan finds its records. The hubs are rolled back, and the patient's erasure ends as `not_found`. When the site returns, it gets an addendum. | Open. |
+| 70008, 70009, 70011, 70015 | 7, 65 | An open erasure takes the times of an unacknowledged request that a recovery brings back, even a completion 26 s before it was last reported open. The retry's line in the export then has another hospital's time. | [Fixed](which-times-stand.md). |
+| 70007, 70016 | 7 | An open erasure's `purged_at` vanishes when a backup turns up, and returns with a later time. | [Fixed](which-times-stand.md). |
+| 70015 | 7, 61, 65 | A lone site's request got no 202 and was lost with the ledger, and its retry was reported complete. Three losses of the ledger later, that complete erasure took the lost request's times, 13 s earlier. | [Fixed](which-times-stand.md). |
+| 70011, 70012 | 67 | While a recovery has left a hospital out, charts with a contested number are loaded, and one is erased. Its only draft lists the number, with no holder. So the other carriers are in no draft, and one of them was a true match. The other 351 cases of those runs were right. | [Fixed](whose-number-is-it.md). These two runs have not been repeated. |
+| 70011, 70013 | 62 | A load gets 503 for want of keepers, and no scan finds its records. The hubs are rolled back, and the patient's erasure ends as `not_found`. When the site returns, it gets an addendum. | [Fixed](which-times-stand.md). |
+
+With [eras](which-times-stand.md), a debug build ran seed 70015 with eight faults that lose the ledger: 165,076 requests and 1,244 erasures. It kept promises 7, 61, 62 and 65.
+The judge of promise 8 counted four violations, since it did not yet allow an addendum between the purge and the completion.
 
 **One violation of promise 10 is not explained.** In seed 70008, one scan found a checkpoint's file 3.4 s after `purged_at`, whose digest the patient's certificate retires. The scans 0.2 s before and 0.6 s after lack it, and no traced contribution has it.
 The store refuses to write a checkpoint that saw an erased patient, and LightGBM on so few rows may well give the same bytes with and without one patient. That is a guess: the file is gone, and the judge does not excuse it.
@@ -247,6 +250,55 @@ To tell equal bytes from a stale member, the check needs a Python learner whose 
 - **Addenda.** The first judges of promises 8 and 45 let an addendum stand in for a holder that was known in time. The old rules are back, with those for addenda on top.
 - **Two mistakes.** The judge of promise 65 took an addendum's line for a request's. And the judge used a patient's last placement, although a removed hospital drops its members and then gives places in its base;
   so it blamed the wrong shard. With both corrected, the record of seed 70007 breaks only promise 7, and that of 70012 keeps promise 66.
+
+## With leases that change, and members that travel apart
+
+Somebody who had written neither the product nor the check added promises 74 to 82 from the documents. The check gained eight kinds of fault, a story in which `load` tokens link their own charts,
+a standby at two sites, and clients that probe the hubs and wait for states. The machine had 32 cores and a load of 40 to 1,100. A run that was stopped or gave up has no audit and no twin.
+
+| commit | seed | learner | hubs | sites | faults | requests | erasures | promises broken, and how often |
+|---|---|---|---|---|---|---|---|---|
+| 9970a030, the old check; it gave up | 71001 | `mlp` | 3 | 5 | 59 | 582,387 | | 45 (1), 52 (1) |
+| 9970a030, the old check; stopped to try the new one | 71002 | Python | 1 | 5 | 9 | 125,496 | | 45 (8) |
+| 9970a030 | 71003 | `mlp` | 3 | 5 | 8 | 158,374 | 2,608 | 45 (4); 80 (2,599) by a mistake of the check |
+| b41f9d0b | 71004 | Python | 1 | 5 | 60 | 855,763 | 5,571 | 45 (5); 3 (6) and 79 (43) by mistakes of the check |
+| b41f9d0b | 71005 | `mlp` | 3 | 5 | 17 | 114,460 | 1,399 | 45 (4) |
+| b3ed65d5 | 71006 | `mlp-alone` | 3 | 8 | 15 | 350,307 | 3,207 | 45 (6) |
+| 45ad0577; stopped for a newer build | 71007 | `mlp` | 3 | 5 | 53 | 597,840 | | 45 (8) |
+| 6a18d381 | 71008 | `ridge` | 1 | 5 | 50 | 558,461 | 4,761 | none; it had none of the eight new faults, so 74, 75 and 77 were not tested |
+| f2d18c9f | 71009 | `mlp` | 3 | 5 | 34 | 331,478 | 3,527 | none; the machine was too slow to test 69 |
+| f2d18c9f | 71010 | Python | 1 | 5 | 25 | 346,875 | 1,809 | 69 (1) |
+
+No run exited with 0. The last two share 59 of the 71 kinds of fault between them, counting the two that need a Python learner.
+
+### What it found
+
+**All 36 violations of promise 45 were one new bug, which needs no fault.** A woman and a man carried one national number by mistake. She was erased, and his chart became a draft.
+His own request then crossed the pair that the hub had made for that draft. So his certificate named her hospital, with her pseudonym and her retired checkpoint. That is fixed in bf458c64, and was not seen from seed 71008 on.
+
+**The violation of promise 52 came while the machine's disk stalled.** The hubs had just been set back, and no etcd member answered in time for over a minute, at a load of 1,100.
+The federation of seed 71004 shared the disk, and acknowledged 5 requests in 200 s, where it had acknowledged 103 in 20 s shortly before. The run gave up before the stall ended, so it does not show that the hubs would have recovered.
+
+**The violation of promise 69 very likely came from the machine too, but that is not proved.** A request took 3.5 s while a keeper was down, and those just before had taken 2.4 s, at a load of about 600.
+The other federation then took 1.1 to 3.1 s with no fault. On a quiet machine, five such scenes of seeds 71008 and 71010 had no request over 0.1 s. The judge does not excuse it.
+
+**Promises 10, 16 and 17 did not break again with the Python learner,** which from seed 71004 on puts a digest of all its rows into each checkpoint. That supports the guess that seeds 70008 and 70014 met equal bytes.
+It does not prove it, since those were one case each in two runs.
+
+With a lease of 14 s, a site that was cut off served for 13.1 to 13.3 s, and the fence came at 13.9 s or later. That held when the lease was shortened, the leader killed, the ledger lost, or a copy started.
+In seed 71003, a fence took 0.46 s from a site's stop, 0.44 s from its crash and restart in place, and 0.76 s from the leader's stop. In 71005, the sites served 1,634 versions under 1,761 names, so subsets do occur.
+
+### Mistakes of the check
+
+- **Promise 80.** The judge counts a standby's answer as a refusal of the federation's model, and then took that for a refusal by the standby.
+- **Promise 3.** A request was sent 0.9 s before the ledger was lost, and answered `fenced` 0.8 s after it. That was the lost ledger's fence, which a recovery may repeat, but the judge dated it by the reply. Such a fence now belongs to the ledger to which the request was sent.
+- **Promise 79.** An emptied site said 2 of 2 shards, and after its first load 0 of 0, with one version and the same bits. It had no members in either case. Empty shards count as serving, but a hospital with patients and no members passes for one that does not contribute.
+  No document promises constant counts, so the judge now compares only counts out of the same total.
+- **Promise 77 was at first not tested.** The copy lacked a mount and refused to start, and the original was frozen 8 s late, so its lease ended before it woke. Then the self-test missed its lie, since no settled status had shown whom the last version saw.
+  The site must now refuse after the fence, whatever its version.
+
+The corrections for promises 3 and 79 loosen their judges, and a second reader checked them. Seeds 71003 to 71006 were judged again after the corrections that concern them.
+The lies for the nine new promises were caught in the records of 71003 and 71005. The whole self-test was not run on a record with every fault.
 
 ## Two mistakes of the check
 
@@ -273,4 +325,6 @@ and that erasing every such patient again could hide a lost request. Both are co
 - It excuses promise 21 at a removed hospital, and across a lost ledger for contributions and for a site whose disk was replaced or full, and it does not compare the times in a certificate that says that it was recovered.
 - **Keepers** beyond promises 69 to 73: most of them lost together with the ledger, four replaced at once, and a recovery that leaves out a whole quorum. A reboot only takes a node's files in `/dev/shm`.
   The second of promise 69 counts on top of the slowest request just before the fault, and that a keeper counts for nothing until it has caught up shows only if a later loss depends on it.
+- **Leases** other than 1.5 and 14 s, and a recovery that leaves out every hospital which knew of the longer one. The clerks pause while a copy of a site runs.
+- **Which members a subset has.** It is judged as if it had all those of its version. Nor does the check try to train a standby on the federation's patients.
 - A lost withdrawal or load is staged while the clerks pause, so that it is told apart from a lost request. A request that no second member could save is never combined with `--without`.

@@ -71,8 +71,11 @@ We ran 24,000 new seeds that strike the keepers, from 100,400,000 on, and three 
 
 Seed 100,418,147 still fails. Two linked identifiers were asked for one after the other, without a quorum, and the ledger was lost. Only the later request returned, since the site with the earlier one was left out.
 The ledger notes that a link precedes a request only when the request erases its other end. So nothing showed the order, and the link became a draft. The README's known issue about such drafts covers it, but the simulator's model does not allow it.
+Later changes gave that seed another course, so the expected failure is now a script in `crates/protocol/tests/leader/doubts.rs`.
 
 `tamsin-lab chaos --hubs 3 --duration 3m --seed 770105` has not been run to its end. It kept every promise through 13 kinds of fault and three recoveries, which took 100 to 200 s each on an overloaded machine.
+A run at d40d6cfb was stopped after 48 minutes, at a load of 100 to 380 on 32 cores. Its record has 8.9M requests, 122,956 erasures and 29 faults. It broke none of the promises that are judged as it goes; `recovers`, `traceable` and `twin` need the end, and have no verdict.
+The run slows itself down: before each recovery or removal it traces every version so far again, 32 at a time, and by the end a call to the hubs took 3 to 9 s. It needs a quiet machine.
 It then stalled in `restore-ledger-unseen`, which needed a lone site's request to be acknowledged. That fault now keeps a bare quorum up, and passes at four hospitals.
 
 A second run, at 0106792c and beside the whole test suite, had begun 35 faults after half an hour, and had no verdict yet. `restore-ledger-unseen` took 425 s of that. So that command has still not been seen to pass.

@@ -1,6 +1,6 @@
 # One large message on a narrow link outlasted a lease
 
-**This is fixed, but for the case under "What remains".** It was left over from [three](versions_crowd_out_leases.md) [earlier](new_leader_resends_the_model.md) [bugs](slow_hub_link_poisons_ledger.md).
+**This is fixed.** The case under "What remains" ended when [members began to travel apart](members-travel-apart.md), which also replaced most of the fix below. It was left over from [three](versions_crowd_out_leases.md) [earlier](new_leader_resends_the_model.md) [bugs](slow_hub_link_poisons_ledger.md).
 
 **How it showed.** Predictions got 503 until the message had arrived. That could be one hospital's new members, a roster after a change of leader, or the entry of one large load on its way between hubs. No answer was wrong.
 

@@ -124,3 +124,23 @@ We were wrong that the first has no fix: [a site now knows labels that it has re
 An id of up to four characters is therefore refused only as the whole reference.
 
 So put only a case's own number into a reference, since it is kept for good.
+
+## A table has one stay under two patients
+
+A record's key includes its patient, and an encounter's id need only be unique for that patient. So the table of a hospital that has moved a stay is, byte for byte, a valid table of two patients who each have a stay of that name.
+No rule can refuse the first and load the second. The site [reports the likely ones](one-stay-under-two-patients.md).
+
+## A copy is from before a write-off
+
+A backup has an hour, the disks are lost, the resend lacks the hour, and the operator writes it off. Either the hour had been removed, or the source has only lost it. The note of a removal went with the disks,
+and the ledger's checksum cannot show it once any other row has changed. When the backup returns, dropping the hour may destroy its last copy, and keeping it may revive a wrong one. The site keeps it, and says `records_missing`.
+
+## Two histories have corrected one hour
+
+Every node goes back to a backup, so the second history knows nothing of the first. If its clock went back too, the same files result whichever was run first.
+The site then [keeps the value that the present ledger confirms](which-hour-is-newer.md).
+
+## A FHIR deletion comes without its Observation
+
+A `deleted` file has only the Observation's id. A site could keep all such ids in a list of its own, but would not know whose each is, so no erasure could take a patient's out.
+The command therefore counts the deletion as left out, and nothing is confirmed of it.

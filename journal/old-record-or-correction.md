@@ -22,8 +22,21 @@ So the site remembers the onsets that it has replaced, and undated labels cannot
 **A retraction that comes first.** The increment has no value to take back, and may not even say of which hour. So the command withdraws one hour as a marker, the site notes the stay as removed, and only a series that shows a retraction may fill it.
 We considered sending the retracted Observation's own value as an earlier version. An increment alone could then have removed a stored value, in whose place the hour's earlier reading belongs.
 
+That marker was too weak, which showed only without manifests. A stay with any other value left no marker, so Tuesday's export followed by Monday's stored what Tuesday had retracted.
+And any retraction passed for the one that was noted. Both were seen to fail in `tests/test_older_records.py`.
+
+| option | why not, or why |
+|---|---|
+| Count the retractions | An increment with one and an older export with another have the same count. |
+| Date the export by its latest `meta.lastUpdated` | That field is optional, and is only a lower bound. |
+| Mark the retracted Observation's cell | A retraction may have lost its time and its code. |
+| A new column of ids in the table of whole stays | Every reader and writer of tables would carry it for one sender. |
+| **One empty row for each retraction, whose hour is 2³¹ plus 31 bits of the id's hash** | It needs no new format. The site keeps the numbers, and takes no new value from a stay that lacks one and is not newer. |
+
+The site keeps a number only if the series lacked the value, since otherwise the count of versions protects the cell. So a server that forgets old retractions forces `--fhir-replace` only in that case.
+
 **Cost.** A table with a later time rewrites its patients' frames even if no value changes, though nothing is trained or told to the ledger. Sending 400,000 rows again took 1.8 s with a time and 2.2 s without over HTTP,
 2.9 and 2.2 s from the command line, and 2.9 and 2.8 s from Python. Those are single runs of a test build on a busy machine, so they rule out only a large cost.
 
-**What is left.** Without a time, an old value or label that the site has never seen passes for a correction. Without a manifest, an older export that has a retraction of its own passes the marker.
+**What is left.** Without a time, an old value or label that the site has never seen passes for a correction.
 A site that loses a patient's frame loses its removals and times with it. It reports the lost removals as missing records, but not the lost times.

@@ -1,6 +1,6 @@
 # A holder whose offer waited for narrow links stayed in service
 
-[A reader who attacked the leases](third-attack-on-leases.md) found it.
+[A reader who attacked the leases](third-attack-on-leases.md) found it. The queue, and what remained open below, ended when [members began to travel apart](members-travel-apart.md).
 
 **How it showed.** Five real sites had leases of 3 s, and three of them links of 0.3 Mbit/s. While one hospital's 1.7 MB of new members crossed those, a patient of another was erased.
 The patient's shard still answered 41 s after the 202, where [promise 18](../docs/promises.md) allows 12 s. The status said `accepted`, which was true.

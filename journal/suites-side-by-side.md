@@ -17,3 +17,15 @@ No test's limits, timing, workload or seed changed. The first such run took 686 
 Running everything at once showed a race that three runs of the test alone did not. With two hospitals, a site is a quorum by itself, and its replies did not wait for pages of copies.
 That is right for a request, whose receipt the site saves, but only a page has a completion. A ledger that was lost just after the reply completed the erasure again, with other times.
 Such a reply now waits for the page, for two seconds at most, and not at all for a site that cannot save one.
+
+## The suite needs the machine to itself
+
+Started beside six release and debug builds, `scripts/test` took the load to 1,035. After 25 minutes it had finished about 60 of 1,487 Rust tests, of which 11 had failed, and it was stopped.
+An hour of merges later, on an otherwise idle machine, it took 12 minutes. Five tests failed: two that were outdated, a race between two ways of stopping a node in the test bed, a range in the OpenAPI document, and one seed of the simulator.
+
+The next run shared the machine with two checks of promises, at a load of 600 to 830, and two other tests failed. One found a real race: `tamsin model switch --wait` gave up if a hospital ceased to be ready between its last look and the switch. It now goes on waiting.
+The other, `loads_whose_senders_have_hung_up_keep_their_places`, needs 256 of 384 requests to reach the site within half a second each. We blamed the load, and it then failed with the machine to itself.
+Its tries all used one nonce, so the ten-second timer of each earlier pause ended a later one, and only the first tries could fill the lane. Each try now has its own nonce. That cause was found by reading.
+
+A third run failed in two Python tests. `test_a_damaged_deposit_hides_no_other_and_lifts_no_limit` found its deposit as the ledger's least compressible stretch, and a packed entry is now as incompressible. It now damages both, with the same assertions.
+And a pytest worker died of a segmentation fault in gRPC's own thread, during a test that does not use gRPC. That has been seen once, and is not fixed.

@@ -69,6 +69,8 @@ def release_ports(kept: int) -> None:
 
 class Federation:
     def __init__(self, folder, sites, *flags):
+        if "--lease" not in flags:
+            flags = (*flags, "--lease", "5s")
         tamsin("init", folder, "--sites", sites, "--base-port", free_ports(4 * (sites + 5)), *flags)
         self.adopt(folder)
 

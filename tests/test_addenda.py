@@ -4,6 +4,7 @@ import csv
 import json
 import shutil
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from federation import Federation, eventually, tamsin
@@ -50,6 +51,8 @@ def test_a_backup_that_turns_up_adds_to_a_completion_and_changes_nothing(
 
     (addendum,) = eventually(complete_addenda)
     assert addendum["site"] == "site-2"
+    (repeated,) = net.persist("site-3", "/v1/erasures", json={"patient_ids": ["lost"]})["erasures"]
+    assert repeated["addenda"] == [addendum]
     assert first["completed_at"] < addendum["accepted_at"] <= addendum["completed_at"] < addendum["due_at"]
     assert net.persist("site-2", "/v1/placements", json={"patient_ids": ["lost"]})["placements"] == [[]]
     for kind in ("addendum.opened", "addendum.complete"):
@@ -104,3 +107,48 @@ def test_a_request_that_was_turned_down_is_not_credited_with_the_erasure(federat
     net.persist("site-1", "/v1/erasures?wait=complete", json={"patient_ids": ["patient"], "reference": "TAKEN"})
     lines = [(line["kind"], line["reference"]) for line in exported(net, "site-1")]
     assert lines[1:3] == [("request", "TAKEN"), ("repeat", "REFUSED")]
+
+
+def test_a_request_that_a_crashed_site_never_answered_is_not_credited(federation: Callable[..., Federation]) -> None:
+    net = federation(2).start()
+    net.persist("site-1", "/v1/erasures?wait=complete", json={"patient_ids": ["other"], "reference": "ANSWERED"})
+    net.kill("hub-1")
+    log = net.folder / "site-1.log"
+    logged = log.read_text().count("erasure requested")
+    with ThreadPoolExecutor() as pool:
+        request = {"patient_ids": ["patient"], "reference": "UNANSWERED"}
+        reply = pool.submit(net.call, "site-1", "/v1/erasures", json=request)
+        eventually(lambda: log.read_text().count("erasure requested") > logged)
+        net.kill("site-1")
+        assert reply.exception()
+    net.start("hub-1", "site-1")
+    request = {"patient_ids": ["other", "patient"], "reference": "AGAIN"}
+    receipts = net.persist("site-1", "/v1/erasures?wait=complete", json=request)["erasures"]
+    for _ in range(2):
+        cases = [net.persist("site-1", f"/v1/erasures/{receipt['id']}")["reference"] for receipt in receipts]
+        assert cases == ["ANSWERED", "AGAIN"]
+        net.kill("site-1")
+        net.start("site-1")
+
+
+def test_an_acknowledged_request_that_returns_keeps_its_deadline_though_somebody_has_asked_again(
+    federation: Callable[..., Federation],
+) -> None:
+    net = federation(2, "--lease", "1s").start()
+    net.load("site-2", ["patient", "other"])
+    net.settle()
+    net.kill("site-1")
+    (erasure,) = net.erase("site-2", ["patient"])
+    first = net.persist("site-2", f"/v1/erasures/{erasure}")["due_at"]
+    net.kill("site-2")
+    net.kill("hub-1")
+    shutil.rmtree(net.folder / "hub-1/data")
+    net.start("hub-1", "site-1")
+    tamsin("recover", net.folder, "--without", "site-2")
+    net.erase("site-1", ["patient"])
+    assert net.persist("site-1", f"/v1/erasures/{erasure}")["due_at"] > first
+
+    net.start("site-2")
+    tamsin("recover", net.folder / "site-2")
+    net.erase("site-1", ["patient"], wait="complete")
+    assert net.persist("site-1", f"/v1/erasures/{erasure}")["due_at"] == first

@@ -386,15 +386,17 @@ def test_a_damaged_deposit_hides_no_other_and_lifts_no_limit(federation) -> None
     for case, patients in (("EARLIER", ["first"]), ("DAMAGED", [f"many-{number}" for number in range(1999)])):
         net.persist("site-1", "/v1/erasures?wait=complete", json={"patient_ids": patients, "reference": case})
     net.lose_disk("site-1")
-    # The long list's deposit is by far the longest stretch of the ledger that does not compress.
+    # Only the long list's deposit and its packed request are long stretches that do not compress. Both rot.
     segment = max((net.folder / "hub-1/data/ledger/archive").glob("*.log"), key=lambda path: path.stat().st_size)
     sound = segment.read_bytes()
-    place = 8000 + max(range(0, len(sound), 1000), key=lambda at: len(zlib.compress(sound[at : at + 16000])))
+    places = [at + 8000 for at in range(0, len(sound), 4000) if len(zlib.compress(sound[at : at + 16000])) >= 16000]
 
-    def overwrite(six_bytes: bytes) -> None:
+    def overwrite(six_bytes: bytes | None) -> None:
+        """With `None`, it puts the sound bytes back."""
         with open(segment, "r+b") as file:
-            file.seek(place)
-            file.write(six_bytes)
+            for place in places:
+                file.seek(place)
+                file.write(six_bytes or sound[place : place + 6])
 
     def cases() -> list[str | None]:
         found = net.persist("site-1", "/v1/erasures/find", json={"patient_ids": ["first", "many-0"]})
@@ -408,7 +410,7 @@ def test_a_damaged_deposit_hides_no_other_and_lifts_no_limit(federation) -> None
         net.kill("site-1")
     net.start("site-1")
     assert cases() == ["EARLIER", None]
-    overwrite(sound[place : place + 6])
+    overwrite(None)
     eventually(lambda: cases() == ["EARLIER", "DAMAGED"])
 
 

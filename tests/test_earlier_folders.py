@@ -101,6 +101,17 @@ def test_either_copy_of_the_records_is_enough(net: Federation, folder: str, is_o
     assert_whole(net.start(), RECORDS)
 
 
+def test_earlier_releases_would_refuse_each_folder_that_this_one_has_written(net: Federation) -> None:
+    """They refuse a mark that does not end as theirs did, and a segment that does not begin as theirs did."""
+    folders = [net.folder / name for name in ["hub-1/data", "site-1/data", "mirror"]]
+    keys = [next(folder.glob("written-by-*")).name.rsplit("-", 1)[1] for folder in folders]
+    send(net.start(), "whole,kept,2,82,0\n")
+    for folder, key in zip(folders, keys, strict=True):
+        assert any(not mark.name.endswith(key) for mark in folder.glob("written-by-*"))
+    newer = [file.name for file in net.folder.glob("**/records/*") if b"TRF2" in file.read_bytes()]
+    assert newer and not any(name.startswith("v2-") for name in newer)
+
+
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as scratch:
         write_archive(sys.argv[1], Path(scratch) / "net")

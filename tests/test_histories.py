@@ -1,5 +1,6 @@
 """Copies of a site's records from different histories, and which of them counts."""
 
+import itertools
 import random
 import shutil
 from collections.abc import Callable
@@ -152,14 +153,19 @@ def test_whatever_copies_come_back_the_site_has_all_that_it_confirmed_or_says_so
 
     def check_those_not_listed_as_missing() -> None:
         asked = net.persist("site-1", "/v1/records/missing", json={"patient_ids": list(confirmed)})
-        whole = [patient for patient, is_listed in zip(confirmed, asked["missing"], strict=True) if not is_listed]
+        whole = [
+            patient for patient, is_listed in zip(confirmed, asked["missing"], strict=True) if not is_listed
+        ]
         present = "".join(rows(patient, confirmed[patient]) for patient in whole)
         removed = "".join(
             rows(patient, {(stay, 0): 70 for stay in range(present_stay[patient])}) for patient in whole
         )
         if present or removed:
             reply = post(net, "/v1/records", present + removed)
-            assert (reply["unchanged"], reply.get("left_out", 0)) == (present.count("\n"), removed.count("\n"))
+            assert (reply["unchanged"], reply.get("left_out", 0)) == (
+                present.count("\n"),
+                removed.count("\n"),
+            )
 
     for step in range(14):
         change_some_patients()
@@ -173,4 +179,44 @@ def test_whatever_copies_come_back_the_site_has_all_that_it_confirmed_or_says_so
                 shutil.rmtree(folder / "records")
         net.start("site-1").settle()
         check_those_not_listed_as_missing()
+    tamsin("audit", net.folder / "site-1")
+
+
+@pytest.mark.parametrize("seed", [3, 7, 10])
+def test_whichever_histories_meet_each_hour_has_its_last_value_or_the_site_says_so(
+    net: Federation, tmp_path: Path, seed: int
+) -> None:
+    dice = random.Random(seed)
+    patients = [f"p{n}" for n in range(600)]
+    folders = {node: net.folder / node / "data" for node in net.nodes} | {"mirror": tmp_path / "mirror"}
+    # For each patient and hour, the number of its last load and its pulse.
+    known: dict[tuple[str, int], tuple[int, int]] = {}
+    backups, load_numbers = [], itertools.count()
+
+    def load(pulses: dict[tuple[str, int], int]) -> int:
+        number = next(load_numbers)
+        known.update({key: (number, pulse) for key, pulse in pulses.items()})
+        rows = "".join(f"{patient},e,{hour},{pulse},0\n" for (patient, hour), pulse in pulses.items())
+        return post(net, "/v1/records", rows)["stored"] if rows else 0
+
+    def send_again(chosen: set[str]) -> int:
+        return load({key: pulse for key, (_, pulse) in known.items() if key[0] in chosen})
+
+    for step in range(12):
+        load({(patient, dice.randrange(3)): dice.randrange(70, 72) for patient in dice.sample(patients, 400)})
+        net.settle()
+        net.close()
+        backups.append(known)
+        of_nodes, of_mirror = dice.randrange(step + 1), dice.randrange(step + 1)
+        for name, folder in folders.items():
+            copy(folder, tmp_path / f"{name}-{step}")
+            copy(tmp_path / f"{name}-{of_mirror if name == 'mirror' else of_nodes}", folder)
+        known = dict(sorted([*backups[of_nodes].items(), *backups[of_mirror].items()]))
+        net.start().settle()
+
+        asked = net.persist("site-1", "/v1/records/missing", json={"patient_ids": patients})
+        listed = set(itertools.compress(patients, asked["missing"]))
+        assert send_again(set(dice.sample(patients, 150)) - listed) == 0
+        assert send_again(listed) >= len(listed)
+        assert not is_missing(net)
     tamsin("audit", net.folder / "site-1")

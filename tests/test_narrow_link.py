@@ -1,9 +1,12 @@
 """A hub behind a narrow link. The test makes its own network namespaces, and skips without the right to."""
 
 import ctypes
+import json
 import os
+import re
 import shutil
 import subprocess
+import time
 
 import pytest
 from federation import eventually
@@ -24,6 +27,11 @@ def enter(namespace):
     """Moves this thread, and with it the processes that it starts from now on."""
     if libc.setns(namespace, CLONE_NEWNET) != 0:
         raise OSError("cannot enter a network namespace")
+
+
+def bytes_sent_far() -> int:
+    shown = subprocess.run(["ip", "-json", "-stats", "link", "show", "near"], capture_output=True, check=True)
+    return json.loads(shown.stdout)[0]["stats64"]["tx"]["bytes"]
 
 
 @pytest.fixture
@@ -57,11 +65,6 @@ def start_far():
             os.close(namespace)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="journal/hub_never_catches_up_on_slow_link.md",
-)
 def test_an_emptied_hub_catches_up_over_a_narrow_link_without_starting_over(start_far, federation):
     hosts = [f"--host={name}={NEAR}" for name in ("site-1", "hub-1", "hub-2")]
     net = federation(1, "--hubs", 3, "--ids", "shared", *hosts, f"--host=hub-3={FAR}")
@@ -81,9 +84,44 @@ def test_an_emptied_hub_catches_up_over_a_narrow_link_without_starting_over(star
     log.unlink()
     eventually(lambda: voting() == 2)
     run("tc qdisc add dev near root tbf rate 1mbit burst 16kb latency 100ms")
+    sent_before = bytes_sent_far()
     start_far(net, "hub-3")
 
     is_given_up = lambda: "giving up this hub's etcd member" in log.read_text()
     eventually(lambda: is_given_up() or voting() == 3)
     if is_given_up():
         pytest.fail("the hub threw away what it had received, and started over")
+    # A hub that counts as voting has the whole ledger. That crosses the link twice, because etcd's
+    # own log still has all of so young a one.
+    ledger_bytes = sum(file.stat().st_size for file in (net.folder / "hub-3/data/ledger/archive").glob("*.log"))
+    assert ledger_bytes > 3_000_000
+    assert bytes_sent_far() - sent_before < 3.5 * ledger_bytes
+
+
+def test_a_hub_whose_member_is_far_behind_is_not_ready_and_does_not_count_as_voting(start_far, federation):
+    hosts = [f"--host={name}={NEAR}" for name in ("site-1", "hub-1", "hub-2")]
+    net = federation(1, "--hubs", 3, "--ids", "shared", *hosts, f"--host=hub-3={FAR}")
+    start_far(net, "hub-3")
+    net.start("hub-1", "hub-2", "site-1")
+    voting = lambda: net.call("site-1", "/v1/status").json().get("hubs_voting")
+    is_ready = lambda: net.call("hub-3", "/readyz").status_code == 200
+    eventually(lambda: voting() == 3 and is_ready())
+
+    # Only Raft's traffic is slowed. The member still hears its leader, and the hub still reads the
+    # ledger from the other members.
+    run(
+        "tc qdisc add dev near root handle 1: htb",
+        "tc class add dev near parent 1: classid 1:3 htb rate 300kbit",
+    )
+    for port in re.findall(r"peer_port = (\d+)", (net.folder / "hub-3/hub.toml").read_text()):
+        run(f"tc filter add dev near parent 1: protocol ip u32 match ip sport {port} 0xffff flowid 1:3")
+    rows = "".join(f"p-{n},1,1,70,{n % 2}\n" for n in range(20_000))
+    table = "patient_id,encounter_id,hour,HR,SepsisLabel\n" + rows
+    net.persist("site-1", "/v1/records", data=table, headers={"Content-Type": "text/csv"})
+    eventually(lambda: voting() == 2 and not is_ready())
+    for _ in range(100):
+        time.sleep(0.05)
+        assert voting() == 2 and not is_ready()
+
+    run("tc qdisc del dev near root")
+    eventually(lambda: voting() == 3 and is_ready())

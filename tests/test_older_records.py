@@ -81,7 +81,12 @@ def export(folder: Path, day: int, pulse: int, *, has_manifest: bool = True) -> 
     subject = {"reference": "Patient/p"}
     resources = [
         {"resourceType": "Patient", "id": "p"},
-        {"resourceType": "Encounter", "id": "e", "subject": subject, "period": {"start": "2025-03-01T08:00:00Z"}},
+        {
+            "resourceType": "Encounter",
+            "id": "e",
+            "subject": subject,
+            "period": {"start": "2025-03-01T08:00:00Z"},
+        },
         {
             "resourceType": "Observation",
             "id": "o",
@@ -118,6 +123,45 @@ def test_an_older_export_does_not_replace_a_newer_one(net: Federation, tmp_path:
     assert json.loads(load(net, export(tmp_path, 4, 81), *flags).stdout)["stored"] == 1
 
 
+def export_without_manifest(folder: Path, day: int, statuses: dict[int, str]) -> Path:
+    """An export with a pulse in each of these hours of the day, and that Observation's status."""
+    file = export(folder, day, 80, has_manifest=False) / "Observation.ndjson"
+    pulse = json.loads(file.read_text())
+    lines = [
+        pulse | {"id": f"o{hour}", "status": status, "effectiveDateTime": f"2025-03-01T{hour:02}:10:00Z"}
+        for hour, status in statuses.items()
+    ]
+    file.write_text("".join(json.dumps(line) + "\n" for line in lines))
+    return file.parent
+
+
+@pytest.mark.parametrize(
+    ("older", "newer"),
+    [
+        ({8: "final", 9: "final"}, {8: "final", 9: "entered-in-error"}),
+        ({8: "final", 9: "final", 10: "entered-in-error"}, {8: "final", 9: "entered-in-error"}),
+    ],
+    ids=["plain", "with a retraction of its own"],
+)
+def test_an_older_export_does_not_store_what_was_retracted_before_it_was_loaded(
+    net: Federation, tmp_path: Path, older: dict[int, str], newer: dict[int, str]
+) -> None:
+    flag = labels(tmp_path / "labels.csv", "")
+    monday, tuesday = export_without_manifest(tmp_path, 3, older), export_without_manifest(tmp_path, 4, newer)
+    assert load(net, tuesday, flag).returncode == 0
+    done = load(net, monday, flag)
+    assert done.returncode == 1 and "an older export" in done.stderr
+    assert net.persist("site-1", "/v1/status")["records"] == 1
+
+    series = [monday, tuesday]
+    for day, hour in [(5, 11), (6, 9)]:
+        series.append(export_without_manifest(tmp_path, day, {hour: "final"}))
+        assert json.loads(load(net, *series, flag).stdout)["stored"] == 1
+    fresh = export_without_manifest(tmp_path, 7, dict.fromkeys([8, 9, 11], "final"))
+    assert load(net, fresh, flag, "--fhir-replace").returncode == 0
+    assert load(net, fresh, export_without_manifest(tmp_path, 8, {12: "final"}), flag).returncode == 0
+
+
 @pytest.mark.parametrize("has_manifest", [False, True])
 def test_an_older_file_of_labels_does_not_put_its_labels_back(
     net: Federation, tmp_path: Path, has_manifest: bool
@@ -134,14 +178,18 @@ def test_an_older_file_of_labels_does_not_put_its_labels_back(
     assert json.loads(taken_back.stdout)["stored"] == 1
 
 
-def test_an_older_export_does_not_put_its_labels_back_on_the_senders_word(net: Federation, tmp_path: Path) -> None:
+def test_an_older_export_does_not_put_its_labels_back_on_the_senders_word(
+    net: Federation, tmp_path: Path
+) -> None:
     new = labels(tmp_path / "new.csv", "2025-03-01T09:00:00Z")
     assert load(net, export(tmp_path, 4, 80), new).returncode == 0
     older = load(net, export(tmp_path, 3, 80), labels(tmp_path / "old.csv", ""), "--fhir-replace")
     assert older.returncode == 1 and "newer values or labels" in older.stderr
 
 
-def test_a_time_that_is_misspelt_or_unreadable_does_not_pass_for_none(net: Federation, tmp_path: Path) -> None:
+def test_a_time_that_is_misspelt_or_unreadable_does_not_pass_for_none(
+    net: Federation, tmp_path: Path
+) -> None:
     for route in ["/v1/records", "/v1/stays"]:
         assert post(net, f"{route}?as-of=2025-03-01T02:00:00Z", TABLE).status_code == 400
     manifest = export(tmp_path, 3, 80) / "manifest.json"

@@ -1,6 +1,7 @@
 """The Python client against a real federation, and the tutorial as it is written."""
 
 import contextlib
+import json
 import math
 import os
 import re
@@ -67,6 +68,13 @@ def test_the_client(federation):
     assert "site-1" in tamsin.verify(certificate, trust, program=TAMSIN)
     with pytest.raises(tamsin.TamsinError):
         tamsin.verify(certificate.replace(erasure.id.encode(), b"0" * 32), trust, program=TAMSIN)
+
+    ids = [erasure.id for erasure in site.erase([f"stranger-{number}" for number in range(70)])]
+    certificates = site.certificates(ids)
+    assert [json.loads(certificate)["content"]["summary"]["id"] for certificate in certificates] == ids
+    assert ids[-1] in tamsin.verify(certificates[-1], trust, program=TAMSIN)
+    with pytest.raises(tamsin.TamsinError):
+        site.certificates([*ids, "0" * 32])
 
     assert site.link([["x", "y"], ["y", "z"], ["x", "z"]]) == tamsin.Linked([], [], [])
     assert site.withdraw_links([["v", "w"], ["x", "z"]]) == [1]

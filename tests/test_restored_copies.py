@@ -137,7 +137,9 @@ def test_a_backup_from_before_a_removal_does_not_pass_for_whole_after_a_write_of
     ],
     ids=["before its rows", "naming each hour"],
 )
-def test_a_removal_that_is_sent_again_ends_the_alarm(hospital: Hospital, resend: list[tuple[str, str]]) -> None:
+def test_a_removal_that_is_sent_again_ends_the_alarm(
+    hospital: Hospital, resend: list[tuple[str, str]]
+) -> None:
     hospital.post(TABLE, WRONG + SECOND_HOUR)
     hospital.post(REPLACE, "p,e,1,,0\n")
     hospital.restore(None, DATA, MIRROR)
@@ -163,13 +165,139 @@ def test_labels_that_came_while_the_mirror_was_away_count_as_if_it_had_stayed(
     assert not hospital.is_missing() and hospital.has(septic_from(kept))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/attack-on-stored-records.md")
-def test_an_abandoned_mirror_does_not_change_a_row_that_was_since_sent_unchanged(hospital: Hospital) -> None:
-    hospital.post(TABLE, RIGHT)
+def dated(day: int | None) -> str:
+    return f"{TABLE}?as_of=2025-03-{day:02}T00:00:00Z" if day else TABLE
+
+
+def abandon(hospital: Hospital, route: str, rows: str) -> None:
+    """Makes a load, and takes every node back to before it. Only the backup "abandoned" has the load."""
     hospital.back_up("old")
-    hospital.post(f"{TABLE}?as_of=2025-03-02T00:00:00Z", WRONG)
+    hospital.post(route, rows)
     hospital.back_up("abandoned")
     hospital.restore("old", DATA, LEDGER, MIRROR)
-    hospital.post(f"{TABLE}?as_of=2025-03-03T00:00:00Z", RIGHT)
+
+
+@pytest.mark.parametrize(("first", "second"), [(2, 3), (None, None)], ids=["dated", "undated"])
+def test_an_abandoned_mirror_does_not_change_a_row_that_was_since_sent_unchanged(
+    hospital: Hospital, first: int | None, second: int | None
+) -> None:
+    hospital.post(TABLE, RIGHT)
+    abandon(hospital, dated(first), WRONG)
+    hospital.post(dated(second), RIGHT)
     hospital.restore("abandoned", MIRROR)
-    assert hospital.is_missing() or hospital.has(RIGHT)
+    assert not hospital.is_missing() and hospital.has(RIGHT)
+
+
+def test_an_abandoned_mirror_alone_does_not_pass_for_rows_since_sent_unchanged(hospital: Hospital) -> None:
+    hospital.post(TABLE, RIGHT)
+    abandon(hospital, TABLE, WRONG)
+    hospital.post(TABLE, RIGHT)
+    hospital.net.close()
+    hospital.put_back(None, DATA)
+    hospital.restore("abandoned", MIRROR)
+    assert hospital.is_missing()
+    hospital.post(TABLE, RIGHT)
+    assert not hospital.is_missing()
+
+
+@pytest.mark.parametrize("since", [SECOND_HOUR, "p,e,2,91,0\n"], ids=["sent again", "corrected"])
+def test_a_mirror_gives_back_its_correction_of_an_hour_that_was_not_sent_since(
+    hospital: Hospital, since: str
+) -> None:
+    hospital.post(TABLE, WRONG + SECOND_HOUR)
+    abandon(hospital, TABLE, RIGHT)
+    hospital.post(TABLE, since)
+    hospital.restore("abandoned", MIRROR)
+    assert not hospital.is_missing() and hospital.has(RIGHT + since)
+
+
+def test_a_mirror_gives_back_a_whole_stay_that_was_not_sent_since(hospital: Hospital) -> None:
+    hospital.post(WHOLE, WRONG + SECOND_HOUR)
+    abandon(hospital, REPLACE, RIGHT + "p,e,3,70,0\n")
+    hospital.post(WHOLE, "p,other,1,60,0\n")
+    hospital.restore("abandoned", MIRROR)
+    assert not hospital.is_missing() and hospital.has(RIGHT + "p,e,3,70,0\np,other,1,60,0\n")
+    assert hospital.post(TABLE, SECOND_HOUR)["left_out"] == 1
+
+
+def test_a_mirrors_correction_outlasts_an_older_table_that_was_sent_again(hospital: Hospital) -> None:
+    hospital.post(dated(1), WRONG)
+    abandon(hospital, dated(2), RIGHT)
+    hospital.post(dated(1), WRONG)
+    hospital.restore("abandoned", MIRROR)
+    assert not hospital.is_missing() and hospital.has(RIGHT)
+
+
+def test_a_later_correction_that_only_the_mirror_has_is_not_dropped_unnoticed(hospital: Hospital) -> None:
+    hospital.post(TABLE, "p,e,1,70,0\n")
+    abandon(hospital, TABLE, WRONG)
+    hospital.post(TABLE, RIGHT)
+    hospital.restore("abandoned", DATA, LEDGER)
+    assert hospital.is_missing()
+    hospital.post(TABLE, SECOND_HOUR)
+    assert hospital.is_missing()
+    hospital.post(TABLE, RIGHT)
+    assert not hospital.is_missing()
+
+
+def write_off_a_removal(hospital: Hospital) -> None:
+    """Leaves the site with no note that the second hour was removed. The backup "old" still has that hour."""
+    hospital.post(TABLE, RIGHT + SECOND_HOUR)
+    hospital.back_up("old")
+    hospital.post(REPLACE, RIGHT)
+    hospital.restore(None, DATA, MIRROR)
+    hospital.post(TABLE, RIGHT)
+    hospital.net.persist("site-1", "/v1/records/write-off", json={"all": True})
+
+
+def test_an_hour_from_before_a_write_off_is_reported_until_a_load_speaks_of_it(hospital: Hospital) -> None:
+    write_off_a_removal(hospital)
+    hospital.restore("old", DATA, MIRROR)
+    for rows in ["p,e,3,70,0\n", RIGHT]:
+        hospital.post(TABLE, rows)
+        assert hospital.is_missing()
+    hospital.post(REPLACE, RIGHT + "p,e,3,70,0\n")
+    assert not hospital.is_missing()
+
+
+@pytest.mark.parametrize("is_mirror_away", [False, True])
+def test_a_backup_from_before_a_write_off_adds_no_hour_to_a_whole_mirror_unnoticed(
+    hospital: Hospital, is_mirror_away: bool
+) -> None:
+    write_off_a_removal(hospital)
+    if is_mirror_away:
+        hospital.back_up("whole")
+        hospital.restore("old", DATA, MIRROR)
+        hospital.post(TABLE, RIGHT)
+        hospital.restore("whole", MIRROR)
+    else:
+        hospital.restore("old", DATA)
+    hospital.post(TABLE, RIGHT)
+    assert hospital.is_missing()
+    assert hospital.post(REPLACE, RIGHT)["values_removed"] == 1
+    assert not hospital.is_missing()
+
+
+def test_a_backup_of_a_patient_who_was_wholly_written_off_is_reported(hospital: Hospital) -> None:
+    hospital.post(TABLE, WRONG)
+    hospital.back_up("old")
+    hospital.post(REPLACE, "p,e,1,,0\n")
+    for backup in [None, "old"]:
+        hospital.restore(backup, DATA, MIRROR)
+        assert hospital.is_missing()
+        hospital.net.persist("site-1", "/v1/records/write-off", json={"all": True})
+        assert not hospital.is_missing()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/which-hour-is-newer.md")
+def test_a_resend_ends_the_alarm_after_the_site_and_the_hub_went_back_to_before_a_loss(
+    hospital: Hospital,
+) -> None:
+    hospital.post(TABLE, WRONG)
+    hospital.back_up("old")
+    hospital.post(TABLE, RIGHT)
+    hospital.restore(None, DATA, MIRROR)
+    hospital.post(TABLE, RIGHT)
+    hospital.restore("old", DATA, LEDGER)
+    hospital.post(TABLE, RIGHT)
+    assert not hospital.is_missing()

@@ -36,6 +36,32 @@ tests:
       - {alertname: TamsinAddendumAdded, eval_time: 144m, exp_alerts: []}
       - {alertname: TamsinAddendumAdded, eval_time: 202m, exp_alerts: []}
 
+  - name: a standby answers for a site without a lease, until its file is damaged
+    interval: 1m
+    input_series:
+      - {series: 'tamsin_serving{instance="a"}', values: 1 0 0 0 0}
+      - {series: 'tamsin_standby_serving{instance="a"}', values: 0 1 1 0 0}
+      - {series: 'tamsin_standby_damaged{instance="a"}', values: 0 0 0 1 1}
+    alert_rule_test:
+      - {alertname: TamsinStandbyServing, eval_time: 1m, exp_alerts: []}
+      - alertname: TamsinStandbyServing
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: "a answers from its standby model, which is less accurate."}
+      - {alertname: TamsinNoLease, eval_time: 2m, exp_alerts: []}
+      - {alertname: TamsinStandbyDamaged, eval_time: 2m, exp_alerts: []}
+      - alertname: TamsinStandbyDamaged
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "a cannot read its standby model, and would refuse predictions in an outage."}
+      - alertname: TamsinNoLease
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: "a refuses predictions."}
+
   - name: deadlines
     interval: 1m
     input_series:

@@ -34,11 +34,24 @@ groups:
           summary: "Addenda past their 72 hours: {{ $value }}."
 
       - alert: TamsinNoLease
-        expr: tamsin_serving == 0
+        expr: tamsin_serving == 0 unless tamsin_standby_serving == 1
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} refuses predictions."
+
+      - alert: TamsinStandbyServing
+        expr: tamsin_standby_serving == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} answers from its standby model, which is less accurate."
+
+      - alert: TamsinStandbyDamaged
+        expr: tamsin_standby_damaged == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot read its standby model, and would refuse predictions in an outage."
 
       - alert: TamsinNoQuorum
         expr: max(tamsin_hubs_voting) * 2 <= max(tamsin_hubs)

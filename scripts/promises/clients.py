@@ -270,6 +270,11 @@ class Clients(Federation):
             self.traced[version] = (site, "version")
             self.untraced[site].append(("version", version))
 
+    def model_answers(self, site: str) -> bool:
+        """Whether the federation's model answers there. A standby does not count."""
+        reply = self.call("predict", site, "/v1/predict", {"hours": STAY})
+        return reply["status"] == 200 and "standby_model" not in reply["text"]
+
     def trace(self, rng, site):
         """Follows each new version to its checkpoints, and now and then an old one."""
         if self.traced and rng.random() < 0.05:
@@ -335,6 +340,7 @@ class Clients(Federation):
                     found.add(self.names[int(serial)])
         ids += len(ID.findall((self.dir / f"{node}.log").read_bytes()))
         self.note("scan", t0=t0, site=node, patients=sorted(found), names=names, ids=ids)
+        return found
 
     def repeat(self, turn, subject, pause):
         def loop(rng=random.Random(f"{self.seed} {turn.__name__} {subject}")):  # noqa: B008

@@ -35,8 +35,11 @@ class History:
     def __init__(self, events):
         self.twin = [e for e in events if e["op"] == "twin"]
         self.events = events[:next((n for n, e in enumerate(events) if e["op"] == "twin-starts"), None)]
-        self.by_op, self.in_order = defaultdict(list), {}
+        self.by_op, self.in_order, self.standby_answers = defaultdict(list), {}, []
         for e in self.events:
+            if e["op"] == "predict" and e["status"] == 200 and any(warning["code"] == "standby_model" for warning in e["got"].get("warnings", [])):
+                self.standby_answers.append(e)  # Promise 80 judges these. For all the others, the federation's model has refused.
+                e = e | {"status": 503}
             self.by_op[e["op"]].append(e)
         self.terms, self.end = self.by_op["begin"][0], min([e["t0"] for e in self.by_op["end"]] + [NEVER])
         self.grace = 3 * self.terms["lease"] + 3
@@ -47,6 +50,9 @@ class History:
         self.named += [(e, p, r["id"]) for e in self.ok("erase") for p, r in zip(e["patient_ids"], e["got"]["erasures"])]
         self.id, self.patient = {p: id for _, p, id in self.named}, {id: p for _, p, id in self.named}
         self.follow_requests(), self.follow_doubts(), self.follow_states(), self.follow_records(), self.follow_lineage()
+        self.grown = defaultdict(lambda: [(0, 0)])  # for each epoch, the greatest size of the ledger that had been seen by each time
+        for e in sorted(self.ok("head"), key=itemgetter("t1")):
+            self.grown[self.epoch(e)].append((e["t1"], max(int(e["got"][0]), self.grown[self.epoch(e)][-1][1])))
 
     def ok(self, *ops):
         return [e for op in ops for e in self.by_op[op] if 200 <= e["status"] < 300]
@@ -56,6 +62,17 @@ class History:
 
     def epoch(self, e):
         return bisect(self.losses, e["t1"])
+
+    def longest_head(self, epoch: int, time: float) -> int:
+        return self.grown[epoch][bisect(self.grown[epoch], (time,)) - 1][1]
+
+    def lease(self, since: float, until: float) -> float:
+        """The longest lease that a site can have had in that period."""
+        return max([self.terms["lease"]] + [e["lease"] for e in self.by_op["long-lease"] if e["t0"] < until and since < e["t1"]])
+
+    def after_grace(self, time: float) -> float:
+        """Three leases and 3 s later."""
+        return time + 3 * self.lease(time, time + self.grace) + 3
 
     def lost_disk(self, site, since, until):
         return any(d["node"] == site and d["lost"] and since < d["t0"] < until for d in self.disks)
@@ -168,7 +185,9 @@ class History:
         self.reached, self.fenced, self.purged, self.complete = Earliest(), Earliest(), Earliest(), Earliest()
         for e, p, r in self.said:
             for rank in range(1, RANK[r["state"]] + 1 if r else 0):
-                self.reached.note((p, self.epoch(e), rank), e["t1"])
+                # A request that was under way when the ledger was lost may report the lost ledger's fence, which the new one repeats.
+                may_be_lost = r["state"] == "fenced" and rank == RANK["fenced"]
+                self.reached.note((p, bisect(self.losses, e["t0"]) if may_be_lost else self.epoch(e), rank), e["t1"])
             for first, holds in r and [(self.fenced, r["state"] != "accepted"), (self.complete, r["state"] == "complete"),
                                        (self.purged, r["state"] == "complete" or r.get("purged_at"))] or []:
                 first.note(p, e["t1"] if holds else NEVER)
@@ -211,17 +230,17 @@ class History:
         """For each contribution and checkpoint, the earliest of these times among those whom it saw, and whose that is."""
         return defaultdict(lambda: (NEVER, None), {key: min((times[p], p) for p in seen) for key, seen in self.saw.items() if seen})
 
-    def served_after(self, times, delay=0):
+    def served_after(self, times):
         first, barred = self.first_of(times), {}
         for version, slots in self.slots.items():
             names = [(site, name) for site, name in slots.items()]
             names += [(site, s["checkpoint"]) for site, name in slots.items() for part in self.parts.get(name, {}).values() for s in part or []]
             barred[version] = min((first[name] for name in names), key=lambda pair: pair[0], default=(NEVER, None))
-        start = min([time for time, _ in first.values()] + [NEVER]) + delay
+        start = min([time for time, _ in first.values()] + [NEVER])
         for e in self.ok("predict"):
             if e["t0"] > start and e["got"].get("model_version") in barred:
                 time, p = barred[e["got"]["model_version"]]
-                yield e["t0"] < time + delay, e, f"the version saw {p}, and was asked {e['t0'] - time - delay:.3f} s too late"
+                yield e["t0"] < time, e, f"the version saw {p}, and was asked {e['t0'] - time:.3f} s too late"
 
     def outages(self, node):
         return [o for o in self.by_op["outage"] if node in o["nodes"]]
@@ -231,12 +250,12 @@ class History:
         return [(max(o["t0"] for o in out), min(o["t1"] for o in out)) for most in combinations(hubs, len(hubs) // 2 + 1)
                 for out in product(*map(self.outages, most)) if any(o["how"] == "behind" for o in out) == behind]
 
-    def during(self, op, spans, after=0):
+    def during(self, op, spans):
         sent = itemgetter("t0")
         if op not in self.in_order:
             self.in_order[op] = sorted(self.by_op[op], key=sent)
         events = self.in_order[op]
-        return [e for t0, t1 in spans for e in events[bisect(events, t0 + after, key=sent):bisect(events, t1, key=sent)] if e["t1"] < t1]
+        return [e for t0, t1 in spans for e in events[bisect(events, t0, key=sent):bisect(events, t1, key=sent)] if e["t1"] < t1]
 
     def awaited(self):
         """Statements made while a holder had been out of action ever since the request."""
@@ -347,7 +366,7 @@ def outcome(h):
             right = [None] if r["state"] != "complete" else ["erased"] if held else ["erased", "not_found"] if sent else ["not_found"]
             yield r.get("outcome") in right, e, f"{p} has the outcome {r.get('outcome')}, not {right}"
             if r.get("addenda"):  # An addendum says that the person was held, but excuses no `not_found` for a holder that was known in time.
-                yield "erased" in right, e, f"{p} has an addendum, although its outcome must be {right}"
+                yield bool(r["purged_at"]) and (held or sent), e, f"{p} has an addendum, although it is not purged or nobody held them"
 
 @promise(9)
 def records_gone(h):
@@ -392,12 +411,13 @@ def clean_once_fenced(h):
 
 @promise(18)
 def stops_serving(h):
-    return h.served_after(h.must, h.grace)
+    return h.served_after(Earliest({p: h.after_grace(time) for p, time in h.must.items()}))
 
 @promise(19)
 def lease_ends(h):
-    cases = h.during("predict", h.no_majority(False), lease := h.terms["lease"] * 1.05)
-    cases += [e for site in h.terms["sites"] for e in h.during("predict", [(o["t0"], o["t1"]) for o in h.outages(site)], lease) if e["site"] == site]
+    after_lease = lambda spans: [(t0 + 1.05 * h.lease(t0, t0), t1) for t0, t1 in spans]
+    cases = h.during("predict", after_lease(h.no_majority(False)))
+    cases += [e for site in h.terms["sites"] for e in h.during("predict", after_lease((o["t0"], o["t1"]) for o in h.outages(site))) if e["site"] == site]
     return ((e["status"] != 200, e, "it answered with no majority of hubs in reach for over a lease") for e in cases)
 
 @promise(20)
@@ -422,6 +442,11 @@ def traceable(h):
 
 @promise(26)
 def exact(h):
+    shards, leaving = {}, {e["leaving"]: e["t0"] for e in reversed(h.by_op["propose"])}
+    for e in h.ok("place"):  # The lineages go by a patient's first placement, which is sound only if no history changes it.
+        for p, at in zip(e["patient_ids"], e["got"]["placements"]) if e["t1"] < leaving.get(e["site"], NEVER) else []:
+            if at and (first := shards.setdefault((e["site"], p), place := (at[0]["shard"], at[0].get("base_shard")))) != place:
+                yield False, e, f"{p} has moved from the shards {first} to {place}"
     for ours, twin in zip(h.by_op["model"], h.twin):
         yield from ((bool(a) and "risks" in a and a == b, ours, f"the twin's version is {b.get('model_version')}, and ours {a.get('model_version')}")
                     for a, b in zip(ours["risks"], twin["risks"], strict=True))
@@ -453,6 +478,7 @@ def whole_person(h):
 @promise(38)
 def nobody_else(h):
     yield from ((r is None, e, f"nobody asked to erase {p}") for e, p, r in h.said if e["t1"] < h.may[p])
+    yield from ((e["is_on_disk"], e, f"nobody asked to erase {e['patient']}, whose records are gone") for e in h.by_op["stranger"] if e["t1"] < h.may[e["patient"]])
     for e in h.loads:
         yield e["got"]["suppressed"] <= (most := sum(rows for p, (rows, _) in e["charts"].items() if h.may[p] < e["t1"])), e, f"only {most} rows may be suppressed"
 
@@ -504,12 +530,10 @@ def forgery_fails(h):
 
 @promise(47)
 def one_history(h):
-    heads, roots, grown = sorted(h.ok("head"), key=itemgetter("t1")), {}, defaultdict(lambda: [(0, 0)])
-    for e in heads:  # For each epoch, the greatest size that had been seen by each time.
-        grown[h.epoch(e)].append((e["t1"], max(int(e["got"][0]), grown[h.epoch(e)][-1][1])))
-    for e in heads:
+    roots = {}
+    for e in sorted(h.ok("head"), key=itemgetter("t1")):
         size, root = int(e["got"][0]), e["got"][1]
-        longest = grown[h.epoch(e)][bisect(grown[h.epoch(e)], (e["t0"],)) - 1][1]
+        longest = h.longest_head(h.epoch(e), e["t0"])
         yield size >= longest and roots.setdefault((h.epoch(e), size), root) == root, e, f"the size was {longest}, or this one had another root"
 
 @promise(48)
@@ -556,7 +580,7 @@ def removal(h):
     if (agreed := h.ok("agree")) and len(agreed) == h.by_op["propose"][0]["members"] // 2:  # with the proposer, a majority
         site, agreed = agreed[0]["leaving"], agreed[-2:]
         yield any(e["site"] == site and e["status"] == 200 for e in h.during("predict", [(agreed[0]["t1"], agreed[1]["t0"])])), agreed[0], "too few approvals were enough"
-        for e in h.during("predict", [(agreed[1]["t1"], NEVER)], h.grace):
+        for e in h.during("predict", [(agreed[1]["t1"] + h.grace, NEVER)]):
             yield e["status"] != 200 or e["site"] != site and site not in h.slots.get(e["got"].get("model_version"), {}), e, f"{site} still has a part"
 
 @promise(55)

@@ -7,10 +7,12 @@ from plants import PLANTS, last, moved, told
 
 @promise(69)
 def keeper_is_spared(h: History) -> Iterator:
-    """The machine may be slow by itself, so the second counts on top of the longest wait just before the fault."""
+    """The machine may be slow by itself, so the second counts on top of the longest wait just before the fault.
+    If that wait was itself over a second, the case can fail, but does not count as a test."""
     for e in h.by_op["keeper-failed"]:
         longest, usual = max(e["waits"]), max(e["usual_waits"])
-        yield longest <= usual + 1, e, f"with a keeper {e['how']}, a request took {longest:.2f} s, and before that {usual:.2f} s at most"
+        if usual <= 1 or longest > usual + 1:
+            yield longest <= usual + 1, e, f"with a keeper {e['how']}, a request took {longest:.2f} s, and before that {usual:.2f} s at most"
     for e in h.by_op["keeper-replaced"]:
         yield e["is_replaced"], e, "after 40 s it is still a keeper, although another hospital could take over"
 

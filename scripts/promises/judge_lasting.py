@@ -26,12 +26,12 @@ def completion_stands(h: History) -> Iterator:
 
 
 def may_turn_up(h: History, site: str, patient: str, time: float) -> bool:
-    """Whether a site can have turned out to hold a patient after the completion: through a link, or from a backup that is older than that."""
+    """Whether a site can have turned out to hold a patient after the purge: through a link, or from a backup that is older than that."""
     if len(h.kin[patient]) > 1 or h.doubted[patient] < NEVER:
         return True
     backups = [e["t0"] for e in h.by_op["backup"] if e["node"] == site]
     restored = [max(taken for taken in backups if taken < disk["t0"]) for disk in h.disks if disk["node"] == site and disk["how"] != "empty" and disk["t0"] < time]
-    return site in h.sent_to[patient] and any(taken < h.complete[patient] for taken in restored)
+    return site in h.sent_to[patient] and any(taken < h.purged[patient] for taken in restored)
 
 
 @promise(62)
@@ -45,7 +45,7 @@ def late_holder(h: History) -> Iterator:
             yield any(each["site"] == site and each["completed_at"] for each in addenda), e, f"{p} has no complete addendum of {site}, but {addenda}"
         for each in addenda:
             yield any(each["site"] in h.sent_to[q] for q in h.kin[p]), e, f"{p} has an addendum of {each['site']}, which never had them"
-            yield may_turn_up(h, each["site"], p, e["t1"]), e, f"{p} has an addendum of {each['site']}, which has restored no backup from before the completion"
+            yield may_turn_up(h, each["site"], p, e["t1"]), e, f"{p} has an addendum of {each['site']}, which has restored no backup from before the purge"
             if each["completed_at"]:
                 yield each["accepted_at"] <= each["completed_at"], e, f"{p} has an addendum whose times are out of order"
         if e["op"] == "lookup":
@@ -113,8 +113,17 @@ def own_line(h: History) -> Iterator:
                 yield is_listed or has_gap and h.lost_disk(site, e["t0"], export["t1"]), export, f"it lacks the request on line {e['line']}"
 
 
+@promise(82)
+def acceptance_stands(h: History) -> Iterator:
+    first = {}
+    for e, p, r in statuses(h):
+        if r and e["op"] == "lookup":
+            yield first.setdefault(p, r["accepted_at"]) == r["accepted_at"], e, f"{p} was accepted at {first[p]}, and now at {r['accepted_at']}"
+
+
 PLANTS[61] = lambda h: told(h, erased(h), completed_at="2100-01-01T00:00:00.000Z")
 PLANTS[62] = lambda h: told(h, last(h, "backup-found")["patients"][0], addenda=[])
 PLANTS[63] = lambda h: told(h, last(h, "unsure")["patients"][0], outcome="not_found", unsure_sites=[], addenda=[])
 PLANTS[64] = lambda h: altered(last(h, "old-table", lambda e: e["got"].get("left_out") and not h.lost_disk(e["site"], e["t0"] - 90, e["t1"])), stored=1)
 PLANTS[65] = lambda h: (e := last(h, "export", lambda e: e["got"])) | {"got": [line | {"requested_by": "somebody else"} for line in e["got"]]}
+PLANTS[82] = lambda h: told(h, erased(h), accepted_at="2000-01-01T00:00:00.000Z")

@@ -16,7 +16,7 @@ def waits(h: History) -> dict[str, tuple[float, float]]:
     for e in h.ok("link"):
         for patient, chart in permutations(e["links"][0]) if e["got"].get("drafts") else []:
             if h.may[patient] < e["t1"] < h.may[chart] and h.withdrawing[patient, chart] == NEVER:
-                spans[chart] = (max(h.fenced[patient], e["t1"] + h.grace), min(h.cancelling[draft] for draft in e["got"]["drafts"]))
+                spans[chart] = (max(h.fenced[patient], h.after_grace(e["t1"])), min(h.cancelling[draft] for draft in e["got"]["drafts"]))
     return spans
 
 

@@ -5,9 +5,10 @@ Each scene asks a site who the keepers are, and strikes as many as the documents
 import json
 import math
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 
-from clients import STAY, together, until
+from clients import together, until
 from nodes import HUBS, LEASE, now
 from scenes import Scenes
 
@@ -57,8 +58,10 @@ class KeeperScenes(Scenes):
         if how == "rollback":
             self.back_up(keeper)
         usual_waits, t0 = self.time_requests(others, 3), now()
-        with self.paused(keeper) if how == "frozen" else self.killed(keeper):
-            waits = self.time_requests(others, 2)
+        with ThreadPoolExecutor(1) as pool, ExitStack() as failure:
+            timing = pool.submit(self.time_requests, others, 0.5)  # It begins first, so that a request may be under way when the keeper fails.
+            failure.enter_context(self.paused(keeper) if how == "frozen" else self.killed(keeper))
+            waits = self.time_requests(others, 2) + timing.result()
             if how in ("empty", "rollback"):
                 self.replace_disk(keeper, how)
             elif len(self.members) > len(keepers):
@@ -126,10 +129,10 @@ class KeeperScenes(Scenes):
             yield
         self.see_what_survived("keeper-rolled-back", t0, people)
 
-    def whole_quorum_down(self, lost: str):
+    def whole_quorum_down(self, lost: str, leaves_quorum_out: bool = False):
         """A bare quorum of the keepers confirms something, and is down when the ledger loses it."""
         keepers, quorum = self.shuffled_keepers()
-        return self.only_witness_down(self.rng.choice(["copy", "rollback"]), lost, keepers[:quorum])
+        return self.only_witness_down(self.rng.choice(["copy", "rollback"]), lost, keepers[:quorum], leaves_quorum_out)
 
     @contextmanager
     def rebooted_with_sites_down(self):
@@ -147,7 +150,7 @@ class KeeperScenes(Scenes):
             # The ten seconds count from the hubs' quorum, which shows when a restarted site first names a leader.
             led_at, _ = together(lambda: until(lambda: self.status(taker).get("leader") and now(), 20), lambda: self.request(taker, patient, patience=30))
             self.follow([patient], [taker], 30, "completed_at")
-            until(lambda: all(self.call("predict", site, "/v1/predict", {"hours": STAY})["status"] == 200 for site in spared), 20)
+            until(lambda: all(map(self.model_answers, spared)), 20)
             self.note("rebooted", t0=t0, led_at=led_at or t0, spared=spared, patient=patient)
             yield
 

@@ -100,3 +100,22 @@ class PersonStories(Scenes):
             self.call("meddle", here, paths[attempt], {"links": [pair]}, who="loader", attempt=attempt, is_foreign=owners != [here, here])
         self.erase(rng, who, pair[:1])
         self.look_up(rng, pair)
+
+    def story_own_number(self, rng: random.Random, who: str) -> None:
+        """At two hospitals, a token that may only load links its own chart to one national number. The second may withdraw its link again.
+        The first chart is then erased, and the second must go with it exactly if its link stands."""
+        sites = rng.sample([site for site in self.members if site != NEWCOMER], 2)
+        self.learn_ids(rng, charts := [self.invent(site)[0] for site in sites])
+        self.asked += charts
+        t0, number, (patient, other) = now(), f"national|7{self.serials[charts[0]]:08}", charts
+
+        def send(site: str, path: str, chart: str) -> bool:
+            return self.anywhere(rng, "own-number", path, {"links": [[chart, number]]}, sites=[site], who="loader", final=[403])["status"] == 200
+        is_linked = all(self.load(site, [chart])["status"] == 200 and send(site, "/v1/links", chart) for site, chart in zip(sites, charts))
+        if is_linked and rng.random() < 0.4:
+            if send(sites[1], "/v1/links/withdraw", other):
+                self.erase(rng, who, [patient])
+        else:
+            self.note("shared-number", t0=t0, shape="linked by load tokens", patient=patient, fates={other: "erase"}, is_loaded=is_linked)
+            self.erase(rng, who, [patient])
+        self.look_up(rng, charts)

@@ -8,7 +8,6 @@ import os
 import random
 import signal
 import sys
-import threading
 import time
 import traceback
 from contextlib import ExitStack, contextmanager
@@ -20,29 +19,16 @@ from keepers import KeeperScenes
 from lasting import LastingScenes
 from nodes import HUBS, LEASE, LIMIT, LIMITED, MIRRORED, NEWCOMER, SITES, now, system, tamsin
 from persons import PersonStories
+from serving import ServingScenes
 
 LEARNERS = {"ridge": [], "mlp": ["--learner", "mlp", "--shards", "3", "--slices", "4", "--setting", "epochs=100"]}
 LEARNERS["mlp-alone"] = LEARNERS["mlp"] + ["--no-base"]
 LEARNERS["python"] = ["--shards", 2, "--slices", 2]  # and --worker
-TREES = Path(__file__).resolve().parents[2] / "python/examples/trees.py"
+TREES = Path(__file__).resolve().with_name("marked_trees.py")
 
 
-class Run(KeeperScenes, LastingScenes, PersonStories):
+class Run(KeeperScenes, LastingScenes, PersonStories, ServingScenes):
     """The faults, the operator who follows the runbooks after each, and the end."""
-
-    @contextmanager
-    def ambushed(self, site):
-        """Freezes a site, and has fresh questions wait in its sockets for the moment that it wakes."""
-        ready, wake = threading.Barrier(5, timeout=40), threading.Event()
-
-        def lurk(turn):
-            turn(self.rng, site), ready.wait(), wake.wait(), turn(self.rng, site)
-        for turn in (self.predict, self.predict, self.poll, self.watch):
-            threading.Thread(target=lurk, args=[turn], daemon=True).start()
-        ready.wait()
-        with self.paused(site):
-            yield
-            wake.set(), time.sleep(0.1)
 
     @contextmanager
     def with_old_disk(self, how, *nodes, with_mirror=True):
@@ -115,6 +101,10 @@ class Run(KeeperScenes, LastingScenes, PersonStories):
             "forgetful-majority": (None, lambda: self.forgetful_majority(leader, *peers)),
             "hub-backup-from-lost-ledger": (None, lambda: self.dead_history_returns(*rng.sample(HUBS, 2))),
             "stale-survivor": (None, lambda: self.only_witness_down("survivor", "load"))}
+
+    def last_deck(self) -> dict:
+        """A full run ends with these faults. Once the lease has been long, recoveries wait for that length, which would blunt the other faults."""
+        return {"leave-quorum-out": (None, lambda: self.whole_quorum_down("withdrawal", leaves_quorum_out=True)), **self.serving_faults()}
 
     @contextmanager
     def restored_alone(self, site):
@@ -210,7 +200,7 @@ class Run(KeeperScenes, LastingScenes, PersonStories):
             for kind in self.rng.sample(kinds, len(kinds)):
                 if turn and now() > deadline:
                     return True
-                t0, (away, fault) = self.note("strike", kind=kind)["t0"], self.deck()[kind]
+                t0, (away, fault) = self.note("strike", kind=kind)["t0"], (self.deck() | self.last_deck())[kind]
                 with fault():
                     self.linger() if away is None else self.endure(*away)
                 self.note("fault", t0=t0, kind=kind)
@@ -228,8 +218,11 @@ class Run(KeeperScenes, LastingScenes, PersonStories):
             return all(s.get("settled") and s["serving"] for s in seen) and len({s["model_version"] for s in seen}) == 1 and seen
         statuses = until(model, 90) or []
         table = COLUMNS + "".join(row for patient in self.names[:20] for row in self.rows(SITES[0], patient, 0))
-        risks = [self.insist("batch", site, "/v1/predict/batch", table, patience=5)["got"] for site in self.members]
-        self.note(op, statuses=statuses, risks=risks)
+
+        def risks(site: str) -> dict | None:
+            ask = lambda: self.insist("batch", site, "/v1/predict/batch", table, patience=5)
+            return (until(lambda: "standby_model" not in (reply := ask())["text"] and reply, 5) or ask())["got"]
+        self.note(op, statuses=statuses, risks=[risks(site) for site in self.members])
 
     def finish(self):
         """With all clients gone: asks every site about everyone, audits them, and trains the twin."""
@@ -274,11 +267,13 @@ class Run(KeeperScenes, LastingScenes, PersonStories):
         self.heal()
         for site, *declaration in fhir.SYSTEMS:
             assert tamsin("systems", "declare", self.dir / site, *declaration).returncode == 0
+        self.install_standbys()
         for site in SITES:
             self.attend(site)
+        self.threads += [self.repeat(self.probe_hub, hub, 0.15) for hub in HUBS] + [self.repeat(self.wait_for_state, n, 0.2) for n in range(2)]
         self.threads += [self.repeat(self.clerk, f"clerk{n}", 0.5) for n in range(6)]
         self.threads += [self.repeat(self.certify, None, 0.1), self.repeat(lambda rng, _: self.scan(rng.choice(self.sites)), None, 0.3)]
-        if self.strike(kinds or list(self.deck()), seconds):
+        if self.strike(kinds or list(self.deck()), seconds) and (kinds or self.strike(list(self.last_deck()), 0)):
             time.sleep(2 * LEASE), self.heal(), self.over.set()
             for thread in self.threads:
                 thread.join()

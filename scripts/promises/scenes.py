@@ -10,7 +10,7 @@ import threading
 import time
 from contextlib import ExitStack, contextmanager, suppress
 
-from clients import STAY, Clients, together, until
+from clients import COLUMNS, Clients, together, until
 from nodes import (
     HUBS,
     LEASE,
@@ -46,23 +46,37 @@ class Scenes(Clients):
         t1, probe = now(), lambda: self.call("erase", self.rng.choice(spared), "/v1/erasures?wait=fenced", who="bob",
                                              body={"patient_ids": self.invent(spared[0])})
         until(lambda: (reply := probe())["status"] == 202 and reply["got"]["erasures"][0]["state"] != "accepted", 20)
-        until(lambda: all(self.call("predict", site, "/v1/predict", {"hours": STAY})["status"] == 200 for site in spared), 20)
+        until(lambda: all(map(self.model_answers, spared)), 20)
         self.note("endured", t0=t0, late=t1, spared=spared)
 
-    def recover(self, *sites, without=None):
+    @contextmanager
+    def ambushed(self, site):
+        """Freezes a site, and has fresh questions wait in its sockets for the moment that it wakes."""
+        ready, wake = threading.Barrier(5, timeout=40), threading.Event()
+
+        def lurk(turn):
+            turn(self.rng, site), ready.wait(), wake.wait(), turn(self.rng, site)
+        for turn in (self.predict, self.predict, self.poll, self.watch):
+            threading.Thread(target=lurk, args=[turn], daemon=True).start()
+        ready.wait()
+        with self.paused(site):
+            yield
+            wake.set(), time.sleep(0.1)
+
+    def recover(self, *sites, without=()):
         def run(site):
-            t0, done = now(), tamsin("recover", self.dir / site, "--wait", "2s", *["--without", without] * bool(without))
+            t0, done = now(), tamsin("recover", self.dir / site, "--wait", "2s", *(f"--without={absent}" for absent in without))
             return self.note("recover", t0=t0, site=site, without=without, exit=done.returncode, said=(done.stdout + done.stderr)[-300:])
         return together(*(lambda site=site: run(site) for site in sites))
 
-    def serving(self, but=None):
-        return all(self.status(site).get("serving") for site in self.members if site != but)
+    def serving(self, but=()):
+        return all(self.status(site).get("serving") for site in self.members if site not in but)
 
-    def recover_all(self, without=None):
+    def recover_all(self, *without):
         """Returns once all have served for some seconds, since a site that has just come back may yet halt them."""
         def steady():
             return all(self.serving(but=without) and not time.sleep(0.5) for _ in range(4))
-        until(lambda: self.recover(*(site for site in self.members if site != without), without=without) and steady(), 60)
+        until(lambda: self.recover(*(site for site in self.members if site not in without), without=without) and steady(), 60)
 
     def stranger(self, site):
         self.learn_ids(self.rng, new := self.invent(site))
@@ -114,7 +128,7 @@ class Scenes(Clients):
                 self.request(absent, asked)
                 stack.enter_context(self.killed(absent))
                 self.replace_ledger(how)
-            self.recover_all(without=absent)
+            self.recover_all(absent)
             self.request(other, alias)
             self.insist("restore", other, "/v1/links?restore=true", {"links": [[linked, alias]]}, who="feed", patience=3)
             self.follow([asked, linked, alias], [holder, other], 3)
@@ -136,10 +150,10 @@ class Scenes(Clients):
         self.load(taker, list(self.charts[taker]), op="resend")  # whether or not the site says that it lacks them
 
     @contextmanager
-    def only_witness_down(self, how, lost, quorum=()):
+    def only_witness_down(self, how, lost, quorum=(), leaves_quorum_out=False):
         """One site confirms a request, a load or a withdrawal while the others are down, or completes the erasure of its own patient.
         The ledger then loses that while this site is down. A lone site should get no confirmation. With a `quorum` of keepers it does,
-        and all of those are then down."""
+        and all of those are then down. A lost withdrawal is followed by a recovery without a lone site, or if asked without the quorum."""
         witness, *_ = witnesses = quorum or [self.rng.choice(self.members)]
         other = self.rng.choice([site for site in self.members if site not in witnesses])
         others = [site for site in self.sites if site not in witnesses]
@@ -158,19 +172,23 @@ class Scenes(Clients):
                     self.request(witness, patient, patience=15), self.follow([patient], [witness], 5, "fenced_at")
                 elif lost == "completion":
                     self.request(witness, patient, patience=15), self.follow([patient], [witness], 15, "completed_at")
-                elif lost == "load":  # This may wait until the others are back.
-                    (loading := threading.Thread(target=self.patient_at, args=[witness, patient], daemon=True)).start()
-                    loading.join(15)
+                elif lost == "load" and quorum:
+                    self.patient_at(witness, patient)
+                elif lost == "load":  # The site's feed may be stuck in a load of its own, so the first try does not wait its turn.
+                    rows = self.rows(witness, patient, 0)
+                    self.insist("load", witness, "/v1/records", COLUMNS + "".join(rows), who="feed", timeout=15, patience=10, charts={patient: [len(rows), 0]})
+                    threading.Thread(target=self.patient_at, args=[witness, patient], daemon=True).start()
                 else:
                     self.insist("withdraw", witness, "/v1/links/withdraw", wrong_link, who="feed", patience=8)
                 stack.enter_context(self.killed(*witnesses))
                 forget()
             if lost == "completion":  # Any new request would take the unheard holder out of the model.
-                until(lambda: self.serving(but=witness), 10), self.linger(2)
+                until(lambda: self.serving(but=[witness]), 10), self.linger(2)
             self.open_office(True)
-            if lost in ("load", "withdrawal") and not self.request(other, patient, patience=12) and lost == "withdrawal" and not quorum:
-                self.recover_all(without=witness), self.request(other, patient)
+            if lost in ("load", "withdrawal") and not self.request(other, patient, patience=12) and lost == "withdrawal" and (leaves_quorum_out or not quorum):
+                self.recover_all(*witnesses), self.request(other, patient)
             self.follow([patient, stranger], [other], 12 if lost == "request" else 5)
+            self.note("stranger", patient=stranger, site=other, is_on_disk=until(lambda: stranger in self.scan(other), 3))  # Lookups may get 503 here.
             yield
         self.recover_all()
 
@@ -224,7 +242,7 @@ class Scenes(Clients):
                 stack.enter_context(self.killed(NEWCOMER))
                 self.replace_ledger("copy")
             if not self.request(SITES[0], patient):
-                self.recover_all(without=NEWCOMER), self.request(SITES[0], patient)
+                self.recover_all(NEWCOMER), self.request(SITES[0], patient)
             self.follow([patient], SITES[:1], 5)
             yield
         self.sites.append(NEWCOMER), self.members.append(NEWCOMER)

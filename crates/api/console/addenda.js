@@ -22,7 +22,7 @@ export const supplement = ({ addenda = [], unsure_sites = [] }) => [
 function addendum({ site, accepted_at, due_at, completed_at }) {
   const isLate = (completed_at ? Date.parse(completed_at) : Date.now()) > Date.parse(due_at);
   return callout(isLate ? "bad" : completed_at ? "good" : "warn", `Addendum: records turned up at ${hospitalName(site)}`,
-    h("p", "They were found on ", moment(accepted_at), ", after this request was closed. ",
+    h("p", "They were found on ", moment(accepted_at), ", after all known records had been deleted. ",
       completed_at ? ["They were erased on ", moment(completed_at), ". "] : "They are still being erased. ",
       isLate ? "The deadline was missed: " : "Deadline: ", moment(due_at), "."));
 }

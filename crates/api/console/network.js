@@ -14,13 +14,14 @@ export function networkPage(signal, caller) {
   const states = (...names) => names.map((name) => [SHARD_STATES[name], name.replace("-", " ")]);
   keepFresh(signal, async () => {
     // A site can speak of its own records and shards even when no hub answers.
-    show(warnings, ownRecords(await ask("/v1/status")));
+    const status = await ask("/v1/status");
+    show(warnings, ownStandby(status), ownRecords(status));
     show(shards, (await ask("/v1/shards")).shards.map(shardButton));
     const network = await ask("/v1/network");
     show(tiles, summary(network));
     show(chart, waits(network.waits));
     show(hospitals, network.sites.map((site) => hospital(site, caller)));
-    show(machinery, hubsAndShards(network));
+    show(machinery, hubsAndShards(network, status));
     const { open } = await ask("/v1/proposals");
     proposals.hidden = !open.length;
     show(proposals, h("h2", "Proposed changes"), openProposals(open),
@@ -36,6 +37,10 @@ export function networkPage(signal, caller) {
     fold("Technical details", section("This hospital's shards", states("serving", "rolled-back", "retraining"), shards), h("section.card", machinery)),
   ];
 }
+
+const ownStandby = ({ standby, refusal }) => Boolean(standby?.serving) && callout("warn", "Sepsis risks come from the standby model",
+  h("p", `The federation's model cannot answer here: ${refusal}.`),
+  h("p", "The standby is less accurate, and each of its risks says so. It has seen none of the federation's patients, so no erasure concerns it."));
 
 const ownRecords = ({ implausible_records, records_missing }) => [
   implausible_records?.length > 0 && callout("bad", "This hospital's records look wrong",
@@ -81,8 +86,8 @@ function hospital({ site, state, silent_ms, patients, share_serving, erasures_ow
       erasures_owed > 0 && h("strong", `${count(erasures_owed)} to erase`)));
 }
 
-const hubsAndShards = ({ sites, hubs, hubs_voting }) => [
-  facts({ "Hubs voting": `${hubs_voting} of ${hubs}` }),
+const hubsAndShards = ({ sites, hubs, hubs_voting, lease_ms }, { standby }) => [
+  facts({ "Hubs voting": `${hubs_voting} of ${hubs}`, Lease: `${lease_ms / 1000} s`, "Standby model": standby ? `trained on ${plural(standby.trained_on.stays, "stay")}` : "none" }),
   table(["Hospital", "Shards serving", "Rolled back", "Withdrawn"],
     sites.map(({ site, shards }) => [hospitalName(site), ...[shards.serving, shards.rolled_back, shards.withdrawn].map(count)])),
 ];

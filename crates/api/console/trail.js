@@ -26,7 +26,7 @@ const ACTIONS = {
   cancellation_overtaken: ["A cancellation did nothing, because another decision came first"],
   certificate_issued: ["Took a certificate", true],
   request_opened: ["Opened a closed request", true],
-  request_unconfirmed: ["Was told that the ledger had not confirmed a request"],
+  request_unconfirmed: ["Got no confirmation of a request"],
   requests_searched: ["Searched the requests"],
   exported: ["Exported"],
   workers_written_off: ["Wrote off a machine's workers"],
@@ -40,6 +40,11 @@ const ACTIONS = {
   system_declared: ["Declared an identifier system"],
   events_dropped: ["Events were lost while the disk was full"],
   started: ["The site started"],
+  standby_loaded: ["The site read its standby model"],
+  standby_removed: ["The standby model was removed"],
+  standby_damaged: ["The standby model's file is damaged or unreadable"],
+  standby_began: ["The standby model began to answer"],
+  standby_ended: ["The standby model stopped answering"],
   gap: ["Gap: events are missing here"],
   patients_erased: ["Erasure of this hospital's patients", true],
   linked_identifiers_erased: ["Links brought further identifiers into a request", true],
@@ -50,8 +55,8 @@ const ACTIONS = {
 const NAME_REQUESTS = new Set(["erasure_requested", "draft_approved", "certificate_issued", "request_opened", "patients_erased", "linked_identifiers_erased", "request_recovered"]);
 /** One patient may have several of what these count. */
 const COUNT_IDENTIFIERS = new Set(["linked", "links_restored", "unlinked", "late_link_held", "linked_identifiers_erased", "draft_submitted", "draft_cancelled"]);
-const OF_THE_SITE = new Set(["started", "gap", "events_dropped"]);
-const ALARMING = new Set(["refused", "events_dropped", "gap", "request_recovered"]);
+const OF_THE_SITE = new Set(["started", "gap", "events_dropped", "standby_loaded", "standby_removed", "standby_damaged", "standby_began", "standby_ended"]);
+const ALARMING = new Set(["refused", "events_dropped", "gap", "request_recovered", "standby_damaged"]);
 
 /** It does not refresh by itself: the lines would move under the reader's eye. */
 export function trailPage() {

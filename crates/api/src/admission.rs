@@ -2,6 +2,7 @@
 //! the lane.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use axum::extract::{MatchedPath, Request, State};
 use axum::http::header::AUTHORIZATION;
@@ -79,15 +80,25 @@ pub fn guard<S: Clone + Send + Sync + 'static>(
     app: App,
     routes: Router<S>,
 ) -> Router<S> {
-    routes.route_layer(from_fn_with_state((app, Arc::new(lane)), admit))
+    routes.route_layer(from_fn_with_state((app, Arc::new(lane)), attend))
 }
 
-async fn admit(
+/// This is one layer and not three, because each layer clones all those within it for every request.
+async fn attend(
     State((app, lane)): State<(App, Arc<Lane>)>,
-    mut request: Request,
+    route: MatchedPath,
+    request: Request,
     next: Next,
-) -> Result<Response> {
-    let caller = identify(&app, request.headers())?;
+) -> Response {
+    let start = Instant::now();
+    let response = admit(&app, lane, request, next).await.into_response();
+    note_refusal(&app.office, &route, &response);
+    app.requests.count(&route, &response, start);
+    response
+}
+
+async fn admit(app: &App, lane: Arc<Lane>, mut request: Request, next: Next) -> Result<Response> {
+    let caller = identify(app, request.headers())?;
     let name = Extension(caller.clone());
     if !lane.is_open_to(&caller) {
         return Ok((name, Refusal::Forbidden(lane.role_names())).into_response());
@@ -101,7 +112,7 @@ async fn admit(
         caller,
         lane: lane.clone(),
         room: room.clone(),
-        app,
+        app: app.clone(),
     });
     let _attendance = Attendance(room.clone());
     let response = pools::holding(room.clone(), next.run(request)).await;
@@ -111,19 +122,12 @@ async fn admit(
 
 /// Puts every 401 and 403 in the audit trail. It names the route as written in the code, so nothing
 /// that the caller sent can get there.
-pub async fn note_refusal(
-    State(office): State<Office>,
-    route: MatchedPath,
-    request: Request,
-    next: Next,
-) -> Response {
-    let response = next.run(request).await;
+fn note_refusal(office: &Office, route: &MatchedPath, response: &Response) {
     if let status @ (StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN) = response.status() {
         let caller = response.extensions().get::<Arc<Caller>>();
         let detail = format!("{} at {}", status.as_u16(), route.as_str());
         office.refused(caller.map(|caller| caller.name.as_str()), &detail);
     }
-    response
 }
 
 fn identify(app: &App, headers: &HeaderMap) -> Result<Arc<Caller>> {

@@ -1,7 +1,7 @@
 //! The state that a site's routes share.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use tamsin_client::shapes::Implausibility;
 use tamsin_fhir::Mapping;
@@ -36,5 +36,7 @@ pub struct AppState {
     /// Absent if the site has no identity provider.
     pub sign_in: Option<Arc<SignIn>>,
     pub requests: Requests,
+    /// How many requests the standby model has answered since the process began.
+    pub standby_answers: AtomicU64,
     pub webhook_failing: Arc<AtomicBool>,
 }

@@ -1,7 +1,9 @@
 //! Which of the requests that this site took has caused an erasure. The others only asked again.
 
+use std::collections::BTreeSet;
+
 use tamsin_client::shapes::{Request, Timestamp};
-use tamsin_protocol::{Asker, ErasureStatus};
+use tamsin_protocol::{Asker, ErasureStatus, LogIndex, Pseudonym};
 
 use crate::app::App;
 
@@ -21,7 +23,7 @@ pub fn cause_of(app: &App, status: &ErasureStatus) -> Option<Request> {
     let own = requests.filter(|request| {
         is_asker(&request.requested_by) || request.approved_by.iter().any(is_asker)
     });
-    // A request that was turned down may still have taken effect, but not after the next one was made.
+    // A request that got no 202 may still have taken effect, but not after the next one was made.
     let first = own.reduce(|first, next| {
         let has_failed = app.office.was_unconfirmed(&first) && next.requested_at <= accepted_at;
         if has_failed { next } else { first }
@@ -41,4 +43,70 @@ pub fn requests_for(app: &App, status: &ErasureStatus) -> (Option<Request>, Vec<
     let cause = cause_of(app, status);
     requests.retain(|request| Some(request) != cause.as_ref());
     (cause, requests)
+}
+
+/// One request on its way to the ledger. The trail notes it as unconfirmed if this is dropped before
+/// [`Self::confirm`], as when the request is refused or its sender hangs up.
+pub struct Attempt<'a> {
+    app: &'a App,
+    who: &'a str,
+    reference: Option<String>,
+    /// How much of the ledger the site had seen, if the sender had asked before under another case.
+    seen: Option<LogIndex>,
+    is_confirmed: bool,
+}
+
+impl<'a> Attempt<'a> {
+    pub fn new(app: &'a App, who: &'a str, reference: Option<String>) -> Self {
+        Self {
+            app,
+            who,
+            reference,
+            seen: None,
+            is_confirmed: false,
+        }
+    }
+
+    /// Call this before the request is sent.
+    pub async fn look_for_other_cases(
+        &mut self,
+        patients: &[Pseudonym],
+    ) -> Result<(), tamsin_site::Error> {
+        if !self.other_cases(patients.iter().copied()).is_empty() {
+            let head = self.app.site.with_rules(|rules| rules.head()).await?;
+            self.seen = head.map(|signed| signed.head.size);
+        }
+        Ok(())
+    }
+
+    /// A site that crashes cannot note which requests it left unanswered. But it saves the ledger's head
+    /// before every 202, so it has answered no earlier request for an erasure that lay beyond its head.
+    pub async fn confirm(mut self, statuses: &[ErasureStatus]) {
+        self.is_confirmed = true;
+        let Some(seen) = self.seen else { return };
+        let new = statuses
+            .iter()
+            .filter(|status| status.asker.taken_in > seen);
+        for reference in self.other_cases(new.map(|status| status.pseudonym)) {
+            self.app.office.note_unconfirmed(self.who, reference);
+        }
+        // The request is durable whatever the disk does now, and the site's status reports a broken one.
+        _ = self.app.office.sync().await;
+    }
+
+    fn other_cases(&self, patients: impl Iterator<Item = Pseudonym>) -> BTreeSet<Option<String>> {
+        let mut cases = self.app.office.cases_of(self.who, patients);
+        cases.remove(&self.reference);
+        cases
+    }
+}
+
+impl Drop for Attempt<'_> {
+    fn drop(&mut self) {
+        if !self.is_confirmed {
+            self.app
+                .office
+                .note_unconfirmed(self.who, self.reference.take());
+        }
+    }
 }

@@ -76,7 +76,7 @@ impl Tries {
 pub struct Deposits {
     site: Site,
     office: Office,
-    /// As last known. It is held throughout each exchange with the ledger.
+    /// As last known. It is held throughout each exchange with the ledger that may change it.
     standing: Arc<Mutex<Option<Standing>>>,
     progress: Arc<Mutex<Option<Progress>>>,
     has_fetched: Arc<AtomicBool>,
@@ -100,6 +100,13 @@ impl Deposits {
 
     /// Gives the trail whatever only the ledger has of it.
     pub async fn fetch(&self) -> Result<()> {
+        // This question is asked without the lock, so that no request's deposit waits for the answer.
+        if let Some(before) = self.wholly_known().await {
+            let deposited = self.deposited().await?;
+            if deposited == before || Some(deposited) == self.wholly_known().await {
+                return Ok(());
+            }
+        }
         self.to_the_end(async |this| {
             let mut standing = this.standing.lock().await;
             let mut known = standing.clone();
@@ -112,6 +119,13 @@ impl Deposits {
             Ok(())
         })
         .await
+    }
+
+    /// Where the deposits stand as last known, if the trail has all that is in them.
+    async fn wholly_known(&self) -> Option<Deposited> {
+        let standing = self.standing.lock().await;
+        let whole = standing.as_ref().filter(|known| known.damaged.is_empty());
+        whole.map(|known| known.deposited)
     }
 
     /// Call this before using what the trail says of the past. Until the first fetch since the site

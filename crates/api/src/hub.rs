@@ -25,7 +25,7 @@ pub async fn serve_hub(listener: TcpListener, hub: Hub, config: &HubConfig) -> !
     server::serve(listener, &config.tls, router).await
 }
 
-/// A hub is ready when it could lead: it has read the whole ledger, and a quorum is voting.
+/// A hub is ready when it could lead: it has read the whole ledger, and votes in a quorum.
 async fn readiness(State(watched): Watched) -> Result<&'static str> {
     let (hub, config) = &*watched;
     match health_of(hub)? {
@@ -38,6 +38,9 @@ async fn readiness(State(watched): Watched) -> Result<&'static str> {
         health if 2 * health.hubs_voting as usize <= config.trust.hubs.len() => {
             Err(unavailable("no quorum is voting"))
         }
+        Health { voting: false, .. } => Err(unavailable(
+            "this hub is catching up with the others, and does not vote yet",
+        )),
         _ => Ok("ready\n"),
     }
 }

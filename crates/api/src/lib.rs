@@ -27,12 +27,14 @@ mod plausibility;
 mod pools;
 mod problem;
 mod reference;
+mod repoll;
 mod review;
 mod routes;
 mod schemas;
 mod server;
 mod sign_in;
 mod spreadsheet;
+mod standby;
 mod warnings;
 mod webhook;
 
@@ -80,6 +82,7 @@ pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
         columns,
         mapping,
         requests: Default::default(),
+        standby_answers: Default::default(),
         webhook_failing: Arc::default(),
     });
     let config = app.site.config();
@@ -87,23 +90,19 @@ pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
         tokio::spawn(webhook::Notifier::new(&app, settings)?.run(app.webhook_failing.clone()));
     }
     tokio::spawn(routes::drafts::watch_links(app.clone()));
+    tokio::spawn(standby::keep_trail(app.clone()));
     tokio::spawn(plausibility::watch(app.clone()));
     tokio::spawn(routes::follower::run(app.clone()));
 
-    let mut router = Router::from(routes::public());
+    let mut router = Router::from(routes::public()).route_layer(from_fn_with_state(
+        app.requests.clone(),
+        metrics::time_request,
+    ));
     for (lane, routes) in routes::lanes() {
         router = router.merge(admission::guard(lane, app.clone(), routes.into()));
     }
     let document = bytes::Bytes::from(openapi::document());
     let router = router
-        .route_layer(from_fn_with_state(
-            app.office.clone(),
-            admission::note_refusal,
-        ))
-        .route_layer(from_fn_with_state(
-            app.requests.clone(),
-            metrics::time_request,
-        ))
         .with_state(app.clone())
         .route(
             "/openapi.json",

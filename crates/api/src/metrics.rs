@@ -42,6 +42,20 @@ impl Default for Requests {
     }
 }
 
+impl Requests {
+    /// Counts a request whose head arrived at `start`, and whose reply is ready now.
+    pub fn count(&self, route: &MatchedPath, response: &Response, start: Instant) {
+        let outcome = Outcome {
+            route: route.as_str().into(),
+            status: response.status().as_u16(),
+        };
+        let seconds = start.elapsed().as_secs_f64();
+        self.0.get_or_create(&outcome).observe(seconds);
+    }
+}
+
+/// Counts the requests of a route that needs no token. [`admission`](crate::admission) counts the
+/// others.
 pub async fn time_request(
     State(requests): State<Requests>,
     route: MatchedPath,
@@ -50,14 +64,7 @@ pub async fn time_request(
 ) -> Response {
     let start = Instant::now();
     let response = next.run(request).await;
-    let outcome = Outcome {
-        route: route.as_str().into(),
-        status: response.status().as_u16(),
-    };
-    requests
-        .0
-        .get_or_create(&outcome)
-        .observe(start.elapsed().as_secs_f64());
+    requests.count(&route, &response, start);
     response
 }
 

@@ -12,7 +12,7 @@ use futures_util::stream;
 use http_body_util::BodyExt;
 use hyper::body::Body as _;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::lane::{Lane, Room, SMALL_BODY_BYTES};
 use crate::problem::{Refusal, Result};
@@ -39,15 +39,18 @@ impl<'a> Pace<'a> {
     /// Waits for the client to send or take something. Only time spent here counts against it.
     pub async fn wait<T>(&mut self, step: impl Future<Output = T>) -> Result<T> {
         let began = Instant::now();
-        let in_the_way = async {
+        // Nearly every step ends within the slack, and so sets only one timer.
+        let refusal = async {
             sleep(self.slack).await;
-            self.lane.contended().await
+            match timeout_at(began + SILENCE_LIMIT, self.lane.contended()).await {
+                Ok(()) => Refusal::Overloaded,
+                Err(_) => Refusal::TooSlow,
+            }
         };
         let outcome = tokio::select! {
             biased;
             done = step => Ok(done),
-            () = in_the_way => Err(Refusal::Overloaded),
-            () = sleep(SILENCE_LIMIT) => Err(Refusal::TooSlow),
+            refusal = refusal => Err(refusal),
         };
         self.slack = self.slack.saturating_sub(began.elapsed());
         outcome

@@ -3,6 +3,7 @@
 //! It looks at the store and not at the loads. So it needs no hook in any route, and a correction,
 //! an erasure or a restored backup all count alike.
 
+use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
 use tamsin_client::shapes::Implausibility;
@@ -15,21 +16,38 @@ const PAUSE_MIN: Duration = Duration::from_secs(1);
 const PAUSE_MAX: Duration = Duration::from_secs(30);
 /// While the records keep changing, counting them takes one part in so many of one core.
 const PAUSE_PER_WORK: u32 = 50;
+/// A change to less than one part in so many of the sample is within the sample's own error. It is
+/// counted only once the last census is [`PAUSE_MAX`] old, or every single erasure would have the
+/// whole sample read again.
+const SMALL_CHANGE: usize = 100;
+
+/// Whether to count the sample again, given its fingerprints now and at a census that is `age` old.
+fn is_census_due(counted: &[u128], present: &[u128], age: Duration) -> bool {
+    if counted == present {
+        return false;
+    }
+    let [counted, present] = [counted, present].map(HashSet::<_>::from_iter);
+    let changes = counted.symmetric_difference(&present).count();
+    changes * SMALL_CHANGE >= present.len() || age >= PAUSE_MAX
+}
 
 /// Keeps [`AppState::implausible_records`](crate::app::AppState::implausible_records) up to date.
 /// While the records cannot be read, the last findings stand.
 pub async fn watch(app: App) {
-    let mut counted = None;
+    let mut counted: Option<(Vec<u128>, Instant)> = None;
     loop {
         let began = Instant::now();
         // Taken before the count, so that a change during the count leads to another.
-        let fingerprint = Some(app.site.engine().sample_fingerprint());
-        if fingerprint != counted {
+        let present = app.site.engine().sample_fingerprints();
+        let is_due = counted
+            .as_ref()
+            .is_none_or(|(counted, at)| is_census_due(counted, &present, at.elapsed()));
+        if is_due {
             let site = app.site.clone();
             match pools::bulk(move || site.engine().sample_census()).await {
                 Ok(census) => {
                     publish(&app, census.findings());
-                    counted = fingerprint;
+                    counted = Some((present, began));
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot check that the records are plausible");
@@ -52,5 +70,20 @@ fn publish(app: &App, findings: Vec<Finding>) {
     let earlier = app.implausible_records.send_replace(Some(shown.collect()));
     if is_implausible && earlier.is_none_or(|earlier| earlier.is_empty()) {
         tracing::warn!("this site's records are implausible as a whole; `tamsin status` says how");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_small_change_is_counted_later_and_a_large_one_at_once() {
+        let all = Vec::from_iter(0..5_000);
+        assert!(!is_census_due(&all, &all, PAUSE_MAX));
+        assert!(!is_census_due(&all, &all[1..], PAUSE_MIN));
+        assert!(is_census_due(&all, &all[1..], PAUSE_MAX));
+        assert!(is_census_due(&all, &all[50..], PAUSE_MIN));
+        assert!(is_census_due(&all[..1], &[], PAUSE_MIN));
     }
 }

@@ -114,6 +114,15 @@ pub fn map<I: Sync, T: Send>(items: &[I], work: impl Fn(&I) -> Option<T> + Sync)
     Some(done.into_iter().map(|(_, value)| value).collect())
 }
 
+/// Runs `work` on a thread of its own, to which the scheduler prefers a prediction.
+pub fn behind_predictions<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    let nicely = || {
+        _ = cfg!(target_os = "linux").then(|| rustix::process::nice(NICENESS));
+        work()
+    };
+    thread::scope(|scope| scope.spawn(nicely).join()).expect("a panic ends the process")
+}
+
 /// Runs work that must not queue behind tables, such as reading a storm's ids.
 pub async fn urgent<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     let held = held();

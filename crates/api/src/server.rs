@@ -23,6 +23,7 @@ use tower_service::Service;
 
 use crate::error::Error;
 use crate::problem::Refusal;
+use crate::repoll::repolling;
 
 const CONNECTIONS_MAX: usize = 16_384;
 const BACKLOG: u32 = 4096;
@@ -112,7 +113,7 @@ async fn converse(
     });
     let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service));
     loop {
-        match timeout(IDLE_LIMIT, connection.as_mut()).await {
+        match timeout(IDLE_LIMIT, repolling(connection.as_mut())).await {
             Ok(ended) => return ended,
             Err(_) if used.swap(false, Ordering::Relaxed) => {}
             Err(_) => connection.as_mut().graceful_shutdown(),

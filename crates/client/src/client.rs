@@ -282,19 +282,47 @@ impl Client {
 
     /// The progress of up to [`IDS_MAX`] erasures, in order.
     pub async fn lookup(&self, ids: &[Pseudonym]) -> Result<Vec<Option<Erasure>>, Error> {
+        self.lookup_after(ids, State::Accepted).await
+    }
+
+    /// The same, but the site replies only when all have reached `wait`, or after 30 s.
+    pub async fn lookup_after(
+        &self,
+        ids: &[Pseudonym],
+        wait: State,
+    ) -> Result<Vec<Option<Erasure>>, Error> {
         let lookup = Lookup {
             ids: ids.iter().map(Pseudonym::to_string).collect(),
         };
-        Ok(self
-            .post::<Erasures>("/v1/erasures/lookup", &lookup)
-            .await?
-            .erasures)
+        let path = match wait {
+            State::Accepted => "/v1/erasures/lookup".into(),
+            later => format!("/v1/erasures/lookup?wait={later}"),
+        };
+        Ok(self.post::<Erasures>(&path, &lookup).await?.erasures)
     }
 
     /// A complete erasure's certificate, as a file for `tamsin verify`.
     pub async fn certificate(&self, id: Pseudonym) -> Result<Bytes, Error> {
         self.get_bytes(&format!("/v1/erasures/{id}/certificate"))
             .await
+    }
+
+    /// The certificates of up to [`CERTIFICATES_MAX`] complete erasures, in the order asked.
+    pub async fn certificates(&self, ids: &[Pseudonym]) -> Result<Vec<Bytes>, Error> {
+        let wanted = CertificateRequest {
+            ids: ids.iter().map(Pseudonym::to_string).collect(),
+        };
+        let request = self.request(Method::POST, "/v1/erasures/certificates");
+        let body = self.send(request.json(&wanted)).await?;
+        let files = body.split(|&byte| byte == RECORD_SEPARATOR).skip(1);
+        let files = Vec::from_iter(files.map(|file| body.slice_ref(file)));
+        if files.len() != ids.len() {
+            return Err(Error::Garbled {
+                site: self.name.to_string(),
+                reason: format!("it has {} certificates, not {}", files.len(), ids.len()),
+            });
+        }
+        Ok(files)
     }
 
     /// Where this site keeps each of up to [`IDS_MAX`] patients.
@@ -351,6 +379,13 @@ impl Client {
             self.columns.to_csv(stays).into(),
         );
         self.post_bytes(path, Format::Csv.media_type(), body).await
+    }
+
+    /// The served model's risks for the same rows, if its members had the weights 0 and 1.
+    pub async fn try_weights(&self, stays: &[Stay]) -> Result<ServedWeights, Error> {
+        let body = self.columns.to_csv(stays).into();
+        self.post_bytes("/v1/model/weights", Format::Csv.media_type(), body)
+            .await
     }
 
     /// Drops the candidate and its checkpoints.

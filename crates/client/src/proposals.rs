@@ -1,5 +1,7 @@
 //! Changes to the whole federation, and the approvals that they need.
 
+use std::time::Duration;
+
 use reqwest::{Method, RequestBuilder, StatusCode};
 use serde::de::DeserializeOwned;
 use tamsin_protocol::{Digest, SiteId};
@@ -24,6 +26,13 @@ impl Client {
     pub async fn remove(&self, site: SiteId) -> Result<Decision<()>, Error> {
         let request = self.request(Method::DELETE, &format!("/v1/sites/{site}"));
         self.decision(request).await
+    }
+
+    /// Asks that a site may serve for this long without hearing from a hub.
+    pub async fn change_lease(&self, length: Duration) -> Result<Decision<()>, Error> {
+        let lease_ms = length.as_millis().try_into().unwrap_or(u64::MAX);
+        let request = self.request(Method::POST, "/v1/lease");
+        self.decision(request.json(&LeaseChange { lease_ms })).await
     }
 
     /// What waits for approvals, and what has been decided.

@@ -12,6 +12,7 @@ mod report;
 #[cfg(test)]
 mod tests;
 mod utility;
+mod weights;
 
 use std::collections::BTreeMap;
 
@@ -26,6 +27,7 @@ pub use self::curves::Curves;
 pub use self::measures::Measure;
 use self::measures::{Ranking, Values};
 pub use self::pooled::{train_pooled, train_whole};
+pub use self::weights::{Weighing, WeightFindings, weigh};
 
 /// How to judge.
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -71,6 +73,9 @@ pub struct Evaluation {
     pub groups: Vec<GroupFindings>,
     /// For each model, on everyone.
     pub curves: Vec<Curves>,
+    /// The last model at several weights of its members, if the caller has added that.
+    #[serde(flatten)]
+    pub weighing: Option<Weighing>,
 }
 
 /// The findings on some of the patients.
@@ -104,6 +109,17 @@ pub struct ModelFindings {
     pub first_minus_this: Estimates,
 }
 
+impl ModelFindings {
+    /// This model's value less the first one's, both on the same resamples.
+    pub fn gain_over_first(&self, measure: Measure) -> Option<Estimate> {
+        let loss = self.first_minus_this.get(&measure)?;
+        Some(Estimate {
+            value: -loss.value,
+            interval: loss.interval.map(|[low, high]| [-high, -low]),
+        })
+    }
+}
+
 /// Judges models; the others are compared with the first. The same arguments give the same
 /// findings.
 pub fn evaluate(
@@ -124,6 +140,7 @@ pub fn evaluate(
             .map(|group| judge(cohort, group, models, settings))
             .collect(),
         curves: models.iter().map(curves).collect(),
+        weighing: None,
     }
 }
 

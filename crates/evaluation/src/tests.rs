@@ -177,3 +177,24 @@ fn the_report_stands_alone_even_without_sepsis() {
         );
     }
 }
+
+#[test]
+fn members_get_a_weight_only_if_they_clearly_beat_the_base() {
+    let (stays, risks) = noisy(400, 1);
+    let mut cohort = Cohort::default();
+    cohort.add("one".into(), stays, |_| "shared".into());
+    let base = Vec::from_iter(risks.iter().map(|risk| risk + 0.1));
+    let weighing = |members: &[f64]| weigh(&cohort, &base, members, SETTINGS).unwrap();
+
+    let perfect = Vec::from_iter((0..400).map(|patient| [0.49, 0.51][patient % 2]));
+    assert_eq!(weighing(&perfect).suggested_weight, 1.0);
+    let backwards = Vec::from_iter(perfect.iter().map(|risk| 1.0 - risk));
+    assert_eq!(weighing(&backwards).suggested_weight, 0.0);
+
+    // These are better on one septic patient alone, which could be chance.
+    let mut lucky = base.clone();
+    lucky[1] = 0.99;
+    let lucky = weighing(&lucky);
+    assert!(lucky.weights[5].gain_over_base.unwrap().value > 0.0);
+    assert_eq!(lucky.suggested_weight, 0.0);
+}

@@ -1,6 +1,6 @@
 //! A series of FHIR bulk exports (NDJSON) and a file of labels, as stays to load.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fmt;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -15,6 +15,7 @@ use crate::download::Download;
 use crate::error::ChartError;
 use crate::identity::{Doubts, Fault, Identity, LeftOut, identities};
 use crate::labels::{LabelledStay, Labels, read_labels};
+use crate::line::Line;
 use crate::mapping::Mapping;
 use crate::naming::Naming;
 use crate::resources::Patient;
@@ -22,7 +23,7 @@ use crate::server::Server;
 use crate::sorting::Sorting;
 use crate::stay::{Placement, StayPeriod};
 use crate::subject::{Judge, Subject};
-use crate::version::{Retraction, Version};
+use crate::version::{Retracted, Retraction, Version};
 
 /// Records filed under the wrong patient would outlive that patient's erasure.
 pub(crate) const MISFILED: &str = "the labels give this encounter to another patient";
@@ -166,9 +167,11 @@ pub fn read_export(
         let mut download = Download::default();
         for path in files {
             let shared: Arc<Path> = path.as_path().into();
-            download.read(path, |text, line| {
-                server.take(text, Version::new(&shared, line, number, text))
-            })?;
+            let parse = |text: &str, line| {
+                let version = Version::new(&shared, line, number, text);
+                Line::parse(text, version, mapping, &labels)
+            };
+            download.read(path, parse, |line, text| server.take(line?, text))?;
         }
         gaps.extend(download.gaps());
         as_of = download.as_of().map(SystemTime::from);
@@ -200,18 +203,18 @@ pub fn read_export(
     check_subjects(&server, &labels, &judge, &mut export)?;
     let sorting = Sorting::new(&server, &labels, judge);
     check_observations(&server, &sorting, &mut export)?;
-    let mut retracted = HashSet::new();
-    for observed in server
-        .observations
-        .iter()
-        .filter(|observed| observed.version.is_withdrawn)
-    {
-        retracted.extend(
-            observed
+    let mut retracted = HashMap::<usize, BTreeSet<Retracted>>::new();
+    for (index, observed) in server.observations.iter().enumerate() {
+        let retraction = server.retracted.get(&index);
+        if retraction.is_some() || observed.version.is_withdrawn {
+            for stay in observed
                 .stay()
                 .into_iter()
-                .chain(sorting.stays_of(observed)),
-        );
+                .chain(sorting.stays_of(observed))
+            {
+                retracted.entry(stay).or_default().extend(retraction);
+            }
+        }
     }
     for (index, (stay, past)) in labels.stays.iter().zip(pasts).enumerate() {
         if let Some(period) = &sorting.periods[index] {
@@ -226,8 +229,9 @@ pub fn read_export(
         let admission = server.admissions.get(&index);
         if admission.is_some_and(|admission| admission.version.is_withdrawn) {
             Retraction::OfEncounter.mark(&mut rows);
-        } else if retracted.contains(&index) {
+        } else if let Some(retractions) = retracted.remove(&index) {
             Retraction::OfObservation.mark(&mut rows);
+            rows.extend(retractions.into_iter().map(Retracted::row));
         } else if rows.is_empty() {
             rows.push(Row::empty(1));
             export.unobserved_lines.push(stay.line);

@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use flate2::read::MultiGzDecoder;
 use jiff::Timestamp;
+use rayon::prelude::*;
 use serde::Deserialize;
 
 use crate::bulk::{ExportError, bad_line};
@@ -26,6 +27,10 @@ const NEEDED: [&str; 6] = [
     "Bundle",
     "OperationOutcome",
 ];
+
+/// The lines that are parsed side by side end at either of these sizes.
+const BATCH_LINES: usize = 8192;
+const BATCH_BYTES: usize = 8 << 20;
 
 /// Whether a file is named as an export's manifest is.
 pub fn is_manifest(path: &Path) -> bool {
@@ -51,6 +56,26 @@ pub(crate) fn open_text(path: &Path) -> io::Result<impl BufRead + use<>> {
     Ok(BufReader::new(
         decoder.utf8_passthru(true).strip_bom(true).build(bytes),
     ))
+}
+
+/// The next lines with their numbers, up to a batch's size or the first that cannot be read.
+fn next_batch(
+    lines: impl Iterator<Item = (io::Result<String>, usize)>,
+) -> Vec<(io::Result<String>, usize)> {
+    let (mut batch, mut bytes) = (Vec::new(), 0);
+    for (text, line) in lines.take(BATCH_LINES) {
+        bytes += text.as_ref().map_or(BATCH_BYTES, String::len);
+        batch.push((text, line));
+        if bytes >= BATCH_BYTES {
+            break;
+        }
+    }
+    batch
+}
+
+/// Files that were joined into one keep their byte-order marks, so any line may begin with one.
+fn trimmed(line: &str) -> &str {
+    line.trim_start_matches('\u{feff}').trim()
 }
 
 #[derive(Deserialize)]
@@ -132,11 +157,13 @@ pub(crate) struct Taken {
 }
 
 impl Download {
-    /// Reads one file, and gives each resource's text to `take` with the number of its line.
-    pub fn read(
+    /// Reads one file. `parse` is given each resource's text and the number of its line, on any
+    /// thread. `take` is given each result with that text, in the order of the lines.
+    pub fn read<T: Send>(
         &mut self,
         path: &Path,
-        mut take: impl FnMut(&str, usize) -> Result<Taken, String>,
+        parse: impl Fn(&str, usize) -> T + Sync,
+        mut take: impl FnMut(T, &str) -> Result<Taken, String>,
     ) -> Result<(), ExportError> {
         let unreadable = |error| ExportError::Read(path.into(), error);
         let text = open_text(path).map_err(unreadable)?;
@@ -150,27 +177,47 @@ impl Download {
             return Ok(());
         }
         self.files_read += 1;
-        for (text, line) in text.lines().zip(1..) {
-            let text = text.map_err(|error| match error.kind() {
-                io::ErrorKind::InvalidData => {
-                    let reason = "not UTF-8 text; save the file as UTF-8, or, if it is packed with \
-                                  gzip, end its name in .ndjson.gz";
-                    bad_line(path, line, reason)
-                }
-                _ => unreadable(error),
-            })?;
-            // Files that were joined into one keep their byte-order marks.
-            let text = text.trim_start_matches('\u{feff}').trim();
-            if text.is_empty() {
-                continue;
+        let mut lines = text.lines().zip(1..);
+        let parse_line = |(text, line): (io::Result<String>, usize)| match text {
+            Ok(text) if trimmed(&text).is_empty() => None,
+            Ok(text) => Some(Ok((parse(trimmed(&text), line), text, line))),
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                let reason = "not UTF-8 text; save the file as UTF-8, or, if it is packed with \
+                              gzip, end its name in .ndjson.gz";
+                Some(Err(bad_line(path, line, reason)))
             }
-            match take(text, line) {
-                Ok(taken) => self.count(&taken, path, line),
-                Err(reason) => {
-                    let event =
-                        serde_json::from_str(text).map_err(|_| bad_line(path, line, reason))?;
-                    self.logs.entry(path.into()).or_default().take(event);
+            Err(error) => Some(Err(unreadable(error))),
+        };
+        let (mut unparsed, mut parsed) = (next_batch(&mut lines), Vec::new());
+        // While other threads parse one batch, this one takes the batch before and reads the next.
+        while !(unparsed.is_empty() && parsed.is_empty()) {
+            let earlier: Vec<Result<(T, String, usize), ExportError>> = std::mem::take(&mut parsed);
+            unparsed = rayon::in_place_scope(|scope| {
+                scope.spawn(|_| parsed.par_extend(unparsed.into_par_iter().filter_map(parse_line)));
+                for outcome in earlier {
+                    let (resource, text, line) = outcome?;
+                    let text = trimmed(&text);
+                    self.note(take(resource, text), text, path, line)?;
                 }
+                Ok(next_batch(&mut lines))
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Counts a line that was taken. A line that was not must be an event of a log.
+    fn note(
+        &mut self,
+        taken: Result<Taken, String>,
+        text: &str,
+        path: &Path,
+        line: usize,
+    ) -> Result<(), ExportError> {
+        match taken {
+            Ok(taken) => self.count(&taken, path, line),
+            Err(reason) => {
+                let event = serde_json::from_str(text).map_err(|_| bad_line(path, line, reason))?;
+                self.logs.entry(path.into()).or_default().take(event);
             }
         }
         Ok(())

@@ -11,6 +11,7 @@ mod error;
 mod hospital;
 mod identity;
 mod labels;
+mod line;
 mod malformed;
 mod mapping;
 mod moment;

@@ -11,13 +11,13 @@ use crate::encounter::Encounter;
 use crate::hospital::Hospital;
 use crate::identity::Located;
 use crate::labels::Labels;
+use crate::line::Line;
 use crate::malformed::malformed;
 use crate::mapping::Mapping;
 use crate::moment::Moment;
-use crate::observation::Observation;
-use crate::resources::{Patient, Resource, Target, is_resource_id, printable, refuse_modifiers};
+use crate::resources::{Patient, Resource, is_resource_id, printable, refuse_modifiers};
 use crate::subject::Subject;
-use crate::version::{Deletions, Envelope, Version};
+use crate::version::{Deletions, Envelope, Retracted, Version};
 
 /// The newest version of a labelled Encounter.
 pub(crate) struct Admission {
@@ -44,7 +44,7 @@ pub(crate) enum FiledUnder {
 
 impl Observed {
     /// A version of which only the age matters: a deletion, or one of a patient without a label.
-    fn unread(version: Version) -> Self {
+    pub fn unread(version: Version) -> Self {
         Self {
             version,
             filed_under: FiledUnder::Other(None),
@@ -72,7 +72,6 @@ impl Observed {
 }
 
 pub(crate) struct Server<'a> {
-    mapping: &'a Mapping,
     labels: &'a Labels,
     pub hospital: Hospital<'a>,
     pub patients: BTreeMap<String, Located>,
@@ -84,13 +83,14 @@ pub(crate) struct Server<'a> {
     pub observations: Vec<Observed>,
     /// For each Observation's id, an index into `observations`.
     observation_ids: HashMap<String, usize>,
+    /// The Observations of which any version is withdrawn, by index into `observations`.
+    pub retracted: HashMap<usize, Retracted>,
     pub skipped: Skipped,
 }
 
 impl<'a> Server<'a> {
     pub fn new(mapping: &'a Mapping, labels: &'a Labels) -> Self {
         Self {
-            mapping,
             labels,
             hospital: Hospital::new(mapping),
             patients: BTreeMap::new(),
@@ -98,14 +98,23 @@ impl<'a> Server<'a> {
             subjects: Vec::new(),
             observations: Vec::new(),
             observation_ids: HashMap::new(),
+            retracted: HashMap::new(),
             skipped: Skipped::new(),
         }
     }
 
     /// Takes one line of an export, or says why it cannot be used.
-    pub fn take(&mut self, text: &str, version: Version) -> Result<Taken, String> {
-        let resource: Resource =
-            serde_json::from_str(text).map_err(|error| malformed(&error, text))?;
+    pub fn take(&mut self, line: Line, text: &str) -> Result<Taken, String> {
+        let (resource, version) = match line {
+            Line::Observation(id, observed) => {
+                self.keep(id, observed)?;
+                return Ok(Taken {
+                    kind: Some("Observation"),
+                    reports_loss: false,
+                });
+            }
+            Line::Other(resource, version) => (*resource, version),
+        };
         let taken = Taken {
             kind: resource.kind(),
             reports_loss: matches!(&resource, Resource::OperationOutcome(outcome) if outcome.reports_loss()),
@@ -120,9 +129,6 @@ impl<'a> Server<'a> {
         text: &str,
         mut version: Version,
     ) -> Result<(), String> {
-        if let Resource::Observation(observation) = resource {
-            return self.observe(*observation, version);
-        }
         let envelope: Envelope =
             serde_json::from_str(text).map_err(|error| malformed(&error, text))?;
         (version.updated, version.is_withdrawn) = (envelope.updated(), envelope.is_withdrawn());
@@ -209,44 +215,20 @@ impl<'a> Server<'a> {
         }
     }
 
-    fn observe(&mut self, observation: Observation, mut version: Version) -> Result<(), String> {
-        version.updated = observation.updated();
-        version.is_withdrawn = observation.is_withdrawn();
-        let encounter = observation.encounter();
-        let (filed_under, subject) = match encounter.and_then(|id| self.labels.index_of(id)) {
-            Some(stay) if version.is_withdrawn => (FiledUnder::Labelled(stay), Subject::Unstated),
-            Some(stay) => {
-                let labelled = self.labels.stays[stay].patient.expose();
-                (
-                    FiledUnder::Labelled(stay),
-                    Subject::of(&observation.subject, labelled),
-                )
-            }
-            None => {
-                if let Some(Target::Resource { id, .. } | Target::Uuid(id)) =
-                    observation.subject.target()
-                    && self.labels.stays_of(id).is_empty()
-                {
-                    return self.keep(observation.id, Observed::unread(version));
-                }
-                let subject = Subject::stated(&observation.subject);
-                (FiledUnder::Other(encounter.map(Box::from)), subject)
-            }
-        };
-        let readings = (!version.is_withdrawn).then(|| Readings::of(self.mapping, &observation));
-        let observed = Observed {
-            version,
-            filed_under,
-            subject,
-            time: observation.time(),
-            readings: readings.unwrap_or_default(),
-        };
-        self.keep(observation.id, observed)
-    }
-
     fn keep(&mut self, id: Option<String>, observed: Observed) -> Result<(), String> {
         let is_withdrawn = observed.version.is_withdrawn;
-        let Some(&index) = id.as_ref().and_then(|id| self.observation_ids.get(id)) else {
+        let known = id
+            .as_ref()
+            .and_then(|id| self.observation_ids.get(id))
+            .copied();
+        if let Some(id) = id.as_ref().filter(|_| is_withdrawn) {
+            let is_of_earlier_export =
+                |index: usize| self.observations[index].version.export < observed.version.export;
+            let retracted = Retracted::new(id, known.is_some_and(is_of_earlier_export));
+            let index = known.unwrap_or(self.observations.len());
+            self.retracted.entry(index).or_insert(retracted);
+        }
+        let Some(index) = known else {
             if is_withdrawn && id.is_none() {
                 self.skip(Skip::RetractionWithoutId);
             } else if is_withdrawn && !observed.is_labelled() {
@@ -263,7 +245,13 @@ impl<'a> Server<'a> {
             if has_left && !earlier.is_labelled() && !earlier.version.is_withdrawn {
                 self.skip(Skip::UnlabelledChange);
             }
-            self.observations[index] = observed;
+            let kept = &mut self.observations[index];
+            if is_withdrawn && kept.version.is_withdrawn && !observed.is_labelled() {
+                // A deletion does not say of which stay the retraction was.
+                kept.version = observed.version;
+            } else {
+                *kept = observed;
+            }
         }
         Ok(())
     }

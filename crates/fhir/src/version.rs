@@ -105,6 +105,36 @@ impl Retraction {
     }
 }
 
+/// An Observation that some export withdraws.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Retracted {
+    /// A hash of its id. Sites store it, so it must be the same in every release.
+    number: u32,
+    /// Whether an earlier export has it in force, so that the stay's versions show its removal.
+    was_in_force: bool,
+}
+
+impl Retracted {
+    pub fn new(id: &str, was_in_force: bool) -> Self {
+        let hash = blake3::hash(id.as_bytes());
+        let number = u32::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index]));
+        Self {
+            number: number | Row::FIRST_RETRACTION,
+            was_in_force,
+        }
+    }
+
+    /// The row by which a stay shows that it knows of this retraction. If the exports lack the value,
+    /// the row also has the site take no value from a stay that does not know of it.
+    pub fn row(self) -> Row {
+        let mut row = Row::empty(self.number);
+        if !self.was_in_force {
+            row.values[0] = Row::WITHDRAWN;
+        }
+        row
+    }
+}
+
 /// The fields that an export's bookkeeping reads of any resource but an Observation.
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]

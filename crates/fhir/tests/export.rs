@@ -100,6 +100,19 @@ fn an_hour_keeps_its_last_value_in_any_order() {
     check(HEALTHY, &pulses, Ok(&["1: HR=90", "4: HR=75"]));
 }
 
+#[test]
+fn a_long_file_is_read_whole_and_its_first_wrong_line_is_named() {
+    let mut lines = vec![observation("08:00", &["8867-4"], 80.0, "/min"); 20_000];
+    for (index, clock) in [(8191, "09:00"), (8192, "10:00"), (19_999, "11:00")] {
+        lines[index] = observation(clock, &["8867-4"], 90.0, "/min");
+    }
+    let rows = ["1: HR=80", "2: HR=90", "3: HR=90", "4: HR=90"];
+    check(HEALTHY, &lines, Ok(&rows));
+    lines[9_999..].fill(json!([]));
+    let error = read(&Mapping::default(), HEALTHY, &lines).unwrap_err();
+    assert!(error.starts_with("export.ndjson, line 10000: "), "{error}");
+}
+
 /// Reads a stay that the labels give to x, while one of its resources has this `subject`.
 fn read_subject(kind: &str, subject: &Value, id_system: &str) -> Result<Export, String> {
     let patient = |id: &str| {

@@ -67,6 +67,28 @@ impl Question {
         self.reached == pseudonyms.len() || now >= self.asked_at + WAIT_MAX_MS.min(*wait_ms)
     }
 
+    /// How many patients it names, if it is a lookup or a preview, and else zero.
+    pub(crate) fn patients_named(&self) -> usize {
+        match &self.query {
+            Query::Erasures { pseudonyms, .. } | Query::Preview(pseudonyms) => pseudonyms.len(),
+            _ => 0,
+        }
+    }
+
+    /// The answer to a lookup or a preview, for which the state is enough.
+    pub(crate) fn look_patients_up(&self, state: &State) -> Answer {
+        match &self.query {
+            Query::Erasures { pseudonyms, .. } => {
+                Answer::Erasures(state.status_list(self.site, pseudonyms))
+            }
+            Query::Preview(pseudonyms) => Answer::Preview(
+                state.previews(pseudonyms),
+                state.erasures().unknown_rosters().iter().copied().collect(),
+            ),
+            _ => unreachable!("no other query names patients"),
+        }
+    }
+
     pub(crate) fn answer(
         &self,
         rules: &Hub,
@@ -77,13 +99,7 @@ impl Question {
         let state = rules.state();
         let overview = || rules.overview(clock::now(), clock::wall_ms());
         let answer = match &self.query {
-            Query::Erasures { pseudonyms, .. } => {
-                Ok(Some(Answer::Erasures(state.statuses(pseudonyms))))
-            }
-            Query::Preview(pseudonyms) => Ok(Some(Answer::Preview(
-                state.previews(pseudonyms),
-                state.erasures().unknown_rosters().iter().copied().collect(),
-            ))),
+            Query::Erasures { .. } | Query::Preview(_) => Ok(Some(self.look_patients_up(state))),
             Query::LinksOfDraft(position) => {
                 Ok(Some(Answer::LinksOfDraft(state.links_of_draft(*position))))
             }
@@ -135,7 +151,7 @@ impl Question {
             ))),
             Query::Backlog => Ok(Some(Answer::Backlog(overview().backlog()))),
             Query::Keepers => Ok(rules.keepers(clock::now()).map(Answer::Keepers)),
-            Query::Network => Ok(Some(Answer::Network(tally.network(&overview())))),
+            Query::Network => Ok(Some(Answer::Network(tally.network(&overview()).into()))),
             &Query::Page { offset, limit } => {
                 let (page, total) = overview().page(offset, limit);
                 Ok(Some(Answer::Page(page, total)))

@@ -7,12 +7,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tamsin_ledger::{Backend, Ledger};
-use tamsin_node::wire::{Exchange, Message};
 use tamsin_node::{HubConfig, clock};
 use tamsin_protocol::hub::{Hub, LinkId, Output, Settings, Write};
-use tamsin_protocol::{Genesis, LogIndex, Query, State, ToSite};
+use tamsin_protocol::{Genesis, LogIndex, Millis, Query, State, ToSite, Vocabulary};
 use tamsin_transparency::Shelf;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
@@ -20,9 +19,10 @@ use crate::answers::Question;
 use crate::changeover::Reports;
 use crate::health::Bulletin;
 use crate::input::{INPUTS_MAX, Input};
-use crate::peer::Peer;
+use crate::peer::{self, Peer};
 use crate::prover::ProofQueue;
 use crate::pulse::Pulse;
+use crate::readers::Readers;
 use crate::shelf::FileShelf;
 use crate::snapshots::{self, SnapshotWriter};
 use crate::tally::Tally;
@@ -39,12 +39,11 @@ pub(crate) struct Driver {
     ledger: Arc<dyn Ledger>,
     inputs: mpsc::Sender<Input>,
     peers: HashMap<LinkId, Peer>,
-    /// For each of the peers, whether its link is still sending a version.
-    exchanges: HashMap<LinkId, Exchange>,
     reports: Reports,
     tally: Tally,
     bulletin: Bulletin,
     proofs: ProofQueue,
+    readers: Readers,
     snapshot_writer: SnapshotWriter,
     shelf: Arc<dyn Shelf>,
     data_dir: PathBuf,
@@ -59,8 +58,14 @@ pub(crate) struct Driver {
     has_just_applied: bool,
     /// How long the ledger is once this hub's last write has succeeded.
     written_length: LogIndex,
+    before_next_write: ledger_io::Before,
     leading: bool,
     links_compared_at: Instant,
+    /// Whoever waits for this hub to stop.
+    stop_signal: Option<oneshot::Sender<()>>,
+    /// Whether the ledger has yet to be asked to hand over. That waits for the write in flight, which
+    /// etcd would drop while it changes its leader.
+    must_hand_over: bool,
 }
 
 impl Driver {
@@ -106,11 +111,11 @@ impl Driver {
                 config.signing_key.clone(),
                 inputs.clone(),
             )?,
+            readers: Readers::new(inputs.clone()),
             ledger,
             shelf,
             inputs: inputs.clone(),
             peers: HashMap::new(),
-            exchanges: HashMap::new(),
             reports: Reports::default(),
             tally: Tally::default(),
             bulletin: bulletin.clone(),
@@ -121,8 +126,11 @@ impl Driver {
             caught_up: false,
             has_just_applied: false,
             written_length: 0,
+            before_next_write: ledger_io::Before::default(),
             leading: false,
             links_compared_at: Instant::now(),
+            stop_signal: None,
+            must_hand_over: false,
         };
         driver.spawn(async { Ok(Input::Restored(restoring.await?.map(Box::new))) });
         Ok(driver)
@@ -136,13 +144,19 @@ impl Driver {
             pulse.begin_step(self.leading.then_some(self.written_length));
             self.bulletin
                 .post(&self.rules, &*self.ledger, self.caught_up);
-            _ = timeout(TICK, inbox.recv_many(&mut batch, INPUTS_MAX)).await;
+            _ = timeout(self.rest(), inbox.recv_many(&mut batch, INPUTS_MAX)).await;
             for input in batch.drain(..) {
                 if let Err(error) = self.handle(input).and_then(|()| self.check_origin()) {
                     return error;
                 }
             }
         }
+    }
+
+    /// How long the rules can do without hearing of the time.
+    fn rest(&self) -> Duration {
+        let left = |until: Millis| Duration::from_millis(until.saturating_sub(clock::now()));
+        self.rules.gathers_until().map_or(TICK, left).min(TICK)
     }
 
     fn handle(&mut self, input: Input) -> Result<(), Error> {
@@ -152,8 +166,7 @@ impl Driver {
             self.rules.state().last_index(),
         );
         match input {
-            Input::Connected(link, key, outbox, exchange) => {
-                self.exchanges.insert(link, exchange);
+            Input::Connected(link, key, outbox) => {
                 self.peers.insert(link, Peer::new(outbox));
                 self.rules.connect(link, *key);
             }
@@ -173,15 +186,20 @@ impl Driver {
                 heartbeat,
             } => {
                 self.rules.observe(now, &entries, heartbeat);
+                self.before_next_write.heartbeat = heartbeat;
                 self.has_just_applied = !entries.is_empty();
                 (self.reading, self.caught_up) = (false, self.rules.state().last_index() >= length);
             }
             Input::Touching => self.rules.touching(),
             Input::Touched => self.rules.touched(now),
+            Input::SideTouchEnded(has_succeeded) => {
+                self.rules.set_hubs_voting(self.ledger.voting());
+                self.rules.end_side_touch(now, has_succeeded);
+            }
             Input::Written => {
                 self.writing = false;
                 self.rules.set_hubs_voting(self.ledger.voting());
-                self.rules.written(now);
+                self.announce_write(now);
                 self.consult_witnesses();
                 self.carry_out();
             }
@@ -194,6 +212,11 @@ impl Driver {
             }
             Input::Proven((link, call), reply) => self.rules.answer(now, link, call, *reply),
             Input::Inspect(look) => look(&self.rules),
+            Input::Stop(signal) => {
+                (self.stop_signal, self.must_hand_over) = (Some(signal), true);
+                self.rules.begin_stopping();
+            }
+            Input::HandedOver(successor) => self.rules.resign(successor),
             Input::Failed(error) => return Err(error),
         }
         if self.rules.state().last_index() > log_index {
@@ -229,10 +252,10 @@ impl Driver {
         }
     }
 
-    /// Whether most links are still sending a version. A few slow ones must not hold up the rest.
-    fn is_relaying(&self) -> bool {
-        let links = || (self.exchanges.values()).filter_map(Exchange::is_sending_parts);
-        2 * links().filter(|&is_sending| is_sending).count() > links().count()
+    fn compare_vocabularies(&mut self) {
+        let others = self.ledger.vocabularies_elsewhere().into_iter();
+        let all = Vec::from_iter(others.map(Vocabulary).chain([Vocabulary::NEWEST]));
+        self.rules.set_vocabularies(&all);
     }
 
     /// The hubs' witnesses vouch for the ledger after a cold start. One that cannot begins anew once
@@ -251,7 +274,9 @@ impl Driver {
 
     fn advance(&mut self) {
         self.compare_links();
-        self.rules.set_relaying(self.is_relaying());
+        self.rules
+            .set_orders_writes(clock::now(), self.ledger.orders_writes());
+        self.compare_vocabularies();
         if !self.writing && self.ledger.take_warning() {
             self.rules.doubt_ledger();
         }
@@ -261,13 +286,8 @@ impl Driver {
             && !self.has_just_applied
             && let Some(write) = self.rules.next_write(clock::now(), clock::wall_ms())
         {
-            let (Write::Append(length, _) | Write::Touch(length)) = write;
-            (self.writing, self.written_length) = (true, length);
-            let (ledger, inputs) = (Arc::clone(&self.ledger), self.inputs.clone());
-            self.spawn(ledger_io::write(ledger, write, inputs));
+            self.begin(write);
         }
-        let keeps_order = !self.rules.leases_may_overtake(clock::now());
-        (self.exchanges.values()).for_each(|exchange| exchange.set_keeps_order(keeps_order));
         if self.rules.is_following() && !self.reading {
             self.reading = true;
             self.spawn(ledger_io::read(
@@ -283,6 +303,9 @@ impl Driver {
             self.stamping
                 .spawn(tamsin_ledger::keep_stamping(self.data_dir.clone()));
         }
+        if self.leading && self.rules.has_resigned() {
+            tracing::info!("this hub has given up its office");
+        }
         if self.leading != self.rules.is_leading() {
             self.leading = !self.leading;
             tracing::info!(
@@ -295,6 +318,38 @@ impl Driver {
             self.send(link, ToSite::Reply(call, refusal));
         }
         self.carry_out();
+        self.advance_stop();
+    }
+
+    fn begin(&mut self, write: Write) {
+        let (Write::Append(length, _) | Write::Touch(length)) = write;
+        if self.rules.begin_side_touch() {
+            return self.spawn(ledger_io::side_touch(Arc::clone(&self.ledger), length));
+        }
+        (self.writing, self.written_length) = (true, length);
+        let (ledger, inputs) = (Arc::clone(&self.ledger), self.inputs.clone());
+        let before = self.before_next_write;
+        self.before_next_write.claim = ledger_io::claim_in(&write);
+        self.spawn(ledger_io::write(ledger, write, before, inputs));
+    }
+
+    fn advance_stop(&mut self) {
+        if !self.writing && std::mem::take(&mut self.must_hand_over) {
+            let ledger = Arc::clone(&self.ledger);
+            self.spawn(async move { Ok(Input::HandedOver(ledger.hand_over().await)) });
+        }
+        if let Some(signal) = self.stop_signal.take_if(|_| self.rules.has_resigned()) {
+            _ = signal.send(());
+        }
+    }
+
+    /// Tells the rules that their write is durable, and sends their first messages while they make the rest.
+    fn announce_write(&mut self, now: Millis) {
+        let mut full = Vec::new();
+        self.rules.written_with(now, &mut |outputs| {
+            full.extend(peer::send_first(&mut self.peers, outputs));
+        });
+        full.into_iter().for_each(|link| self.close(link));
     }
 
     fn carry_out(&mut self) {
@@ -330,6 +385,9 @@ impl Driver {
         let now = clock::now();
         for (&link, peer) in &mut self.peers {
             for question in peer.take_due(self.rules.state(), now) {
+                let Some(question) = self.readers.take(self.rules.state(), link, question) else {
+                    continue;
+                };
                 let reply = question.answer(
                     &self.rules,
                     &*self.ledger,
@@ -342,9 +400,6 @@ impl Driver {
     }
 
     fn send(&mut self, link: LinkId, message: ToSite) {
-        if let (Some(_), Some(exchange)) = (message.parts(), self.exchanges.get(&link)) {
-            exchange.set_sending_parts(true);
-        }
         if self
             .peers
             .get_mut(&link)
@@ -356,7 +411,6 @@ impl Driver {
 
     fn close(&mut self, link: LinkId) {
         self.peers.remove(&link);
-        self.exchanges.remove(&link);
         self.rules.disconnect(link);
     }
 

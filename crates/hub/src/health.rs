@@ -23,6 +23,8 @@ pub struct Health {
     pub leading: bool,
     /// Whether it has read all of the ledger.
     pub caught_up: bool,
+    /// Whether it is one of the hubs that are up, caught up and voting.
+    pub voting: bool,
     /// Whether the ledger was found rolled back and is not yet recovered.
     pub halted: bool,
     /// How many hubs are up, caught up and voting, as last heard.
@@ -71,6 +73,7 @@ impl Bulletin {
         let health = Health {
             leading: rules.is_leading(),
             caught_up,
+            voting: ledger.is_voting(),
             halted: rules.state().is_halted(),
             hubs_voting: ledger.voting(),
             integrity: ledger.integrity(),

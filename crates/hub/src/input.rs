@@ -1,7 +1,6 @@
 //! All that the other tasks and threads send to the driver, over one bounded channel.
 
 use ed25519_dalek::VerifyingKey;
-use tamsin_node::wire::Exchange;
 use tamsin_protocol::hub::{Hub, LinkId};
 use tamsin_protocol::{CallId, Entry, LogIndex, Reply, State, ToHub, ToSite};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
@@ -15,7 +14,7 @@ pub(crate) const INPUTS_MAX: usize = 4_096;
 pub(crate) type Caller = (LinkId, CallId);
 
 pub(crate) enum Input {
-    Connected(LinkId, Box<VerifyingKey>, mpsc::Sender<ToSite>, Exchange),
+    Connected(LinkId, Box<VerifyingKey>, mpsc::Sender<ToSite>),
     Disconnected(LinkId),
     /// The permit is the message's room in its link's window, given back once it is handled.
     Message(LinkId, Box<ToHub>, OwnedSemaphorePermit),
@@ -32,6 +31,8 @@ pub(crate) enum Input {
     Touching,
     /// That touch has succeeded.
     Touched,
+    /// A [side touch](Hub::begin_side_touch) has ended, and whether it has succeeded.
+    SideTouchEnded(bool),
     Written,
     /// The write in flight lost to another hub's.
     Overtaken,
@@ -39,6 +40,10 @@ pub(crate) enum Input {
     Warned,
     Proven(Caller, Box<Reply>),
     Inspect(Box<dyn FnOnce(&Hub) + Send>),
+    /// The process is about to end, and waits for this signal.
+    Stop(oneshot::Sender<()>),
+    /// This hub's etcd member does not lead, and that of the hub with this number does, if one is named.
+    HandedOver(Option<u8>),
     Failed(Error),
 }
 

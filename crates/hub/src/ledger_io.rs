@@ -9,7 +9,7 @@ use bytes::Bytes;
 use tamsin_ledger::{Dialect, Error, Ledger, Outcome, Settings, WitnessFile};
 use tamsin_node::clock;
 use tamsin_protocol::hub::Write;
-use tamsin_protocol::{Entry, Event, LogIndex, State};
+use tamsin_protocol::{Entry, Event, LogIndex, State, Vocabulary};
 use tamsin_transparency::{Shelf, shelving_while_reading};
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
@@ -41,6 +41,7 @@ pub(crate) async fn open(
     let dialect = Dialect {
         mark,
         epoch_begun_by,
+        vocabulary: Vocabulary::NEWEST.0,
     };
     tamsin_ledger::open_marking(settings, Some(dialect), Some(witness)).await
 }
@@ -110,34 +111,66 @@ fn is_claim(entry: &Entry) -> bool {
     matches!(entry.events.last(), Some(Event::Lead { .. }))
 }
 
-/// A claim to the lead counts only once it [is shared](Ledger::is_shared). Until then the hub keeps
-/// up its heartbeat, and finds out if it is overtaken.
+/// The log index of `write`, if it is a claim to the lead.
+pub(crate) fn claim_in(write: &Write) -> Option<LogIndex> {
+    match write {
+        Write::Append(log_index, entry) if is_claim(entry) => Some(*log_index),
+        _ => None,
+    }
+}
+
+/// What came before a write.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Before {
+    /// The heartbeat that this hub last read. A claim fails if that has changed.
+    pub heartbeat: u64,
+    /// The log index of this hub's previous write, if that was a claim.
+    pub claim: Option<LogIndex>,
+}
+
+/// Makes a write.
+///
+/// A new leader must not act until its claim [is shared](Ledger::is_shared), and it acts only after
+/// its next write. So that write waits, while the sites already say hello. Meanwhile the hub keeps up
+/// its heartbeat, and finds out if it is overtaken.
 pub(crate) async fn write(
     ledger: Arc<dyn Ledger>,
     write: Write,
+    before: Before,
     inputs: mpsc::Sender<Input>,
 ) -> Result<Input, crate::Error> {
-    let claim = match &write {
-        Write::Append(log_index, entry) if is_claim(entry) => Some(*log_index),
-        _ => None,
-    };
-    let mut outcome = commit(&*ledger, write, &inputs).await?;
-    while let (Some(length), Input::Written) = (claim, &outcome) {
-        if ledger.is_shared(length) {
-            break;
-        }
+    let (last_claim, mut has_touched) =
+        (before.claim.filter(|_| claim_in(&write).is_none()), false);
+    while let Some(length) = last_claim.filter(|&length| !ledger.is_shared(length)) {
         ledger.hurry();
         sleep(SHARE_POLL).await;
-        outcome = commit(&*ledger, Write::Touch(length), &inputs).await?;
+        match commit(&*ledger, Write::Touch(length), before, &inputs).await? {
+            Input::Written => has_touched = true,
+            failure => return Ok(failure),
+        }
     }
-    Ok(outcome)
+    match write {
+        Write::Touch(_) if has_touched => Ok(Input::Written),
+        write => commit(&*ledger, write, before, &inputs).await,
+    }
+}
+
+/// Tries a side touch once. The write that follows a failure persists, and looks for warnings.
+pub(crate) async fn side_touch(
+    ledger: Arc<dyn Ledger>,
+    length: LogIndex,
+) -> Result<Input, crate::Error> {
+    let has_succeeded = matches!(ledger.touch(length).await, Ok(Outcome::Written));
+    Ok(Input::SideTouchEnded(has_succeeded))
 }
 
 async fn commit(
     ledger: &dyn Ledger,
     write: Write,
+    before: Before,
     inputs: &mpsc::Sender<Input>,
 ) -> Result<Input, crate::Error> {
+    let is_claim = claim_in(&write).is_some();
     let (length, bytes) = match write {
         Write::Touch(length) => (length, None),
         Write::Append(log_index, entry) => (log_index, Some(Bytes::from(entry.to_bytes()))),
@@ -149,6 +182,11 @@ async fn commit(
         }
         let outcome = match &bytes {
             None => ledger.touch(length).await?,
+            Some(bytes) if is_claim => {
+                ledger
+                    .claim(length, bytes.clone(), before.heartbeat)
+                    .await?
+            }
             Some(bytes) => {
                 let mut appending = ledger.append(length, bytes.clone());
                 let touching = touch_until_warned(ledger, length - 1, inputs);
@@ -206,6 +244,7 @@ mod tests {
     use std::sync::atomic::{AtomicU32, Ordering};
 
     use tamsin_ledger::{Backend, ENTRY_BYTES_MAX, Fingerprint, Integrity, Page};
+    use tamsin_protocol::{Digest, Pseudonym};
 
     use super::*;
 
@@ -235,6 +274,10 @@ mod tests {
 
         fn take_warning(&self) -> bool {
             self.tries.load(Ordering::SeqCst) == 1
+        }
+
+        fn is_shared(&self, _: u64) -> bool {
+            self.tries.load(Ordering::SeqCst) >= 5
         }
 
         async fn read(&self, _: u64) -> Result<Page, Error> {
@@ -275,9 +318,28 @@ mod tests {
         let (time_ms, events) = (0, vec![Event::Resume]);
         for begun in [Write::Touch(1), Write::Append(2, Entry { time_ms, events })] {
             let ledger = Arc::new(RolledBack::default());
-            let outcome = write(ledger.clone(), begun, mpsc::channel(1).0).await;
+            let outcome = write(ledger.clone(), begun, Before::default(), mpsc::channel(1).0).await;
             assert_eq!(ledger.tries.load(Ordering::SeqCst), 1, "it was tried again");
             assert!(matches!(outcome, Ok(Input::Warned)));
+        }
+    }
+
+    #[tokio::test]
+    async fn the_write_after_a_claim_waits_until_the_other_hubs_have_that_claim() {
+        let (time_ms, events) = (0, vec![Event::Resume]);
+        for (next, tries) in [
+            (Write::Touch(1), 5),
+            (Write::Append(2, Entry { time_ms, events }), 6),
+        ] {
+            let ledger = Arc::new(RolledBack::default());
+            ledger.tries.store(2, Ordering::SeqCst);
+            let before = Before {
+                heartbeat: 0,
+                claim: Some(1),
+            };
+            let outcome = write(ledger.clone(), next, before, mpsc::channel(1).0).await;
+            assert!(matches!(outcome, Ok(Input::Written)));
+            assert_eq!(ledger.tries.load(Ordering::SeqCst), tries);
         }
     }
 
@@ -286,15 +348,22 @@ mod tests {
         for (tries, is_sound) in [(0, false), (2, true)] {
             let (ledger, (inputs, mut inbox)) = (Arc::new(RolledBack::default()), mpsc::channel(8));
             ledger.tries.store(tries, Ordering::SeqCst);
-            let (time_ms, events) = (0, vec![Event::Resume; LARGE_ENTRY_BYTES]);
+            let (time_ms, events) = (0, vec![Event::WereHeld(incompressible_patients())]);
             let large = Write::Append(2, Entry { time_ms, events });
-            let writing = tokio::spawn(write(ledger.clone(), large, inputs));
+            let writing = tokio::spawn(write(ledger.clone(), large, Before::default(), inputs));
             assert!(matches!(inbox.recv().await, Some(Input::Touching)));
             assert_eq!(matches!(inbox.recv().await, Some(Input::Touched)), is_sound);
             ledger.arrival.notify_one();
             let outcome = writing.await.unwrap();
             assert_eq!(matches!(outcome, Ok(Input::Warned)), !is_sound);
         }
+    }
+
+    /// They make a large entry even after it is packed.
+    fn incompressible_patients() -> Vec<Pseudonym> {
+        let hash = |number: usize| Digest::of("test", &[&number.to_le_bytes()]);
+        let patient = |number| Pseudonym(*hash(number).0.first_chunk().unwrap());
+        (0..LARGE_ENTRY_BYTES / 8).map(patient).collect()
     }
 
     #[tokio::test]

@@ -15,12 +15,14 @@ mod links;
 mod peer;
 mod prover;
 mod pulse;
+mod readers;
 mod samples;
 mod shelf;
 mod snapshots;
 mod tally;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use driver::Driver;
 pub use error::Error;
@@ -31,6 +33,10 @@ use tamsin_node::HubConfig;
 use tamsin_node::link::Listener;
 use tamsin_protocol::hub as rules;
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::timeout;
+
+/// How long a stop waits for its handover. By then the other hubs would have taken over anyway.
+const STOP_LIMIT: Duration = Duration::from_secs(3);
 
 /// A running hub.
 #[derive(Clone)]
@@ -82,6 +88,19 @@ impl Hub {
         Ok((hub, async {
             stopped.await.expect("a panic ends the process")
         }))
+    }
+
+    /// Hands over whatever this hub leads, so that the others need not find it silent first. The
+    /// process should then end.
+    pub async fn stop(&self) {
+        let (signal, stopped) = oneshot::channel();
+        let handover = async {
+            _ = self.inputs.send(Input::Stop(signal)).await;
+            stopped.await
+        };
+        if timeout(STOP_LIMIT, handover).await.is_err() {
+            tracing::info!("the ledger does not answer, so this hub stops without handing over");
+        }
     }
 
     /// How the hub is doing; nothing if it has stopped or hangs.

@@ -10,7 +10,7 @@ use ed25519_dalek::VerifyingKey;
 use tamsin_node::Trust;
 use tamsin_node::crowd::{Crowd, Place};
 use tamsin_node::link::{FrameReader, FrameWriter, Listener};
-use tamsin_node::wire::{self, Exchange, Inbox};
+use tamsin_node::wire::{self, Inbox};
 use tamsin_protocol::hub::{self as rules, LinkId};
 use tamsin_protocol::{SiteId, ToHub, encoded_bytes};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
@@ -43,7 +43,6 @@ struct Link {
     trust: Arc<Trust>,
     inputs: mpsc::Sender<Input>,
     window: Arc<Semaphore>,
-    exchange: Exchange,
 }
 
 /// Room for links: each site's own, and one that all strangers share.
@@ -79,7 +78,6 @@ pub(crate) async fn accept_all(
             trust: Arc::clone(&trust),
             inputs: inputs.clone(),
             window: Arc::new(Semaphore::new(WINDOW_BYTES)),
-            exchange: Exchange::default(),
         };
         tokio::spawn(link.serve(reader, writer, Arc::clone(&places)));
     }
@@ -94,7 +92,7 @@ impl Link {
         };
 
         let (outbox, queue) = mpsc::channel(wire::OUTBOX_MESSAGES);
-        let connected = Input::Connected(self.id, Box::new(key), outbox, self.exchange.clone());
+        let connected = Input::Connected(self.id, Box::new(key), outbox);
         _ = self.inputs.send(connected).await;
         let receiving = async {
             match site {
@@ -103,7 +101,7 @@ impl Link {
             }
         };
         let ended = tokio::select! {
-            ended = wire::send_all_in(&self.exchange, writer, queue) => ended,
+            ended = wire::send_all(writer, queue) => ended,
             ended = places.enter(site).hold(receiving) => {
                 ended.unwrap_or(Err(io::ErrorKind::TimedOut.into()))
             }
@@ -120,7 +118,7 @@ impl Link {
     /// An applicant's application, or the hello of a newcomer whose admission this hub has not read
     /// or the ledger has lost. The newcomer is cut off, and dials again.
     async fn receive_one(&self, reader: FrameReader) -> io::Result<()> {
-        let mut inbox = Inbox::within(reader, STRANGER_BYTES_MAX, 0);
+        let mut inbox = Inbox::within(reader, STRANGER_BYTES_MAX);
         let mut message = inbox.receive().await?;
         if let ToHub::Renew { .. } = message {
             // A newcomer whose lease is still running sends this ahead of its hello.
@@ -146,17 +144,14 @@ impl Link {
     }
 
     async fn room_for(&self, message: &ToHub) -> io::Result<OwnedSemaphorePermit> {
-        let parts = wire::Message::parts(message).unwrap_or_default();
-        let bytes =
-            encoded_bytes(message) + parts.iter().map(|part| part.bytes().len()).sum::<usize>();
+        let bytes = encoded_bytes(message);
         let room = Arc::clone(&self.window)
             .acquire_many_owned(bytes.clamp(MESSAGE_BYTES_MIN, WINDOW_BYTES) as u32);
         room.await.map_err(io::Error::other)
     }
 
     async fn receive_all(&self, site: SiteId, reader: FrameReader) -> io::Result<()> {
-        let mut inbox =
-            Inbox::within(reader, ENVELOPE_BYTES_MAX, wire::BYTES_MAX).sharing(&self.exchange);
+        let mut inbox = Inbox::within(reader, ENVELOPE_BYTES_MAX);
         loop {
             let mut told_at = None;
             let progress = || {

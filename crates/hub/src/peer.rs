@@ -1,8 +1,9 @@
 //! What the driver keeps for one link. All of it is bounded link by link, so that no site pays for
 //! another.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 
+use tamsin_protocol::hub::{LinkId, Output};
 use tamsin_protocol::{Millis, State, ToSite, encoded_bytes};
 use tokio::sync::mpsc;
 
@@ -41,7 +42,7 @@ impl Peer {
             .drain(..self.unsent.len().saturating_sub(queued))
             .sum::<usize>();
         let bytes = match &message {
-            ToSite::Reply(..) | ToSite::Page { .. } => encoded_bytes(&message),
+            ToSite::Reply(..) | ToSite::Page { .. } | ToSite::Pieces(_) => encoded_bytes(&message),
             ToSite::Receipts(receipts) => receipts.len() * RECEIPT_BYTES,
             _ => 0,
         };
@@ -67,11 +68,45 @@ impl Peer {
     }
 }
 
+/// Takes and sends the messages that come before any other kind of output. Returns the links that had
+/// no room, whose peers it removes so that no later message can follow a lost one.
+pub(crate) fn send_first(
+    peers: &mut HashMap<LinkId, Peer>,
+    outputs: &mut Vec<Output>,
+) -> Vec<LinkId> {
+    let is_message = |output: &&Output| matches!(output, Output::Send(..));
+    let count = outputs.iter().take_while(is_message).count();
+    let mut full = Vec::new();
+    for output in outputs.drain(..count) {
+        if let Output::Send(link, message) = output
+            && peers.get_mut(&link).is_some_and(|peer| !peer.send(message))
+        {
+            peers.remove(&link);
+            full.push(link);
+        }
+    }
+    full
+}
+
 #[cfg(test)]
 mod tests {
     use tamsin_protocol::{ErasureRequest, Pseudonym, ReceiptKey, Reply};
 
     use super::*;
+
+    #[test]
+    fn early_messages_pass_no_other_output_and_none_follows_one_that_had_no_room() {
+        let (outbox, queue) = mpsc::channel(2);
+        let mut peers = HashMap::from([(1, Peer::new(outbox))]);
+        let greeting = || Output::Send(1, ToSite::Greeting);
+        let mut outputs = vec![greeting(), Output::Close(2), greeting()];
+        assert!(send_first(&mut peers, &mut outputs).is_empty());
+        assert_eq!((queue.len(), outputs.len()), (1, 2));
+
+        let mut outputs = vec![greeting(), greeting(), greeting()];
+        assert_eq!(send_first(&mut peers, &mut outputs), [1]);
+        assert!(peers.is_empty());
+    }
 
     #[test]
     fn a_site_that_reads_its_replies_gets_any_number_and_one_that_does_not_is_cut_off() {

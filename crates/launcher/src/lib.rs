@@ -62,6 +62,13 @@ impl Spec {
         self.flags.extend(flags.into_iter().map(Into::into));
         self
     }
+
+    /// The names of the sites, then of the hubs.
+    pub fn nodes(&self) -> Vec<String> {
+        let sites = (1..=self.sites).map(|number| format!("site-{number}"));
+        let hubs = (1..=self.hubs).map(|number| format!("hub-{number}"));
+        sites.chain(hubs).collect()
+    }
 }
 
 /// A federation in a temporary folder. Dropping it kills the nodes and deletes the folder.
@@ -159,10 +166,7 @@ impl LocalFederation {
 
     /// The names of the founding sites, then of the hubs.
     pub fn nodes(&self) -> Vec<String> {
-        let sites = (1..=self.spec.sites).map(|number| format!("site-{number}"));
-        sites
-            .chain((1..=self.spec.hubs).map(|number| format!("hub-{number}")))
-            .collect()
+        self.spec.nodes()
     }
 
     /// The admin's client of `site-{number}`, counted from 1.
@@ -291,6 +295,19 @@ impl LocalFederation {
             .get(node)
             .inspect(|process| process.signal(signal))
             .is_some()
+    }
+
+    /// Asks a node to stop, as a service manager does, and waits until it has.
+    pub async fn terminate(&self, node: &str) -> Result<()> {
+        let process = self.running().remove(node);
+        let mut process = process.with_context(|| format!("{node} is not running"))?;
+        process.ask_to_stop();
+        let started = Instant::now();
+        while process.ended().is_none() {
+            ensure!(started.elapsed() < PATIENCE, "{node} does not stop");
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        Ok(())
     }
 
     /// `kill -9` of a node's process group.

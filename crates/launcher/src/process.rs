@@ -4,7 +4,7 @@ use std::io;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, ExitStatus, Stdio};
 
-use rustix::process::{Pid, Signal, kill_process_group};
+use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 
 /// A running node and whatever it started. Dropping it is `kill -9`.
 pub(super) struct Process {
@@ -38,6 +38,11 @@ impl Process {
     pub(super) fn signal(&self, signal: Signal) {
         // It fails only if the whole group has already ended.
         _ = kill_process_group(Pid::from_child(&self.node), signal);
+    }
+
+    /// Only the node is asked, and it stops whatever it has started.
+    pub(super) fn ask_to_stop(&self) {
+        _ = kill_process(Pid::from_child(&self.node), Signal::TERM);
     }
 
     pub(super) fn ended(&mut self) -> Option<ExitStatus> {

@@ -235,6 +235,12 @@ pub trait Model: Send + Sync {
         self.risks(stay).into_iter().map(Vote::of_all).collect()
     }
 
+    /// What the model would be if its members had the weights 0 and 1. Nothing unless it has members
+    /// over a base.
+    fn weight_ends(&self) -> Option<[Arc<dyn Model>; 2]> {
+        None
+    }
+
     /// What moved the last hour's risk, largest first. Empty if the model cannot say.
     fn drivers(&self, _stay: &[Row]) -> Vec<Driver> {
         Vec::new()

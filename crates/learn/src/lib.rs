@@ -20,6 +20,7 @@ mod registry;
 pub mod ridge;
 mod run;
 mod stop;
+mod vectors;
 
 pub use error::Error;
 pub use learner::{

@@ -66,7 +66,7 @@ pub fn with_base(spec: &ModelSpec, members: Arc<dyn Learner>) -> Result<Arc<dyn 
             "{} is the base itself, and needs none under it",
             spec.learner
         ))),
-        Some(base) => Ok(blend::over(learner(&base)?, members)),
+        Some(base) => Ok(blend::weighted(learner(&base)?, members, spec.weight())),
         None => Ok(members),
     }
 }

@@ -68,6 +68,12 @@ pub trait Ledger: Send + Sync {
     /// safe, and says [`Outcome::Written`] if these very bytes are at that log index.
     async fn append(&self, log_index: u64, entry: Bytes) -> Result<Outcome, Error>;
 
+    /// Like [`Ledger::append`], but only if the [heartbeat](Page::heartbeat) is still `heartbeat`. So a
+    /// hub whose reads are stale cannot take over from a leader that is alive.
+    async fn claim(&self, log_index: u64, entry: Bytes, _heartbeat: u64) -> Result<Outcome, Error> {
+        self.append(log_index, entry).await
+    }
+
     /// Proves that the log had exactly `length` entries at some moment during the call, by a write
     /// that adds no entry but changes the heartbeat.
     async fn touch(&self, length: u64) -> Result<Outcome, Error>;
@@ -85,6 +91,23 @@ pub trait Ledger: Send + Sync {
 
     /// How many hubs are up, caught up and voting, as last heard.
     fn voting(&self) -> u32;
+
+    /// Whether this hub is one of those.
+    fn is_voting(&self) -> bool {
+        true
+    }
+
+    /// Whether this hub's own etcd member is the one that puts the writes in order, which makes this
+    /// hub's writes the quickest. Nothing if the hub runs no member.
+    fn orders_writes(&self) -> Option<bool> {
+        None
+    }
+
+    /// Prepares for this hub to stop, so that etcd needs no election afterwards. Returns the number
+    /// of the hub that should lead next, if another is fit to. Call it with no write in flight.
+    async fn hand_over(&self) -> Option<u8> {
+        None
+    }
 
     /// Whether, since the last call, a hub has begun to make a quorum with this one although nobody
     /// could check that its disk is current, or this hub was out of touch for so long that one may have.
@@ -117,6 +140,11 @@ pub trait Ledger: Send + Sync {
     /// The most sites that another voting hub reports.
     fn sites_linked_elsewhere(&self) -> u32;
 
+    /// The [`Dialect::vocabulary`] of each other hub that is up.
+    fn vocabularies_elsewhere(&self) -> Vec<u8> {
+        Vec::new()
+    }
+
     /// What the scrub has found in this hub's archive.
     fn integrity(&self) -> Integrity;
 }
@@ -137,6 +165,8 @@ pub struct Dialect {
     pub mark: Mark,
     /// The epoch that an entry begins, if any. Each recovery from a loss begins a higher one.
     pub epoch_begun_by: fn(&[u8]) -> Option<u32>,
+    /// Says which kinds of entry this hub can read. The ledger only passes it on to the other hubs.
+    pub vocabulary: u8,
 }
 
 /// Like [`open`], and the ledger appends a mark whenever it is founded anew from the archives, or

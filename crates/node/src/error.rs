@@ -41,6 +41,9 @@ pub enum Error {
     /// No hub answered a newcomer.
     #[error("no hub answered at {0}; check the network, then run the same command again")]
     Unreachable(String),
+    /// No hub answered a newcomer, and one of them runs a release that this one cannot talk to.
+    #[error("cannot talk to the hub at {0}: {1}, then run the same command again")]
+    OtherRelease(String, crate::link::Mismatch),
     /// The federation did not admit a newcomer.
     #[error("{0}")]
     Denied(tamsin_protocol::Denial),

@@ -61,13 +61,14 @@ pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
     Ok(tamsin_founding::files::read_json(path)?)
 }
 
-/// Durably replaces a private file, so that a reader sees all of the old one or all of the new.
+/// Durably makes or replaces a private file in a node's folder, so that a reader sees all of the old
+/// one or all of the new.
 pub fn replace(path: &Path, text: &str) -> Result<(), Error> {
     let folder = path.parent().unwrap_or(path);
     let write = || {
         let mut file = tempfile::NamedTempFile::new_in(folder)?;
         // When root runs the command, the node's own user must still be able to read the result.
-        let old = fs::metadata(path)?;
+        let old = fs::metadata(path).or_else(|_| fs::metadata(folder.join(IDENTITY_KEY)))?;
         std::os::unix::fs::fchown(&file, Some(old.uid()), None)?;
         file.write_all(text.as_bytes())?;
         file.as_file().sync_all()?;
@@ -82,6 +83,7 @@ pub fn replace(path: &Path, text: &str) -> Result<(), Error> {
 pub struct Stamp(Option<(u64, u64, i64, i64)>);
 
 impl Stamp {
+    /// The stamp of the file at `path` now, or of its absence.
     pub fn of(path: &Path) -> Self {
         Self(
             fs::metadata(path)

@@ -21,6 +21,11 @@ use crate::{Directory, Error, Host, IdScope, Listing, NodeRole, PseudonymKey, Te
 /// HTTPS comes first. A hub has links, etcd clients and etcd peers on the other three.
 const PORTS_PER_NODE: u16 = 4;
 
+/// It is long enough that predictions outlast an outage of 20 s, and short enough that an erasure is
+/// fenced within a client's longest wait of 30 s while a site is cut off.
+/// `journal/how-long-a-lease.md` measures both.
+pub const LEASE_DEFAULT: Duration = Duration::from_secs(27);
+
 /// The federation that [`init`] is to found.
 #[derive(Clone, Debug)]
 pub struct InitOptions {
@@ -63,7 +68,7 @@ pub struct InitOptions {
 impl InitOptions {
     /// One hub and `sites` sites on this machine, with the usual lease and ports.
     pub fn new(sites: u16, spec: ModelSpec, layout: Layout) -> Self {
-        let (hosts, etcd, lease) = (Vec::new(), Vec::new(), Duration::from_secs(5));
+        let (hosts, etcd, lease) = (Vec::new(), Vec::new(), LEASE_DEFAULT);
         Self {
             sites,
             hubs: 1,

@@ -1,6 +1,7 @@
 //! Joining a running federation: the invitation file, and the folder that it leads to.
 
 use std::path::Path;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, SystemTime};
 use std::{fs, io};
@@ -241,12 +242,16 @@ async fn apply_at_every_hub(
     application.has_never_run = !has_site_with(dir, identity);
     let application = &ToHub::Apply(application);
     let hubs = invitation.hubs.iter().zip(&invitation.trust.hubs);
+    let mismatch = &OnceLock::new();
     let attempts = hubs.map(|(address, &hub)| {
         Box::pin(async move {
             loop {
                 match apply(identity, address, hub, application.clone(), sent).await {
                     Ok(decision) => return decision,
-                    Err(error) => tracing::debug!(address, %error, "no decision from this hub"),
+                    Err(error) => match link::Mismatch::of(&error) {
+                        Some(found) => _ = mismatch.set((address, found)),
+                        None => tracing::debug!(address, %error, "no decision from this hub"),
+                    },
                 }
                 sleep(RETRY_AFTER).await;
             }
@@ -254,7 +259,10 @@ async fn apply_at_every_hub(
     });
     let (decision, ..) = timeout(PATIENCE, futures_util::future::select_all(attempts))
         .await
-        .map_err(|_| Error::Unreachable(invitation.hubs.join(", ")))?;
+        .map_err(|_| match mismatch.get() {
+            Some(&(address, found)) => Error::OtherRelease(address.clone(), found),
+            None => Error::Unreachable(invitation.hubs.join(", ")),
+        })?;
     Ok(decision)
 }
 

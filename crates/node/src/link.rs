@@ -4,8 +4,10 @@
 //! vouches for a key and nothing expires: a site knows the hubs' keys from `trust.json`, and a hub
 //! asks the ledger.
 
+mod formats;
 mod handshake;
 mod metered;
+mod redial;
 
 use std::io;
 use std::net::SocketAddr;
@@ -20,12 +22,13 @@ use rustls::pki_types::ServerName;
 use tokio::io::{AsyncWriteExt, BufWriter, ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 
 use crate::SiteConfig;
 use crate::crowd::{Crowd, file_limit};
+pub use formats::{Formats, Mismatch};
 use metered::Metered;
 
 /// The longest frame that either end accepts.
@@ -33,14 +36,22 @@ pub const FRAME_BYTES_MAX: usize = 256 << 20;
 
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 const PENDING_HANDSHAKES_MAX: usize = 2048;
+/// Sites dial again and again, and anybody can dial, so a hub logs a [`Mismatch`] only this often.
+const MISMATCH_LOGGED_EVERY: Duration = Duration::from_secs(10);
 
 /// The receiving half of a link.
 pub struct FrameReader {
     frames: FramedRead<ReadHalf<TlsStream<Metered>>, LengthDelimitedCodec>,
     bytes_received: Arc<AtomicU64>,
+    format: u8,
 }
 
 impl FrameReader {
+    /// The wire format that the two ends have agreed on.
+    pub fn format(&self) -> u8 {
+        self.format
+    }
+
     /// The next frame, or none if the other end closed the link cleanly. Safe to cancel.
     pub async fn recv(&mut self) -> io::Result<Option<Bytes>> {
         Ok(self.frames.next().await.transpose()?.map(Bytes::from))
@@ -58,9 +69,17 @@ impl FrameReader {
 }
 
 /// The sending half of a link. After a cancelled or failed call the link must be dropped.
-pub struct FrameWriter(BufWriter<WriteHalf<TlsStream<Metered>>>);
+pub struct FrameWriter {
+    stream: BufWriter<WriteHalf<TlsStream<Metered>>>,
+    format: u8,
+}
 
 impl FrameWriter {
+    /// The wire format that the two ends have agreed on.
+    pub fn format(&self) -> u8 {
+        self.format
+    }
+
     /// Queues a frame. It may not leave until [`flush`](Self::flush).
     pub async fn feed(&mut self, frame: &[u8]) -> io::Result<()> {
         if frame.len() > FRAME_BYTES_MAX {
@@ -69,29 +88,34 @@ impl FrameWriter {
                 "the frame is too long for a link",
             ));
         }
-        self.0.write_u32(frame.len() as u32).await?;
-        self.0.write_all(frame).await
+        self.stream.write_u32(frame.len() as u32).await?;
+        self.stream.write_all(frame).await
     }
 
     /// Sends all that is queued.
     pub async fn flush(&mut self) -> io::Result<()> {
-        self.0.flush().await
+        self.stream.flush().await
     }
 }
 
-fn frames(stream: TlsStream<Metered>) -> (FrameReader, FrameWriter) {
+async fn frames(
+    mut stream: TlsStream<Metered>,
+    formats: Formats,
+) -> io::Result<(FrameReader, FrameWriter)> {
+    let chosen = stream.get_ref().1.alpn_protocol().map(Vec::from);
+    let format = formats.conclude(chosen, &mut stream).await?;
     let bytes_received = stream.get_ref().0.bytes_received();
     let (reader, writer) = tokio::io::split(stream);
     let codec = LengthDelimitedCodec::builder()
         .max_frame_length(FRAME_BYTES_MAX)
         .new_codec();
-    (
-        FrameReader {
-            frames: FramedRead::new(reader, codec),
-            bytes_received,
-        },
-        FrameWriter(BufWriter::new(writer)),
-    )
+    let reader = FrameReader {
+        frames: FramedRead::new(reader, codec),
+        bytes_received,
+        format,
+    };
+    let stream = BufWriter::new(writer);
+    Ok((reader, FrameWriter { stream, format }))
 }
 
 /// Connects a site to its hub number `hub`, counted from 1.
@@ -112,27 +136,53 @@ pub async fn connect(
     address: &str,
     hub_key: VerifyingKey,
 ) -> io::Result<(FrameReader, FrameWriter)> {
-    let connector =
-        TlsConnector::from(handshake::client(identity, hub_key).map_err(io::Error::other)?);
-    let attempt = async {
-        let socket = TcpStream::connect(address).await?;
-        let name = ServerName::from(socket.peer_addr()?.ip());
-        connector.connect(name, Metered::new(socket)?).await
-    };
-    Ok(frames(timeout(HANDSHAKE_LIMIT, attempt).await??.into()))
+    connect_speaking(Formats::SPOKEN, identity, address, hub_key).await
 }
+
+/// Connects as [`connect`] would in a release that speaks these `formats`.
+pub async fn connect_speaking(
+    formats: Formats,
+    identity: &SigningKey,
+    address: &str,
+    hub_key: VerifyingKey,
+) -> io::Result<(FrameReader, FrameWriter)> {
+    let config = handshake::client(identity, hub_key, formats).map_err(io::Error::other)?;
+    let connector = TlsConnector::from(config);
+    let attempt = async {
+        let socket = redial::first_outcome(|| TcpStream::connect(address)).await?;
+        let name = ServerName::from(socket.peer_addr()?.ip());
+        let handshake = connector.connect(name, Metered::new(socket)?).await;
+        let stream = handshake.map_err(|error| formats.explain(error))?;
+        frames(stream.into(), formats).await
+    };
+    timeout(HANDSHAKE_LIMIT, attempt).await?
+}
+
+/// A peer's key, and the two halves of the link to it.
+type Accepted = (VerifyingKey, FrameReader, FrameWriter);
 
 /// A hub's end of all links.
 pub struct Listener {
     socket: TcpListener,
     acceptor: TlsAcceptor,
+    formats: Formats,
+    mismatch_logged_at: Option<Instant>,
     crowd: Crowd,
-    handshakes: JoinSet<io::Result<(VerifyingKey, FrameReader, FrameWriter)>>,
+    handshakes: JoinSet<(SocketAddr, io::Result<Accepted>)>,
 }
 
 impl Listener {
     /// Listens on `address` as `identity`.
     pub async fn bind(address: SocketAddr, identity: &SigningKey) -> io::Result<Self> {
+        Self::bind_speaking(Formats::SPOKEN, address, identity).await
+    }
+
+    /// Listens as [`Listener::bind`] would in a release that speaks these `formats`.
+    pub async fn bind_speaking(
+        formats: Formats,
+        address: SocketAddr,
+        identity: &SigningKey,
+    ) -> io::Result<Self> {
         let socket = if address.is_ipv4() {
             TcpSocket::new_v4()
         } else {
@@ -144,9 +194,11 @@ impl Listener {
             // Every site dials at once when another hub fails, which would overflow the usual
             // backlog.
             socket: socket.listen(PENDING_HANDSHAKES_MAX as u32)?,
-            acceptor: handshake::server(identity)
+            acceptor: handshake::server(identity, formats)
                 .map_err(io::Error::other)?
                 .into(),
+            formats,
+            mismatch_logged_at: None,
             crowd: Crowd::new(PENDING_HANDSHAKES_MAX.min(file_limit() / 4)),
             handshakes: JoinSet::new(),
         })
@@ -163,17 +215,12 @@ impl Listener {
     pub async fn accept(&mut self) -> (VerifyingKey, FrameReader, FrameWriter) {
         loop {
             tokio::select! {
-                Some(Ok(handshake)) = self.handshakes.join_next() => match handshake {
+                Some(Ok((peer, handshake))) = self.handshakes.join_next() => match handshake {
                     Ok(link) => return link,
-                    Err(error) => tracing::debug!(%error, "a link's handshake failed"),
+                    Err(error) => self.log_failure(peer, &error),
                 },
                 accepted = self.socket.accept() => match accepted {
-                    Ok((socket, _)) => {
-                        let place = self.crowd.enter();
-                        let greeting = place.hold(greet(self.acceptor.clone(), socket));
-                        self.handshakes
-                            .spawn(async { greeting.await.ok_or(io::ErrorKind::TimedOut)? });
-                    }
+                    Ok((socket, peer)) => self.begin_handshake(socket, peer),
                     Err(error) => {
                         // Usually the process is out of descriptors, and trying again at once would
                         // spin.
@@ -184,14 +231,32 @@ impl Listener {
             }
         }
     }
+
+    fn begin_handshake(&mut self, socket: TcpStream, peer: SocketAddr) {
+        let greeting = greet(self.acceptor.clone(), self.formats, socket);
+        let greeting = self.crowd.enter().hold(timeout(HANDSHAKE_LIMIT, greeting));
+        self.handshakes.spawn(async move {
+            match greeting.await {
+                Some(Ok(outcome)) => (peer, outcome),
+                _ => (peer, Err(io::ErrorKind::TimedOut.into())),
+            }
+        });
+    }
+
+    fn log_failure(&mut self, peer: SocketAddr, error: &io::Error) {
+        let is_due = |logged_at: Instant| logged_at.elapsed() >= MISMATCH_LOGGED_EVERY;
+        if Mismatch::of(error).is_some() && self.mismatch_logged_at.is_none_or(is_due) {
+            self.mismatch_logged_at = Some(Instant::now());
+            tracing::warn!(%peer, %error, "refused a link");
+        } else {
+            tracing::debug!(%peer, %error, "a link's handshake failed");
+        }
+    }
 }
 
-async fn greet(
-    acceptor: TlsAcceptor,
-    socket: TcpStream,
-) -> io::Result<(VerifyingKey, FrameReader, FrameWriter)> {
-    let socket = Metered::new(socket)?;
-    let stream = timeout(HANDSHAKE_LIMIT, acceptor.accept(socket)).await??;
+async fn greet(acceptor: TlsAcceptor, formats: Formats, socket: TcpStream) -> io::Result<Accepted> {
+    let handshake = acceptor.accept(Metered::new(socket)?).await;
+    let stream = handshake.map_err(|error| formats.explain(error))?;
     let presented = stream
         .get_ref()
         .1
@@ -200,6 +265,6 @@ async fn greet(
     let peer = presented
         .and_then(handshake::key_of)
         .ok_or_else(|| io::Error::other("the peer has no key"))?;
-    let (reader, writer) = frames(stream.into());
+    let (reader, writer) = frames(stream.into(), formats).await?;
     Ok((peer, reader, writer))
 }

@@ -12,6 +12,7 @@ use humantime::format_duration;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use tamsin_ledger::Backend;
+use tamsin_protocol::governance::LEASES_MS;
 use tamsin_protocol::{Keep, Layout};
 
 use crate::access::Role;
@@ -19,7 +20,8 @@ use crate::error::require;
 use crate::{Error, Host};
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
-const LEASES: RangeInclusive<Duration> = Duration::from_millis(100)..=Duration::from_secs(3600);
+const LEASES: RangeInclusive<Duration> =
+    Duration::from_millis(*LEASES_MS.start())..=Duration::from_millis(*LEASES_MS.end());
 const CERTIFICATE_LIFETIMES: RangeInclusive<Duration> =
     Duration::from_secs(3)..=DAY.saturating_mul(397);
 const SESSION_LIFETIMES: RangeInclusive<Duration> = Duration::from_secs(1)..=DAY.saturating_mul(7);

@@ -18,7 +18,7 @@ mod tests;
 mod throttle;
 mod writer;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
@@ -244,7 +244,20 @@ impl Office {
         lock(&self.register).requests(id).cloned().collect()
     }
 
-    /// Notes that `who` was told to send a request again. Retries add no further event.
+    /// The references under which `who` has asked for any of these erasures.
+    pub fn cases_of(
+        &self,
+        who: &str,
+        ids: impl Iterator<Item = Pseudonym>,
+    ) -> BTreeSet<Option<String>> {
+        let (register, mut cases) = (lock(&self.register), BTreeSet::new());
+        let requests = ids.flat_map(|id| register.requests(id));
+        let own = requests.filter(|request| request.requested_by == who);
+        cases.extend(own.map(|request| &request.reference));
+        cases.into_iter().cloned().collect()
+    }
+
+    /// Notes that `who` got no 202 for a request. Retries add no further event.
     pub fn note_unconfirmed(&self, who: &str, reference: Option<String>) {
         let mut register = lock(&self.register);
         if !register

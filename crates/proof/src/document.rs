@@ -78,8 +78,12 @@ impl<T: Content> Signed<T> {
             Invalid::Format(format),
         )?;
         let document: Self = serde_json::from_slice(json).map_err(malformed)?;
-        // Signatures cover the parsed value. Whatever parsing dropped or filled in, at any depth,
-        // shows here.
+        // Signatures cover the parsed value, so the file must say nothing else. That is so if it has
+        // the very bytes that a site writes for that value.
+        if document.to_json().as_bytes() == json {
+            return Ok(document);
+        }
+        // In a file that was laid out anew, whatever parsing dropped or filled in shows here.
         let given: Value = serde_json::from_slice(json).map_err(malformed)?;
         require(
             serde_json::to_value(&document).map_err(malformed)? == given,

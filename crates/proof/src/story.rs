@@ -94,9 +94,15 @@ impl Story {
             entries: Vec::new(),
         };
         story.write(
-            [Event::Genesis(genesis)]
-                .into_iter()
-                .chain(SITES.map(|site| Event::Vouch { site })),
+            [
+                Event::Genesis(genesis),
+                Event::Survey,
+                Event::Surveyed {
+                    unheard: Vec::new(),
+                },
+            ]
+            .into_iter()
+            .chain(SITES.map(|site| Event::Vouch { site })),
         );
         story
     }

@@ -2,13 +2,13 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CompletionTimes, Finding, Pseudonym, SiteId, Stage};
+use crate::{CompletionTimes, Era, Pseudonym, SiteId, Stage};
 
-/// The part that one hospital plays in an erasure that was complete before it turned up as a holder.
+/// The part that one hospital plays in an erasure that was purged before it turned up as a holder.
 /// Times are since 1970.
 ///
 /// Certificates contain this, so a change to any field needs a new format of those.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Addendum {
     /// The hospital.
     pub site: SiteId,
@@ -45,6 +45,9 @@ pub struct LateHolding {
     pub site: SiteId,
     /// See [`Addendum::accepted_ms`].
     pub accepted_ms: u64,
+    /// The start of the ledger's root when the addendum was opened. It tells addenda apart, since two
+    /// histories can open one each at the same time if a clock goes back.
+    pub opened_on: [u8; 8],
     /// The identifier under which that hospital held the person.
     pub identifier: Pseudonym,
 }
@@ -54,23 +57,18 @@ pub struct LateHolding {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum CompletionDetail {
-    /// The outcome of an erasure, and the time of acceptance that it was complete with. An earlier
-    /// request, which nobody was told of, may come back from another history.
-    Outcome(Pseudonym, (Finding, u64)),
     /// `site` could not say whom it had lost when the erasures with exactly this time of completion
     /// became complete. One receipt thus serves a whole storm.
     Unsure { completed_ms: u64, site: SiteId },
-    /// Part of an addendum, with its times if it was complete.
-    Addendum(LateHolding, Option<CompletionTimes>),
+    /// Part of an addendum, with its times if it was complete in that era.
+    Addendum(LateHolding, Option<CompletionTimes>, Era),
 }
 
 impl CompletionDetail {
     /// The erasure that it speaks of, unless it speaks of many.
     pub(crate) fn erasure(&self) -> Option<Pseudonym> {
         match *self {
-            Self::Outcome(erasure, _) | Self::Addendum(LateHolding { erasure, .. }, _) => {
-                Some(erasure)
-            }
+            Self::Addendum(holding, ..) => Some(holding.erasure),
             Self::Unsure { .. } => None,
         }
     }
@@ -78,8 +76,7 @@ impl CompletionDetail {
     /// The hospital that it speaks of.
     pub(crate) fn site_mut(&mut self) -> Option<&mut SiteId> {
         match self {
-            Self::Outcome(..) => None,
-            Self::Unsure { site, .. } | Self::Addendum(LateHolding { site, .. }, _) => Some(site),
+            Self::Unsure { site, .. } | Self::Addendum(LateHolding { site, .. }, ..) => Some(site),
         }
     }
 }

@@ -24,6 +24,12 @@ impl Traits {
         both.any(|(one, other)| one != other)
     }
 
+    /// Whether the chart states at least a year of birth.
+    pub(crate) fn has_birth_date(self) -> bool {
+        let [_sex, year, ..] = self.0;
+        year.is_some()
+    }
+
     /// One bit for each trait that the chart states.
     pub(crate) fn stated(self) -> u8 {
         let bits = self.0.iter().map(|tag| u8::from(tag.is_some()));

@@ -4,23 +4,18 @@
 //! a time, and gives them back to a ledger that has lost entries.
 
 use std::collections::BTreeMap;
-use std::io::Read;
 
-use flate2::Compression;
-use flate2::bufread::{DeflateDecoder, DeflateEncoder};
 use serde::{Deserialize, Serialize};
 use tamsin_transparency::Head;
 
 use crate::cipher::{decrypt, encrypt};
 use crate::encoding::encode;
 use crate::model::Key;
+use crate::packing::{pack, unpack};
 use crate::{KeyPrefix, Receipt, ReceiptKey, Subject, Turn};
 
 /// A site gives back about this many bytes of sealed copies in one call.
 pub const RESTORED_BYTES: usize = 128 << 10;
-
-/// Of DEFLATE's nine.
-const COMPRESSION_LEVEL: u32 = 4;
 
 /// Tells batches of copies apart, and nothing else.
 pub type CopyName = [u8; 12];
@@ -101,10 +96,7 @@ impl ReceiptKey {
     /// The requests of a storm differ in little but their pseudonyms, so a batch is compressed. Its
     /// key follows from a keyed hash of its content, so no key encrypts two different batches.
     fn seal_batch(&self, turn: Turn, plain: &[u8]) -> SealedCopies {
-        let mut packed = Vec::new();
-        DeflateEncoder::new(plain, Compression::new(COMPRESSION_LEVEL))
-            .read_to_end(&mut packed)
-            .expect("compressing in memory cannot fail");
+        let packed = pack(plain);
         let name = self.name_of(&packed);
         let bytes = encrypt(&self.key_for(&name), &packed).into();
         SealedCopies { turn, name, bytes }
@@ -115,9 +107,8 @@ impl ReceiptKey {
         let Some(packed) = decrypt(&self.key_for(&sealed.name), &sealed.bytes) else {
             return self.unseal_single(sealed).map(|receipt| vec![receipt]);
         };
-        let mut plain = Vec::new();
-        let mut unpacker = DeflateDecoder::new(&packed[..]);
-        unpacker.read_to_end(&mut plain).ok()?;
+        // Only a hub can have made it, so its size needs no bound.
+        let plain = unpack(&packed, usize::MAX)?;
         let batch: Vec<(Subject, Option<KeyPrefix>)> = postcard::from_bytes(&plain).ok()?;
         let issue = |(subject, sender)| self.issue(subject, sender);
         Some(batch.into_iter().map(issue).collect())

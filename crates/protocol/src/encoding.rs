@@ -2,8 +2,12 @@
 
 use serde::Serialize;
 
+/// A receipt or a fact fits in this, so that a storm's thousands need one allocation each.
+const USUAL_BYTES: usize = 96;
+
 pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("protocol types have no sequence of unknown length")
+    postcard::to_extend(value, Vec::with_capacity(USUAL_BYTES))
+        .expect("protocol types have no sequence of unknown length")
 }
 
 /// How many bytes `value` takes, in an entry or on a link.

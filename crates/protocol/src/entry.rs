@@ -1,6 +1,7 @@
 //! What the ledger holds.
 
 use std::num::NonZeroU16;
+use std::ops::RangeInclusive;
 
 use ed25519_dalek::{Signature, VerifyingKey};
 use serde::{Deserialize, Serialize};
@@ -8,17 +9,23 @@ use tamsin_transparency::{Hash, Tree, leaf_hash};
 
 use crate::encoding::encode;
 use crate::governance::{Approval, Attachment, Ballot, Governance, OpenProposal, Proposal};
+use crate::packing::{pack, unpack};
 use crate::runs::RunNews;
 use crate::systems::Declaration;
 use crate::trail::{Deposit, TrailMark};
 use crate::{
-    Admission, Attestation, Commitment, Completion, CompletionDetail, Configuration, Coverage,
-    Digest, Endorsement, LogIndex, Manifest, Millis, Origin, PairRemark, PatientLink, Position,
-    Pseudonym, Seal, SignedHead, SiteId, Slot, TrainingPlan,
+    Account, Admission, Attestation, Commitment, Completion, CompletionDetail, Configuration,
+    Coverage, Digest, Endorsement, ErasureRequest, LogIndex, Manifest, Millis, Origin, PairRemark,
+    PatientLink, Pseudonym, Seal, SignedHead, SiteId, Slot, TrainingPlan, Vocabulary,
 };
 
-/// The first byte of every entry.
+/// The first byte of an ordinary entry.
 const FORMAT: u8 = 5;
+/// The first byte of an entry whose other bytes are [packed](pack).
+const PACKED_FORMAT: u8 = 6;
+/// Entries of these sizes are packed, since the leader sends each to every other hub. The ledger takes
+/// no larger ones.
+const PACKED_BYTES: RangeInclusive<usize> = 32 << 10..=32 << 20;
 
 /// One write to the ledger: all that the leading hub decided since its last.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -35,10 +42,17 @@ pub struct Entry {
 pub enum UnreadableEntry {
     /// A newer release wrote it.
     #[error(
-        "the ledger has an entry of format {0}, and this release reads format {FORMAT}; \
-         upgrade this hub"
+        "the ledger has an entry of format {0}, and this release reads formats {FORMAT} and \
+         {PACKED_FORMAT}; upgrade this hub"
     )]
     Format(u8),
+    /// Every hub once ran a newer release than this one.
+    #[error(
+        "the ledger uses the events of vocabulary {0}, and this release reads those up to {newest}; \
+         upgrade this hub",
+        newest = Vocabulary::NEWEST.0
+    )]
+    Vocabulary(u8),
     /// It is not what its format says.
     #[error("the ledger has a malformed entry")]
     Malformed,
@@ -47,18 +61,32 @@ pub enum UnreadableEntry {
 impl Entry {
     /// The bytes to append.
     pub fn to_bytes(&self) -> Vec<u8> {
-        encode(&(FORMAT, self))
+        let plain = encode(&(FORMAT, self));
+        match PACKED_BYTES.contains(&plain.len()) {
+            true => [&[PACKED_FORMAT], &pack(&plain[1..])[..]].concat(),
+            false => plain,
+        }
     }
 
     /// The inverse of [`Entry::to_bytes`].
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, UnreadableEntry> {
-        match bytes {
-            [FORMAT, rest @ ..] => {
-                postcard::from_bytes(rest).map_err(|_| UnreadableEntry::Malformed)
+        let parse = |plain: &[u8]| postcard::from_bytes(plain).or(Err(UnreadableEntry::Malformed));
+        let entry: Self = match bytes {
+            [FORMAT, plain @ ..] => parse(plain)?,
+            [PACKED_FORMAT, packed @ ..] => {
+                parse(&unpack(packed, *PACKED_BYTES.end()).ok_or(UnreadableEntry::Malformed)?)?
             }
-            [format, ..] => Err(UnreadableEntry::Format(*format)),
-            [] => Err(UnreadableEntry::Malformed),
+            [format, ..] => return Err(UnreadableEntry::Format(*format)),
+            [] => return Err(UnreadableEntry::Malformed),
+        };
+        for event in &entry.events {
+            if let Event::Vocabulary(vocabulary) = *event
+                && vocabulary > Vocabulary::NEWEST
+            {
+                return Err(UnreadableEntry::Vocabulary(vocabulary.0));
+            }
         }
+        Ok(entry)
     }
 
     /// The entry as statements that can each be shown without the others.
@@ -75,6 +103,14 @@ impl Entry {
                         site,
                         request,
                         restored,
+                    }));
+                }
+                Event::Accounts { site, accounts } => {
+                    facts.push(Fact::Other(digest(event)));
+                    facts.extend(accounts.iter().map(|account| Fact::ErasureRequest {
+                        site: *site,
+                        request: account.request,
+                        restored: true,
                     }));
                 }
                 Event::Person(identifiers) => facts.push(Fact::Person(identifiers.clone())),
@@ -272,6 +308,19 @@ pub enum Event {
     Absent(Vec<SiteId>),
     /// A site has given back more of what lost entries said of complete erasures.
     CompletionDetails(Vec<CompletionDetail>),
+    /// Every hub reads this vocabulary, so later entries may use it.
+    Vocabulary(Vocabulary),
+    /// The keepers have saved the change of the lease in the entry at `changed_at`, and every longer
+    /// lease has run out. Leases are now granted and waited for by the new length.
+    LeaseSettled { changed_at: LogIndex },
+    /// The leader is stopping, so no hub need wait to find it silent. The `successor` goes first.
+    Resign { successor: Option<u8> },
+    /// `site` has given back these accounts of erasures that the ledger has. Each replaces what the
+    /// ledger says of its erasure, if it is from a later [`Era`](crate::Era) or adds the completion.
+    Accounts {
+        site: SiteId,
+        accounts: Vec<Account>,
+    },
 }
 
 /// The terms on which a federation starts.
@@ -283,7 +332,7 @@ pub struct Genesis {
     pub sites: Vec<VerifyingKey>,
     /// What they train.
     pub plan: TrainingPlan,
-    /// The length of a lease. It lives here so that no two hubs can disagree on it.
+    /// The length of a lease, until the hospitals approve another.
     pub lease_ms: Millis,
     /// How many hospitals must agree to a change, unless it is a majority.
     pub approvals: Option<NonZeroU16>,
@@ -311,47 +360,6 @@ impl Incarnation {
         Self {
             site,
             run: u64::MAX,
-        }
-    }
-}
-
-/// A request to erase one identifier.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ErasureRequest {
-    /// The identifier.
-    pub pseudonym: Pseudonym,
-    /// When it was first accepted, since 1970.
-    pub accepted_ms: u64,
-    /// Whether somebody asked for this identifier, and not only for another of the same person.
-    pub asked: bool,
-    /// Whether the person has other identifiers, which an [`Event::Person`] lists.
-    pub linked: bool,
-    /// Where it stands among the links. The identifiers that it takes with it share the position.
-    pub position: Position,
-    /// Whether it was confined to a [reviewed](crate::ErasureOrder::reviewed) list, and so follows
-    /// no link that a recovery brings back later.
-    pub reviewed: bool,
-    /// The site that took it, which need not be the one that gives it back after a recovery. Left
-    /// out, it is the site of the event.
-    pub asked_at: Option<SiteId>,
-}
-
-impl ErasureRequest {
-    /// Whether it was accepted before `other`, by the order of requests and by the clock.
-    pub(crate) fn is_earlier_than(&self, other: Self) -> bool {
-        self.accepted_ms < other.accepted_ms && self.position.precedes(other.position)
-    }
-
-    /// What somebody asked for a patient who has one identifier.
-    pub fn new(pseudonym: Pseudonym, accepted_ms: u64) -> Self {
-        Self {
-            pseudonym,
-            accepted_ms,
-            asked: true,
-            linked: false,
-            position: Position::default(),
-            reviewed: false,
-            asked_at: None,
         }
     }
 }

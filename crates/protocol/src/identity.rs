@@ -73,6 +73,13 @@ impl ListMark {
         let Digest([a, b, c, d, ..]) = Digest::of("tamsin list 1", &parts);
         [a, b, c, d]
     }
+
+    /// The hash under which `hospital` sends this list once another hospital's feed has withdrawn it.
+    pub(crate) fn hash_for(self, hospital: SiteId) -> [u8; 4] {
+        let parts = [&self.hash[..], &hospital.0.to_be_bytes()];
+        let Digest([a, b, c, d, ..]) = Digest::of("tamsin hospital's list 1", &parts);
+        [a, b, c, d]
+    }
 }
 
 /// Whether a link holds.
@@ -198,6 +205,8 @@ pub struct LinkChange {
     /// Whether the caller speaks only for its own hospital. It then withdraws only its own lists, and
     /// no erasure follows its links from one other hospital's chart to another's.
     pub is_limited: bool,
+    /// The [systems](Identifier::system) in which a limited caller's hospital numbers its own patients.
+    pub local_systems: BTreeSet<Tag>,
     /// What to do.
     pub action: LinkAction,
     /// If the site has sent it before and heard no reply: how long the ledger was known to be then.
@@ -230,6 +239,7 @@ impl LinkChange {
             action,
             first_sent_at: None,
             is_limited: false,
+            local_systems: BTreeSet::new(),
         }
     }
 

@@ -5,6 +5,7 @@
 //! messages and the time as arguments, and hand back things to send and to save, so the daemons and
 //! the simulator run the very same rules.
 
+mod account;
 mod addendum;
 mod admission;
 mod budget;
@@ -14,6 +15,7 @@ mod configuration;
 mod copies;
 mod encoding;
 mod entry;
+mod era;
 pub mod governance;
 pub mod holding;
 pub mod hub;
@@ -22,10 +24,14 @@ mod message;
 mod model;
 mod names;
 pub mod overview;
+pub mod packing;
+mod parcels;
 mod position;
 mod query;
 mod receipt;
 mod remark;
+mod request;
+mod roster_summary;
 pub mod runs;
 pub mod sealing;
 pub mod site;
@@ -34,10 +40,15 @@ mod stage;
 mod state;
 mod statement;
 mod status;
+mod status_list;
 pub mod systems;
 pub mod trail;
 mod version;
+mod version_update;
+mod vocabulary;
+mod weight;
 
+pub use account::Account;
 pub use addendum::{Addendum, CompletionDetail, LateHolding};
 pub use admission::{Admission, Application, Denial, Invitation, Succession, Ticket};
 pub use budget::{Budget, Overrun};
@@ -46,34 +57,42 @@ pub use configuration::{Configuration, SignedConfiguration};
 pub use copies::{Bookmark, CopyName, Page, RESTORED_BYTES, Reach, SealedCopies};
 pub use encoding::encoded_bytes;
 pub use entry::{
-    ConfigChange, Departure, Entry, ErasureRequest, Event, Fact, Genesis, Header, Incarnation,
-    Publication, SlotChange, UnreadableEntry,
+    ConfigChange, Departure, Entry, Event, Fact, Genesis, Header, Incarnation, Publication,
+    SlotChange, UnreadableEntry,
 };
+pub use era::Era;
 pub use governance::Admitted;
 pub use holding::{Holding, Seal};
 pub use identity::{
     Author, ErasureOrder, LinkAction, LinkChange, LinkRefusal, LinkState, Linked, ListMark, Origin,
     PERSON_IDENTIFIERS_MAX, PatientLink, Preview, Remainder, WaitingLink,
 };
-pub use message::{Call, CallId, Hello, Reply, ToHub, ToSite, Welcome};
+pub use message::{Call, CallId, ENDED_RUNS_MAX, Hello, Reply, ToHub, ToSite, Welcome};
 pub use model::{
     Contribution, Keep, Layout, Manifest, ModelSpec, Part, Parts, Purge, Retirement, ShardHead,
-    ShardId, TrainingPlan, TrainingPlans, version_name,
+    ShardId, TrainingPlan, TrainingPlans, digest_of_names, version_name,
 };
 pub use names::{
     Digest, HospitalName, Identifier, LogIndex, MalformedHospitalName, MalformedName,
     MalformedSite, Millis, Pseudonym, Revision, SiteId, Tag,
 };
+pub use parcels::{Fetch, Parcel, Parcels, Piece};
 pub use position::Position;
 pub use query::{Answer, Progress, Query, Wanted};
 pub use receipt::{KeyPrefix, Receipt, ReceiptKey, ReceiptTag, Subject, Turn};
 pub use remark::{PairRemark, Remark};
+pub use request::ErasureRequest;
+pub use roster_summary::{OmittedBuckets, RosterSummary};
 pub use slot::{Coverage, Slot};
 pub use stage::{CompletionTimes, Finding, Stage};
-pub use state::{Erasure, Erasures, Fence, Member, State};
+pub use state::{Erasure, ErasureKey, Erasures, Fence, Member, State};
 pub use statement::{
     Attestation, Attested, Claim, Commitment, Endorsement, RosterSignature, SignedHead, Signer,
     Work,
 };
 pub use status::{Asker, Completion, ErasureStatus, RosterStatus};
+pub use status_list::StatusList;
 pub use version::{Presence, Provenance, Version};
+pub use version_update::{SlotUpdate, VersionUpdate};
+pub use vocabulary::Vocabulary;
+pub use weight::Weight;

@@ -11,14 +11,18 @@ use crate::runs::RunNews;
 use crate::sealing::{KeyCopy, Keyring, SealedContribution};
 use crate::trail::{Deposit, TrailMark};
 use crate::{
-    Admitted, Answer, Application, Attestation, Bookmark, Commitment, ConfigChange, Denial,
-    Endorsement, ErasureOrder, ErasureStatus, Incarnation, LinkChange, LinkRefusal, Linked,
-    LogIndex, Millis, Page, Part, Provenance, Pseudonym, Query, Receipt, RosterSignature,
-    RosterStatus, Seal, SealedCopies, SignedConfiguration, SignedHead, SiteId, Version,
+    Admitted, Answer, Application, Attestation, Bookmark, Commitment, ConfigChange, Denial, Digest,
+    Endorsement, ErasureOrder, Fetch, Incarnation, LinkChange, LinkRefusal, Linked, LogIndex,
+    Millis, OmittedBuckets, Page, Piece, Provenance, Pseudonym, Query, Receipt, RosterSignature,
+    RosterStatus, RosterSummary, Seal, SealedCopies, SignedConfiguration, SignedHead, SiteId,
+    StatusList, VersionUpdate,
 };
 
 /// Matches a reply to its call.
 pub type CallId = u64;
+
+/// The most runs that one [`ToHub::Ended`] names.
+pub const ENDED_RUNS_MAX: usize = 16;
 
 /// From a site to the hub that greeted it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -52,6 +56,18 @@ pub enum ToHub {
     Apply(Application),
     /// The site has its copies on disk up to here, and asks for the next [`ToSite::Page`].
     Kept(Option<Bookmark>),
+    /// These runs of the site will never answer a prediction again, so nothing need wait for their
+    /// leases. If the sender's own run is among them, this is its last message.
+    Ended(Vec<u64>),
+    /// Right behind the hello, the fingerprints of the covers that the site has from earlier sessions,
+    /// with their keys. The hub need not send those.
+    Holds(Vec<Digest>),
+    /// The version at this log index has arrived, so the link has room for another.
+    Received(LogIndex),
+    /// Asks for other hospitals' members.
+    Fetch(Fetch),
+    /// Answers [`ToSite::Fetch`].
+    Pieces(Vec<Piece>),
 }
 
 impl ToHub {
@@ -76,7 +92,8 @@ impl ToHub {
             Self::Call(_, Call::Reconfigure(change)) => change.is_by(site, key, origin),
             // Only the ledger knows whose signature an application needs.
             Self::Apply(_) => true,
-            Self::Kept(_) => true,
+            Self::Kept(_) | Self::Ended(_) => true,
+            Self::Holds(_) | Self::Received(_) | Self::Fetch(_) | Self::Pieces(_) => true,
             Self::Ping | Self::Ask { .. } | Self::Renew { .. } | Self::Keys(_) | Self::Call(..) => {
                 true
             }
@@ -103,6 +120,8 @@ pub struct Hello {
     pub witnessed: Option<SignedHead>,
     /// See [`Memory::may_have_forgotten`](crate::site::Memory).
     pub may_have_forgotten: bool,
+    /// The roster that it expects, from what its last session told it.
+    pub roster: RosterSummary,
 }
 
 impl Hello {
@@ -174,7 +193,7 @@ pub enum Reply {
     Done,
     /// These requests are in the ledger, in the order asked. If links make a list long, they are only
     /// its first ones, and the rest must be sent again.
-    Accepted(Vec<ErasureStatus>),
+    Accepted(StatusList),
     /// The links are in the ledger.
     Linked(Box<Linked>),
     /// Nothing has changed, because of the list at this place, counted from zero.
@@ -227,9 +246,10 @@ pub enum ToSite {
     Renumbered(SiteId),
     /// The ledger has grown; `proof` shows that it extends the head last sent.
     Head { head: SignedHead, proof: Vec<Hash> },
-    /// Versions from `watermark` on may be served for one lease, counted from the asking.
+    /// Versions from `watermark` on may be served for `lease_ms`, counted from the asking.
     Grant {
         asked_at: Millis,
+        lease_ms: Millis,
         watermark: LogIndex,
         hubs_voting: u32,
     },
@@ -239,6 +259,7 @@ pub enum ToSite {
     /// site's version.
     Renewal {
         asked_at: Millis,
+        lease_ms: Millis,
         watermark: LogIndex,
     },
     /// Erasures at this log index name the site as a holder.
@@ -252,14 +273,14 @@ pub enum ToSite {
     /// Answers [`ToHub::Kept`], once there is news. If the page `replaces_all`, the site is no keeper,
     /// and drops the copies that it has.
     Page { page: Box<Page>, replaces_all: bool },
-    /// The ledger has the site's word that it has retrained without these.
-    Attested(Vec<Pseudonym>),
+    /// The ledger has the site's word that it has retrained: the [`Attestation`] with this root.
+    Attested(Hash),
     /// Other hospitals' sender keys, as far as the next version needs new ones. A hospital that
     /// has yet to hear of this one has made no copy for it.
     Keys(Vec<(SiteId, Option<KeyCopy>)>),
-    /// The newest version.
+    /// The newest version, which the site answers with [`ToHub::Received`].
     Version {
-        version: Version,
+        version: VersionUpdate,
         provenance: Box<Provenance>,
     },
     /// Asks the site to sign the head last sent, together with its roster.
@@ -277,12 +298,15 @@ pub enum ToSite {
     Whole,
     /// The site has said [`Call::NoteUnknownLoss`], and no operator has written that off.
     UnknownLoss,
-    /// The parts of a large version that is about to be published. The site does nothing with them,
-    /// but its link need not carry them again. A link sends these apart from the rest.
-    Coming(#[serde(skip)] Arc<[Part]>),
+    /// Asks for the site's own members.
+    Fetch(Fetch),
+    /// Answers [`ToHub::Fetch`].
+    Pieces(Vec<Piece>),
     /// Patients whom the site must leave out of the model while a draft waits (true), or take back
     /// (false). The [`Self::Erase`] that follows, even an empty one, calls for the new offer.
     SetAside(Vec<(Pseudonym, bool)>),
+    /// Answers a [`ToHub::Ended`] that names the sender's own run, after which the link closes.
+    Farewell,
 }
 
 impl ToSite {
@@ -290,7 +314,9 @@ impl ToSite {
     pub fn is_authentic(&self, hub: &VerifyingKey, origin: &str) -> bool {
         match self {
             Self::Welcome(welcome) => {
-                welcome.head.is_by(hub, origin) && welcome.configuration.is_by(hub, origin)
+                let configuration = welcome.configuration.as_ref();
+                welcome.head.is_by(hub, origin)
+                    && configuration.is_none_or(|signed| signed.is_by(hub, origin))
             }
             Self::Configured(signed) => signed.is_by(hub, origin),
             Self::Head { head, .. } => head.is_by(hub, origin),
@@ -312,14 +338,14 @@ pub struct Welcome {
     pub vouched: bool,
     /// Whether it lacks that word only because it has not heard the site since a cold start.
     pub unheard: bool,
-    /// The length of a lease.
-    pub lease_ms: Millis,
-    /// Who belongs, and what to train.
-    pub configuration: Arc<SignedConfiguration>,
+    /// Who belongs, and what to train, unless the hello showed just that.
+    pub configuration: Option<Arc<SignedConfiguration>>,
     /// The log index of the site's last pending erasure.
     pub last_erasure: LogIndex,
-    /// Every pseudonym that the site has ever enrolled.
+    /// Every pseudonym that the site has ever enrolled, except those in the `omitted` buckets.
     pub roster: Vec<(Pseudonym, RosterStatus)>,
+    /// The parts of the roster that are just as the hello expected.
+    pub omitted: OmittedBuckets,
     /// Those of them that wait in drafts, and that the site must not train on.
     pub set_aside: Vec<Pseudonym>,
     /// If the ledger lacks the site's head: the site's endorsement of a later epoch, and a proof

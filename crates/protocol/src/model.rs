@@ -22,7 +22,8 @@ pub struct ModelSpec {
     pub features: String,
     /// The learner's own settings, as TOML.
     pub settings: String,
-    /// The settings of the base that the learner's members are served over, if there is one.
+    /// The settings of the base that the learner's members are served over, if there is one. They
+    /// may begin with the members' [weight](Self::weight).
     pub base: Option<String>,
 }
 
@@ -33,23 +34,28 @@ impl ModelSpec {
     /// What the base learns. A federation that serves nothing else has this very model spec, so
     /// members can come and go without the base being trained again.
     pub fn base_spec(&self) -> Option<Self> {
-        self.base.as_ref().map(|settings| Self {
+        self.base_settings().map(|settings| Self {
             learner: Self::BASE_LEARNER.into(),
             seed: self.seed,
             features: self.features.clone(),
-            settings: settings.clone(),
+            settings: settings.into(),
             base: None,
         })
     }
 
     /// Names the model spec by its content.
     pub fn name(&self) -> Digest {
+        self.name_with_base(self.base.as_deref())
+    }
+
+    /// The name that it would have with these settings of the base.
+    pub(crate) fn name_with_base(&self, base: Option<&str>) -> Digest {
         let Self {
             learner,
             seed,
             features,
             settings,
-            base,
+            base: _,
         } = self;
         let seed = seed.to_le_bytes();
         let mut fields = vec![
@@ -58,7 +64,7 @@ impl ModelSpec {
             features.as_bytes(),
             settings.as_bytes(),
         ];
-        fields.extend(base.as_deref().map(str::as_bytes));
+        fields.extend(base.map(str::as_bytes));
         Digest::of("tamsin recipe 1", &fields)
     }
 }
@@ -139,7 +145,7 @@ pub enum Keep {
     Head,
 }
 
-/// Some bytes of a model, plain or sealed. Links send only the parts that changed.
+/// Some bytes of a model, plain or sealed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Part {
     digest: Digest,
@@ -276,17 +282,21 @@ pub(crate) fn member_key(secret: &Key, member: &Part) -> Key {
     Digest::of("tamsin member key 1", &[secret, &member.digest().0]).0
 }
 
-/// Names members by their plain bytes. Without their keys, nobody can test a guess at those.
-pub(crate) fn members_digest<'a>(members: impl Iterator<Item = (Key, &'a Part)>) -> Digest {
-    let names: Vec<u8> = members
-        .flat_map(|(key, member)| Digest::of("tamsin member 1", &[&key, &member.digest().0]).0)
-        .collect();
+/// Names a member by its plain bytes. Without its key, nobody can test a guess at those.
+pub(crate) fn member_name(key: &Key, member: &Part) -> Digest {
+    Digest::of("tamsin member 1", &[key, &member.digest().0])
+}
+
+/// Stands for the members with these names, in this order.
+pub fn digest_of_names(names: impl Iterator<Item = Digest>) -> Digest {
+    let names: Vec<u8> = names.flat_map(|name| name.0).collect();
     Digest::of("tamsin members 1", &[&names])
 }
 
 /// The keyed digest of `members`, made at the site whose secret this is.
 fn name_members(secret: &Key, members: &[Part]) -> Digest {
-    members_digest((members.iter()).map(|member| (member_key(secret, member), member)))
+    let name = |member| member_name(&member_key(secret, member), member);
+    digest_of_names(members.iter().map(name))
 }
 
 /// Names a version by its contributions, in order of site.
@@ -311,6 +321,9 @@ pub struct Contribution {
     pub manifest: Manifest,
     /// Its members.
     pub parts: Parts,
+    /// How many of the shared parts, from the first, make up the base. They travel inside offers and
+    /// versions, and the others [apart](crate::Fetch).
+    pub base_parts: usize,
 }
 
 impl Contribution {
@@ -332,7 +345,11 @@ impl Contribution {
             shared: name_members(secret, &parts.shared),
             home: name_members(secret, &parts.home),
         };
-        Self { manifest, parts }
+        Self {
+            manifest,
+            parts,
+            base_parts: 0,
+        }
     }
 }
 

@@ -21,7 +21,10 @@ macro_rules! hex_name {
 
         impl fmt::Display for $name {
             fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-                f.write_str(&hex::encode(self.0))
+                // A storm writes tens of thousands of these, so none is allocated.
+                let mut digits = [0; 2 * $length];
+                hex::encode_to_slice(self.0, &mut digits).expect("each byte has room for two digits");
+                f.write_str(str::from_utf8(&digits).expect("digits are text"))
             }
         }
 

@@ -11,7 +11,7 @@ use crate::sealing::{Sample, Sampling};
 use crate::trail::{DamagedDeposit, Deposit, Deposited, TrailPage, TrailPlace};
 use crate::{
     Digest, ErasureStatus, LogIndex, Manifest, Millis, PatientLink, Position, Preview, Pseudonym,
-    SiteId, Stage, WaitingLink,
+    SiteId, Stage, StatusList, WaitingLink,
 };
 
 /// How far a site has come with a candidate.
@@ -21,6 +21,8 @@ pub struct Progress {
     pub candidate: Digest,
     /// Whether every shard has been trained to the end.
     pub ready: bool,
+    /// How many in a hundred of the site's records it has learned from.
+    pub percent_trained: u8,
     /// Why training fails, if it does.
     pub trouble: Option<String>,
 }
@@ -127,7 +129,7 @@ pub enum Wanted {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Answer {
     /// In the order asked; nothing for a pseudonym that nobody asked to erase.
-    Erasures(Vec<Option<ErasureStatus>>),
+    Erasures(StatusList),
     /// In the order asked, and perhaps only for the first ones; and the sites whose rosters are
     /// unknown, which may hold anyone.
     Preview(Vec<Preview>, Vec<SiteId>),
@@ -152,7 +154,7 @@ pub enum Answer {
     /// The hospitals that keep copies of the ledger.
     Keepers(Keepers),
     /// The whole federation.
-    Network(Network),
+    Network(Box<Network>),
     /// The page, and the length of the whole list.
     Page(Vec<ErasureStatus>, u64),
     /// The erasures, and the bookmark of the last.

@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::encoding::encode;
 use crate::governance::Membership;
 use crate::{
-    Completion, CompletionDetail, ErasureRequest, Origin, PairRemark, PatientLink, Pseudonym,
-    Remark, SiteId,
+    Account, Completion, CompletionDetail, ErasureRequest, Origin, PairRemark, PatientLink,
+    Pseudonym, Remark, SiteId,
 };
 
 /// What a receipt is for.
@@ -34,6 +34,8 @@ pub enum Subject {
     Remark(PairRemark),
     /// More about an erasure that was complete.
     Detail(CompletionDetail),
+    /// A request and how it ended, as one era of the ledger had them.
+    Account(Account),
 }
 
 impl Subject {
@@ -55,6 +57,7 @@ impl Subject {
     fn sender_mut(&mut self) -> Option<&mut SiteId> {
         match self {
             Self::Request(request) | Self::Attributed(request, _) => request.asked_at.as_mut(),
+            Self::Account(account) => account.request.asked_at.as_mut(),
             Self::Link(link) => Some(&mut link.author.site),
             Self::Completion(completion) => completion.holder.as_mut(),
             Self::Detail(detail) => detail.site_mut(),
@@ -88,6 +91,7 @@ impl Receipt {
     pub fn request(&self) -> Option<ErasureRequest> {
         match self.subject {
             Subject::Request(request) | Subject::Attributed(request, _) => Some(request),
+            Subject::Account(account) => Some(account.request),
             Subject::Link(_)
             | Subject::Completion(_)
             | Subject::Detail(_)

@@ -76,8 +76,11 @@ pub enum Remark {
     Bridges { list: [u8; 4], position: Position },
     /// One end is a chart, and a hospital has said what the other end is to it.
     Evidence(Evidence),
-    /// The request at `request` was found to cross between this chart and its number.
+    /// The request at `request` was found to cross between this chart and its number, or has approved
+    /// the draft of this pair, which no link joins.
     Crossed { request: Position },
+    /// Which of the two ends are ids that the hospital of a [limited](Self::Limited) sender gives out.
+    Local([bool; 2]),
 }
 
 impl Remark {

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 /// How far an erasure has come. It only moves forward.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Stage {
     /// The request is durable.
     Accepted,
@@ -14,7 +14,7 @@ pub enum Stage {
 }
 
 /// What a complete erasure found.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Finding {
     /// Some hospital held the person, and has erased them.
@@ -24,7 +24,7 @@ pub enum Finding {
 }
 
 /// The times of a complete erasure, since 1970. The later completion is the greater.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct CompletionTimes {
     /// When it was complete.
     pub completed_ms: u64,

@@ -5,12 +5,12 @@ use std::borrow::Cow;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Addendum, Claim, CompletionTimes, Digest, Finding, Position, Pseudonym, Seal, SiteId, Stage,
-    Tag,
+    Addendum, Claim, CompletionTimes, Digest, Finding, LogIndex, Position, Pseudonym, Seal, SiteId,
+    Stage, Tag,
 };
 
 /// What a client is told of an erasure. It covers the whole person. Times are since 1970.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ErasureStatus {
     /// The identifier, and the erasure's id.
     pub pseudonym: Pseudonym,
@@ -22,7 +22,7 @@ pub struct ErasureStatus {
     pub outcome: Option<Finding>,
     /// The hospitals that could not say whom they had lost when it became complete.
     pub unsure: Vec<SiteId>,
-    /// The holders that have turned up since then, oldest first.
+    /// The holders that have turned up since it was purged, oldest first.
     pub addenda: Vec<Addendum>,
     /// How many identifiers it covers.
     pub identifiers: u32,
@@ -69,14 +69,17 @@ impl ErasureStatus {
 }
 
 /// Lets a site tell the request that caused an erasure from those that only asked for it again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Asker {
     /// The site that took that request.
     pub site: SiteId,
     /// The identifier that the request named, if that was another one of the same person.
     pub erased_with: Option<Pseudonym>,
-    /// See [`Asker::mark`]. Earlier releases did not record who had asked.
+    /// See [`Asker::mark`]. Earlier releases did not record who had asked, and a
+    /// [`StatusList`](crate::StatusList) has it only for the site that took the request.
     pub mark: Option<[u8; 8]>,
+    /// The entry that took that request from a client. Zero if it came back from a lost ledger.
+    pub taken_in: LogIndex,
 }
 
 impl Asker {

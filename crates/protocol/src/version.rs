@@ -1,14 +1,13 @@
 //! A version of the model, as a hub relays it.
 
-use std::sync::Arc;
-
 use serde::{Deserialize, Serialize};
-use tamsin_transparency::{Branch, Hash, Head, verify_inclusion};
+use tamsin_transparency::{Branch, Hash};
 
-use crate::{Digest, Fact, Header, LogIndex, Part, SiteId};
+use crate::encoding::encode;
+use crate::{Digest, Header, LogIndex, SiteId};
 
 /// One contribution from each hospital that has a slot in it.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Version {
     /// Where it was published. Names can recur, so only log indexes are ever compared.
     pub log_index: LogIndex,
@@ -18,13 +17,9 @@ pub struct Version {
     pub spec: Digest,
     /// What each hospital has in service, in order of site.
     pub presence: Vec<Presence>,
-    /// For each contribution in order of site, its cover and then its members, all
-    /// [sealed](crate::sealing). A link sends these apart from the rest.
-    #[serde(skip)]
-    pub parts: Arc<[Part]>,
 }
 
-/// A stopgap's name begins with this many bytes of its version's, inverted.
+/// The name of a subset begins with this many bytes of its version's, inverted.
 const TRACED_BYTES: usize = 24;
 
 impl Version {
@@ -34,10 +29,10 @@ impl Version {
         Digest(name.0.map(|byte| !byte))
     }
 
-    /// The name under which a site serves only some `members` of the version `name`.
-    pub fn name_of_some(name: Digest, members: impl Iterator<Item = Digest>) -> Digest {
-        let members = Vec::from_iter(members.flat_map(|member| member.0));
-        let mut some = Digest::of("tamsin some members", &[&name.0, &members]);
+    /// The name under which a site serves only some members of the version `name`. `subset` must tell
+    /// them from any other members of that version.
+    pub fn name_of_some(name: Digest, subset: &impl Serialize) -> Digest {
+        let mut some = Digest::of("tamsin some members", &[&name.0, &encode(subset)]);
         some.0[..TRACED_BYTES].copy_from_slice(&Self::name_of_base(name).0[..TRACED_BYTES]);
         some
     }
@@ -71,17 +66,4 @@ pub struct Provenance {
     pub fact: Branch,
     /// From the entry to the head that was last sent.
     pub inclusion: Vec<Hash>,
-}
-
-impl Provenance {
-    /// Whether the ledger with this head has `version`, at its log index.
-    pub fn shows(&self, version: &Version, head: Head) -> bool {
-        let Self { header, .. } = self;
-        let fact = Fact::Version { name: version.name };
-        header.log_index == version.log_index
-            && self.fact.root(fact.leaf()) == header.facts
-            && header.log_index.checked_sub(1).is_some_and(|leaf| {
-                verify_inclusion(header.leaf(), leaf, head.size, head.root, &self.inclusion)
-            })
-    }
 }

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use crate::record::measurement_index;
 use crate::{MEASUREMENTS, NotAnId, PatientId, Row, is_padded};
 
 pub(crate) const NAME_BYTES_MAX: usize = 24;
@@ -104,12 +105,9 @@ impl Column {
     }
 
     /// The standard column with exactly this name.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn standard(name: &str) -> Option<Self> {
-        match MEASUREMENTS
-            .iter()
-            .position(|&measurement| measurement == name)
-        {
+        match measurement_index(name) {
             Some(index) => Some(Self::Measurement(index)),
             None => [Self::Hour, Self::Patient, Self::Encounter, Self::Label]
                 .into_iter()

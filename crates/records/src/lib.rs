@@ -13,6 +13,7 @@ mod files;
 mod header;
 pub mod headings;
 mod ids;
+mod json_cursor;
 mod listing;
 mod numbers;
 mod panics;

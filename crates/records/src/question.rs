@@ -3,13 +3,8 @@
 //! Reading it costs more than the model does, so it goes straight into rows, with no tree and no
 //! strings.
 
-use std::cell::Cell;
-use std::fmt;
-
-use serde::de::{self, DeserializeSeed, Deserializer, IgnoredAny, MapAccess, SeqAccess, Visitor};
-use serde_json::value::RawValue;
-
 use crate::delimited::write_number;
+use crate::json_cursor::Cursor;
 use crate::{Column, Columns, Error, Fault, Labels, MEASUREMENT_COUNT, Row, STAY_HOURS_MAX};
 
 /// A request for one stay's risk at its last hour.
@@ -28,19 +23,71 @@ pub fn parse_question(body: &[u8], columns: &Columns) -> Result<Question, Error>
         line: 1,
         character: error.valid_up_to(),
     })?;
-    let blame = Blame::default();
-    let mut json = serde_json::Deserializer::from_str(text);
-    match json
-        .deserialize_map(Body(&blame, columns))
-        .and_then(|question| json.end().map(|()| question))
-    {
-        Ok(question) if question.hours.is_empty() => Err(Error::NoHours),
-        Ok(question) => Ok(question),
-        Err(error) => Err(blame.0.take().unwrap_or(Error::Json {
-            line: error.line(),
-            character: error.column(),
-        })),
+    let (mut json, mut question) = (Cursor::new(text), Question::default());
+    json.object(|json| {
+        let field = json.key()?;
+        json.colon()?;
+        match &*field {
+            "hours" => question.hours = read_hours(json, columns)?,
+            "explain" => question.explain = json.value()?,
+            _ => _ = json.skip()?,
+        }
+        Ok(())
+    })?;
+    json.end()?;
+    if question.hours.is_empty() {
+        return Err(Error::NoHours);
     }
+    Ok(question)
+}
+
+fn read_hours(json: &mut Cursor, columns: &Columns) -> Result<Vec<Row>, Error> {
+    let mut rows: Vec<Row> = Vec::with_capacity(24);
+    json.list(|json| {
+        let number = rows.len() as u64 + 1;
+        let row = read_hour(json, columns, number)?;
+        if rows.last().is_some_and(|last| last.hour >= row.hour) {
+            return Err(Fault::OutOfOrder.at(number, Column::Hour));
+        }
+        if rows.len() == STAY_HOURS_MAX {
+            return Err(Error::StayTooLong);
+        }
+        rows.push(row);
+        Ok(())
+    })?;
+    Ok(rows)
+}
+
+/// `number` is the row's place in the list, counted from 1.
+fn read_hour(json: &mut Cursor, columns: &Columns, number: u64) -> Result<Row, Error> {
+    const HOUR_BIT: u64 = 1 << MEASUREMENT_COUNT;
+    let (mut row, mut seen) = (Row::empty(0), 0);
+    json.object(|json| {
+        let name = json.key()?;
+        let Some(column) = columns.named(&name) else {
+            return Err(Error::unknown_column(number, &name));
+        };
+        let bit = match column {
+            Column::Measurement(index) | Column::Further(index, _) => 1 << index,
+            Column::Hour => HOUR_BIT,
+            // A client may pass whole records; a prediction needs nothing else of them.
+            Column::Patient | Column::Encounter | Column::Label => {
+                json.colon()?;
+                return json.skip().map(drop);
+            }
+        };
+        if seen & bit != 0 {
+            return Err(Fault::Repeated.at(number, column));
+        }
+        seen |= bit;
+        json.colon()?;
+        let stored = column.store(json.number()?, Labels::Optional, &mut row);
+        stored.map_err(|fault| fault.at(number, column))
+    })?;
+    if seen & HOUR_BIT == 0 {
+        return Err(Fault::Empty.at(number, Column::Hour));
+    }
+    Ok(row)
 }
 
 impl Columns {
@@ -69,164 +116,4 @@ impl Columns {
 /// [`Columns::to_question`] with the standard columns.
 pub fn to_question(hours: &[Row]) -> Vec<u8> {
     Columns::default().to_question(hours)
-}
-
-/// Carries our error past serde, whose own errors quote the input.
-#[derive(Default)]
-struct Blame(Cell<Option<Error>>);
-
-impl Blame {
-    #[cold]
-    fn on<E: de::Error>(&self, error: Error) -> E {
-        self.0.set(Some(error));
-        E::custom("refused")
-    }
-}
-
-/// Lets a visitor be its own seed.
-macro_rules! seed {
-    ($visitor:ident, $deserialize:ident) => {
-        impl<'de> DeserializeSeed<'de> for $visitor<'_> {
-            type Value = <Self as Visitor<'de>>::Value;
-
-            #[inline]
-            fn deserialize<D: Deserializer<'de>>(
-                self,
-                deserializer: D,
-            ) -> Result<Self::Value, D::Error> {
-                deserializer.$deserialize(self)
-            }
-        }
-    };
-}
-
-seed!(Hours, deserialize_seq);
-seed!(Hour, deserialize_map);
-seed!(Key, deserialize_str);
-
-struct Body<'a>(&'a Blame, &'a Columns);
-
-#[derive(serde::Deserialize)]
-#[serde(field_identifier, rename_all = "lowercase")]
-enum Field {
-    Hours,
-    Explain,
-    #[serde(other)]
-    Other,
-}
-
-impl<'de> Visitor<'de> for Body<'_> {
-    type Value = Question;
-
-    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str("an object")
-    }
-
-    fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Question, A::Error> {
-        let mut question = Question::default();
-        while let Some(field) = map.next_key()? {
-            match field {
-                Field::Hours => question.hours = map.next_value_seed(Hours(self.0, self.1))?,
-                Field::Explain => question.explain = map.next_value()?,
-                Field::Other => _ = map.next_value::<IgnoredAny>()?,
-            }
-        }
-        Ok(question)
-    }
-}
-
-struct Hours<'a>(&'a Blame, &'a Columns);
-
-impl<'de> Visitor<'de> for Hours<'_> {
-    type Value = Vec<Row>;
-
-    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str("a list of hours")
-    }
-
-    fn visit_seq<A: SeqAccess<'de>>(self, mut list: A) -> Result<Vec<Row>, A::Error> {
-        let mut rows: Vec<Row> = Vec::with_capacity(24);
-        while let Some(row) = list.next_element_seed(Hour {
-            blame: self.0,
-            columns: self.1,
-            number: rows.len() as u64 + 1,
-        })? {
-            if rows.last().is_some_and(|last| last.hour >= row.hour) {
-                return Err(self
-                    .0
-                    .on(Fault::OutOfOrder.at(rows.len() as u64 + 1, Column::Hour)));
-            }
-            if rows.len() == STAY_HOURS_MAX {
-                return Err(self.0.on(Error::StayTooLong));
-            }
-            rows.push(row);
-        }
-        Ok(rows)
-    }
-}
-
-#[derive(Clone, Copy)]
-struct Hour<'a> {
-    blame: &'a Blame,
-    columns: &'a Columns,
-    number: u64,
-}
-
-impl<'de> Visitor<'de> for Hour<'_> {
-    type Value = Row;
-
-    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str("an hour")
-    }
-
-    fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Row, A::Error> {
-        const HOUR_BIT: u64 = 1 << MEASUREMENT_COUNT;
-        let refuse = |fault: Fault, column| self.blame.on(fault.at(self.number, column));
-        let mut row = Row::empty(0);
-        let mut seen = 0;
-        while let Some(column) = map.next_key_seed(Key(self))? {
-            let bit = match column {
-                Column::Measurement(index) | Column::Further(index, _) => 1 << index,
-                Column::Hour => HOUR_BIT,
-                // A client may pass whole records; a prediction needs nothing else of them.
-                Column::Patient | Column::Encounter | Column::Label => {
-                    map.next_value::<IgnoredAny>()?;
-                    continue;
-                }
-            };
-            if seen & bit != 0 {
-                return Err(refuse(Fault::Repeated, column));
-            }
-            seen |= bit;
-            // As raw text, because serde would give up the whole body at a value such as 1e999.
-            let cell = match map.next_value::<&RawValue>()?.get() {
-                "null" => Some(f64::NAN),
-                text => text.parse().ok(),
-            };
-            column
-                .store(cell, Labels::Optional, &mut row)
-                .map_err(|f| refuse(f, column))?;
-        }
-        if seen & HOUR_BIT == 0 {
-            Err(refuse(Fault::Empty, Column::Hour))
-        } else {
-            Ok(row)
-        }
-    }
-}
-
-struct Key<'a>(Hour<'a>);
-
-impl Visitor<'_> for Key<'_> {
-    type Value = Column;
-
-    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str("a column's name")
-    }
-
-    #[inline]
-    fn visit_str<E: de::Error>(self, name: &str) -> Result<Column, E> {
-        (self.0.columns.named(name))
-            .ok_or_else(|| self.0.blame.on(Error::unknown_column(self.0.number, name)))
-    }
 }

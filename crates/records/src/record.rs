@@ -8,14 +8,34 @@ use crate::screening::DEMOGRAPHICS;
 /// federation has declared in its [`Columns`](crate::Columns).
 pub const MEASUREMENT_COUNT: usize = 55;
 
-/// The standard measurements' column names, in the order of [`Row::values`].
-#[rustfmt::skip]
-pub const MEASUREMENTS: [&str; 39] = [
+/// Declares the standard measurements once, both as a list and as a search. The search is written
+/// out name by name, so that it compiles to a few comparisons of integers.
+macro_rules! measurements {
+    ($($name:literal,)+) => {
+        /// The standard measurements' column names, in the order of [`Row::values`].
+        pub const MEASUREMENTS: [&str; 39] = [$($name),+];
+
+        /// Where `name` is in [`MEASUREMENTS`].
+        #[inline(always)]
+        pub(crate) fn measurement_index(name: &str) -> Option<usize> {
+            let mut indices = 0..;
+            $(
+                let index = indices.next();
+                if name == $name {
+                    return index;
+                }
+            )+
+            None
+        }
+    };
+}
+
+measurements! {
     "HR", "O2Sat", "Temp", "SBP", "MAP", "DBP", "Resp", "EtCO2", "BaseExcess", "HCO3", "FiO2", "pH", "PaCO2",
     "SaO2", "AST", "BUN", "Alkalinephos", "Calcium", "Chloride", "Creatinine", "Bilirubin_direct", "Glucose",
     "Lactate", "Magnesium", "Phosphate", "Potassium", "Bilirubin_total", "TroponinI", "Hct", "Hgb", "PTT",
     "WBC", "Fibrinogen", "Platelets", "Age", "Gender", "Unit1", "Unit2", "HospAdmTime",
-];
+}
 
 /// One hour of one stay.
 #[derive(Clone, Copy, Debug)]
@@ -36,6 +56,15 @@ impl Row {
 
     /// Stands for a value that its source has taken back, in a load of whole stays.
     pub const WITHDRAWN: f32 = f32::NEG_INFINITY;
+
+    /// In a load of whole stays, a row without values whose hour is this or more stands for something
+    /// that the source has retracted. The rest of its hour tells it from other retractions.
+    pub const FIRST_RETRACTION: u32 = 1 << 31;
+
+    /// Whether it [stands for a retraction](Self::FIRST_RETRACTION).
+    pub fn is_retraction(&self) -> bool {
+        self.hour >= Self::FIRST_RETRACTION && !self.has_values()
+    }
 
     /// Whether it has any value that could be stored.
     pub fn has_values(&self) -> bool {

@@ -77,7 +77,7 @@ impl Columns {
     }
 
     /// The column with exactly this name.
-    #[inline]
+    #[inline(always)]
     pub fn named(&self, name: &str) -> Option<Column> {
         Column::standard(name).or_else(|| {
             let place = self.further.iter().position(|it| it.as_str() == name)?;

@@ -140,6 +140,17 @@ impl Doubts {
         }
     }
 
+    /// The doubts that any of these rows has.
+    pub fn union(rows: &[Self]) -> Self {
+        rows.iter().fold(Self::default(), |all, row| Self {
+            impossible: all.impossible | row.impossible,
+            unreadable: all.unreadable | row.unreadable,
+            is_child: all.is_child | row.is_child,
+            follows_gap: all.follows_gap | row.follows_gap,
+            is_unmeasured: all.is_unmeasured | row.is_unmeasured,
+        })
+    }
+
     /// Whether `doubt` is among them.
     pub fn has(&self, doubt: Doubt) -> bool {
         let has_bit =
@@ -163,19 +174,7 @@ pub fn screen(stay: &mut [Row]) -> Vec<Doubts> {
     let (mut follows_gap, mut is_child, mut is_measured) = (false, false, false);
     let (mut measured_hour, mut further) = (0, [f32::NAN; MEASUREMENT_COUNT - MEASUREMENTS.len()]);
     for row in stay {
-        let mut doubts = Doubts::default();
-        for (index, value) in row.values.iter_mut().enumerate() {
-            let (least, most) = possible(index);
-            // Both comparisons are false for a missing value.
-            if *value < least || *value > most {
-                if value.is_finite() {
-                    doubts.impossible |= 1 << index;
-                } else {
-                    doubts.unreadable |= 1 << index;
-                }
-                *value = f32::NAN;
-            }
-        }
+        let doubts = leave_out_impossible(row);
         let is_known = |index: usize| !row.values[index].is_nan();
         is_measured = is_measured || row.is_measured();
         if is_known(AGE) {
@@ -206,7 +205,43 @@ pub fn screen(stay: &mut [Row]) -> Vec<Doubts> {
     all
 }
 
-/// A further column's unit is unknown, so any finite value passes.
+fn leave_out_impossible(row: &mut Row) -> Doubts {
+    // Both comparisons are false for a missing value.
+    let is_outside =
+        |index: usize, value: f32| (value < LIMITS.0[index]) | (value > LIMITS.1[index]);
+    let mut doubts = Doubts::default();
+    // Most rows have no such value, and a count without branches finds that in vector steps.
+    let outside =
+        (0..MEASUREMENT_COUNT).map(|index| u32::from(is_outside(index, row.values[index])));
+    if outside.sum::<u32>() == 0 {
+        return doubts;
+    }
+    for (index, value) in row.values.iter_mut().enumerate() {
+        if is_outside(index, *value) {
+            if value.is_finite() {
+                doubts.impossible |= 1 << index;
+            } else {
+                doubts.unreadable |= 1 << index;
+            }
+            *value = f32::NAN;
+        }
+    }
+    doubts
+}
+
+/// The least that each of [`Row::values`] can be, and the most. A further column's unit is unknown,
+/// so any finite value passes.
+const LIMITS: ([f32; MEASUREMENT_COUNT], [f32; MEASUREMENT_COUNT]) = {
+    let (mut least, mut most) = ([f32::MIN; MEASUREMENT_COUNT], [f32::MAX; MEASUREMENT_COUNT]);
+    let mut index = 0;
+    while index < POSSIBLE.len() {
+        (_, least[index], most[index]) = POSSIBLE[index];
+        index += 1;
+    }
+    (least, most)
+};
+
+/// The least and the most that the value at this index can be.
 #[inline]
 pub(crate) fn possible(index: usize) -> (f32, f32) {
     POSSIBLE

@@ -54,13 +54,13 @@ impl Site {
             .map_err(|_| Error::stopping())??;
         // A removed hospital publishes nothing, and is at rest whenever its engine is.
         let is_removed = self.with_rules(|rules| rules.is_removed()).await?;
-        let is_at_rest = |status: &Status| status.settled || is_removed && status.engine.idle;
+        let is_at_rest = |status: &Status| status.is_at_rest || is_removed && status.engine.idle;
         let patience = if pause_loads && !is_removed {
             SETTLING
         } else {
             Duration::ZERO
         };
-        let before = self.status_once_settled(patience).await?;
+        let before = self.status_once_at_rest(patience).await?;
         let (extract, annex) = self.proof(Wanted::Extract { nonce }).await?;
         let after = self.status().await?;
         let (layout, learner) = (after.engine.layout)

@@ -27,6 +27,8 @@ pub(crate) async fn report_progress(site: Site) {
             let progress = Progress {
                 candidate,
                 ready,
+                percent_trained: (100 * status.candidate_rows / status.records.max(1)).min(100)
+                    as u8,
                 trouble: status
                     .trouble
                     .or(installed.err().map(|error| error.to_string())),

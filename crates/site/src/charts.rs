@@ -1,5 +1,7 @@
 //! Telling the hubs which numbers this hospital's charts carry.
 
+use std::collections::BTreeSet;
+
 use tamsin_protocol::{Asserted, Assertion, Identifier, LinkAction, Linked, Relation, Traits};
 use tamsin_records::PatientId;
 
@@ -84,7 +86,14 @@ impl Site {
     ) -> Result<Linked, Error> {
         // Each identifier brings a remark as well as a word.
         let weight = |chart: &Assertion| 2 * (1 + chart.others.len());
-        self.send_in_batches(who, is_limited, LinkAction::Assert, charts, weight)
-            .await
+        self.send_in_batches(
+            who,
+            is_limited,
+            BTreeSet::new(),
+            LinkAction::Assert,
+            charts,
+            weight,
+        )
+        .await
     }
 }

@@ -7,7 +7,7 @@ use tamsin_learn::blend::Bundle;
 use tamsin_learn::ensemble::MemberStatus;
 use tamsin_learn::{Combiner, Learner, Model, budget};
 use tamsin_protocol::sealing::Members;
-use tamsin_protocol::{Budget, Contribution, Digest, Parts, SiteId, Version};
+use tamsin_protocol::{Budget, Digest, Parts, SiteId, Version};
 
 use crate::error::Error;
 use crate::extent::{Extent, Makeup, Seating};
@@ -27,26 +27,34 @@ pub(crate) struct Verdicts {
     /// Hospitals whose members are all refused.
     refused: BTreeMap<SiteId, String>,
     members: Vec<(SiteId, MemberStatus)>,
+    /// For each member that has yet to arrive, its hospital.
+    missing: Vec<SiteId>,
 }
 
 impl Verdicts {
-    fn seating(&self, site: SiteId) -> Seating {
-        let members = self.members.iter().filter(|(owner, _)| *owner == site);
-        let left_out = members
-            .clone()
-            .filter(|(_, member)| member.refusal.is_some());
-        let left_out = left_out.count() as u32;
-        Seating {
-            is_refused: self.refused.contains_key(&site),
-            served: members.count() as u32 - left_out,
-            left_out,
+    fn seatings(&self) -> BTreeMap<SiteId, Seating> {
+        let mut seatings = BTreeMap::<SiteId, Seating>::new();
+        for &site in self.refused.keys() {
+            seatings.entry(site).or_default().is_refused = true;
         }
+        for (site, member) in &self.members {
+            let seating = seatings.entry(*site).or_default();
+            match member.refusal {
+                Some(_) => seating.left_out += 1,
+                None => seating.served += 1,
+            }
+        }
+        for &site in &self.missing {
+            seatings.entry(site).or_default().left_out += 1;
+        }
+        seatings
     }
 
-    /// The digests of the members that are served.
-    pub(crate) fn served(&self) -> impl Iterator<Item = Digest> {
-        let members = self.members.iter().map(|(_, member)| member);
-        members.filter_map(|member| member.refusal.is_none().then_some(member.part))
+    /// The hospitals and digests of the members that are served.
+    pub(crate) fn served(&self) -> Vec<(SiteId, Digest)> {
+        let members = self.members.iter();
+        let served = members.filter(|(_, member)| member.refusal.is_none());
+        served.map(|(site, member)| (*site, member.part)).collect()
     }
 
     /// As of now: a member can also fail in a prediction.
@@ -82,7 +90,11 @@ pub(crate) struct ServingPlan {
 /// The version as it would be if no member were in service, under a name of its own.
 pub(crate) fn without_members(version: &Version, members: &Members) -> (Version, Members) {
     let (mut version, mut members) = (version.clone(), members.clone());
-    version.name = Version::name_of_base(version.name);
+    // A member that arrives later can still make its hospital unreadable, base and all.
+    version.name = match members.unreadable.is_empty() {
+        true => Version::name_of_base(version.name),
+        false => Version::name_of_some(version.name, &("bases but", &members.unreadable)),
+    };
     for presence in &mut version.presence {
         presence.shards_serving = 0;
     }
@@ -94,8 +106,7 @@ pub(crate) fn without_members(version: &Version, members: &Members) -> (Version,
             members: Parts::default(),
             ..Bundle::unpack(&own.parts).unwrap_or_default()
         };
-        let (manifest, parts) = (own.manifest.clone(), bundle.pack());
-        *own = Arc::new(Contribution { manifest, parts });
+        Arc::make_mut(own).parts = bundle.pack();
     }
     (version, members)
 }
@@ -174,10 +185,13 @@ impl Combining {
         self.note(Verdicts {
             refused: unreadable.chain(refused).collect(),
             members: combined.members.into_iter().map(with_site).collect(),
+            missing: members.missing.iter().map(|&(site, _)| site).collect(),
         });
 
         let model = combined.model.ok_or_else(|| {
-            Error::unavailable(if self.verdicts.left_out().is_empty() {
+            Error::unavailable(if !members.missing.is_empty() {
+                "there is no model yet, because its members are still on their way to this site"
+            } else if self.verdicts.left_out().is_empty() {
                 "there is no model yet, because no trained records are in service"
             } else {
                 "there is no model, because its members are left out; the site's status says why"
@@ -190,13 +204,15 @@ impl Combining {
 
     fn extent(&self, version: &Version, learner: &dyn Learner) -> Extent {
         let makeup = match learner.base() {
+            // Members that have no weight are not missed.
+            Some(_) if learner.blending().weight == 0.0 => Makeup::BaseAlone,
             Some(_) => Makeup::MembersOverBase,
             None if self.verdicts.members.is_empty() => Makeup::BaseAlone,
             None => Makeup::MembersAlone,
         };
         // Other hospitals' members that stay at home are no part of this site's model.
         let has_members_of = |site| site == self.site || learner.blending().shared;
-        let mut hospitals = Vec::new();
+        let (mut hospitals, mut seatings) = (Vec::new(), self.verdicts.seatings());
         for mut presence in version.presence.iter().copied() {
             if !has_members_of(presence.site) {
                 (presence.shards_serving, presence.shards_total) = (0, 0);
@@ -204,7 +220,10 @@ impl Combining {
                     .share_serving
                     .take_if(|_| makeup == Makeup::MembersAlone);
             }
-            hospitals.push((presence, self.verdicts.seating(presence.site)));
+            hospitals.push((
+                presence,
+                seatings.remove(&presence.site).unwrap_or_default(),
+            ));
         }
         Extent::new(&hospitals, makeup, self.min_share)
     }

@@ -64,6 +64,7 @@ pub(crate) struct Driver {
     offered_log: std::sync::mpsc::SyncSender<Lineage>,
     config: Arc<SiteConfig>,
     systems: Arc<ArcSwap<Systems>>,
+    standby: Arc<crate::standby::Post>,
     leader: Option<(LinkId, mpsc::Sender<ToHub>)>,
     last_leader: Arc<AtomicU8>,
     waiters: HashMap<CallId, Waiter>,
@@ -111,6 +112,7 @@ impl Driver {
             offered_log: served_log::start(site.config.data_dir.join(served_log::OFFERED))?,
             config: Arc::clone(&site.config),
             systems: Arc::clone(&site.systems),
+            standby: Arc::clone(&site.standby),
             leader: None,
             last_leader: Arc::clone(&site.last_leader),
             waiters: HashMap::new(),
@@ -234,6 +236,10 @@ impl Driver {
     }
 
     fn carry_out(&mut self) {
+        // This comes first, so that the standby never takes the place of a model that a removal withdraws.
+        self.standby
+            .is_removed
+            .store(self.rules.is_removed(), Ordering::SeqCst);
         for output in self.rules.take_outputs() {
             match output {
                 Output::Send(message) => {

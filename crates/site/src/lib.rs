@@ -25,6 +25,7 @@ mod log_writer;
 mod padding;
 mod paired_file;
 mod persons;
+mod process_file;
 mod proofs;
 mod proposals;
 mod records;
@@ -32,7 +33,9 @@ mod recovery_log;
 mod runs;
 mod served_log;
 mod serving;
+pub mod standby;
 mod status;
+mod stopping;
 mod systems;
 mod withheld;
 mod witness;
@@ -51,6 +54,7 @@ pub use error::{Error, StartError};
 pub use extent::Extent;
 pub use identifiers::Names;
 use input::Input;
+use process_file::ProcessFile;
 pub use proposals::{PROPOSAL_LIFETIME, Standing, Unsigned};
 pub use records::LoadCounts;
 use recovery_log::RecoveryLog;
@@ -94,6 +98,8 @@ pub struct Site {
     engine: Arc<Engine>,
     custody: Arc<Custody>,
     serving: Arc<Serving>,
+    process_file: Option<Arc<ProcessFile>>,
+    standby: Arc<standby::Post>,
     /// Replaced by the driver whenever the configuration changes.
     systems: Arc<ArcSwap<Systems>>,
     /// Why the driver does not follow the layout in the settings file, if it does not.
@@ -129,9 +135,18 @@ impl Site {
         let (hubs, origin) = (&config.trust.hubs, &config.trust.origin);
         (memory.witnessed).take_if(|head| !hubs.iter().any(|hub| head.is_by(hub, origin)));
         let may_be_old = memory.may_be_old;
-        let settings = rules_settings(&config, getrandom::u64().map_err(StartError::Random)?);
+        let run = getrandom::u64().map_err(StartError::Random)?;
+        let settings = rules_settings(&config, run);
         let serving = Arc::new(Serving::new());
-        let rules = rules::Site::new(settings, memory);
+        let mut rules = rules::Site::new(settings, memory);
+        let process_file = ProcessFile::claim(&config.data_dir, run);
+        match &process_file {
+            Ok(process_file) => rules.note_ended_runs(&process_file.ended_runs),
+            Err(error) => {
+                tracing::warn!(%error, "cannot tell whether this site's last process has \
+                ended, so erasures may wait for its lease")
+            }
+        }
         let systems = Systems::of(&config, rules.governance(), rules.declarations());
         let has_news = Arc::new(tokio::sync::Notify::new());
         let (mirror, news) = (config.mirror.as_deref(), Arc::clone(&has_news));
@@ -146,9 +161,11 @@ impl Site {
         let site = Self {
             custody: custody.map_err(StartError::Workers)?,
             systems: Arc::new(ArcSwap::from_pointee(systems)),
+            standby: Arc::new(standby::Post::new(&config.folder, rules.is_removed())),
             config: Arc::new(config),
             engine: Arc::new(engine),
             serving,
+            process_file: process_file.ok().map(Arc::new),
             layout_trouble: Arc::default(),
             last_leader: Arc::default(),
             loads: Arc::default(),
@@ -164,6 +181,7 @@ impl Site {
         layout::watch(&site.config, &site.inputs);
         tokio::spawn(runs::keep_listed(site.clone(), has_news));
         tokio::spawn(changeover::report_progress(site.clone()));
+        tokio::spawn(standby::watch(site.clone()));
         tokio::spawn(records::scrub(Arc::clone(&site.engine)));
         Ok(site)
     }
@@ -209,15 +227,14 @@ impl Site {
         loop {
             let rest = &orders[accepted.len()..];
             let some = persons::batches(rest, CALL_PATIENTS_MAX, persons::weight)[0];
-            // The leader may take only the first ones, but it takes at least one.
-            let answers = |statuses: &[ErasureStatus]| {
-                let asked = some.iter().take(statuses.len().max(1));
-                let taken = statuses.iter().map(|status| status.pseudonym);
-                taken.eq(asked.map(|order| order.pseudonym))
-            };
-            match self.call(ClientRequest::Erase(some.to_vec())).await? {
-                Reply::Accepted(statuses) if answers(&statuses) => accepted.extend(statuses),
-                other => return Err(other.into()),
+            let reply = self.call(ClientRequest::Erase(some.to_vec())).await?;
+            let ordered = &pseudonyms[accepted.len()..][..some.len()];
+            if let Reply::Accepted(list) = &reply
+                && let Some(statuses) = list.of_accepted(ordered)
+            {
+                accepted.extend(statuses);
+            } else {
+                return Err(reply.into());
             }
             if accepted.len() == orders.len() {
                 break;
@@ -245,9 +262,19 @@ impl Site {
         &self,
         pseudonyms: Vec<Pseudonym>,
     ) -> Result<Vec<Option<ErasureStatus>>, Error> {
+        self.lookup_after(pseudonyms, None).await
+    }
+
+    /// The same, once all of them have reached the stage in `wait`, or its time is over.
+    pub async fn lookup_after(
+        &self,
+        pseudonyms: Vec<Pseudonym>,
+        wait: Option<(Stage, Duration)>,
+    ) -> Result<Vec<Option<ErasureStatus>>, Error> {
+        let wait = wait.map(|(stage, limit)| (stage, limit.as_millis() as u64));
         let mut statuses = Vec::with_capacity(pseudonyms.len());
         for pseudonyms in pseudonyms.chunks(CALL_PATIENTS_MAX) {
-            statuses.extend(self.statuses(pseudonyms.to_vec(), None).await?);
+            statuses.extend(self.statuses(pseudonyms.to_vec(), wait).await?);
         }
         Ok(statuses)
     }
@@ -315,11 +342,14 @@ impl Site {
         pseudonyms: Vec<Pseudonym>,
         wait: Option<(Stage, u64)>,
     ) -> Result<Vec<Option<ErasureStatus>>, Error> {
-        let asked = pseudonyms.len();
-        match self.ask(Query::Erasures { pseudonyms, wait }).await? {
-            Answer::Erasures(statuses) if statuses.len() == asked => Ok(statuses),
-            other => Err(other.into()),
+        let named = pseudonyms.clone();
+        let answer = self.ask(Query::Erasures { pseudonyms, wait }).await?;
+        if let Answer::Erasures(list) = &answer
+            && let Some(statuses) = list.of(&named)
+        {
+            return Ok(statuses);
         }
+        Err(answer.into())
     }
 
     async fn done(&self, request: ClientRequest) -> Result<(), Error> {

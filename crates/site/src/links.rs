@@ -2,15 +2,15 @@
 //! to.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use tamsin_node::link;
-use tamsin_node::wire::{self, Exchange, Inbox};
+use tamsin_node::wire::{self, Inbox};
 use tamsin_node::{SiteConfig, Trust};
-use tamsin_protocol::{Part, ToHub, ToSite};
-use tokio::sync::{Semaphore, mpsc, watch};
+use tamsin_protocol::{ToHub, ToSite};
+use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep};
 
 use crate::input::{Input, LinkId};
@@ -21,32 +21,18 @@ const BACKOFF_MAX: Duration = Duration::from_millis(500);
 /// A hub's messages beyond this many wait on the link until the driver has caught up.
 const MESSAGES_MAX: usize = 256;
 
-/// The parts of the last version from any hub, for as long as the site holds that version anyway.
-type LastParts = watch::Sender<Option<Weak<[Part]>>>;
-
 pub(crate) fn start(config: &Arc<SiteConfig>, inputs: &mpsc::UnboundedSender<Input>) {
-    let last_parts = LastParts::default();
     for hub in 1..=config.hubs.len() as u8 {
-        tokio::spawn(keep_linked(
-            Arc::clone(config),
-            hub,
-            last_parts.clone(),
-            inputs.clone(),
-        ));
+        tokio::spawn(keep_linked(Arc::clone(config), hub, inputs.clone()));
     }
 }
 
-async fn keep_linked(
-    config: Arc<SiteConfig>,
-    hub: u8,
-    last_parts: LastParts,
-    inputs: mpsc::UnboundedSender<Input>,
-) {
+async fn keep_linked(config: Arc<SiteConfig>, hub: u8, inputs: mpsc::UnboundedSender<Input>) {
     static LINKS: AtomicU64 = AtomicU64::new(0);
     let mut backoff = BACKOFF_MIN;
     while !inputs.is_closed() {
         let (link, dialled_at) = (LINKS.fetch_add(1, Ordering::Relaxed), Instant::now());
-        match converse(&config, hub, link, &last_parts, &inputs).await {
+        match converse(&config, hub, link, &inputs).await {
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                 tracing::warn!(hub, %error, "dropped a link")
             }
@@ -67,16 +53,14 @@ async fn converse(
     config: &SiteConfig,
     hub: u8,
     link: LinkId,
-    last_parts: &LastParts,
     inputs: &mpsc::UnboundedSender<Input>,
 ) -> io::Result<()> {
     let (reader, writer) = link::dial(config, hub).await?;
     let (outbox, queue) = mpsc::channel(wire::OUTBOX_MESSAGES);
-    let exchange = Exchange::default();
-    let inbox = Inbox::new(reader).sharing(&exchange);
+    let inbox = Inbox::new(reader);
     tokio::select! {
-        ended = wire::send_all_in(&exchange, writer, queue) => ended,
-        ended = receive_all(&config.trust, hub, link, inbox, last_parts, outbox, inputs) => ended,
+        ended = wire::send_all(writer, queue) => ended,
+        ended = receive_all(&config.trust, hub, link, inbox, outbox, inputs) => ended,
     }
 }
 
@@ -85,7 +69,6 @@ async fn receive_all(
     hub: u8,
     link: LinkId,
     mut inbox: Inbox,
-    last_parts: &LastParts,
     outbox: mpsc::Sender<ToHub>,
     inputs: &mpsc::UnboundedSender<Input>,
 ) -> io::Result<()> {
@@ -93,18 +76,12 @@ async fn receive_all(
     let ToSite::Greeting = inbox.receive().await? else {
         return Err(invalid("the hub spoke before it greeted"));
     };
-    if let Some(parts) = last_parts.borrow().as_ref().and_then(Weak::upgrade) {
-        inbox.keep(&parts);
-    }
     _ = inputs.send(Input::Greeted(link, hub, outbox));
     let room = Arc::new(Semaphore::new(MESSAGES_MAX));
     loop {
         let message: ToSite = inbox.receive().await?;
         if !message.is_authentic(&trust.hubs[usize::from(hub) - 1], &trust.origin) {
             return Err(invalid("a head is not signed by the hub"));
-        }
-        if let ToSite::Version { version, .. } = &message {
-            last_parts.send_replace(Some(Arc::downgrade(&version.parts)));
         }
         let place = Arc::clone(&room)
             .acquire_owned()

@@ -1,11 +1,14 @@
 //! Linking identifiers into persons, and asking what an erasure would find.
 
+use std::collections::BTreeSet;
+
 use tamsin_protocol::hub::CALL_PATIENTS_MAX;
 use tamsin_protocol::site::ClientRequest;
 use tamsin_protocol::{
     Answer, Identifier, LinkAction, LinkChange, LinkRefusal, Linked, PERSON_IDENTIFIERS_MAX,
     PatientLink, Position, Preview, Pseudonym, Query, Reply, SiteId, Tag, WaitingLink,
 };
+use tamsin_records::PatientId;
 
 use crate::{Error, Site};
 
@@ -14,7 +17,8 @@ const CALL_LINKS: usize = 10_000;
 
 impl Site {
     /// Makes, restores or withdraws the links within each list, as `action` says, in the name of
-    /// `who`, who may be [limited](LinkChange::is_limited) to speaking for this hospital.
+    /// `who`, who may be [limited](LinkChange::is_limited) to speaking for this hospital. The lists
+    /// were made of `ids`.
     ///
     /// Many lists take several ledger writes, so a failure may leave the earlier ones changed.
     /// Sending them again is safe.
@@ -24,6 +28,7 @@ impl Site {
         is_limited: bool,
         action: fn(Vec<Vec<Identifier>>) -> LinkAction,
         lists: &[Vec<Identifier>],
+        ids: &[PatientId],
     ) -> Result<Linked, Error> {
         let is_too_long = |list: &Vec<_>| list.len() > PERSON_IDENTIFIERS_MAX;
         if let Some(row) = lists.iter().position(is_too_long) {
@@ -31,7 +36,16 @@ impl Site {
             return Err(Error::Link { row, refusal });
         }
         let weight = |list: &Vec<Identifier>| LinkChange::links_in(list).max(1);
-        self.send_in_batches(who, is_limited, action, lists, weight)
+        let mut named = BTreeSet::new();
+        let local = ids
+            .iter()
+            .filter(|&id| is_limited && named.insert(id.split().0));
+        let systems = self.known_systems();
+        let local = local
+            .filter(|id| systems.is_of_this_hospital(id))
+            .filter_map(|id| systems.key(id).0);
+        let local_systems = local.map(|system| self.tag_of(system)).collect();
+        self.send_in_batches(who, is_limited, local_systems, action, lists, weight)
             .await
     }
 
@@ -40,6 +54,7 @@ impl Site {
         &self,
         who: &str,
         is_limited: bool,
+        local_systems: BTreeSet<Tag>,
         action: fn(Vec<Row>) -> LinkAction,
         rows: &[Row],
         weight: fn(&Row) -> usize,
@@ -50,6 +65,7 @@ impl Site {
             let linked = self
                 .send_links(LinkChange {
                     is_limited,
+                    local_systems: local_systems.clone(),
                     ..change
                 })
                 .await;

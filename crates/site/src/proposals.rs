@@ -176,6 +176,13 @@ impl Site {
         Ok(candidate.map(|(training, _)| Change::Abandon(training)))
     }
 
+    /// The length of a lease that the hospitals have agreed on. A hub is asked first, since this site may
+    /// not have heard of the latest change.
+    pub async fn agreed_lease_ms(&self) -> Result<u64, Error> {
+        self.ask(Query::Proposals).await?;
+        self.with_rules(|rules| rules.lease_ms()).await
+    }
+
     /// The training plans that the hospitals have approved, as last heard.
     pub async fn plans(&self) -> Result<TrainingPlans, Error> {
         let plans = self.with_rules(|rules| rules.plans().cloned()).await?;

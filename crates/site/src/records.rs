@@ -35,6 +35,8 @@ pub struct LoadCounts {
     pub left_out: u64,
     /// The first row, counted from 1, of each stay that has such a row.
     pub stays_left_out: Vec<u64>,
+    /// The first row of each stay of a table that another patient seems to have too.
+    pub stays_duplicated: Vec<u64>,
     /// Stored values that a load of whole stays took out.
     pub values_removed: u64,
     /// The first row, counted from 1, of each whole stay that was refused.
@@ -72,6 +74,7 @@ impl Site {
         pseudonyms: Vec<Pseudonym>,
         as_of: AsOf,
     ) -> Result<LoadCounts, Error> {
+        self.refuse_stays_of_standby(&batch)?;
         let mut patients: BTreeMap<Pseudonym, Vec<Stay>> = BTreeMap::new();
         let mut sent: BTreeMap<Pseudonym, u64> = BTreeMap::new();
         // For each of a patient's stays, its first row in the request.
@@ -88,7 +91,11 @@ impl Site {
         for (pseudonym, stay, _) in loaded.left_out {
             counts.stays_left_out.push(first_rows[&pseudonym][stay]);
         }
+        for (pseudonym, stay, _) in loaded.duplicated {
+            counts.stays_duplicated.push(first_rows[&pseudonym][stay]);
+        }
         counts.stays_left_out.sort_unstable();
+        counts.stays_duplicated.sort_unstable();
         Ok(counts)
     }
 
@@ -100,6 +107,7 @@ impl Site {
         mode: LoadMode,
         as_of: AsOf,
     ) -> Result<LoadCounts, Error> {
+        self.refuse_stays_of_standby(&batch)?;
         // Encounters are compared within a system, however its name was spelt.
         let systems = self.known_systems();
         for stay in &mut batch.stays {

@@ -7,6 +7,9 @@
 //! While a version's members are slow to load, its base is made ready as a *stopgap*, which serves
 //! only if the older version has lost its lease. Without a base, the stopgap is those of its members
 //! that the older version has too.
+//!
+//! A version may come with only some of its members. If those are too few to answer with, it waits,
+//! and the older version serves until more have arrived or its lease has run out.
 
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -78,7 +81,9 @@ struct Leased {
     verdicts: Verdicts,
     /// Its members, for a stopgap that has no base.
     loaded: Option<Mutex<Combining>>,
+    /// Under the name of what is served of it.
     version: Version,
+    lacks_members: bool,
     lease: Arc<Lease>,
 }
 
@@ -87,6 +92,7 @@ pub(crate) struct Installed {
     pub(crate) log_index: LogIndex,
     pub(crate) name: Digest,
     pub(crate) leased: bool,
+    pub(crate) lacks_members: bool,
     is_stopgap: bool,
 }
 
@@ -174,6 +180,7 @@ impl Serving {
             log_index: current.version.log_index,
             name: current.version.name,
             leased: current.lease.is_live(),
+            lacks_members: current.lacks_members,
         })
     }
 
@@ -191,22 +198,57 @@ impl Serving {
         loaded.has_combined(spec).then_some(loaded)
     }
 
-    /// The version before lives on until its last prediction ends.
-    fn replace(&self, combining: &mut Combining, delivery: Option<Delivery>) {
+    /// The version before lives on until its last prediction ends. Gives the delivery back if it would
+    /// refuse predictions for want of members, while that version can still answer them.
+    fn replace(&self, combining: &mut Combining, delivery: Option<Delivery>) -> Option<Delivery> {
         let Some(delivery) = delivery else {
             combining.forget();
             self.current.store(None);
-            return self.watermark.store(0, Ordering::SeqCst);
+            self.watermark.store(0, Ordering::SeqCst);
+            return None;
         };
         let model = combining.model(&delivery.version, &delivery.members, delivery.plan.as_ref());
+        let lacks_members = !delivery.members.missing.is_empty();
+        if model.is_err() && lacks_members && self.answers_below(delivery.watermark) {
+            return Some(delivery);
+        }
+        let mut version = delivery.version;
+        version.name = delivery.members.served_name(version.name);
         self.current.store(Some(Arc::new(Leased {
             model,
             verdicts: combining.verdicts().clone(),
             loaded: combining.loaded_only().map(Mutex::new),
-            version: delivery.version,
+            version,
+            lacks_members,
             lease: delivery.lease,
         })));
         self.watermark.store(delivery.watermark, Ordering::SeqCst);
+        None
+    }
+
+    /// Whether predictions are answered from a version before `watermark`, which is on its last lease.
+    fn answers_below(&self, watermark: LogIndex) -> bool {
+        live(&self.current)
+            .is_some_and(|current| current.model.is_ok() && current.lease.log_index < watermark)
+    }
+}
+
+/// Installs the newest delivery, and tries one that had to wait again from time to time.
+fn install_all(
+    serving: &Serving,
+    mut combining: Combining,
+    queue: &mpsc::Receiver<Option<Delivery>>,
+) {
+    let mut waiting = None;
+    loop {
+        let delivery = match queue.recv_timeout(Duration::from_millis(STOPGAP_AFTER_MS)) {
+            Ok(first) => queue.try_iter().fold(first, |_, later| later),
+            Err(RecvTimeoutError::Timeout) if waiting.is_some() => waiting.take(),
+            Err(RecvTimeoutError::Timeout) => continue,
+            Err(RecvTimeoutError::Disconnected) => return,
+        };
+        drop(waiting);
+        waiting = serving.replace(&mut combining, delivery);
     }
 }
 
@@ -268,7 +310,7 @@ impl Delivery {
             let mut combining = serving.loaded_only(self.version.spec)?;
             let model = combining.model(&self.version, &self.members, Some(plan));
             let mut version = self.version.clone();
-            version.name = Version::name_of_some(version.name, combining.verdicts().served());
+            version.name = Version::name_of_some(version.name, &combining.verdicts().served());
             (model, version)
         };
         Some(Arc::new(Leased {
@@ -276,6 +318,7 @@ impl Delivery {
             verdicts: Verdicts::default(),
             loaded: None,
             version,
+            lacks_members: true,
             lease: Arc::clone(&self.lease),
         }))
     }
@@ -294,7 +337,7 @@ pub(crate) struct Installer {
 impl Installer {
     pub(crate) fn start(
         serving: Arc<Serving>,
-        mut combining: Combining,
+        combining: Combining,
         inputs: UnboundedSender<Input>,
     ) -> io::Result<Self> {
         let (duplicates, queue) = mpsc::channel();
@@ -305,14 +348,7 @@ impl Installer {
         let (deliveries, queue) = mpsc::channel::<Option<Delivery>>();
         std::thread::Builder::new()
             .name("installer".into())
-            .spawn(move || {
-                while let Ok(first) = queue.recv() {
-                    serving.replace(
-                        &mut combining,
-                        queue.try_iter().fold(first, |_, later| later),
-                    );
-                }
-            })?;
+            .spawn(move || install_all(&serving, combining, &queue))?;
         Ok(Self {
             deliveries,
             duplicates,
@@ -417,6 +453,7 @@ mod tests {
             verdicts: Verdicts::default(),
             loaded: None,
             version,
+            lacks_members: false,
             lease,
         })));
         serving.watermark.store(watermark, Ordering::SeqCst);
@@ -678,8 +715,8 @@ mod tests {
             }
         };
         let name_of = |log_index, models: &[u8]| {
-            let members = models.iter().map(|model| part(model).digest());
-            Version::name_of_some(name(log_index), members)
+            let members = models.iter().map(|model| (SiteId(2), part(model).digest()));
+            Version::name_of_some(name(log_index), &Vec::from_iter(members))
         };
 
         install(1, [1, 2, 4]);
@@ -701,5 +738,42 @@ mod tests {
             std::thread::sleep(Duration::from_millis(5));
         }
         assert_eq!(answer().value, 111.0);
+    }
+
+    #[test]
+    fn a_version_with_too_few_members_waits_only_while_the_older_one_has_its_lease() {
+        let (serving, (inputs, _inbox)) = (Serving::new(), tokio::sync::mpsc::unbounded_channel());
+        let learner = SlowToLoad {
+            has_begun: Arc::new(Barrier::new(1)),
+            may_end: Arc::new(Barrier::new(1)),
+            is_ensemble: true,
+        };
+        let delivery = Delivery {
+            version: Version::default(),
+            members: Members {
+                missing: vec![(SiteId(2), Digest::default())],
+                ..Members::default()
+            },
+            plan: Some(ServingPlan {
+                learner: Arc::new(learner),
+                budget: Budget::WHOLE,
+            }),
+            watermark: 2,
+            lease: Arc::new(Lease {
+                log_index: 2,
+                until: Millis::MAX.into(),
+                inputs: inputs.clone(),
+            }),
+        };
+        let mut combining = Combining::new(SiteId(1), None);
+        serve(&serving, &inputs, 1, 1);
+        let waiting = serving.replace(&mut combining, Some(delivery));
+        assert_eq!(serving.predict(|_| ()).unwrap().version, Digest([1; 32]));
+
+        let older = Arc::downgrade(&serving.current.load_full().unwrap().lease);
+        older.upgrade().unwrap().until.store(0, Ordering::SeqCst);
+        assert!(serving.replace(&mut combining, waiting).is_none());
+        let refusal = serving.predict(|_| ()).unwrap_err().to_string();
+        assert!(refusal.contains("on their way") && older.upgrade().is_none());
     }
 }

@@ -22,6 +22,8 @@ pub struct Status {
     pub version: Option<Digest>,
     /// Nothing is left to train, purge or publish, and that version has the site's latest
     /// contribution.
+    pub is_at_rest: bool,
+    /// The same, and all of that version's members have arrived.
     pub settled: bool,
     /// The number of the hub that the site is in session with, if any.
     pub leader: Option<u8>,
@@ -29,6 +31,8 @@ pub struct Status {
     pub records_missing: bool,
     /// How many hubs are voting, as last heard.
     pub hubs_voting: u32,
+    /// The length of a lease that the hospitals have agreed on.
+    pub lease_ms: u64,
     /// What an operator should know about its dealings with the hubs.
     pub trouble: Option<Trouble>,
     /// Why it does not follow the layout in its settings file, if it does not.
@@ -49,14 +53,18 @@ impl Site {
         let layout_trouble = self.layout_trouble.load().as_deref().cloned();
         self.with_rules(move |rules| {
             let installed = serving.installed();
+            let is_at_rest =
+                engine.idle && installed.is_some_and(|installed| installed.is_final(rules));
+            let lacks_members = installed.is_some_and(|installed| installed.lacks_members);
             Status {
                 refusal: serving.predict(|_| ()).err(),
                 version: installed.map(|installed| installed.name),
-                settled: engine.idle
-                    && installed.is_some_and(|installed| installed.is_final(rules)),
+                is_at_rest,
+                settled: is_at_rest && !lacks_members && rules.has_all_members(),
                 leader: rules.is_connected().then(|| leader.load(Ordering::Relaxed)),
                 records_missing: rules.records_missing() || rules.has_unknown_loss(),
                 hubs_voting: rules.hubs_voting(),
+                lease_ms: rules.lease_ms(),
                 trouble: rules.trouble().cloned(),
                 layout_trouble,
                 left_out: serving.left_out(),
@@ -82,12 +90,12 @@ impl Site {
         .await
     }
 
-    /// The status once the site has settled, or else when `patience` has run out.
-    pub(crate) async fn status_once_settled(&self, patience: Duration) -> Result<Status, Error> {
+    /// The status once the site is at rest, or else when `patience` has run out.
+    pub(crate) async fn status_once_at_rest(&self, patience: Duration) -> Result<Status, Error> {
         let deadline = Instant::now() + patience;
         loop {
             let status = self.status().await?;
-            if status.settled || Instant::now() >= deadline {
+            if status.is_at_rest || Instant::now() >= deadline {
                 return Ok(status);
             }
             // The signal can come early, ahead of the engine's last report, so the status decides.

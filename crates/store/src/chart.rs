@@ -6,6 +6,7 @@ use tamsin_protocol::holding::RowHash;
 use tamsin_records::{MEASUREMENT_COUNT, Row};
 
 use crate::history::{History, of_hour};
+use crate::join::SentHour;
 use crate::keys::Secret;
 
 /// A row's mask has a bit for each measurement that is present, and then this one for its label.
@@ -19,12 +20,20 @@ pub struct Chart {
     pub stays: BTreeMap<u128, Vec<Row>>,
     /// Empty, unless it came from [`Frame::chart_with_history`](crate::Frame::chart_with_history).
     pub history: History,
+    /// The hours that the load under way has sent, by stay, until it is [signed](Self::sign).
+    pub(crate) just_sent: Vec<(u128, SentHour)>,
 }
 
 impl Chart {
     /// How many rows all the stays have.
     pub fn rows(&self) -> u64 {
         self.stays.values().map(|rows| rows.len() as u64).sum()
+    }
+
+    /// Each stay and hour that has a record.
+    pub fn hours(&self) -> impl Iterator<Item = (u128, u32)> {
+        let stays = self.stays.iter();
+        stays.flat_map(|(&encounter, rows)| rows.iter().map(move |row| (encounter, row.hour)))
     }
 
     /// A stay's rows, which may be none.
@@ -42,6 +51,12 @@ impl Chart {
             return 0;
         }
         let stay = self.stays.entry(encounter).or_default();
+        // Nearly every load brings only later hours, in order.
+        let all = stay.last().into_iter().chain(rows);
+        if all.is_sorted_by(|earlier, later| earlier.hour < later.hour) {
+            stay.extend(rows.iter().map(canonical));
+            return rows.len() as u64;
+        }
         let (mut changed, mut added) = (0, BTreeMap::new());
         for row in rows.iter().map(canonical) {
             let before = match stay.binary_search_by_key(&row.hour, |held| held.hour) {
@@ -89,21 +104,21 @@ impl Chart {
             bytes.extend(encounter.to_le_bytes());
             bytes.extend((rows.len() as u32).to_le_bytes());
             for row in rows {
-                let present = || {
-                    row.values
-                        .iter()
-                        .enumerate()
-                        .filter(|(_, value)| !value.is_nan())
-                };
+                let columns = row.values.iter().enumerate();
+                let mut present = columns.fold(0, |mask, (column, value)| {
+                    mask | u64::from(!value.is_nan()) << column
+                });
                 let label = if row.label == Some(true) {
                     LABEL_BIT
                 } else {
                     0
                 };
-                let mask = present().fold(label, |mask, (column, _)| mask | 1 << column);
                 bytes.extend(row.hour.to_le_bytes());
-                bytes.extend(&mask.to_le_bytes()[..MASK_BYTES]);
-                present().for_each(|(_, value)| bytes.extend(value.to_le_bytes()));
+                bytes.extend(&(present | label).to_le_bytes()[..MASK_BYTES]);
+                while present != 0 {
+                    bytes.extend(row.values[present.trailing_zeros() as usize].to_le_bytes());
+                    present &= present - 1;
+                }
             }
         }
         bytes
@@ -121,8 +136,10 @@ impl Chart {
             }
             stays.insert(encounter, rows);
         }
-        let history = History::default();
-        Some(Self { stays, history })
+        Some(Self {
+            stays,
+            ..Self::default()
+        })
     }
 }
 

@@ -3,11 +3,15 @@
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::thread;
 
 use rustix::fs::FallocateFlags;
 
 use crate::Error;
+
+/// The most syncs that [`Disk::sync_each`] has under way at once.
+const SYNCS_AT_ONCE: usize = 8;
 
 /// A file system. Nothing is durable until it is synced: content by its file, names by their
 /// folder.
@@ -40,6 +44,11 @@ pub trait Disk: Send + Sync {
     fn free_bytes(&self, folder: &Path) -> Result<u64, Error>;
     /// A number to name a file by, which no copy of this disk has used or will use.
     fn unique_number(&self) -> u64;
+
+    /// Syncs each of `paths`, in any order or all at once, and gives their results in order.
+    fn sync_each(&self, paths: &[PathBuf]) -> Vec<Result<(), Error>> {
+        paths.iter().map(|path| self.sync(path)).collect()
+    }
 
     /// Tells a folder from any other that may come to have its path. `None` if none can.
     fn identity(&self, _folder: &Path) -> Result<Option<(u64, u64)>, Error> {
@@ -135,6 +144,29 @@ impl Disk for SystemDisk {
             .map_err(Error::disk("sync", path))
     }
 
+    /// Syncs that are under way together share the device's flushes.
+    fn sync_each(&self, paths: &[PathBuf]) -> Vec<Result<(), Error>> {
+        let in_turn = |paths: &[PathBuf]| Vec::from_iter(paths.iter().map(|path| self.sync(path)));
+        let mut shares = paths.chunks(paths.len().div_ceil(SYNCS_AT_ONCE).max(1));
+        let own_share = shares.next().unwrap_or_default();
+        thread::scope(|scope| {
+            let start = |share| {
+                let builder = thread::Builder::new().name("tamsin-sync".to_owned());
+                (share, builder.spawn_scoped(scope, move || in_turn(share)))
+            };
+            let others = Vec::from_iter(shares.map(start));
+            let mut results = in_turn(own_share);
+            for (share, thread) in others {
+                results.extend(match thread {
+                    Ok(thread) => thread.join().expect("a sync does not panic"),
+                    // The system has no room for another thread.
+                    Err(_) => in_turn(share),
+                });
+            }
+            results
+        })
+    }
+
     fn drop_cache(&self, path: &Path) -> Result<(), Error> {
         let advise = |file| {
             Ok(rustix::fs::fadvise(
@@ -204,5 +236,23 @@ fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
             Ok(None)
         }
         other => other.map(Some),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_of_many_syncs_has_its_own_result() {
+        let file = Path::new(env!("CARGO_MANIFEST_DIR")).join("Cargo.toml");
+        // Nothing can be opened beneath a plain file.
+        let impossible = file.join("beneath");
+        for count in [0, 1, 2, SYNCS_AT_ONCE, 3 * SYNCS_AT_ONCE + 1] {
+            let fails = Vec::from_iter((0..count).map(|number| number % 3 == 1));
+            let path = |&fails: &bool| if fails { &impossible } else { &file }.clone();
+            let results = SystemDisk.sync_each(&Vec::from_iter(fails.iter().map(path)));
+            assert_eq!(Vec::from_iter(results.iter().map(Result::is_err)), fails);
+        }
     }
 }

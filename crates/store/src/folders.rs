@@ -12,7 +12,11 @@ use crate::frame::{ALIGNMENT_BYTES, Frame};
 use crate::keys::Secret;
 use crate::{Error, salvage};
 
-const FORMAT: &str = "v2";
+/// Begins the name of each new segment. A release refuses a folder with a name that it does not know,
+/// so raise this with every new kind of frame, which earlier releases would wipe as damage.
+const FORMAT: u8 = 3;
+/// The earliest that was released.
+const FIRST_FORMAT: u8 = 2;
 /// Loads leave this much of a disk free: for an erasure's new checkpoints, for compaction, and for
 /// file systems that need room even to overwrite.
 const SLACK_BYTES: u64 = 16 << 20;
@@ -21,7 +25,21 @@ const SLACK_BYTES: u64 = 16 << 20;
 const CONSENT_NAME: &str = "give-up-unreadable";
 
 /// Names a segment file.
-pub type SegmentId = u64;
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SegmentId {
+    format: u8,
+    /// In bytes, so that the index needs no padding for it.
+    number: [u8; 8],
+}
+
+impl SegmentId {
+    pub(crate) fn new(number: u64) -> Self {
+        Self {
+            format: FORMAT,
+            number: number.to_be_bytes(),
+        }
+    }
+}
 
 /// Some bytes of a segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -48,8 +66,8 @@ pub struct Folders {
     pub(crate) secret: Secret,
     /// The site's own, and then its mirror's.
     pub paths: Vec<PathBuf>,
-    /// Names the format and the key. Without it, another site's records would be wiped as damage.
-    prefix: String,
+    /// Is in each segment's name. Without it, another site's records would be wiped as damage.
+    key_hash: u32,
     /// What each path led to when it was pinned.
     identities: Vec<Option<(u64, u64)>>,
 }
@@ -57,12 +75,12 @@ pub struct Folders {
 impl Folders {
     /// Touches no file.
     pub fn new(disk: Arc<dyn Disk>, secret: Secret, paths: Vec<PathBuf>) -> Self {
-        let prefix = format!("{FORMAT}-{:08x}-", secret.short_hash("folder", &[]) as u32);
+        let key_hash = secret.short_hash("folder", &[]) as u32;
         Self {
             disk,
             secret,
             paths,
-            prefix,
+            key_hash,
             identities: Vec::new(),
         }
     }
@@ -86,7 +104,8 @@ impl Folders {
     }
 
     pub(crate) fn file(&self, folder: &Path, segment: SegmentId) -> PathBuf {
-        folder.join(format!("{}{segment:016x}", self.prefix))
+        let (format, number) = (segment.format, u64::from_be_bytes(segment.number));
+        folder.join(format!("v{format}-{:08x}-{number:016x}", self.key_hash))
     }
 
     /// A segment's file in each folder.
@@ -98,19 +117,18 @@ impl Folders {
 
     /// The segments that one folder has. Fails if it has a file of any other kind.
     pub fn segments(&self, folder: &Path) -> Result<Vec<SegmentId>, Error> {
-        let parse = |name: &String| {
-            let id = name
-                .strip_prefix(&self.prefix)
-                .and_then(|id| SegmentId::from_str_radix(id, 16).ok())
-                // Another spelling of a segment's number would name a file that is never read.
-                .filter(|&id| self.file(folder, id) == folder.join(name));
-            id.ok_or_else(|| Error::Foreign(folder.join(name)))
+        let parse = |name: &str| {
+            let (_, digits) = name.rsplit_once('-')?;
+            let number = u64::from_str_radix(digits, 16).ok()?.to_be_bytes();
+            let mut ids = (FIRST_FORMAT..=FORMAT).map(|format| SegmentId { format, number });
+            // Another spelling of a segment's number would name a file that is never read.
+            ids.find(|&id| self.file(folder, id) == folder.join(name))
         };
         self.disk
             .list(folder)?
             .iter()
             .filter(|name| *name != salvage::PROBE_NAME && *name != CONSENT_NAME)
-            .map(parse)
+            .map(|name| parse(name).ok_or_else(|| Error::Foreign(folder.join(name))))
             .collect()
     }
 

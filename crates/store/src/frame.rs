@@ -15,6 +15,7 @@ use tamsin_protocol::{Holding, Pseudonym};
 
 use crate::chart::{Chart, take};
 use crate::keys::Secret;
+use crate::likeness::Likeness;
 use crate::notes::{MAGIC, Notes, is_magic};
 
 /// Frames start at multiples of this, which is how a scan finds the next one after damage.
@@ -30,6 +31,8 @@ pub struct Summary {
     pub rows: u32,
     /// It depends on the order of past loads, so training must never read it.
     pub holding: Holding,
+    /// Those of the patient's stays.
+    pub(crate) likenesses: Box<[Likeness]>,
 }
 
 /// A patient's encoded records, known to be intact.
@@ -63,13 +66,14 @@ impl Frame {
             fingerprint: fingerprint(secret, pseudonym, &body),
             rows: chart.rows() as u32,
             holding: notes.0.clone(),
+            likenesses: chart.likenesses(),
         };
         Self {
             pseudonym,
             sequence,
             summary,
             magic: MAGIC,
-            notes: Notes::encode(&notes.0, &notes.1, &chart.history).into(),
+            notes: Notes::encode(&notes.0, &notes.1, chart).into(),
             body: body.into(),
         }
     }
@@ -144,11 +148,14 @@ impl Frame {
         let body = rest.get(..length)?;
         let intact = check == secret.short_hash("frame", &[&bytes[..HEADER_BYTES + notes_length]])
             && claimed == fingerprint(secret, pseudonym, body);
-        let (holding, _) = intact.then(|| Notes::take_holding(magic, notes).ok())??;
+        let mut unread = notes;
+        let (holding, likenesses) =
+            intact.then(|| Notes::take_for_index(magic, &mut unread).ok())??;
         let summary = Summary {
             fingerprint: claimed,
             rows,
             holding,
+            likenesses,
         };
         let frame = Self {
             pseudonym,

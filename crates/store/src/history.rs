@@ -10,6 +10,8 @@ use tamsin_records::{MEASUREMENT_COUNT, Row};
 
 use crate::chart::Chart;
 use crate::join::SinceLoss;
+use crate::likeness::Likeness;
+use crate::sendings::StaySendings;
 use crate::times::StayTimes;
 
 /// The count of a cell that was changed on the sender's word alone. Counts from before and after such
@@ -29,6 +31,13 @@ pub struct History {
     times: BTreeMap<u128, StayTimes>,
     /// Kept only while confirmed records are missing.
     pub since_loss: Option<SinceLoss>,
+    /// The last load of each stay's hours.
+    pub(crate) sendings: BTreeMap<u128, StaySendings>,
+    /// The stays and hours that came back with an old copy, and that no load has sent since. They
+    /// are kept only while records count as missing.
+    pub unvouched: BTreeSet<(u128, u32)>,
+    /// The likeness of each stay that has one.
+    pub(crate) likenesses: BTreeMap<u128, Likeness>,
 }
 
 /// What a whole stay would do to a chart. [`Chart::apply`] does it.

@@ -7,6 +7,7 @@ use tamsin_protocol::{Holding, Pseudonym};
 
 use crate::folders::{Extent, SegmentId};
 use crate::frame::Summary;
+use crate::likeness::Likeness;
 
 /// A patient's present frame.
 #[derive(Clone, PartialEq, Eq)]
@@ -47,6 +48,8 @@ pub struct Index {
     pub(crate) degraded: BTreeSet<Pseudonym>,
     /// Frames that no entry points to any more, and that have yet to be wiped.
     pub(crate) dead: Vec<Extent>,
+    /// The likenesses of the entries' stays, each with its patient.
+    likenesses: BTreeSet<(Likeness, Pseudonym)>,
 }
 
 impl Index {
@@ -73,6 +76,12 @@ impl Index {
         entries.filter(|(pseudonym, _)| !self.set_aside.contains(pseudonym))
     }
 
+    /// Whether more than one patient has a stay with this likeness.
+    pub fn is_under_several_patients(&self, likeness: Likeness) -> bool {
+        let patients = (likeness, Pseudonym([0; 16]))..=(likeness, Pseudonym([u8::MAX; 16]));
+        self.likenesses.range(patients).nth(1).is_some()
+    }
+
     /// Returns the entry that this one replaces, whose frame is then dead.
     pub fn insert(&mut self, pseudonym: Pseudonym, entry: Entry) -> Option<Entry> {
         let old = self.entries.get(&pseudonym).cloned();
@@ -81,6 +90,9 @@ impl Index {
         self.rows += u64::from(entry.summary.rows);
         self.patients += u64::from(entry.summary.rows > 0);
         self.frameless.remove(&pseudonym);
+        for &likeness in &entry.summary.likenesses {
+            self.likenesses.insert((likeness, pseudonym));
+        }
         self.entries.insert(pseudonym, entry);
         old
     }
@@ -162,6 +174,9 @@ impl Index {
 
     fn take_entry(&mut self, pseudonym: Pseudonym) -> Option<Entry> {
         let entry = self.entries.remove(&pseudonym)?;
+        for &likeness in &entry.summary.likenesses {
+            self.likenesses.remove(&(likeness, pseudonym));
+        }
         self.rows -= u64::from(entry.summary.rows);
         self.patients -= u64::from(entry.summary.rows > 0);
         self.damaged.remove(&pseudonym);

@@ -17,7 +17,7 @@ pub struct SinceLoss {
     /// What had been confirmed.
     pub missed: Holding,
     /// The hours that were sent, by stay.
-    hours: BTreeMap<u128, BTreeMap<u32, Sendings>>,
+    hours: BTreeMap<u128, BTreeMap<u32, StatedTimes>>,
     /// The stays that were removed, or vouched for as whole. They speak for every hour.
     replaced: BTreeSet<u128>,
     /// The stays whose present labels came with a whole stay.
@@ -33,12 +33,13 @@ pub(crate) struct WholeLoad {
 
 /// The times with which an hour was sent.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct Sendings {
+struct StatedTimes {
     latest_ms: Option<u64>,
     has_one_without_time: bool,
 }
 
 /// An hour of a load that a chart has taken.
+#[derive(Clone, Copy)]
 pub(crate) struct SentHour {
     pub hour: u32,
     pub time_ms: Option<u64>,
@@ -58,18 +59,22 @@ impl SinceLoss {
 }
 
 impl Chart {
-    /// Adds a load's hours to the chart's [`SinceLoss`], if it has one.
+    /// Notes the hours that a load has sent, also in the chart's [`SinceLoss`] if it has one.
     pub(crate) fn note_sent(&mut self, encounter: u128, sent: &[SentHour], replaces_stay: bool) {
+        for &sent in sent {
+            self.just_sent.push((encounter, sent));
+            self.history.unvouched.remove(&(encounter, sent.hour));
+        }
         if let Some(mut since) = self.history.since_loss.take() {
             let hours = since.hours.entry(encounter).or_default();
             for sent in sent {
-                let sendings = hours.entry(sent.hour).or_default();
+                let stated = hours.entry(sent.hour).or_default();
                 // An earlier time is kept. If it outranks the missed hour, so does its correction.
                 if sent.is_change {
-                    sendings.has_one_without_time = false;
+                    stated.has_one_without_time = false;
                 }
-                sendings.latest_ms = sendings.latest_ms.max(sent.time_ms);
-                sendings.has_one_without_time |= sent.time_ms.is_none();
+                stated.latest_ms = stated.latest_ms.max(sent.time_ms);
+                stated.has_one_without_time |= sent.time_ms.is_none();
             }
             since.replaced.extend(replaces_stay.then_some(encounter));
             self.history.since_loss = Some(since);
@@ -97,7 +102,7 @@ impl Chart {
     /// none.
     pub fn fill_from(&mut self, other: &Self) {
         for encounter in other.encounters() {
-            if !self.history.visits.contains_key(&encounter) && !self.is_removed(encounter) {
+            if !self.was_sent_whole(encounter) {
                 let news = &other.known_hours(encounter) - &self.known_hours(encounter);
                 self.copy_hours(other, encounter, &news);
             }
@@ -120,11 +125,11 @@ impl Chart {
             let own_hours = self.known_hours(encounter);
             let is_own_newer = |guard: &Guard, hour: u32| {
                 let admits = |time_ms| guard.admits(hour, self.row(encounter, hour), time_ms);
-                let sendings = sent.and_then(|sent| sent.get(&hour));
-                let Sendings {
+                let stated = sent.and_then(|sent| sent.get(&hour));
+                let StatedTimes {
                     mut latest_ms,
                     has_one_without_time,
-                } = sendings.copied().unwrap_or_default();
+                } = stated.copied().unwrap_or_default();
                 if since.replaced.contains(&encounter) {
                     latest_ms = latest_ms.max(replaced_ms);
                 }
@@ -151,6 +156,10 @@ impl Chart {
         self.absorb_visits(missed);
     }
 
+    pub(crate) fn was_sent_whole(&self, encounter: u128) -> bool {
+        self.history.visits.contains_key(&encounter) || self.is_removed(encounter)
+    }
+
     /// Every stay that has, or once had, a record.
     fn encounters(&self) -> BTreeSet<u128> {
         let revised = self.history.versions.keys().map(|&(stay, _)| stay);
@@ -164,13 +173,15 @@ impl Chart {
     }
 
     /// Makes these hours what they are in `other`. One that `other` lacks counts as removed.
-    fn copy_hours(&mut self, other: &Self, encounter: u128, hours: &BTreeSet<u32>) {
+    pub(crate) fn copy_hours(&mut self, other: &Self, encounter: u128, hours: &BTreeSet<u32>) {
         let mut rows = self.stays.remove(&encounter).unwrap_or_default();
         rows.retain(|row| !hours.contains(&row.hour));
         let (mut times, other_times) = (self.times(encounter), other.times(encounter));
         for &hour in hours {
             let (key, row) = ((encounter, hour), other.row(encounter, hour));
             rows.extend(row);
+            self.forget_sending(encounter, hour);
+            self.history.unvouched.remove(&key);
             if let Some(counts) = other.history.versions.get(&key) {
                 self.history.versions.insert(key, counts.clone());
             } else if row.is_none() {
@@ -201,6 +212,9 @@ impl Chart {
     fn absorb_visits(&mut self, other: &Self) {
         for (&encounter, &visit) in &other.history.visits {
             self.history.visits.entry(encounter).or_insert(visit);
+        }
+        for (&encounter, &likeness) in &other.history.likenesses {
+            self.history.likenesses.entry(encounter).or_insert(likeness);
         }
     }
 }

@@ -14,7 +14,8 @@
 //! - [`Folders`] names and scans the segment files, on the site's disk and on its mirror.
 //! - [`Frame`] is a patient's [`Chart`] as bytes, checked by hashes keyed with the [`Secret`].
 //! - [`History`] lies beside the records, and remembers which of them were corrected or removed, and
-//!   as of when. By that, `intake` decides what a load may change, and `join` unites rival charts.
+//!   as of when. By that, `intake` decides what a load may change, and `join` and `sendings` unite
+//!   rival charts. A [`Likeness`] recognises one stay under two patients.
 //! - [`Disk`] is every file call, and [`salvage`] works around blocks that cannot be read.
 //!
 //! Invariant: a frame leaves the index before it is wiped, so a reader that finds a bad frame under
@@ -30,11 +31,13 @@ mod index;
 mod intake;
 mod join;
 mod keys;
+mod likeness;
 mod notes;
 mod open;
 mod rivals;
 pub mod salvage;
 mod scrub;
+mod sendings;
 mod store;
 mod times;
 mod unreadable;
@@ -50,6 +53,7 @@ pub use index::{Entry, Index};
 pub use intake::{StayRefusal, Taken};
 pub use join::SinceLoss;
 pub use keys::Secret;
+pub use likeness::Likeness;
 pub use scrub::Scrub;
 pub use store::Store;
 pub use times::AsOf;

@@ -1,14 +1,16 @@
 //! What a frame has beside the records, in each format that was ever released.
 //!
 //! ```text
-//! TRF2: holding | ancestors | corrections | history
+//! TRF2: holding | ancestors | likenesses | corrections | history
 //! TRF1: holding | corrections | the history's versions and visits, unless it has none
 //! ```
 
 use tamsin_protocol::Holding;
 use tamsin_protocol::holding::Corrections;
 
+use crate::chart::Chart;
 use crate::history::History;
+use crate::likeness::Likeness;
 
 /// Begins every frame that this release makes.
 pub(crate) const MAGIC: [u8; 4] = *b"TRF2";
@@ -26,23 +28,30 @@ pub(crate) struct Notes {
 }
 
 impl Notes {
-    pub fn encode(holding: &Holding, corrections: &Corrections, history: &History) -> Vec<u8> {
-        let notes = (holding, &holding.ancestors, corrections, history);
+    pub fn encode(holding: &Holding, corrections: &Corrections, chart: &Chart) -> Vec<u8> {
+        let for_index = (holding, &holding.ancestors, chart.likenesses());
+        let notes = (for_index, corrections, &chart.history);
         postcard::to_stdvec(&notes).expect("notes are plain data")
     }
 
-    /// The holding with its ancestors, which is all that the index needs, and the other bytes.
-    pub fn take_holding(magic: [u8; 4], bytes: &[u8]) -> postcard::Result<(Holding, &[u8])> {
+    /// Takes what the index needs off the front of `bytes`: the holding with its ancestors, and the
+    /// likenesses.
+    pub fn take_for_index(
+        magic: [u8; 4],
+        bytes: &mut &[u8],
+    ) -> postcard::Result<(Holding, Box<[Likeness]>)> {
         let (mut holding, mut rest) = postcard::take_from_bytes::<Holding>(bytes)?;
+        let mut likenesses = Box::default();
         if magic != FIRST_MAGIC {
-            (holding.ancestors, rest) = postcard::take_from_bytes(rest)?;
+            ((holding.ancestors, likenesses), rest) = postcard::take_from_bytes(rest)?;
         }
-        Ok((holding, rest))
+        *bytes = rest;
+        Ok((holding, likenesses))
     }
 
-    pub fn decode(magic: [u8; 4], bytes: &[u8]) -> postcard::Result<Self> {
-        let (holding, rest) = Self::take_holding(magic, bytes)?;
-        let (corrections, rest) = postcard::take_from_bytes(rest)?;
+    pub fn decode(magic: [u8; 4], mut bytes: &[u8]) -> postcard::Result<Self> {
+        let (holding, _) = Self::take_for_index(magic, &mut bytes)?;
+        let (corrections, rest) = postcard::take_from_bytes(bytes)?;
         let mut history = History::default();
         if magic != FIRST_MAGIC {
             history = postcard::from_bytes(rest)?;

@@ -30,6 +30,9 @@ pub(crate) struct StayTimes {
     pub former_onsets: BTreeSet<Option<u32>>,
     /// Whether a whole stay has corrected a label.
     pub is_relabelled: bool,
+    /// The number and the time of each retraction that came without the value which it takes back.
+    /// A whole stay that is not newer, and does not know of one, may have that value.
+    pub retractions: BTreeMap<u32, u64>,
 }
 
 impl StayTimes {
@@ -79,6 +82,7 @@ impl StayTimes {
         }
         self.former_onsets.extend(&other.former_onsets);
         self.is_relabelled |= other.is_relabelled;
+        self.retractions.extend(&other.retractions);
     }
 }
 

@@ -49,7 +49,7 @@ impl Writer {
         let id = self
             .active
             .take()
-            .unwrap_or_else(|| folders.disk.unique_number());
+            .unwrap_or_else(|| SegmentId::new(folders.disk.unique_number()));
         let segment = self.segments.entry(id).or_default();
         let start = segment.length_bytes;
         let mut bytes = Vec::new();
@@ -150,28 +150,35 @@ impl Writer {
         ensure_expendable: impl Fn(&Path, SegmentId, Range<u64>) -> Result<(), Error>,
     ) -> Result<(), Error> {
         self.clear_leftovers(folders)?;
-        let disk = &folders.disk;
-        while let Some(next) = self.to_wipe.first_entry() {
+        let mut overwritten = Vec::new();
+        let mut result = self.to_wipe.iter().try_for_each(|(file, extents)| {
             // An old copy of a segment may be shorter than its twin, or missing.
-            let length = folders.length(next.key())?;
-            for extent in next
-                .get()
+            let length = folders.length(file)?;
+            for extent in extents
                 .iter()
                 .filter(|extent| u64::from(extent.offset) < length)
             {
                 salvage::zero(
-                    &**disk,
-                    next.key(),
+                    &*folders.disk,
+                    file,
                     extent.offset.into()..extent.end().min(length),
                     length,
-                    |block| ensure_expendable(next.key(), extent.segment, block),
+                    |block| ensure_expendable(file, extent.segment, block),
                 )?;
             }
-            disk.sync(next.key())?;
             folders.ensure_same()?;
-            next.remove();
+            overwritten.push(file.clone());
+            Ok(())
+        });
+        let synced = folders.disk.sync_each(&overwritten);
+        folders.ensure_same()?;
+        for (file, synced) in overwritten.iter().zip(synced) {
+            if synced.is_ok() {
+                self.to_wipe.remove(file);
+            }
+            result = result.and(synced);
         }
-        Ok(())
+        result
     }
 
     /// The segments that are worth rewriting.

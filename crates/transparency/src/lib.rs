@@ -16,4 +16,4 @@ pub use head::Head;
 pub use note::{NoteKey, signed_note, tlog_proof};
 pub use roster::{Roster, RosterProof};
 pub use spool::{Shelf, Spool, Ticket, shelving_while_reading};
-pub use tree::{Branch, Tree, verify_consistency, verify_inclusion};
+pub use tree::{Branch, Tree, root_of, verify_consistency, verify_inclusion};

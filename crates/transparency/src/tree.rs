@@ -126,6 +126,18 @@ impl HashReader for Tree {
     }
 }
 
+/// The root of a [`Tree`] of these leaves. It keeps no inner hash, and so is several times as fast.
+pub fn root_of(leaves: &[Hash]) -> Hash {
+    match leaves {
+        [] => Hash::EMPTY,
+        [only] => *only,
+        _ => {
+            let (left, right) = leaves.split_at(leaves.len().next_power_of_two() / 2);
+            node_hash(root_of(left), root_of(right))
+        }
+    }
+}
+
 /// Whether `proof` shows that `leaf` is at `index` in the tree of `size` leaves with this `root`.
 pub fn verify_inclusion(leaf: Hash, index: u64, size: u64, root: Hash, proof: &[Hash]) -> bool {
     tlog_tiles::check_record(&convert(proof), size, root.into(), index, leaf.into()).is_ok()
@@ -197,6 +209,15 @@ impl<'de> Deserialize<'de> for Tree {
 mod tests {
     use super::*;
     use crate::leaf_hash;
+
+    #[test]
+    fn the_root_of_some_leaves_is_that_of_their_tree() {
+        let leaves = Vec::from_iter((0..70).map(|byte| leaf_hash(&[byte])));
+        let tree = Tree::from_iter(leaves.iter().copied());
+        for size in 0..=leaves.len() {
+            assert_eq!(root_of(&leaves[..size]), tree.root_at(size as u64));
+        }
+    }
 
     fn numbered(size: u64) -> Tree {
         (0..size)

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
-use tamsin_protocol::holding::{Corrections, Load};
+use tamsin_protocol::holding::{Corrections, Load, RowHash};
 use tamsin_protocol::{Holding, Pseudonym};
 use tamsin_records::Stay;
-use tamsin_store::{AsOf, Chart, Entry, Frame, Secret, StayRefusal};
+use tamsin_store::{AsOf, Chart, Entry, Frame, Likeness, Secret, StayRefusal};
 
 use crate::error::Error;
 use crate::resources::Resources;
@@ -78,6 +78,9 @@ impl Patient {
             if mode.is_whole() && chart.stays.contains_key(&encounter) {
                 chart.history.visits.insert(encounter, secret.visit(stay));
             }
+            if let Some(likeness) = chart.note_likeness(secret, encounter, stay) {
+                outcome.duplicated.push((self.pseudonym, index, likeness));
+            }
             outcome.stored += taken.rows_changed;
             outcome.unchanged += rows_sent - taken.rows_changed - taken.rows_left_out;
             outcome.values_removed += taken.values_removed;
@@ -110,6 +113,8 @@ pub struct StoredLoad {
     pub refused: Vec<(Pseudonym, usize, StayRefusal)>,
     /// Likewise the stays of which single rows were left out as outdated, and how many.
     pub left_out: Vec<(Pseudonym, usize, u64)>,
+    /// Likewise the stays that another patient seems to have too.
+    pub duplicated: Vec<(Pseudonym, usize, Likeness)>,
     /// What the disk now has of each patient who was not suppressed.
     pub holdings: Vec<(Pseudonym, Holding)>,
 }
@@ -123,6 +128,7 @@ impl StoredLoad {
         self.values_removed += part.values_removed;
         self.refused.extend(part.refused);
         self.left_out.extend(part.left_out);
+        self.duplicated.extend(part.duplicated);
         self.holdings.extend(part.holdings);
     }
 
@@ -219,6 +225,11 @@ impl Loader {
                 (portion, rows) = (Vec::new(), 0);
             }
         }
+        // Until all were written, this listed every stay that has a likeness.
+        loaded.duplicated.retain(|&(_, _, likeness)| {
+            let index = resources.store.index.read();
+            index.is_under_several_patients(likeness)
+        });
         Ok(loaded)
     }
 
@@ -250,6 +261,8 @@ impl Loader {
         let outcome = patient.enter_into(&mut chart, secret, mode, as_of);
 
         let (after, write_off) = (chart.hashes(secret), mode == LoadMode::WriteOff);
+        let is_unvouched = |row: &RowHash| chart.history.unvouched.contains(&(row.stay, row.hour));
+        let unvouched = Vec::from_iter(after.iter().copied().filter(is_unvouched));
         let notes = Load {
             run: self.run,
             confirmed: confirmed.cloned(),
@@ -259,11 +272,17 @@ impl Loader {
             before: &stored.before,
             after: &after,
             lists_more_hours: chart.history.since_loss != history.since_loss,
+            has_hours_new_to_run: chart.has_hours_new_to(self.run),
+            disputed: &stored.disputed,
+            unvouched: &unvouched,
+            missed: chart.history.since_loss.as_ref().map(|since| &since.missed),
             write_off,
         }
         .holding();
+        chart.sign(notes.0.stamp(), self.run, as_of);
         if !notes.0.has_lost() {
             chart.history.since_loss = None;
+            chart.history.unvouched.clear();
         }
         // A frame that is only old stays as it is, so that a newer one which turns up later still
         // descends from it.

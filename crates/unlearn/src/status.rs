@@ -28,6 +28,9 @@ pub struct Status {
     pub learner: Option<Digest>,
     /// There is a candidate, and each of its shards has been trained to the end.
     pub candidate_ready: bool,
+    /// How many of the records that candidate has learned from so far.
+    #[serde(default)]
+    pub candidate_rows: u64,
     /// The name of that candidate's model spec, ready or not.
     pub candidate: Option<Digest>,
     /// Why some work has failed and is waiting to be tried again.

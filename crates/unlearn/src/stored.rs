@@ -1,10 +1,11 @@
 //! What a load builds on: a patient's frame, or their frames from several histories joined.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use tamsin_protocol::holding::{Corrections, RowHash};
 use tamsin_protocol::{Holding, Pseudonym};
-use tamsin_store::{Chart, Frame, Held, SinceLoss};
+use tamsin_store::{Chart, Frame, Held, Secret, SinceLoss};
 
 use crate::error::Error;
 use crate::resources::Resources;
@@ -17,7 +18,7 @@ pub(crate) struct Stored {
     /// A file with a frame that cannot be read, and may be sound.
     pub unreadable: Option<PathBuf>,
     pub has_rivals: bool,
-    /// The records of the leading frame, and those that only the others have.
+    /// The records of the leading frame, and those of the others that it lacks or that are newer.
     pub chart: Chart,
     /// The notes of the leading frame.
     pub notes: Option<(Holding, Corrections)>,
@@ -27,6 +28,8 @@ pub(crate) struct Stored {
     pub joined: Vec<Holding>,
     /// What the leading frame had missed, if one of those has it.
     pub found: Option<Holding>,
+    /// The rows of those that were not taken, although they may be newer than the leading frame's.
+    pub disputed: Vec<RowHash>,
 }
 
 impl Stored {
@@ -61,28 +64,56 @@ impl Stored {
         stored.chart = leading.chart_with_history();
         stored.notes = Some(leading.notes());
         stored.before = stored.chart.hashes(&resources.secret);
-        if confirmed.is_some_and(|confirmed| !leading.summary.holding.follows(confirmed)) {
-            // Loads were confirmed that this frame's list of hours lacks.
-            stored.chart.history.since_loss = None;
+        let own = &leading.summary.holding;
+        let newest = confirmed.filter(|confirmed| !own.follows(confirmed));
+        match newest {
+            Some(confirmed) => stored.note_missed_loads(own, confirmed),
+            None => stored.chart.assume_sent_up_to(own.stamp()),
         }
         for other in frames {
-            stored.join(other);
+            stored.join(&resources.secret, own, newest.unwrap_or(own), other);
         }
+        stored.disputed.sort_by_key(|row| (row.stay, row.hour));
+        stored.disputed.dedup_by_key(|row| (row.stay, row.hour));
         Ok(stored)
     }
 
-    fn join(&mut self, other: Frame) {
+    /// Loads were `confirmed` of which the leading frame, whose holding is `own`, has no notes.
+    fn note_missed_loads(&mut self, own: &Holding, confirmed: &Holding) {
+        self.chart.history.since_loss = None;
+        self.chart.assume_all_sent_up_to(confirmed.stamp());
+        if may_be_ancestor(own, confirmed) {
+            self.chart.history.unvouched = self.chart.hours().collect();
+        }
+    }
+
+    /// Joins `other` to the leading frame, whose holding is `own`. `newest` is that holding too,
+    /// unless it does not descend from the confirmed one.
+    fn join(&mut self, secret: &Secret, own: &Holding, newest: &Holding, other: Frame) {
         let (mut chart, holding) = (other.chart_with_history(), other.summary.holding);
         let since_loss = &mut self.chart.history.since_loss;
+        // A frame of an earlier release does not say what it has missed, so any row may be of that.
+        let is_loss_unexplained = own == newest && own.has_lost() && since_loss.is_none();
         // A frame that has a loss of its own may have outdated rows, so it can only add hours.
         let has_what_is_missed =
             |since: &mut SinceLoss| !holding.has_lost() && !holding.lacks(&since.missed);
-        match since_loss.take_if(has_what_is_missed) {
-            Some(since) => {
-                self.chart.restore_from(&mut chart, &since);
-                self.found = Some(since.missed);
+        if let Some(since) = since_loss.take_if(has_what_is_missed) {
+            self.chart.restore_from(&mut chart, &since);
+            self.found = Some(since.missed);
+        } else {
+            let earlier_hours = BTreeSet::from_iter(self.chart.hours());
+            if !own.lacks(newest) {
+                chart.assume_sent_up_to(holding.stamp());
+                let disputed = self.chart.adopt_newer_hours(newest, &chart, &holding);
+                let is_disputed = |row: &RowHash| disputed.contains(&(row.stay, row.hour));
+                let rows = chart.hashes(secret).into_iter();
+                self.disputed.extend(rows.filter(is_disputed));
             }
-            None => self.chart.fill_from(&chart),
+            self.chart.fill_from(&chart);
+            if may_be_ancestor(&holding, newest) && !is_loss_unexplained {
+                let added = &BTreeSet::from_iter(self.chart.hours()) - &earlier_hours;
+                self.chart.history.unvouched.extend(added);
+            }
         }
         self.joined.push(holding);
     }
@@ -105,4 +136,8 @@ fn position_of(confirmed: &Holding, frames: &[Frame]) -> Option<usize> {
     let holdings = || frames.iter().map(|frame| &frame.summary.holding);
     let descendant = holdings().position(|holding| holding.follows(confirmed));
     descendant.or_else(|| holdings().position(|holding| holding.has_rows_of(confirmed)))
+}
+
+fn may_be_ancestor(holding: &Holding, newest: &Holding) -> bool {
+    newest.supersedes(holding) || newest.may_follow(holding)
 }

@@ -231,9 +231,9 @@ impl TrainingPlan {
         self.layout == other.layout && self.is_same_model(other)
     }
 
-    /// Whether the two differ in their layout at most.
+    /// Whether the two differ at most in their layout and the members' weight.
     pub(crate) fn is_same_model(&self, other: &Self) -> bool {
-        self.spec == other.spec && self.learner.identity() == other.learner.identity()
+        self.learner.identity() == other.learner.identity() && self.spec.trains_like(&other.spec)
     }
 
     /// Names what this training plan's lineage, and that of its base, have to give. Also says why of
@@ -259,9 +259,15 @@ impl TrainingPlan {
             }
             None => (Vec::new(), members.parts),
         };
+        let base_parts = match self.spec.learner.as_str() {
+            _ if !base_heads.is_empty() => Bundle::shared_base(&parts.shared).len(),
+            ModelSpec::BASE_LEARNER => parts.shared.len(),
+            _ => 0,
+        };
         let (spec, slices) = (self.spec.name(), self.layout.slices);
         let mut contribution =
             Contribution::new(&secret.0, spec, slices, members.heads, base_heads, parts);
+        contribution.base_parts = base_parts;
         contribution.manifest.trimmed = trimmed.iter().map(|&(shard, _)| shard).collect();
         let reason = |(shard, error)| format!("shard {shard}: {error}");
         (contribution, trimmed.into_iter().map(reason).collect())

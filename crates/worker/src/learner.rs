@@ -34,7 +34,7 @@ impl WorkerLearner {
         // On other hardware it is another learner, whose lineage starts from nothing.
         let bits = [&pool.pinned.hardware, &pool.pinned.digest].map(String::as_bytes);
         Ok(Self {
-            identity: Digest::of(CODE_VERSION, &[&spec.name().0, bits[0], bits[1]]),
+            identity: Digest::of(CODE_VERSION, &[&spec.trained().0, bits[0], bits[1]]),
             member_cost,
             pool: Arc::new(pool),
             form,

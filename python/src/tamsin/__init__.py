@@ -6,6 +6,8 @@ Nothing here imports a numerical library, so that a worker can configure them be
 from tamsin.client import (
     Addendum,
     ApprovalRequired,
+    Chart,
+    Charted,
     Client,
     DraftsRefused,
     Erasure,
@@ -24,6 +26,8 @@ from tamsin.learner import Learner, Slice
 __all__ = [
     "Addendum",
     "ApprovalRequired",
+    "Chart",
+    "Charted",
     "Client",
     "DraftsRefused",
     "Erasure",

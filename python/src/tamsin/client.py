@@ -8,8 +8,10 @@ import re
 import subprocess
 import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass, field
-from datetime import datetime
+from datetime import date, datetime
 from pathlib import Path
 from typing import Any, Literal, Protocol
 from urllib.parse import urlencode
@@ -22,6 +24,9 @@ _STATES: list[State] = ["accepted", "fenced", "complete"]
 _PARQUET = "application/vnd.apache.parquet"
 _MAX_DECISIONS = 500
 _MAX_IDS = 50_000
+_MAX_CERTIFICATES = 32
+_CERTIFICATE_REQUESTS_AT_ONCE = 4
+_RECORD_SEPARATOR = b"\x1e"
 # Well within a site's 64 MiB even if nothing compresses.
 _LOAD_ROWS = 100_000
 _KEY = ["patient_id", "encounter_id", "hour"]
@@ -73,6 +78,8 @@ class Loaded:
 
     Rows are left out if the site has newer ones, or if a load of whole stays has removed or corrected them.
     `stays_left_out` has the first row of each such stay, counted from 1.
+    `stays_duplicated` likewise has the stays that the site also has under another patient. Remove the wrong copy,
+    since erasing one patient leaves the other's.
     """
 
     stored: int
@@ -80,11 +87,15 @@ class Loaded:
     suppressed: int
     left_out: int = 0
     stays_left_out: list[int] = field(default_factory=list, repr=False, hash=False)
+    stays_duplicated: list[int] = field(default_factory=list, repr=False, hash=False)
 
 
 @dataclass(frozen=True)
 class RiskWarning:
-    """A reason to doubt a risk. For a frame, `rows` has the first 1,000 of `row_count`, counted from 1."""
+    """A reason to doubt a risk. For a frame, `rows` has the first 1,000 of `row_count`, counted from 1.
+
+    The code `standby_model` says that the risk is not from the federation's model, and is less accurate.
+    """
 
     code: str
     detail: str
@@ -167,6 +178,55 @@ class Linked:
     """The indexes of the lists that were not linked, because a link in them had been withdrawn."""
 
 
+@dataclass(frozen=True)
+class Chart:
+    """All that one of this hospital's charts says now about who its patient is."""
+
+    id: str
+    """The id under which its records are loaded."""
+    numbers: Sequence[str] = ()
+    """The numbers that it carries, retired ones included."""
+    merged: Sequence[str] = ()
+    """The ids or numbers of the charts that the hospital has merged it with."""
+    former: Sequence[str] = ()
+    """Numbers and merges that it has lost, in case they were never sent. They only lead to drafts."""
+    birth_date: date | str | None = None
+    """A date, or text of the form `YYYY-MM-DD`, `YYYY-MM` or `YYYY`."""
+    sex: str | None = None
+    """`female` or `male`. Any other value contradicts nothing."""
+    birth_order: int | None = None
+    """The patient's place in a multiple birth."""
+    updated_at: datetime | None = None
+    """When the hospital last changed it, with a time zone. A chart older than the last one sent changes nothing."""
+
+    def __post_init__(self) -> None:
+        if any(isinstance(ids, str) for ids in (self.numbers, self.merged, self.former)):
+            raise TypeError("`numbers`, `merged` and `former` must each be a list of ids, not one id")
+
+
+@dataclass(frozen=True)
+class Charted:
+    """What came of the charts that were not simply noted."""
+
+    erasures: list[str]
+    """The requests that charts of erased people opened."""
+    drafts: list[str]
+    """The drafts in which other charts wait that share a number with an erased person."""
+    withdrawn: list[int]
+    """The indexes of the charts with a number or a merge that does not count, because it was withdrawn."""
+    crowded: list[int]
+    """The indexes of the charts with a number that was left out, because too many charts carry it."""
+    still_linked: list[int]
+    """The indexes of the charts that a link from this hospital still joins to a former number."""
+
+
+def _chart_body(chart: Chart) -> dict[str, Any]:
+    body = {
+        name: value.isoformat() if isinstance(value, date) else value for name, value in vars(chart).items()
+    }
+    return body | {name: list(body[name]) for name in ("numbers", "merged", "former")}
+
+
 class Client:
     """One site. Whatever the site says is safe to retry is retried for `patience` seconds."""
 
@@ -216,16 +276,19 @@ class Client:
                 if start:
                     error.add_note(f"Row 1 of that request was row {start + 1}. Those before it are loaded.")
                 raise
+
+        def first_rows(name: str) -> list[int]:
+            return [
+                piece * _LOAD_ROWS + row for piece, reply in enumerate(replies) for row in reply.get(name, [])
+            ]
+
         return Loaded(
             stored=sum(reply["stored"] for reply in replies),
             unchanged=sum(reply["unchanged"] for reply in replies),
             suppressed=sum(reply["suppressed"] for reply in replies),
             left_out=sum(reply.get("left_out", 0) for reply in replies),
-            stays_left_out=[
-                piece * _LOAD_ROWS + row
-                for piece, reply in enumerate(replies)
-                for row in reply.get("stays_left_out", [])
-            ],
+            stays_left_out=first_rows("stays_left_out"),
+            stays_duplicated=first_rows("stays_duplicated"),
         )
 
     def predict(self, hours: Iterable[Mapping[str, float | None]]) -> Prediction:
@@ -352,40 +415,38 @@ class Client:
         replies = self._send_links("/v1/links/withdraw", persons)
         return [start + row - 1 for start, reply in replies for row in reply["still_linked"]]
 
+    def assert_charts(self, charts: Iterable[Chart]) -> Charted:
+        """Says which numbers each chart carries now, in place of what this hospital last said of it.
+
+        Unlike a link, a shared number erases no chart whose sex or date of birth contradicts the patient's.
+        """
+        rows = list(charts)
+        widths = (1 + len(chart.numbers) + len(chart.merged) + len(chart.former) for chart in rows)
+        size = max(_MAX_IDS // max(widths, default=1), 1)
+        charted = Charted([], [], [], [], [])
+        for start in range(0, len(rows), size):
+            body = {"charts": [_chart_body(chart) for chart in rows[start : start + size]]}
+            try:
+                reply = self._call("POST", "/v1/charts", json=body).json()
+            except TamsinError as error:
+                error.add_note(f"Row 1 of that request was charts[{start}].")
+                raise
+            charted.erasures.extend(receipt["id"] for receipt in reply["erasures"])
+            charted.drafts.extend(reply["drafts"])
+            for name in ("withdrawn", "crowded", "still_linked"):
+                getattr(charted, name).extend(start + row - 1 for row in reply[name])
+        return charted
+
     def erasures(self, ids: Sequence[str]) -> list[Erasure | None]:
         """Where each erasure stands, or None for an unknown id."""
-        return [
-            found
-            and Erasure(
-                found["id"],
-                found["state"],
-                found["waiting_for"],
-                datetime.fromisoformat(found["due_at"]),
-                found["purged_at"] and datetime.fromisoformat(found["purged_at"]),
-                found["outcome"],
-                found["reference"],
-                found["requested_by"],
-                found.get("drafts", []),
-                found.get("unfinished", []),
-                [
-                    Addendum(
-                        late["site"],
-                        late["state"],
-                        datetime.fromisoformat(late["accepted_at"]),
-                        datetime.fromisoformat(late["due_at"]),
-                        late["completed_at"] and datetime.fromisoformat(late["completed_at"]),
-                    )
-                    for late in found.get("addenda", [])
-                ],
-                found.get("unsure_sites", []),
-            )
-            for found in self._in_batches("/v1/erasures/lookup", "ids", ids)
-        ]
+        return [found and _erasure(found) for found in self._in_batches("/v1/erasures/lookup", "ids", ids)]
 
     def wait(self, ids: Sequence[str], *, state: State = "complete", timeout: float = 600) -> list[Erasure]:
         """Returns once every erasure has reached `state`. For "complete", so have its `unfinished` and `addenda`."""
+        deadline = time.monotonic() + timeout
+        # The site waits for 30 seconds at most, and not for `unfinished` or `addenda`.
         for _ in _polls(timeout):
-            erasures = [erasure for erasure in self.erasures(ids) if erasure]
+            erasures = [erasure for erasure in self._await_state(ids, state, deadline) if erasure]
             if len(erasures) < len(ids):
                 raise TamsinError("there is no such erasure")
             behind = [erasure for erasure in erasures if not _has_reached(erasure, state)]
@@ -397,6 +458,21 @@ class Client:
     def certificate(self, erasure_id: str) -> bytes:
         """The proof of a complete erasure, to keep and to `verify`."""
         return self._call("GET", f"/v1/erasures/{erasure_id}/certificate").content
+
+    def certificates(self, erasure_ids: Sequence[str]) -> list[bytes]:
+        """The proofs of many complete erasures, in the order asked. This is far faster than one at a time."""
+        if isinstance(erasure_ids, str):
+            raise TypeError("erasure_ids must be a list of ids, not one id")
+        ids = list(erasure_ids)
+
+        def fetch(start: int) -> list[bytes]:
+            request = {"ids": ids[start : start + _MAX_CERTIFICATES]}
+            reply = self._call("POST", "/v1/erasures/certificates", json=request)
+            return reply.content.split(_RECORD_SEPARATOR)[1:]
+
+        with ThreadPoolExecutor(_CERTIFICATE_REQUESTS_AT_ONCE) as pool:
+            parts = pool.map(fetch, range(0, len(ids), _MAX_CERTIFICATES))
+            return [certificate for part in parts for certificate in part]
 
     def placements(self, patient_ids: Sequence[str]) -> list[tuple[int, int] | None]:
         """The shard and slice in which this site trains each patient, or None if it holds nothing of them."""
@@ -421,6 +497,20 @@ class Client:
             if (status := self.status())["settled"]:
                 return
         raise TimeoutError(f"{status['site']} has not settled: {status['trouble'] or 'it is still training'}")
+
+    def _await_state(self, ids: Sequence[str], state: State, deadline: float) -> list[Erasure | None]:
+        """As `erasures`, but the site holds its reply until all have reached `state`, or until the deadline."""
+        ids = list(ids)
+        erasures: list[Erasure | None] = []
+        with suppress(requests.ReadTimeout, Unavailable):
+            while len(erasures) < len(ids) and (seconds := deadline - time.monotonic()) > 0:
+                request = {"ids": ids[len(erasures) : len(erasures) + _MAX_IDS]}
+                timeout = (self._timeout, min(self._timeout, seconds))
+                reply = self._call(
+                    "POST", f"/v1/erasures/lookup?wait={state}", json=request, timeout=timeout, patience=0
+                )
+                erasures += [found and _erasure(found) for found in reply.json()["erasures"]]
+        return erasures + self.erasures(ids[len(erasures) :])
 
     def _in_batches(self, route: str, key: str, ids: Sequence[str], reply: str = "erasures") -> list[Any]:
         return [item for batch in self._send_ids(route, key, ids) for item in batch[reply]]
@@ -468,13 +558,14 @@ class Client:
         pyarrow.parquet.write_table(table, body)
         return self._call("POST", route, data=body.getvalue(), headers={"Content-Type": _PARQUET}).json()
 
-    def _call(self, method: str, route: str, **options: Any) -> requests.Response:
+    def _call(
+        self, method: str, route: str, *, patience: float | None = None, **options: Any
+    ) -> requests.Response:
+        options = {"verify": self._ca, "timeout": self._timeout} | options
         # Every route is idempotent, so a request whose fate is unknown can be sent again too.
-        for _ in _polls(self._patience):
+        for _ in _polls(self._patience if patience is None else patience):
             try:
-                reply = self._session.request(
-                    method, self._url + route, verify=self._ca, timeout=self._timeout, **options
-                )
+                reply = self._session.request(method, self._url + route, **options)
             except requests.exceptions.SSLError:
                 raise
             except requests.ConnectionError:
@@ -506,6 +597,32 @@ def verify(certificate: bytes, trust: str | Path, *, program: str | Path = "tams
     if done.returncode != 0:
         raise TamsinError(done.stderr.decode().strip())
     return done.stdout.decode()
+
+
+def _erasure(found: Any) -> Erasure:
+    return Erasure(
+        found["id"],
+        found["state"],
+        found["waiting_for"],
+        datetime.fromisoformat(found["due_at"]),
+        found["purged_at"] and datetime.fromisoformat(found["purged_at"]),
+        found["outcome"],
+        found["reference"],
+        found["requested_by"],
+        found.get("drafts", []),
+        found.get("unfinished", []),
+        [
+            Addendum(
+                late["site"],
+                late["state"],
+                datetime.fromisoformat(late["accepted_at"]),
+                datetime.fromisoformat(late["due_at"]),
+                late["completed_at"] and datetime.fromisoformat(late["completed_at"]),
+            )
+            for late in found.get("addenda", [])
+        ],
+        found.get("unsure_sites", []),
+    )
 
 
 def _has_reached(erasure: Erasure, state: State) -> bool:

@@ -9,14 +9,14 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use tamsin_client::{Client, retry};
 use tamsin_records::{Format, to_csv};
-use tamsin_testbed::PATIENCE;
 use tamsin_testbed::synth::Population;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, sleep_until};
 
 use super::Bench;
+use super::erasures::Erasures;
 
-const ACCURACY_PAUSE: Duration = Duration::from_millis(100);
+const ACCURACY_PAUSE: Duration = Duration::from_secs(1);
 const DISK_PAUSE: Duration = Duration::from_millis(200);
 
 /// Patients whom no site has. It is always the same ones, so a change in the score is the model's.
@@ -42,11 +42,11 @@ impl TestSet {
     }
 
     /// The AUROC of what `site` serves now, in points; none if the patients' labels are all alike.
-    pub(super) async fn score(&self, site: &Client) -> Result<Option<f64>> {
+    async fn score(&self, site: &Client, patience: Duration) -> Result<Option<f64>> {
         if self.labels.is_empty() {
             return Ok(None);
         }
-        let risks = retry(PATIENCE, || {
+        let risks = retry(patience, || {
             site.predict_batch(Format::Csv, self.body.clone())
         })
         .await?
@@ -54,6 +54,13 @@ impl TestSet {
         let scored: Vec<_> = risks.into_iter().zip(self.labels.iter().copied()).collect();
         let areas = tokio::task::spawn_blocking(|| tamsin_learn::metrics::areas(scored)).await?;
         Ok(areas.map(|areas| 100.0 * areas.auroc))
+    }
+}
+
+impl Bench<'_> {
+    /// The AUROC of what `site` serves, as soon as it serves anything.
+    pub(super) async fn score(&self, site: &Client) -> Result<Option<f64>> {
+        self.test_set.score(site, self.settings.patience).await
     }
 }
 
@@ -77,10 +84,10 @@ impl Bench<'_> {
                 up[0]
             }]
             .clone();
+            let (body, patience) = (Bytes::from(to_csv(&[stay])), self.settings.patience);
             loads.spawn(async move {
-                tamsin_testbed::load(&site, &[stay])
-                    .await
-                    .map(|loaded| (loaded.stored, due.elapsed()))
+                let loaded = retry(patience, || site.load(Format::Csv, body.clone())).await?;
+                Ok((loaded.stored, due.elapsed()))
             });
             number = number.wrapping_add(1);
             due += Duration::from_secs(1) / self.settings.arrivals_a_second;
@@ -89,16 +96,26 @@ impl Bench<'_> {
         loads.join_all().await.into_iter().collect()
     }
 
-    /// Scores the model again and again.
+    /// Scores the model at the first fence, and then once a second.
+    ///
+    /// The model is weakest at a fence, when all that saw the patients has been taken out and
+    /// perhaps nothing is retrained yet. Scoring takes a site some tenths of a core-second, so more
+    /// samples would slow the erasures that are being timed.
     pub(super) async fn sample_accuracy(
         &self,
         site: &Client,
+        erasures: &Erasures<'_>,
         over: &Cell<bool>,
     ) -> Result<Vec<f64>> {
-        let mut scores = Vec::new();
+        erasures.first_fence().await;
+        let mut scores = Vec::from_iter(self.score(site).await?);
+        let mut scored = Instant::now();
         while !over.get() {
-            scores.extend(self.test_set.score(site).await?);
-            sleep(ACCURACY_PAUSE).await;
+            if scored.elapsed() >= ACCURACY_PAUSE {
+                scores.extend(self.score(site).await?);
+                scored = Instant::now();
+            }
+            sleep(ACCURACY_PAUSE / 10).await;
         }
         Ok(scores)
     }

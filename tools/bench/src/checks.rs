@@ -125,9 +125,8 @@ impl Provenance {
         for (site, (shard, slice)) in shards {
             for (&(slices, _), used) in self.shards.get(&(site, shard)).into_iter().flatten() {
                 let tainted = slices > slice && used.first_answered < timeline.due;
-                let used_late = timeline
-                    .fenced
-                    .is_some_and(|fenced| used.last_sent > fenced);
+                let mut fences = timeline.fenced.into_iter().chain(timeline.fenced_by);
+                let used_late = fences.any(|fenced| used.last_sent > fenced);
                 violations.unless(!(tainted && used_late), Promise::FencedMeansUnused);
             }
         }
@@ -162,12 +161,8 @@ mod tests {
             )],
         };
         let timeline = Timeline {
-            id: Default::default(),
-            due: at(10),
-            accepted: at(11),
             fenced: Some(at(20)),
-            purged: None,
-            complete: None,
+            ..Timeline::new(Default::default(), at(10), at(11))
         };
         for (slices, first, last, broken) in [
             (5, 1, 21, true),

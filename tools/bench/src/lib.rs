@@ -7,8 +7,12 @@
 
 mod background;
 mod census;
+mod certificates;
 mod checks;
 mod erasures;
+mod faults;
+mod following;
+mod links;
 mod machines;
 mod measure;
 mod people;
@@ -22,7 +26,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
 use tamsin_client::shapes::{Shards, Status};
 use tamsin_client::{Client, retry};
@@ -31,6 +35,7 @@ use tamsin_testbed::synth::{self, Population};
 
 use self::background::TestSet;
 use self::census::Census;
+use self::following::Following;
 pub use self::report::Report;
 pub use self::scenario::Scenario;
 use self::traffic::Questions;
@@ -50,12 +55,22 @@ pub struct Settings {
     pub storm: usize,
     /// How long the trickle takes.
     pub trickle: Duration,
+    /// Erasures a second in the scenarios whose faults take turns.
+    pub steady_a_second: u32,
+    /// How long each of those faults lasts.
+    pub outage: Duration,
+    /// How long the erasures go on after each.
+    pub calm: Duration,
     /// Across all sites, outside bursts.
     pub predictions_a_second: u32,
     /// New stays, across all sites.
     pub arrivals_a_second: u32,
     /// How many patients to measure accuracy on.
     pub held_out: u32,
+    /// Whether to poll for the states of erasures even where a lookup could wait for them. Polling
+    /// slows the leading hub, so turn it on only to compare with a release whose lookups cannot
+    /// wait. journal/timing-without-polling.md has the difference.
+    pub poll: bool,
     /// How long any one step may take.
     pub patience: Duration,
 }
@@ -86,6 +101,7 @@ struct Bench<'a> {
     population: Arc<Population>,
     questions: Arc<Questions>,
     test_set: TestSet,
+    following: Following,
 }
 
 /// Loads the federation, runs the scenarios, and then times a full retrain.
@@ -112,6 +128,10 @@ pub async fn run(
         Arc::new(Questions::new(&population)),
         TestSet::new(&population, settings.held_out),
     );
+    let following = match settings.poll {
+        true => Following::Polling,
+        false => Following::best_for(sites.first().context("the federation has no site")?).await?,
+    };
     let bench = Bench {
         settings,
         cluster,
@@ -120,6 +140,7 @@ pub async fn run(
         population,
         questions,
         test_set,
+        following,
     };
     match cluster {
         Some(cluster) => cluster.watching(bench.run(observer)).await,
@@ -129,6 +150,7 @@ pub async fn run(
 
 impl Bench<'_> {
     async fn run(&self, observer: &dyn Observer) -> Result<Report> {
+        self.all_hubs_voting().await?;
         let started = Instant::now();
         if !self.settings.loaded {
             tamsin_testbed::load_population(&self.sites, &self.population, |rows| {
@@ -198,6 +220,14 @@ impl Bench<'_> {
                 .map(|site| retry(tamsin_testbed::PATIENCE, || site.status())),
         )
         .await?)
+    }
+
+    /// A hub that is still starting, or catching up after a fault, would disturb the next figure.
+    async fn all_hubs_voting(&self) -> Result<()> {
+        match self.cluster {
+            Some(cluster) => cluster.all_hubs_voting(self.settings.patience).await,
+            None => Ok(()),
+        }
     }
 
     async fn settle(&self) -> Result<Vec<Status>> {

@@ -10,8 +10,11 @@ use tokio::time::{sleep, sleep_until};
 use tokio::try_join;
 
 use super::census::{Census, Held, by_shard};
+use super::certificates::Certificates;
 use super::checks::{self, Provenance};
 use super::erasures::{Erasures, Timeline};
+use super::faults::{Faults, Turn};
+use super::links::{Meters, NetworkUse, let_links_drain};
 use super::promises::{Promise, Violations};
 use super::report::{Accuracy, Arrivals, Outcome, Predictions, Spread};
 use super::traffic::{Sample, Traffic};
@@ -26,6 +29,7 @@ struct ScenarioRun<'a> {
     bench: &'a Bench<'a>,
     scenario: Scenario,
     erasures: Erasures<'a>,
+    faults: Option<Faults<'a>>,
     /// The patients whom nobody has asked to erase.
     left: &'a [Held],
     violations: &'a Violations,
@@ -40,9 +44,14 @@ impl Bench<'_> {
         scenario: Scenario,
         census: &mut Census,
     ) -> Result<Outcome> {
-        let patients = match scenario {
-            Scenario::Single => census.evenly(self.settings.singles)?,
-            Scenario::Concentrated => census.concentrated(self.settings.storm)?,
+        let faults = match self.cluster {
+            Some(cluster) => Faults::of(scenario, cluster, self.settings).await?,
+            None => None,
+        };
+        let patients = match (scenario, &faults) {
+            (_, Some(faults)) => census.evenly(faults.erasures().max(1))?,
+            (Scenario::Single, _) => census.evenly(self.settings.singles)?,
+            (Scenario::Concentrated, _) => census.concentrated(self.settings.storm)?,
             _ => census.evenly(self.settings.storm)?,
         };
         let violations = &Violations::default();
@@ -50,11 +59,17 @@ impl Bench<'_> {
         let up = (0..self.sites.len())
             .filter(|&site| Some(site) != down)
             .collect();
-        let erasures = Erasures::new(&patients, violations, self.settings.patience);
+        let erasures = Erasures::new(
+            &patients,
+            violations,
+            self.following,
+            self.settings.patience,
+        );
         ScenarioRun {
             bench: self,
             scenario,
             erasures,
+            faults,
             left: census.left(),
             violations,
             down,
@@ -73,11 +88,13 @@ impl ScenarioRun<'_> {
             violations,
             ..
         } = self;
+        bench.all_hubs_voting().await?;
+        let_links_drain(bench.cluster).await;
         let mut before = bench.settle().await?;
         let replays_before = bench.replays().await?;
         // Hospitals weigh the same members differently, so only one's scores can be compared.
         let judged = &bench.sites[up[up.len() / 2]];
-        let auroc_before = bench.test_set.score(judged).await?;
+        let auroc_before = bench.score(judged).await?;
         let traffic = Traffic::start(
             &bench.dir,
             up,
@@ -87,30 +104,38 @@ impl ScenarioRun<'_> {
         .await?;
         sleep(MARGIN).await;
 
-        let cpu_before = bench.cpu();
+        let (cpu_before, meters_before) = (bench.cpu(), Meters::read(bench.cluster));
         let (began, over) = (Instant::now(), &Cell::new(false));
         let erase = async {
-            self.erase(&traffic).await?;
+            let ((), faults) = try_join!(self.erase(&traffic), self.inflict_faults())?;
             over.set(true);
-            Ok(Instant::now())
+            Ok((Instant::now(), Meters::read(bench.cluster), faults))
         };
-        let (ended, arrivals, aurocs, peak_bytes) = try_join!(
+        let ((ended, meters_ended, faults), arrivals, aurocs, peak_bytes) = try_join!(
             erase,
             bench.admit(up, over),
-            bench.sample_accuracy(judged, over),
+            bench.sample_accuracy(judged, &self.erasures, over),
             bench.sample_disk(up, over)
         )?;
         let cpu_s = bench.cpu().since(cpu_before);
         sleep_until((ended + MARGIN).into()).await;
         let samples = traffic.stop().await?;
         let after = bench.settle().await?;
+        let network = NetworkUse::of(&meters_before, &meters_ended, &Meters::read(bench.cluster));
 
         let timelines = self.erasures.timelines();
         let versions = self.check(&timelines, &samples).await?;
+        let certificates = match (self.scenario, bench.cluster) {
+            (Scenario::Certificates, Some(cluster)) => {
+                Some(Certificates::measure(cluster, &timelines).await?)
+            }
+            _ => None,
+        };
 
-        if let Some(down) = self.down {
+        let stopped = (self.scenario == Scenario::SiteRestarted).then_some(before.len() - 1);
+        if let Some(restarted) = self.down.or(stopped) {
             // It counts from its restart.
-            before[down].rows_trained = 0;
+            before[restarted].rows_trained = 0;
         }
         let rows_trained =
             total(&after, |s| s.rows_trained).saturating_sub(total(&before, |s| s.rows_trained));
@@ -140,10 +165,13 @@ impl ScenarioRun<'_> {
                 .unwrap_or(0),
             predictions: Predictions::of(&samples, began..ended, versions),
             arrivals: Arrivals::of(&arrivals),
-            auroc: Accuracy::of(auroc_before, &aurocs, bench.test_set.score(judged).await?),
+            auroc: Accuracy::of(auroc_before, &aurocs, bench.score(judged).await?),
             peak_checkpoint_bytes: peak_bytes.max(settled_bytes),
             peak_lineages: peak_bytes.max(settled_bytes) as f64 / settled_bytes as f64,
             cpu_s,
+            network,
+            faults,
+            certificates,
             violations: violations.counts(),
         })
     }
@@ -167,12 +195,12 @@ impl ScenarioRun<'_> {
     }
 
     /// Sends the requests one by one on a fixed schedule, however slowly they are answered.
-    async fn trickle(&self) -> Result<()> {
+    async fn trickle(&self, over: Duration) -> Result<()> {
         let Self {
             bench, erasures, ..
         } = self;
         let start = Instant::now();
-        let gap = bench.settings.trickle / erasures.all().len() as u32;
+        let gap = over / erasures.all().len() as u32;
         let schedule = stream::unfold(erasures.all(), async |mut rest| {
             let index = rest.next()?;
             let due = start + gap * index as u32;
@@ -187,11 +215,21 @@ impl ScenarioRun<'_> {
         Ok(())
     }
 
-    /// Sends the requests, with the scenario's fault, and returns when all are complete.
+    async fn inflict_faults(&self) -> Result<Vec<Turn>> {
+        match &self.faults {
+            Some(faults) => faults.inflict().await,
+            None => Ok(Vec::new()),
+        }
+    }
+
+    /// Sends the requests, with a storm's fault, and returns when all are complete.
     async fn erase(&self, traffic: &Traffic) -> Result<()> {
         let Self {
             bench, erasures, ..
         } = self;
+        if let Some(faults) = &self.faults {
+            return self.trickle(faults.duration()).await;
+        }
         let office = &bench.sites[0];
         let storm = || erasures.send(office, erasures.all(), Instant::now());
         let cluster = || {
@@ -210,7 +248,7 @@ impl ScenarioRun<'_> {
                         .await?;
                 }
             }
-            (Scenario::Trickle, _) => self.trickle().await?,
+            (Scenario::Trickle, _) => self.trickle(bench.settings.trickle).await?,
             (Scenario::HubKilled, _) => {
                 let leader = cluster()?.leader().await?;
                 storm().await?;
@@ -224,6 +262,7 @@ impl ScenarioRun<'_> {
                 erasures
                     .watch(office, |index| !erasures.patients[index].is_at(down))
                     .await?;
+                erasures.look_at_open(office).await?;
                 for (_, timeline) in erasures
                     .timelines()
                     .iter()

@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, HashSet};
 
 use anyhow::Result;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use tamsin_client::Client;
 use tamsin_client::shapes::LoadReply;
 use tamsin_testbed::synth::Population;
@@ -11,6 +12,7 @@ use super::census::{Held, placements};
 use super::promises::{Promise, Violations};
 
 const STAYS_A_REQUEST: usize = 10_000;
+const HOSPITALS_AT_ONCE: usize = 16;
 
 /// One hospital's patients.
 struct Ward<'a> {
@@ -27,7 +29,7 @@ pub(super) async fn check(
     violations: &Violations,
 ) -> Result<()> {
     let namesakes = namesakes(population, erased, left);
-    for (hospital, site) in sites.iter().enumerate() {
+    let check_hospital = async |(hospital, site): (usize, &Client)| {
         let ward = Ward {
             population,
             hospital,
@@ -58,8 +60,13 @@ pub(super) async fn check(
                 Promise::NoStrangerErased,
             );
         }
-    }
-    Ok(())
+        Ok(())
+    };
+    stream::iter(sites.iter().enumerate())
+        .map(check_hospital)
+        .buffer_unordered(HOSPITALS_AT_ONCE)
+        .try_collect()
+        .await
 }
 
 /// For each erased id, a stranger who has the same number elsewhere, by hospital.

@@ -7,6 +7,10 @@ use std::time::{Duration, Instant};
 
 use serde::Serialize;
 
+use super::certificates::Certificates;
+use super::faults::Turn;
+use super::following::Following;
+use super::links::{NetworkSetting, NetworkUse};
 use super::promises::Promise;
 use super::traffic::{Answer, Sample};
 use super::{Bench, Scenario};
@@ -53,6 +57,8 @@ pub(super) struct Setting {
     seed: u64,
     predictions_a_second: u32,
     arrivals_a_second: u32,
+    following: Following,
+    network: Option<NetworkSetting>,
     cores: Option<usize>,
 }
 
@@ -66,10 +72,12 @@ impl Setting {
             .map(|site| bench.population.records_at(site))
             .collect();
         sizes.sort_unstable();
+        let network = bench.cluster.and_then(|cluster| cluster.network());
+        let is_chosen = |flag: &&String| !flag.starts_with("--host=");
         Self {
             sites,
             hubs: spec.map(|spec| spec.hubs),
-            init_flags: spec.map(|spec| spec.flags.clone()),
+            init_flags: spec.map(|spec| spec.flags.iter().filter(is_chosen).cloned().collect()),
             lease_ms: spec.map(|spec| spec.lease.as_millis()),
             shards,
             records,
@@ -80,6 +88,8 @@ impl Setting {
             seed: bench.settings.population.seed,
             predictions_a_second: bench.settings.predictions_a_second,
             arrivals_a_second: bench.settings.arrivals_a_second,
+            following: bench.following,
+            network: network.map(|network| network.conditions().into()),
             cores: std::thread::available_parallelism().ok().map(usize::from),
         }
     }
@@ -118,6 +128,9 @@ pub(super) struct Outcome {
     /// That peak, over what the checkpoints take when all is settled.
     pub peak_lineages: f64,
     pub cpu_s: Cpu,
+    pub network: Option<NetworkUse>,
+    pub faults: Vec<Turn>,
+    pub certificates: Option<Certificates>,
     pub violations: BTreeMap<Promise, u64>,
 }
 
@@ -158,6 +171,9 @@ pub(super) struct Predictions {
     sent: usize,
     refused: usize,
     failed: usize,
+    /// How many sites left any unanswered, and the longest that one did so without a break.
+    hospitals_out: usize,
+    longest_outage_s: f64,
     latency_ms: Option<Spread>,
     /// The part of the latency that went by before the generator got to a request.
     generator_lag_ms: Option<Spread>,
@@ -174,7 +190,10 @@ impl Predictions {
             .iter()
             .filter_map(Sample::prediction)
             .map(|p| p.shards_serving as f64 / p.shards_total as f64);
+        let outages = longest_outages(samples);
         Self {
+            hospitals_out: outages.len(),
+            longest_outage_s: outages.values().max().map_or(0.0, Duration::as_secs_f64),
             sent: samples.len(),
             refused: samples
                 .iter()
@@ -190,6 +209,23 @@ impl Predictions {
             least_share_of_shards: shares.reduce(f64::min),
         }
     }
+}
+
+/// For each site that had any, its longest outage. One runs from when a prediction was due that got
+/// no answer, until the next was due that did. The `samples` are in the order of their schedule.
+fn longest_outages(samples: &[Sample]) -> BTreeMap<usize, Duration> {
+    let (mut out_since, mut longest) = (BTreeMap::new(), BTreeMap::<_, Duration>::new());
+    for sample in samples {
+        let since = match sample.prediction() {
+            Some(_) => out_since.remove(&sample.site),
+            None => Some(*out_since.entry(sample.site).or_insert(sample.due)),
+        };
+        if let Some(since) = since {
+            let known = longest.entry(sample.site).or_default();
+            *known = (sample.due - since).max(*known);
+        }
+    }
+    longest
 }
 
 #[derive(Serialize)]
@@ -305,6 +341,19 @@ impl fmt::Display for Outcome {
             p99(latency_ms)
         )?;
         write!(f, "{} unanswered", refused + failed)?;
+        write!(
+            f,
+            ", median {:.0}, fenced {:.0}, loads {:.0}",
+            self.wait_ms.map_or(f64::NAN, |spread| spread.p50),
+            p99(self.fenced_ms),
+            p99(self.arrivals.latency_ms)
+        )?;
+        if let Some(network) = &self.network {
+            write!(f, ", {network}")?;
+        }
+        if let Some(certificates) = &self.certificates {
+            write!(f, ", {certificates}")?;
+        }
         match self.auroc {
             Accuracy {
                 before: Some(before),

@@ -26,6 +26,24 @@ pub enum Scenario {
     HubKilled,
     /// No erasures: as many predictions as one site can answer, against the processor time it takes
     Serving,
+    /// A storm, after which its certificates are fetched and verified
+    Certificates,
+    /// Steady erasures, while each hub in turn is killed
+    HubsKilled,
+    /// Steady erasures, while each hub in turn is paused
+    HubsPaused,
+    /// Steady erasures, while each hub in turn is cut off
+    HubsCut,
+    /// Steady erasures, while all hubs are killed at once
+    HubsAway,
+    /// Steady erasures, while a hub loses its disk and returns over a link of 10 Mbit/s
+    HubEmptied,
+    /// Steady erasures, while the leading hub is stopped cleanly and started again
+    LeaderRestarted,
+    /// Steady erasures, while the last site is stopped cleanly and started again
+    SiteRestarted,
+    /// Steady erasures, while the last site is cut off
+    SiteCut,
 }
 
 impl fmt::Display for Scenario {
@@ -39,17 +57,37 @@ impl fmt::Display for Scenario {
 }
 
 impl Scenario {
+    /// Those that run when none is named. The others take minutes together.
+    pub const USUAL: [Self; 8] = [
+        Self::Single,
+        Self::Storm,
+        Self::Concentrated,
+        Self::Bursts,
+        Self::Trickle,
+        Self::HospitalDown,
+        Self::HubKilled,
+        Self::Serving,
+    ];
+
     /// What this scenario needs and `subject` lacks, if anything.
     pub fn unmet_need(self, subject: Subject) -> Option<&'static str> {
-        match (self, subject) {
-            (Self::HospitalDown | Self::HubKilled, Subject::Remote(_)) => {
-                Some("nodes of its own to kill")
+        let cluster = match (self, subject) {
+            (Self::Single | Self::Storm | Self::Concentrated, _)
+            | (Self::Bursts | Self::Trickle | Self::Serving, _) => return None,
+            (_, Subject::Remote(_)) => {
+                return Some("a federation that the benchmark starts itself");
             }
-            (Self::HospitalDown, Subject::Local(cluster)) if cluster.spec().sites < 2 => {
+            (_, Subject::Local(cluster)) => cluster,
+        };
+        match self {
+            Self::HospitalDown | Self::SiteRestarted | Self::SiteCut
+                if cluster.spec().sites < 2 =>
+            {
                 Some("two sites")
             }
-            (Self::HubKilled, Subject::Local(cluster)) if cluster.spec().hubs < 3 => {
-                Some("three hubs")
+            Self::HubKilled | Self::HubEmptied if cluster.spec().hubs < 3 => Some("three hubs"),
+            Self::HubsCut | Self::HubEmptied | Self::SiteCut if cluster.network().is_none() => {
+                Some("--network")
             }
             _ => None,
         }

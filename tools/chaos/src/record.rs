@@ -50,6 +50,8 @@ pub enum Event {
     Census(Census),
     /// The learner's members tell whom they have seen.
     Telltale(Telltale),
+    /// A standby model of this version was installed at this site, before any fault.
+    Standby(Site, Digest),
     /// A request to a site, and its reply.
     Call(Site, Span, Exchange),
     /// A fault.
@@ -206,6 +208,8 @@ pub struct Standing {
 pub enum Exchange {
     /// One of a fixed list of stays, asked about singly or as a batch.
     Predict(usize, Reply<Answer>),
+    /// The same, if the reply had the warning of a standby model.
+    Standby(usize, StandbyAnswer),
     /// For each patient, the risks of two stays that only a member which has seen that patient can
     /// tell apart.
     Probe(Vec<Patient>, Reply<Vec<[f64; 2]>>),
@@ -279,6 +283,15 @@ pub struct Answer {
     pub risks: Vec<f64>,
 }
 
+/// A prediction that says that it comes from a standby model.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StandbyAnswer {
+    /// Its version and risks.
+    pub answer: Answer,
+    /// A single one had no shards serving, and a batch's warning was about every row.
+    pub is_wholly_marked: bool,
+}
+
 /// Why records were sent.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -303,6 +316,9 @@ pub struct Certified {
     pub id: Pseudonym,
     /// The sites that attested.
     pub holders: Vec<Site>,
+    /// The sites that its addenda name.
+    #[serde(default)]
+    pub late_holders: Vec<Site>,
     /// The checkpoints that they deleted.
     pub retired: Vec<Digest>,
     /// It says that the ledger lost entries, and that there may have been other holders.

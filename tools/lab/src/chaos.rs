@@ -22,6 +22,8 @@ use crate::program::Program;
 /// patients, and judges the record. The seed decides the requests and the faults, but not their
 /// timing. Exits with 1 if a promise was broken.
 #[derive(clap::Args)]
+// Faults last for some leases, so a longer one would leave time for few of them.
+#[command(mut_arg("lease", |lease| lease.default_value("5s")))]
 #[command(after_help = "Examples:
   tamsin-lab chaos --hubs 3 --duration 5m
   tamsin-lab chaos --sites 4 --records 200k --hubs 3 --learner mlp --lease 2s --rate 300 --storm 50
@@ -65,6 +67,9 @@ pub struct Args {
     /// The second site trains them on a Ray cluster, which is started on this machine
     #[arg(long, requires = "python")]
     ray: bool,
+    /// Install a standby model at every other site, from the first on
+    #[arg(long, conflicts_with = "cluster")]
+    standby: bool,
     #[command(flatten)]
     program: Program,
     #[command(flatten, next_help_heading = "Records")]
@@ -96,6 +101,7 @@ pub async fn run(args: Args) -> Result<()> {
         erasures_a_second: args.erasures,
         storm: args.storm.into(),
         patience: args.patience,
+        standby: args.standby,
     };
     let (program, mut spec) = (
         args.program.find()?,

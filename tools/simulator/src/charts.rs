@@ -8,8 +8,10 @@
 //!   has carried the number that it names.
 //! - An unreviewed request for a chart erases the person's other charts that carry the same number.
 //!   Only while a recovery lacks a hospital, which may hold records under that number, does a number that
-//!   a stranger has carried too wait in a draft instead.
+//!   a stranger has carried too wait in a draft instead. So does the number of a person of whom an officer
+//!   has said, wrongly, that two of their charts are different people's.
 //! - A chart and a number of which only one is erased are in a draft, until somebody cancels that.
+//! - If a request for a chart spares one of its numbers, each other chart with that number gets a draft.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -88,17 +90,28 @@ pub(crate) fn draw_request(dice: &mut Dice, site: usize) -> ClientRequest {
     ))
 }
 
+fn both_ways<'a>(pairs: impl IntoIterator<Item = &'a Ends>) -> impl Iterator<Item = Ends> {
+    pairs
+        .into_iter()
+        .flat_map(|&[one, other]| [[one, other], [other, one]])
+}
+
 /// What one history of the ledger has.
 #[derive(Default)]
 struct History {
     erased: Patients,
     /// Whether each chart carries each number, and since when that is so.
     carries: BTreeMap<Ends, (Position, bool)>,
-    /// The pairs of a chart and a number that it has ever had, and those whose drafts were cancelled.
+    /// The pairs of a chart and a number that it has ever had, or of two charts that an erasure has
+    /// asked about, and those whose drafts were cancelled.
     had: BTreeSet<Ends>,
     cancelled: BTreeSet<Ends>,
+    /// The pairs that an officer's decision has linked.
+    linked: BTreeSet<Ends>,
     /// The charts that a request in the last entry had to take with it.
     due: Patients,
+    /// Each number of a chart that the last entry asked for, with each chart that carries it.
+    carriers: Vec<Ends>,
     /// The hospitals that a recovery has gone on without, and that have not returned.
     left_out: BTreeSet<SiteId>,
 }
@@ -130,8 +143,11 @@ impl Charts {
             Event::Link(words) => {
                 for word in words {
                     match word.state {
-                        LinkState::Carried => _ = self.history.had.insert(word.ends),
+                        LinkState::Carried | LinkState::Made => {
+                            _ = self.history.had.insert(word.ends)
+                        }
                         LinkState::Cancelled => _ = self.history.cancelled.insert(word.ends),
+                        LinkState::Restored => _ = self.history.linked.insert(word.ends),
                         _ => {}
                     }
                 }
@@ -171,10 +187,13 @@ impl Charts {
 
     fn carries(&self, chart: Pseudonym, number: Pseudonym) -> bool {
         let (history, ends) = (&self.history, [chart.min(number), chart.max(number)]);
+        // A recovery can bring back a number of a chart that has since been sent without it.
+        let own = history.carries.get(&[chart, chart]);
+        let is_current = |since| own.is_none_or(|&(last_sent, _)| since >= last_sent);
         history
             .carries
             .get(&[chart, number])
-            .is_some_and(|&(_, carries)| carries)
+            .is_some_and(|&(since, carries)| carries && is_current(since))
             && history.had.contains(&ends)
             && !history.cancelled.contains(&ends)
     }
@@ -192,7 +211,12 @@ impl Charts {
                 .ever_carried
                 .iter()
                 .any(|&(carried, by)| carried == number && by != person);
-            let may_wait = is_contested && !self.history.left_out.is_empty();
+            let is_parted = self
+                .history
+                .cancelled
+                .iter()
+                .any(|ends| ends.iter().all(|&end| owner(end) == Some(person)));
+            let may_wait = is_contested && !self.history.left_out.is_empty() || is_parted;
             if self.carries(id, number) && !self.history.erased.has(number) && !may_wait {
                 let own = CHARTS
                     .pseudonyms()
@@ -200,6 +224,14 @@ impl Charts {
                 let due = own.filter(|&chart| self.carries(chart, number)).collect();
                 self.history.due |= due;
             }
+        }
+        let had = Vec::from_iter(self.ways().filter(|&[chart, _]| is_new && chart == id));
+        for [_, number] in had {
+            let charts = CHARTS
+                .pseudonyms()
+                .filter(|&chart| self.carries(id, number) && self.carries(chart, number));
+            let carriers = Vec::from_iter(charts.map(|chart| [number, chart]));
+            self.history.carriers.extend(carriers);
         }
         let (named, people) = self.requests.entry(request.position).or_default();
         if is_new {
@@ -218,18 +250,21 @@ impl Charts {
         }
     }
 
+    /// Each chart with each number that it has had, both ways round, unless their draft was cancelled.
+    fn ways(&self) -> impl Iterator<Item = Ends> {
+        both_ways(self.history.had.difference(&self.history.cancelled))
+    }
+
+    /// Every way by which approving a draft could go on to a further identifier.
+    pub fn possible_ways(&self) -> Vec<Ends> {
+        self.ways().chain(both_ways(&self.history.linked)).collect()
+    }
+
     /// Each erased identifier with each chart or number that it has left behind.
     fn left_behind(&self) -> impl Iterator<Item = Ends> {
-        let History {
-            had,
-            cancelled,
-            erased,
-            ..
-        } = &self.history;
-        let ways = had
-            .difference(cancelled)
-            .flat_map(|&[one, other]| [[one, other], [other, one]]);
-        ways.filter(|&[from, to]| erased.has(from) && !erased.has(to))
+        let erased = self.history.erased;
+        self.ways()
+            .filter(move |&[from, to]| erased.has(from) && !erased.has(to))
     }
 
     /// The identifiers that wait in the drafts of these `erased` ones.
@@ -245,6 +280,18 @@ impl Charts {
         let missed = (self.history.due - self.history.erased).pseudonyms();
         forbid(missed.filter(is_free).collect(), LinkViolation::LeftBehind)?;
         self.history.due = Patients::default();
+        let carriers = std::mem::take(&mut self.history.carriers).into_iter();
+        let erased = self.history.erased;
+        let was_drafted = |chart| {
+            both_ways(&self.history.had)
+                .any(|[from, to]| to == chart && (erased & CHARTS).has(from))
+        };
+        let spared =
+            carriers.filter(|ends| ends.iter().all(|end| !erased.has(*end) && is_free(end)));
+        let overlooked = spared
+            .map(|[_, chart]| chart)
+            .filter(|&chart| !was_drafted(chart));
+        forbid(overlooked.collect(), LinkViolation::NoDraft)?;
         let waiting = Vec::from_iter(self.left_behind().filter(|[_, to]| is_free(to)));
         self.drafted |= waiting.iter().map(|&[_, to]| to).collect::<Patients>() & CHARTS;
         let members = ledger.members().filter(|&(site, _)| ledger.belongs(site));

@@ -1,4 +1,4 @@
-//! That a completion never changes, and what it still claims while it has addenda.
+//! That a purge or a completion never changes, and what it still claims while it has addenda.
 
 use std::collections::BTreeMap;
 
@@ -7,22 +7,52 @@ use tamsin_protocol::{Addendum, ErasureStatus, Pseudonym, Stage, State};
 use crate::Patients;
 use crate::oracle::Told;
 
-/// What this history of the ledger last said of each complete erasure.
 #[derive(Default)]
-pub(crate) struct Completions(BTreeMap<Pseudonym, ErasureStatus>);
+pub(crate) struct Completions {
+    /// What this history of the ledger last said of each purged erasure.
+    said: BTreeMap<Pseudonym, ErasureStatus>,
+    /// The same of each lost history.
+    lost: Vec<BTreeMap<Pseudonym, ErasureStatus>>,
+}
 
 impl Completions {
-    /// The erasures of which `statuses` take back something that was final.
-    pub fn changed(&mut self, statuses: &[ErasureStatus]) -> Patients {
+    pub fn roll_back(&mut self) {
+        self.lost.push(std::mem::take(&mut self.said));
+    }
+
+    /// Whether `now` has `old` with the time that the last lost history to complete it gave it. A halted
+    /// ledger answers nobody, and may get an earlier history's time back first.
+    fn has_last_time(&self, now: &ErasureStatus, old: &Addendum) -> bool {
+        let time_in = |status: &ErasureStatus| {
+            let is_same =
+                |other: &&Addendum| (other.site, other.accepted_ms) == (old.site, old.accepted_ms);
+            status.addenda.iter().find(is_same)?.completed_ms
+        };
+        let mut histories = self.lost.iter().rev();
+        let last = histories.find_map(|said| time_in(said.get(&now.pseudonym)?));
+        last.is_some() && last == time_in(now)
+    }
+
+    /// The erasures of which `statuses` take back something that was final, or report a new purge
+    /// although a roster is unknown.
+    pub fn changed(&mut self, statuses: &[ErasureStatus], is_halted: bool) -> Patients {
         let has_changed = |now: &&ErasureStatus| {
-            let before = self.0.get(&now.pseudonym);
-            before.is_some_and(|before| !upholds(now, before))
+            let before = self.said.get(&now.pseudonym);
+            let is_early = now.purged_ms.is_some() && !now.unknown.is_empty();
+            let is_kept = |old: &Addendum| {
+                old.completed_ms.is_none()
+                    || now.addenda.contains(old)
+                    || is_halted && self.has_last_time(now, old)
+            };
+            before.map_or(is_early, |before| {
+                !upholds(now, before) || !before.addenda.iter().all(is_kept)
+            })
         };
         let changed = statuses.iter().filter(has_changed);
         let changed = changed.map(|status| status.pseudonym).collect();
         for status in statuses {
-            if status.stage == Stage::Complete && self.0.get(&status.pseudonym) != Some(status) {
-                self.0.insert(status.pseudonym, status.clone());
+            if status.purged_ms.is_some() && self.said.get(&status.pseudonym) != Some(status) {
+                self.said.insert(status.pseudonym, status.clone());
             }
         }
         changed
@@ -34,10 +64,9 @@ fn upholds(now: &ErasureStatus, before: &ErasureStatus) -> bool {
         let times = [status.fenced_ms, status.purged_ms, status.completed_ms];
         (status.stage, status.outcome, status.accepted_ms, times)
     };
-    let is_kept = |old: &Addendum| old.completed_ms.is_none() || now.addenda.contains(old);
-    verdict(now) == verdict(before)
-        && now.unsure == before.unsure
-        && before.addenda.iter().all(is_kept)
+    let is_same_ending = verdict(now) == verdict(before) && now.unsure == before.unsure;
+    (before.stage < Stage::Complete || is_same_ending)
+        && now.as_reported().purged_ms == before.as_reported().purged_ms
 }
 
 /// The erasures that have an addendum for an identifier which its hospital's roster lacks. Only a
@@ -58,20 +87,27 @@ pub(crate) fn with_false_addenda(ledger: &State, statuses: &[ErasureStatus]) -> 
     wrong.map(|status| status.pseudonym).collect()
 }
 
-/// Takes out of `told` what a complete erasure's own status says is still being done, for a holder
+/// Takes out of `told` what a purged erasure's own status says is still being done, for a holder
 /// or an identifier that it has gained. The rest is held to the same promises as any completion.
 pub(crate) fn qualify(told: &mut Told, ledger: &State, statuses: &[ErasureStatus]) {
     let erasures = ledger.erasures();
-    for status in statuses
-        .iter()
-        .filter(|status| status.stage == Stage::Complete)
-    {
+    for status in statuses.iter().filter(|status| status.purged_ms.is_some()) {
         let patient: Patients = [status.pseudonym].into_iter().collect();
         let members = || erasures.members(status.pseudonym);
         let is_member = |id: &Pseudonym| members().any(|(member, _)| member == id);
         let has_open_addendum = status.addenda.iter().any(|addendum| {
             addendum.completed_ms.is_none() && addendum.identifiers.iter().any(is_member)
         });
+        if status.stage < Stage::Complete {
+            let is_purging = status
+                .addenda
+                .iter()
+                .any(|addendum| addendum.purged_ms.is_none());
+            if is_purging || !status.unknown.is_empty() || !erasures.is_resolved(status.pseudonym) {
+                told.purged -= patient;
+            }
+            continue;
+        }
         let has_grown = !erasures.is_resolved(status.pseudonym)
             || members().count() > status.identifiers as usize;
         let is_growing = has_grown && !status.unfinished.is_empty();

@@ -86,7 +86,7 @@ impl Engine {
                        }| {
             let tiny = |spec: &ModelSpec| {
                 Arc::new(Tiny {
-                    spec: spec.name(),
+                    spec: spec.trained(),
                     subtracts: spec.learner == ModelSpec::BASE_LEARNER
                         || (env.scenario.seed ^ spec.seed).is_multiple_of(2),
                     made: self.inspector.made.clone(),

@@ -35,6 +35,8 @@ pub(crate) struct Process {
 
 pub(crate) enum Event {
     Start(Node),
+    /// A process that was stopped cleanly ends, and its node stays down until then.
+    Exit(Process, Millis),
     /// A newcomer hears that it is a site.
     Admitted(SiteId),
     Hub(Process, hub::Input),
@@ -50,6 +52,7 @@ pub(crate) struct Machine {
     /// The run of the process that is up, if one is.
     pub run: Option<u64>,
     pub paused_until: Millis,
+    pub is_stopping: bool,
     /// What the clock read at time zero, and how far it moves in 1,000 ms.
     clock: (Millis, Millis),
 }
@@ -155,6 +158,7 @@ impl<'t> Env<'t> {
         *self.machine_mut(node) = Machine {
             run: Some(run),
             paused_until: 0,
+            is_stopping: false,
             clock,
         };
         Process { node, run }

@@ -57,6 +57,14 @@ pub enum Fault {
     /// Some sites go down, and the ledger later loses all that they missed. Of the others, one goes back
     /// with it and cannot tell, a few are restored, and the rest stay down.
     RollBackWithAKeeper,
+    /// A site is stopped cleanly, and gives up its lease.
+    StopSite,
+    /// A hub is stopped cleanly, most often the leader, which resigns.
+    StopHub,
+    /// A site dies, and its next process gives up the lease for it.
+    RestartSiteInPlace,
+    /// A hospital proposes another length of lease.
+    ChangeLease,
 }
 
 impl Fault {
@@ -153,6 +161,10 @@ impl World<'_> {
             Fault::StrikeKeepers => self.strike_keepers(until),
             Fault::RebootHubs => self.reboot_hubs(until),
             Fault::RollBackWithAKeeper => return self.roll_back_with_a_keeper(until),
+            Fault::StopSite => self.stop(Node::Site(site), until),
+            Fault::StopHub => self.stop(Node::Hub(hub), until),
+            Fault::RestartSiteInPlace => self.restart_in_place(site),
+            Fault::ChangeLease => self.change_lease(site),
             Fault::JumpWallClock => {
                 let offset_ms = self.env.dice.within(0..=1 << 40);
                 self.env.oracle.persons.clock_went_back |= offset_ms < self.env.wall_offset_ms;

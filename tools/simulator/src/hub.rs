@@ -15,6 +15,10 @@ const GIVE_UP_MS: Millis = 3_000;
 #[allow(clippy::large_enum_variant, reason = "most inputs are messages")]
 pub(crate) enum Input {
     Tick,
+    /// The time has come for a write that the hub held back.
+    Wake,
+    /// The process is told to stop, and the ledger names this successor.
+    Stop(Option<u8>),
     Connect(LinkId, usize),
     Message(LinkId, ToHub),
     /// From somebody who is no site's process, on a link of their own, with the key of this site.
@@ -40,6 +44,10 @@ pub(crate) struct HubProcess {
     /// Whether that write is a slow entry, and the touch in flight beside it.
     is_slow: bool,
     touching: Option<u64>,
+    /// The side touch in flight, and when it began.
+    side_touch: Option<(u64, Millis)>,
+    /// When, by the world's clock, the next [`Input::Wake`] comes.
+    wakes_at: Millis,
 }
 
 impl HubProcess {
@@ -66,6 +74,8 @@ impl HubProcess {
             writing: None,
             is_slow: false,
             touching: None,
+            side_touch: None,
+            wakes_at: 0,
         }
     }
 
@@ -78,6 +88,8 @@ impl HubProcess {
         let now = env.clock(node);
         match input {
             Input::Tick => self.tick(env, now),
+            Input::Wake => {}
+            Input::Stop(successor) => self.hub.resign(successor),
             Input::Connect(link, site) => self.hub.connect(link, site_key(site)),
             Input::Message(link, message) if env.network.carries(link) => {
                 env.note(format_args!("{node:?} gets on {link}: {message:?}"));
@@ -105,6 +117,13 @@ impl HubProcess {
                 if self.touching.take_if(|ours| *ours == attempt).is_some() && written {
                     self.hub.touched(now);
                 }
+                if self
+                    .side_touch
+                    .take_if(|(ours, _)| *ours == attempt)
+                    .is_some()
+                {
+                    self.hub.end_side_touch(now, written);
+                }
                 match self.writing.take_if(|(ours, _)| *ours == attempt) {
                     Some(_) if written => self.hub.written(now),
                     Some(_) => self.hub.overtaken(now),
@@ -118,13 +137,14 @@ impl HubProcess {
         {
             self.hub.vouch(log_index);
         }
-        if env.scenario.narrow {
-            let is_relaying = env.network.is_relaying(self.process, env.now + latency_ms);
-            self.hub.set_relaying(is_relaying);
-        }
         if let Some(write) = self.hub.next_write(now, env.now + env.wall_offset_ms) {
             let attempt = env.serial();
-            self.writing = Some((attempt, now));
+            if self.hub.begin_side_touch() {
+                self.side_touch = Some((attempt, now));
+            } else {
+                self.writing = Some((attempt, now));
+                env.counts.writes_beside_a_touch += u64::from(self.side_touch.is_some());
+            }
             let length_ms = match write {
                 Write::Append(..) => env.length_ms(GIVE_UP_MS),
                 Write::Touch(_) => 0,
@@ -135,6 +155,13 @@ impl HubProcess {
                 arrival,
                 Event::Ledger(self.process, Request::Write { attempt, write }),
             );
+        }
+        if let Some(until) = self.hub.gathers_until() {
+            let due_at = env.now + until - now;
+            if !(env.now + 1..=due_at).contains(&self.wakes_at) {
+                self.wakes_at = due_at;
+                env.at(due_at, Event::Hub(self.process, Input::Wake));
+            }
         }
         if let Some(size) = self.hub.kept_size() {
             env.oracle.may_report(size);
@@ -160,6 +187,10 @@ impl HubProcess {
             .is_some()
         {
             self.hub.overtaken(now);
+        }
+        let is_overdue = |(_, since): &mut (u64, Millis)| now >= *since + GIVE_UP_MS;
+        if self.side_touch.take_if(is_overdue).is_some() {
+            self.hub.end_side_touch(now, false);
         }
         if self.is_slow && self.writing.is_some() && self.touching.is_none() {
             self.hub.touching();
@@ -200,7 +231,7 @@ impl HubProcess {
                 let state = self.hub.state();
                 let answer = match query {
                     Query::Erasures { pseudonyms, .. } => {
-                        Answer::Erasures(state.statuses(&pseudonyms))
+                        Answer::Erasures(state.status_list(site, &pseudonyms))
                     }
                     Query::Preview(pseudonyms) => {
                         Answer::Preview(state.previews(&pseudonyms), Vec::new())

@@ -178,7 +178,7 @@ impl Guarded {
         self.later.retain(|(at, _)| *at <= length);
     }
 
-    /// `site` is about to write records of these patients.
+    /// `site` has been told that it may write records of these patients.
     pub fn allow_load(&self, site: SiteId, patients: Patients) -> Result<(), Violation> {
         let mut enrolments = self.later.iter().filter_map(|(_, enrolment)| *enrolment);
         match enrolments.find(|&(at, enrolled)| at == site && !(enrolled & patients).is_empty()) {

@@ -84,6 +84,7 @@ impl Ledger {
                     "{hub:?} writes {log_index}: {:?}",
                     entry.events
                 ));
+                crate::leases::count(&entry, &env.oracle.ledger, &mut env.counts);
                 env.oracle.committed(&entry, &mut env.counts);
                 self.entries.push(entry);
             }

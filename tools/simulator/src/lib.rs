@@ -23,6 +23,7 @@ mod hub;
 mod inspector;
 mod keepers;
 mod learner;
+mod leases;
 mod ledger;
 mod links;
 mod network;
@@ -44,6 +45,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 pub use faults::Fault;
+pub use leases::FIRST_LEASES_SEED;
 pub use oracle::Violation;
 pub use patients::Patients;
 pub use persons::LinkViolation;
@@ -69,6 +71,8 @@ pub struct Counts {
     pub replaced_keepers: u64,
     /// Cold starts that went on without some hospitals on the keepers' word.
     pub starts_by_keepers: u64,
+    /// Times that a site served a version before all its members had arrived.
+    pub partial_versions: u64,
     /// Hospitals that joined.
     pub admissions: u64,
     /// Changes that took the approval of several hospitals.
@@ -83,6 +87,8 @@ pub struct Counts {
     pub crossed_charts: u64,
     /// Charts that were left in a draft instead.
     pub drafted_charts: u64,
+    /// Identifiers that no model could include from some moment on, since they waited in the draft of a fenced erasure.
+    pub kept_waiting: u64,
     /// Identifiers that were erased because an officer approved their draft.
     pub approvals: u64,
     /// Approvals and cancellations that were refused, because another decision came first.
@@ -97,6 +103,18 @@ pub struct Counts {
     pub misordered_restorations: u64,
     /// Erasures that were purged everywhere before they were complete.
     pub early_purges: u64,
+    /// Sites that stopped cleanly, and heard that the leader knew it.
+    pub farewells: u64,
+    /// Sites that crashed, and whose next process gave up their lease.
+    pub restarts_in_place: u64,
+    /// Leaders that gave up their office.
+    pub resignations: u64,
+    /// Changes of the lease that settled.
+    pub lease_changes: u64,
+    /// Fences that were written while leases of an earlier, greater length may have been running.
+    pub fences_after_shortening: u64,
+    /// Writes that began while a touch was in flight, and may have overtaken it.
+    pub writes_beside_a_touch: u64,
     /// Erasures completed.
     pub erasures: u64,
 }
@@ -111,6 +129,7 @@ impl std::ops::AddAssign for Counts {
         self.excuses += other.excuses;
         self.replaced_keepers += other.replaced_keepers;
         self.starts_by_keepers += other.starts_by_keepers;
+        self.partial_versions += other.partial_versions;
         self.admissions += other.admissions;
         self.joint_decisions += other.joint_decisions;
         self.contests += other.contests;
@@ -118,12 +137,19 @@ impl std::ops::AddAssign for Counts {
         self.linked += other.linked;
         self.crossed_charts += other.crossed_charts;
         self.drafted_charts += other.drafted_charts;
+        self.kept_waiting += other.kept_waiting;
         self.approvals += other.approvals;
         self.overtaken += other.overtaken;
         self.misordered_withdrawals += other.misordered_withdrawals;
         self.misordered_drafts += other.misordered_drafts;
         self.misordered_restorations += other.misordered_restorations;
         self.early_purges += other.early_purges;
+        self.farewells += other.farewells;
+        self.restarts_in_place += other.restarts_in_place;
+        self.resignations += other.resignations;
+        self.lease_changes += other.lease_changes;
+        self.fences_after_shortening += other.fences_after_shortening;
+        self.writes_beside_a_touch += other.writes_beside_a_touch;
         self.erasures += other.erasures;
     }
 }

@@ -47,7 +47,7 @@ struct Cargo {
 impl Cargo {
     fn of(message: &impl Message, may_be_long: bool) -> Self {
         Self {
-            may_be_long: may_be_long || message.parts().is_some(),
+            may_be_long,
             overtaking: message.overtaking(),
             watermark: message.watermark(),
         }
@@ -105,13 +105,6 @@ impl Network {
             .all(|&until| until <= now)
     }
 
-    /// Whether most links of `hub` have something under way to their sites for a while yet.
-    pub fn is_relaying(&self, hub: Process, until: Millis) -> bool {
-        let links = || (self.links.values()).filter(|link| link.hub == hub && !link.closed);
-        let busy = links().filter(|link| link.busy_until[Way::ToSite as usize] > until);
-        2 * busy.count() > links().count()
-    }
-
     pub fn is_open(&self, link: LinkId) -> bool {
         self.links.get(&link).is_some_and(|link| !link.closed)
     }
@@ -152,14 +145,19 @@ impl Env<'_> {
     }
 
     pub fn send_to_hub(&mut self, link: LinkId, message: ToHub) {
-        let cargo = Cargo::of(&message, false);
+        let may_be_long = matches!(message, ToHub::Offer { .. } | ToHub::Pieces(_));
+        let cargo = Cargo::of(&message, may_be_long);
         self.transmit(link, Way::ToHub, cargo, |hub| {
             Event::Hub(hub, hub::Input::Message(link, message))
         });
     }
 
     pub fn send_to_site(&mut self, link: LinkId, message: ToSite) {
-        let cargo = Cargo::of(&message, matches!(message, ToSite::Welcome(_)));
+        let may_be_long = matches!(
+            message,
+            ToSite::Welcome(_) | ToSite::Version { .. } | ToSite::Pieces(_)
+        );
+        let cargo = Cargo::of(&message, may_be_long);
         self.transmit(link, Way::ToSite, cargo, |site| {
             Event::Site(site, site::Input::Message(link, message))
         });

@@ -140,6 +140,7 @@ impl World<'_> {
             has_unnoted_records: false,
             witnessed: None,
             may_have_forgotten: false,
+            roster: Default::default(),
         };
         let pseudonyms: Vec<_> = Patients(dice.bits()).pseudonyms().collect();
         let mut calls = forbidden_calls(site, &pseudonyms, ledger);

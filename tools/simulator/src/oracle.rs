@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 
 use tamsin_protocol::governance::{Change, Record, Unsound};
 use tamsin_protocol::{
-    Configuration, Entry, ErasureRequest, ErasureStatus, Event, Genesis, Pseudonym, SiteId, Stage,
-    State,
+    Claim, Configuration, Entry, ErasureRequest, ErasureStatus, Event, Genesis, Pseudonym, SiteId,
+    Stage, State,
 };
 
 use crate::completions::{self, Completions};
@@ -76,6 +76,10 @@ pub enum Violation {
     RetiresTooFew(SiteId, Patients),
     #[error("{0} is at rest with another contribution than training from nothing gives")]
     Inexact(SiteId),
+    #[error("{0} has served two different sets of members under one name")]
+    AmbiguousName(SiteId),
+    #[error("{0} took an honest version for forged: {1}")]
+    RefusedVersion(SiteId, &'static str),
     #[error(transparent)]
     Link(#[from] LinkViolation),
     #[error("the faults are long over, but {0}")]
@@ -176,6 +180,8 @@ pub(crate) struct Oracle {
     pub answerable: Vec<Patients>,
     /// By site: everyone on its roster, in any history.
     pub enrolled: Vec<Patients>,
+    /// By site: everyone without whom it has attested its retraining, in any history.
+    retrained: Vec<Patients>,
     /// By site: erased patients whom a backup has brought back. The site must purge them before it
     /// takes part.
     pub restored: Vec<Patients>,
@@ -223,6 +229,7 @@ impl Oracle {
             accountable: vec![Patients::default(); scenario.sites],
             answerable: vec![Patients::default(); scenario.sites],
             enrolled: vec![Patients::default(); scenario.sites],
+            retrained: vec![Patients::default(); scenario.sites],
             restored: vec![Patients::default(); scenario.sites],
             forgotten: vec![Default::default(); scenario.sites],
             missed: vec![Default::default(); scenario.sites],
@@ -245,10 +252,21 @@ impl Oracle {
 
     fn apply(&mut self, entry: &Entry) {
         self.ledger.apply(entry);
+        for event in &entry.events {
+            if let Event::Accounts { accounts, .. } = event {
+                for account in accounts {
+                    self.persons.restate(&self.ledger, &account.request);
+                }
+            } else if let Event::Attest { site, attestation } = event
+                && attestation.claim == Claim::Retrained
+            {
+                self.retrained[usize::from(site.0) - 1] |= attestation.pseudonyms().collect();
+            }
+        }
         let erasures = self.ledger.erasures().all().iter();
         let statuses = Vec::from_iter(erasures.filter_map(|&(id, _)| self.ledger.status(id)));
         self.in_ledger = Told::of(statuses.iter());
-        let changed = self.completions.changed(&statuses);
+        let changed = self.completions.changed(&statuses, self.ledger.is_halted());
         self.forbid(changed, Violation::CompletionChanged);
         let falsely_named = completions::with_false_addenda(&self.ledger, &statuses);
         self.forbid(falsely_named, Violation::FalseAddendum);
@@ -257,7 +275,7 @@ impl Oracle {
         self.said_at.push(self.in_ledger);
         let is_wrong = |status: &&ErasureStatus| match (status.purged_ms, status.completed_ms) {
             (Some(purged), completed) => {
-                !status.unknown.is_empty() || completed.is_some_and(|completed| completed < purged)
+                completed.is_some_and(|completed| completed < purged || !status.unknown.is_empty())
             }
             (None, completed) => completed.is_some(),
         };
@@ -278,7 +296,7 @@ impl Oracle {
         self.persons.roll_back();
         (self.ledger, self.rolled_back, self.heard) = (State::new(genesis), true, false);
         self.in_ledger = Told::default();
-        self.completions = Completions::default();
+        self.completions.roll_back();
         self.waiting = Patients::default();
         self.said_at.clear();
         self.guarded.roll_back(entries.len() as u64);
@@ -323,7 +341,7 @@ impl Oracle {
             }
         }
         grown |= self.persons.grown_since(order);
-        let ever_fenced = self.ever.fenced;
+        let ever_before = self.ever;
         self.apply(entry);
         let after = self.in_ledger();
         let verdict = self.guarded.follow(&self.ledger, &entry.events);
@@ -331,13 +349,15 @@ impl Oracle {
         self.copies.follow(&self.ledger, &entry.events, after);
         self.require(self.persons.check_together(after));
         // A fence that a lost history had promised already says nothing of later links.
-        let newly_fenced = after.fenced - ever_fenced;
+        let newly_fenced = after.fenced - ever_before.fenced;
         if !(newly_fenced | self.waiting).is_empty() {
             self.waiting &= self.persons.waiting_on(after.accepted);
         }
         for id in newly_fenced.pseudonyms() {
             let waiting = self.waiting_on(id);
-            self.waiting |= waiting & waited.get(&id).copied().unwrap_or(waiting);
+            let waiting = waiting & waited.get(&id).copied().unwrap_or(waiting);
+            counts.kept_waiting += u64::from((waiting - self.waiting).0.count_ones());
+            self.waiting |= waiting;
         }
         let bears_on_drafts = |event: &Event| {
             matches!(
@@ -382,7 +402,12 @@ impl Oracle {
         );
         self.promised.add(after);
         self.ever.add(after);
-        (after.complete - before.complete)
+        let mut completed = after.complete - before.complete;
+        if !self.rolled_back {
+            // An addendum excuses no holder of which the ledger knew in time.
+            completed |= self.ever.complete - ever_before.complete;
+        }
+        completed
             .pseudonyms()
             .for_each(|pseudonym| self.check_holders(pseudonym));
         if let Some(&Event::Lead { run, .. }) = entry.events.last() {
@@ -508,6 +533,14 @@ impl Oracle {
                 .attestations(pseudonym)
                 .any(|(attester, _)| attester == site_id(site))
             {
+                // An addendum stays complete if the ledger loses the attestation that completed it.
+                let addenda = self.ledger.addenda_of(pseudonym);
+                let is_named = addenda
+                    .iter()
+                    .any(|late| late.site == site_id(site) && late.completed_ms.is_some());
+                if is_named && self.retrained[site].has(pseudonym) {
+                    continue;
+                }
                 let [_, forgotten] = self.forgotten[site];
                 let omitted =
                     (self.confirmed[site] - forgotten) & [pseudonym].into_iter().collect();

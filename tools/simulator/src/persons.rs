@@ -215,6 +215,28 @@ impl Persons {
         }
     }
 
+    /// A request that was made twice can take the other's time, or its time and its place. Follows
+    /// `ledger` in that, but only to a request that has just `returned` and that a client once made.
+    pub fn restate(&mut self, ledger: &State, returned: &ErasureRequest) {
+        let pseudonym = returned.pseudonym;
+        let rival = self
+            .causes
+            .get(&(pseudonym, (returned.position, returned.accepted_ms)));
+        if let Some(&rival) = rival
+            && let Some(erased) = self.erased.get_mut(&pseudonym)
+            && let Some(standing) = ledger.erasures().get(pseudonym)
+            && standing.accepted_ms == returned.accepted_ms
+        {
+            if erased.request.0 != returned.position && standing.position == returned.position {
+                (erased.request.0, erased.cause) = (returned.position, rival);
+            }
+            erased.request.1 = returned.accepted_ms;
+            self.causes
+                .entry((pseudonym, erased.request))
+                .or_insert(erased.cause);
+        }
+    }
+
     fn link(&mut self, link: PatientLink) -> Verdict {
         let now = self.now();
         self.links.write(link, self.all_erased(), now)
@@ -261,12 +283,7 @@ impl Persons {
         let (pseudonym, name) = (request.pseudonym, (request.position, request.accepted_ms));
         if request.asked && !self.asked.has(pseudonym) {
             return Err(LinkViolation::Stranger([pseudonym].into_iter().collect()));
-        } else if let Some(erased) = self.erased.get_mut(&pseudonym) {
-            // A request that was made twice takes the earlier time, and can come back under that.
-            if erased.request.0 == request.position {
-                self.causes.entry((pseudonym, name)).or_insert(erased.cause);
-                erased.request = erased.request.min(name);
-            }
+        } else if self.erased.contains_key(&pseudonym) {
             return Ok(());
         }
         let now = self.now();
@@ -452,6 +469,12 @@ impl Persons {
         self.waiting_through(erased, |ends| {
             ledger.lists_joining(ends).iter().any(|link| !link.late)
         })
+    }
+
+    /// All that approving the drafts could reach, in a run with charts.
+    pub fn charts_behind_drafts(&self) -> Option<Patients> {
+        let charts = self.charts.as_ref()?;
+        Some(closure(charts.erased(), &charts.possible_ways()) - charts.erased())
     }
 
     fn waiting_through(

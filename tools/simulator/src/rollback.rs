@@ -162,6 +162,7 @@ impl World<'_> {
         (heads.iter()).all(|head| head.is_some_and(|head| is_news(ledger, &head)))
             && ledger.belongs(site_id(site))
             && !self.env.oracle.removed[site]
+            && !self.env.machine(Node::Site(site)).is_stopping
             && self.env.machine(Node::Site(site)).paused_until <= *now
             && (0..self.hubs.len()).all(|hub| network.is_clear(site, hub, *now))
             && network.noticed_by <= *now

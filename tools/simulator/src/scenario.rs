@@ -10,6 +10,7 @@ use tamsin_protocol::{Genesis, Layout, Millis, ModelSpec, Signer, TrainingPlan};
 
 use crate::Fault;
 use crate::dice::Dice;
+use crate::leases::LEASES_SEEDS;
 
 const SITES_MAX: usize = 12;
 /// The seeds from this one on aim their faults at the keepers.
@@ -72,6 +73,9 @@ pub struct Scenario {
 impl Scenario {
     /// The scenario that a seed stands for.
     pub fn of(seed: u64) -> Self {
+        if LEASES_SEEDS.contains(&seed) {
+            return Self::about_leases(seed);
+        }
         let mut dice = Dice::new(seed, 0);
         let sites = dice.pick(&[1, 2, 2, 3, 3, 4, 5]);
         let scenario = Self {
@@ -196,7 +200,7 @@ impl Scenario {
         self
     }
 
-    /// The one failure that must not cost a single prediction, at the default lease.
+    /// The one failure that must not cost a single prediction, even with a lease of five seconds.
     fn losing_a_minority(self) -> Self {
         Self {
             hubs: self.hubs.max(3),

@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use tamsin_protocol::hub::LinkId;
+use tamsin_protocol::sealing::Members;
 use tamsin_protocol::site::{
     ClientRequest, Disk as _, Note, Outcome, Output, Recalled, Settings, Site, Trouble,
 };
 use tamsin_protocol::{
     Answer, Call, CallId, Digest, ErasureOrder, Holding, Incarnation, LinkRefusal, LogIndex,
-    Millis, Page, PatientLink, Pseudonym, Query, Reply, RosterStatus, SignedHead, SiteId, Tag,
-    ToHub, ToSite, Turn, WaitingLink,
+    Millis, Page, Part, PatientLink, Pseudonym, Query, Reply, RosterStatus, SignedHead, SiteId,
+    Tag, ToHub, ToSite, Turn, Version, WaitingLink,
 };
 use tamsin_unlearn::Report;
 
@@ -18,13 +19,15 @@ use crate::disk::Disk;
 use crate::engine::Engine;
 use crate::env::{Env, Event, Node, Process};
 use crate::officers;
-use crate::oracle::{Told, site_id};
+use crate::oracle::{Told, Violation, site_id};
 use crate::scenario::{Transparent, blank_signer, site_key};
 
 const TICK_MS: Millis = 100;
 
 pub(crate) enum Input {
     Tick,
+    /// The process is told to stop.
+    Stop,
     Message(LinkId, ToSite),
     Closed(LinkId),
     Submit(ClientRequest),
@@ -98,6 +101,8 @@ pub(crate) struct SiteProcess {
     links: Vec<Option<LinkId>>,
     pub greeted_by: Option<LinkId>,
     installed: Vec<Installed>,
+    /// The shared parts that it has served under each name.
+    functions: BTreeMap<Digest, Vec<Digest>>,
     has_served: bool,
     /// The patients whom a welcome has shown as confirmed while the disk had nothing of them.
     pub shown_lost: Patients,
@@ -132,6 +137,7 @@ impl SiteProcess {
             links: vec![None; env.scenario.hubs],
             greeted_by: None,
             installed: Vec::new(),
+            functions: BTreeMap::new(),
             has_served: false,
             shown_lost: Patients::default(),
             saves: VecDeque::new(),
@@ -182,6 +188,7 @@ impl SiteProcess {
         let now = env.clock(self.process.node);
         match input {
             Input::Tick => self.tick(env),
+            Input::Stop => self.site.leave(),
             Input::Message(link, message) => self.receive(env, link, message),
             Input::Closed(link) => self.drop_link(env, link),
             Input::Submit(request) => _ = self.submit(env, request),
@@ -236,6 +243,10 @@ impl SiteProcess {
             self.carry_out(env, disk, output);
         }
         self.step_engine(env, disk);
+        if let Some(&Trouble::Forged(why)) = self.site.trouble() {
+            let violation = Violation::RefusedVersion(site_id(self.index), why);
+            env.oracle.violation.get_or_insert(violation);
+        }
         self.has_served |= self.serving(env).is_some();
     }
 
@@ -258,9 +269,10 @@ impl SiteProcess {
         let node = self.process.node;
         env.note(format_args!("{node:?} gets on {link}: {message:?}"));
         if self.greeted_by == Some(link) {
+            env.counts.farewells += u64::from(message == ToSite::Farewell);
             let lost = self.shown_lost_by(&message);
             self.site.receive(env.clock(node), message, &self.engine);
-            if self.site.trouble() != Some(&Trouble::Forked) {
+            if self.site.trouble() != Some(&Trouble::Forked) && self.site.leaving().is_none() {
                 self.shown_lost |= lost;
             }
         } else if message == ToSite::Greeting {
@@ -276,7 +288,9 @@ impl SiteProcess {
         let ToSite::Welcome(welcome) = message else {
             return Patients::default();
         };
-        let lost = welcome.roster.iter().filter(|&&(pseudonym, status)| {
+        let (sent, expected) = (welcome.roster.clone(), self.site.expected_roster());
+        let roster = welcome.omitted.restore(sent, expected);
+        let lost = roster.iter().filter(|&&(pseudonym, status)| {
             matches!(status, RosterStatus::Held(Some(_)))
                 && self.engine.holding(pseudonym).is_none()
         });
@@ -348,6 +362,9 @@ impl SiteProcess {
         env.note(format_args!("{:?} answers: {outcome:?}", self.process.node));
         match (self.waiting.remove(&id), outcome) {
             (_, Outcome::Enrolled(enrolled)) => {
+                let patients = enrolled.iter().map(|(pseudonym, _)| *pseudonym).collect();
+                let verdict = env.oracle.guarded.allow_load(site_id(self.index), patients);
+                env.oracle.violation = env.oracle.violation.take().or(verdict.err());
                 self.soon(env, env.scenario.brief_work_ms, Input::Load(enrolled))
             }
             (_, Outcome::Reply(Reply::Answer(Answer::LinksOfDraft(links)))) => {
@@ -383,12 +400,16 @@ impl SiteProcess {
                 let pseudonyms = Vec::from_iter(orders.iter().map(|order| order.pseudonym));
                 env.oracle
                     .acknowledged(pseudonyms.iter().copied().collect(), disk);
+                let statuses = statuses.of_accepted(&pseudonyms);
+                let statuses = statuses.expect("the leader answers what it was asked");
                 env.oracle.answered(&pseudonyms, statuses.iter(), before);
             }
             (
                 Some(Waiting::Statuses(pseudonyms, before)),
                 Outcome::Reply(Reply::Answer(Answer::Erasures(statuses))),
             ) => {
+                let statuses = statuses.of(&pseudonyms);
+                let statuses = statuses.expect("the leader answers what it was asked");
                 env.oracle
                     .answered(&pseudonyms, statuses.iter().flatten(), before);
             }
@@ -463,6 +484,7 @@ impl SiteProcess {
                 ..
             } => {
                 self.retire(env);
+                self.check_name(env, version.name, &members);
                 let (log_index, model) = (version.log_index, Patients::in_members(&members));
                 env.note(format_args!(
                     "{:?} installs version {log_index}, of {model:?}",
@@ -507,6 +529,18 @@ impl SiteProcess {
         }
     }
 
+    /// One name must always stand for the same parts, and lead to its version.
+    fn check_name(&mut self, env: &mut Env, version: Digest, members: &Members) {
+        env.counts.partial_versions += u64::from(!members.missing.is_empty());
+        let parts = members.others.iter().flat_map(|(_, parts)| &parts[..]);
+        let (name, parts) = (members.served_name(version), parts.map(Part::digest));
+        let before = self.functions.insert(name, parts.clone().collect());
+        if before.is_some_and(|before| !parts.eq(before)) || !Version::is_served_as(version, name) {
+            let violation = Violation::AmbiguousName(site_id(self.index));
+            env.oracle.violation.get_or_insert(violation);
+        }
+    }
+
     /// Keeps new predictions off the newest version.
     fn retire(&mut self, env: &mut Env) {
         if let Some(version) = self.installed.iter_mut().find(|version| version.newest) {
@@ -522,9 +556,6 @@ impl SiteProcess {
         disk: &mut Disk,
         enrolled: Vec<(Pseudonym, Option<Holding>)>,
     ) {
-        let patients = enrolled.iter().map(|(pseudonym, _)| *pseudonym).collect();
-        let verdict = env.oracle.guarded.allow_load(site_id(self.index), patients);
-        env.oracle.violation = env.oracle.violation.take().or(verdict.err());
         self.shown_lost -= enrolled.iter().map(|&(pseudonym, _)| pseudonym).collect();
         let holdings = self.engine.load(env, enrolled);
         self.step_engine(env, disk);

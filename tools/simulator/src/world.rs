@@ -28,6 +28,8 @@ pub(crate) struct World<'t> {
     pub sites: Vec<Option<SiteProcess>>,
     pub disks: Vec<Disk>,
     pub backups: Vec<Vec<Disk>>,
+    /// By site, the runs that its later processes know to have ended.
+    pub ended_runs: Vec<Vec<u64>>,
     /// How many sites have been founded or have joined.
     pub admitted: usize,
     /// Set between the two halves of a [`Fault::RollBackWithAKeeper`].
@@ -49,6 +51,7 @@ impl<'t> World<'t> {
             sites: (0..sites).map(|_| None).collect(),
             disks: vec![Disk::default(); sites],
             backups: vec![Vec::new(); sites],
+            ended_runs: vec![Vec::new(); sites],
             admitted: founders,
             split: None,
         }
@@ -100,7 +103,9 @@ impl<'t> World<'t> {
                 match node {
                     Node::Hub(hub) => self.hubs[hub] = Some(HubProcess::start(env, hub)),
                     Node::Site(site) => {
-                        self.sites[site] = Some(SiteProcess::start(env, site, &self.disks[site]))
+                        let mut process = SiteProcess::start(env, site, &self.disks[site]);
+                        process.site.note_ended_runs(&self.ended_runs[site]);
+                        self.sites[site] = Some(process);
                     }
                 }
             }
@@ -122,6 +127,7 @@ impl<'t> World<'t> {
                     .expect("only live processes get input");
                 process.handle(env, &mut self.disks[site], input);
             }
+            Event::Exit(process, until) => self.exit(process, until),
             Event::Admitted(site) => self.admit(site),
             Event::Ledger(from, request) => {
                 let length = self.ledger.entries().len();
@@ -223,11 +229,11 @@ impl<'t> World<'t> {
             - oracle
                 .persons
                 .set_aside_for(erasures.accepted, &oracle.ledger);
-        if self.env.scenario.charts {
-            // The model knows which charts wait in drafts, but not which further ones are behind those.
+        if let Some(behind_drafts) = oracle.persons.charts_behind_drafts() {
+            // The model knows which charts wait in drafts. Of those behind them, it knows only which may.
             let aside =
                 (0..self.sites.len()).flat_map(|site| oracle.ledger.set_aside_at(site_id(site)));
-            everyone -= aside.collect();
+            everyone -= aside.collect::<Patients>() & behind_drafts;
         }
         (0..self.admitted).find_map(|site| {
             let (id, kept) = (site_id(site), self.disks[site].traces() & erasures.accepted);
@@ -235,7 +241,9 @@ impl<'t> World<'t> {
                 return Some(format!("{id} is down"));
             };
             let serving = process.serving(&self.env);
-            let settled = process.site.settled_at().is_some() && process.engine.is_idle();
+            let settled = process.site.settled_at().is_some()
+                && process.site.has_all_members()
+                && process.engine.is_idle();
             if !kept.is_empty() {
                 Some(format!("{id} still has {kept:?}"))
             } else if process.is_out_of_date(&self.env) {

@@ -5,7 +5,8 @@ use std::mem::discriminant;
 use std::ops::Range;
 
 use tamsin_simulator::{
-    Counts, FIRST_CHARTS_SEED, FIRST_KEEPERS_SEED, Fault, Scenario, Violation, run, run_seeds,
+    Counts, FIRST_CHARTS_SEED, FIRST_KEEPERS_SEED, FIRST_LEASES_SEED, Fault, Scenario, Violation,
+    run, run_seeds,
 };
 
 fn run_all(seeds: Range<u64>) -> Counts {
@@ -45,6 +46,7 @@ fn ten_thousand_seeds_with_linked_identifiers_keep_every_promise() {
         counts.approvals > 1_000 && counts.overtaken > 1_000,
         "{counts:?}"
     );
+    assert!(counts.kept_waiting > 100, "{counts:?}");
 }
 
 #[test]
@@ -62,6 +64,7 @@ fn ten_thousand_seeds_keep_every_promise() {
         "{counts:?}"
     );
     assert!(counts.joint_decisions > 1_000, "{counts:?}");
+    assert!(counts.writes_beside_a_touch > 10_000, "{counts:?}");
 }
 
 #[test]
@@ -71,6 +74,7 @@ fn charts_with_typing_errors_and_shared_numbers_erase_no_stranger() {
         counts.crossed_charts > 300 && counts.drafted_charts > 1_000 && counts.recoveries > 100,
         "{counts:?}"
     );
+    assert!(counts.kept_waiting > 1_000, "{counts:?}");
 }
 
 #[test]
@@ -78,6 +82,21 @@ fn seeds_that_strike_the_keepers_keep_every_promise() {
     let counts = run_all(FIRST_KEEPERS_SEED + 9_000..FIRST_KEEPERS_SEED + 11_000);
     assert!(
         counts.replaced_keepers > 500 && counts.starts_by_keepers > 100 && counts.recoveries > 300,
+        "{counts:?}"
+    );
+}
+
+#[test]
+fn clean_stops_and_changes_of_the_lease_keep_every_promise() {
+    let counts = run_all(FIRST_LEASES_SEED + 9_000..FIRST_LEASES_SEED + 10_500);
+    assert!(
+        counts.farewells > 500 && counts.restarts_in_place > 500 && counts.resignations > 300,
+        "{counts:?}"
+    );
+    assert!(
+        counts.lease_changes > 500
+            && counts.fences_after_shortening > 500
+            && counts.recoveries > 100,
         "{counts:?}"
     );
 }
@@ -124,6 +143,20 @@ fn leases_that_overtake_long_messages_and_slow_entries_keep_every_promise() {
             panic!("{failure}");
         }
     }
+}
+
+#[test]
+fn versions_that_serve_before_their_members_have_arrived_keep_every_promise() {
+    let mut counts = Counts::default();
+    for seed in 300..500 {
+        let scenario = Scenario {
+            narrow: seed % 2 == 0,
+            always_serving: false,
+            ..Scenario::of(seed)
+        };
+        counts += run(scenario, None).unwrap_or_else(|failure| panic!("{failure}"));
+    }
+    assert!(counts.partial_versions > 200, "{counts:?}");
 }
 
 #[test]
@@ -249,12 +282,4 @@ fn seeds_that_once_failed_keep_every_promise() {
             panic!("{failure}");
         }
     }
-}
-
-/// A request returns without the earlier request for its linked identifier, and their link was made in
-/// a time of doubt. That link then becomes a draft. See "What is open" in `journal/keepers.md`.
-#[test]
-#[should_panic(expected = "lag behind an identifier of the same person")]
-fn a_request_that_returns_alone_follows_its_link_to_an_earlier_erasure() {
-    run_all(100_418_147..100_418_148);
 }

@@ -2,10 +2,12 @@
 //! name.
 
 mod cluster;
+mod network;
 mod processes;
 mod ray;
 
 pub use cluster::{Cluster, MachineSnapshot, SmallDisk, Usage, files_below};
+pub use network::{Carried, Conditions, Network};
 pub use processes::{descendants, signal_all};
 pub use ray::Ray;
 pub use rustix::process::Signal;

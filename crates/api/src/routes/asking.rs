@@ -6,9 +6,10 @@ use tamsin_client::shapes::{EraseRequest, Receipts};
 use tamsin_office::Ruling;
 use tamsin_protocol::Pseudonym;
 
-use super::erasures::{Options, acknowledge};
+use super::erasures::{Options, accepted, submit};
 use super::links::reach_spellings;
 use crate::app::App;
+use crate::askers::Attempt;
 use crate::extract::{Object, Params, Who, check_ids};
 use crate::problem::{Refusal, Result};
 use crate::reference;
@@ -58,12 +59,13 @@ pub async fn erase(
     let ruling = app
         .office
         .request(&caller.name, reference.clone(), patients.clone())?;
-    let kept = app.office.sync().await.and(counted);
     if let Ruling::Draft(id) = ruling {
-        kept?;
+        app.office.sync().await.and(counted)?;
         app.deposits.deposit_briefly().await;
         return Err(Refusal::ApprovalRequired(id));
     }
+    let mut attempt = Attempt::new(&app, &caller.name, reference);
+    let kept = app.office.sync().await.and(counted);
     log(&caller.name, patients.all()).await;
     let orders = review.orders(app.site.tag_of(&caller.name));
     if let Err(error) = kept {
@@ -71,8 +73,10 @@ pub async fn erase(
         app.site.erase(orders, None).await?;
         return Err(error.into());
     }
-    let reply = acknowledge(&app, orders, options).await;
-    reply.inspect_err(|_| app.office.note_unconfirmed(&caller.name, reference))
+    attempt.look_for_other_cases(patients.all()).await?;
+    let statuses = submit(&app, orders, options).await?;
+    attempt.confirm(&statuses).await;
+    Ok(accepted(statuses).await)
 }
 
 async fn log(who: &str, pseudonyms: &[Pseudonym]) {

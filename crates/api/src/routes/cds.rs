@@ -10,7 +10,7 @@ use serde::de::value::MapAccessDeserializer;
 use serde::de::{MapAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::{Value, json};
-use tamsin_client::shapes::{Prediction, Warning};
+use tamsin_client::shapes::{Prediction, STANDBY_WARNING, Warning};
 use tamsin_fhir::{ChartedStay, Prefetched, Resource};
 use tamsin_records::Doubt;
 use utoipa::ToSchema;
@@ -241,6 +241,12 @@ fn risk_card(prediction: &Prediction, stay: &ChartedStay) -> Card {
     // it can make on the number in the extension.
     let (indicator, caveat) = if prediction.warnings.is_empty() {
         ("info", "")
+    } else if prediction
+        .warnings
+        .iter()
+        .any(|warning| warning.code == STANDBY_WARNING)
+    {
+        ("warning", " (from the standby model: see the warnings)")
     } else {
         ("warning", " (doubtful: see the warnings)")
     };

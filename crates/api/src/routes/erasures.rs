@@ -11,7 +11,7 @@ use tamsin_client::shapes::{
     self, DEADLINE_MS, Erasure, ErasurePage, Erasures, Lookup, Receipt, Receipts, Timestamp,
 };
 use tamsin_protocol::overview::PAGE_MAX;
-use tamsin_protocol::{Answer, ErasureOrder, ErasureStatus, Pseudonym, Query};
+use tamsin_protocol::{Answer, ErasureOrder, ErasureStatus, Pseudonym, Query, Stage};
 use utoipa::IntoParams;
 
 use crate::admission::Pass;
@@ -34,13 +34,10 @@ pub struct Options {
     wait: Option<shapes::State>,
 }
 
-/// Gives the ledger requests that the audit trail has, and makes their 202.
-pub async fn acknowledge(
-    app: &App,
-    orders: Vec<ErasureOrder>,
-    options: Options,
-) -> Result<Response> {
-    Ok(accepted(submit(app, orders, options).await?).await)
+impl Options {
+    fn wait(&self) -> Option<(Stage, Duration)> {
+        self.wait.map(|state| (state.into(), WAIT_MAX))
+    }
 }
 
 /// Gives the ledger requests that the audit trail has.
@@ -49,7 +46,7 @@ pub async fn submit(
     orders: Vec<ErasureOrder>,
     options: Options,
 ) -> Result<Vec<ErasureStatus>> {
-    let wait = options.wait.map(|state| (state.into(), WAIT_MAX));
+    let wait = options.wait();
     let (statuses, ()) = tokio::join!(app.site.erase(orders, wait), app.deposits.deposit_briefly());
     Ok(statuses?)
 }
@@ -68,6 +65,7 @@ pub fn receipt(status: &ErasureStatus) -> Receipt {
         state: status.as_reported().stage.into(),
         drafts: status.drafts.iter().copied().map(link_draft_id).collect(),
         unfinished: status.unfinished.clone(),
+        addenda: status.addenda.iter().map(Into::into).collect(),
     }
 }
 
@@ -110,19 +108,20 @@ pub async fn require_every_member_heard(app: &App) -> Result<()> {
 
 /// Follow many erasures
 #[utoipa::path(
-    post, path = "/v1/erasures/lookup", tag = "erasures", request_body = Lookup,
+    post, path = "/v1/erasures/lookup", tag = "erasures", params(Options), request_body = Lookup,
     responses((status = 200, description = "Their progress.", body = Erasures))
 )]
 pub async fn lookup(
     State(app): State<App>,
     pass: Pass,
+    Params(options): Params<Options>,
     Object(Lookup { ids }, _room): Object<Lookup>,
 ) -> Result<Response> {
     limit_ids(ids.len())?;
     let pseudonyms: Vec<Option<Pseudonym>> = ids.iter().map(|id| id.parse().ok()).collect();
     let named = pseudonyms.iter().flatten().copied().collect();
     app.deposits.ensure_fetched().await?;
-    let found = app.site.lookup(named).await?;
+    let found = app.site.lookup_after(named, options.wait()).await?;
     if found.contains(&None) {
         require_every_member_heard(&app).await?;
     }
@@ -164,7 +163,7 @@ pub async fn list(
     page(&app, Query::Page { offset, limit }).await
 }
 
-/// List the complete erasures that have an open addendum, once for each, oldest first
+/// List the erasures that have an open addendum, once for each, oldest first
 #[utoipa::path(
     get, path = "/v1/addenda", tag = "erasures", params(Window),
     responses((status = 200, description = "One page.", body = ErasurePage))

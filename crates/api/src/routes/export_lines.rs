@@ -25,7 +25,7 @@ pub enum Kind {
     Request,
     /// A request that this hospital took for a patient whom another request erases.
     Repeat,
-    /// A holder that turned up after the erasure was complete.
+    /// A holder that turned up after the erasure was purged.
     Addendum,
 }
 

@@ -9,10 +9,12 @@ use tamsin_protocol::{Digest, ShardHead};
 
 use crate::app::App;
 use crate::extract::Named;
-use crate::pools;
 use crate::problem::{Refusal, Result};
+use crate::{pools, standby};
 
 /// List the contributions in any version ever served
+///
+/// A standby model has none, and is known only at the sites that have installed it.
 #[utoipa::path(
     get, path = "/v1/versions/{model_version}", tag = "lineage", params(("model_version" = String, Path)),
     responses(
@@ -21,13 +23,25 @@ use crate::problem::{Refusal, Result};
     )
 )]
 pub async fn version(State(app): State<App>, Named(name): Named<Digest>) -> Result<Json<Version>> {
-    let slots = app.site.version(name).await?;
+    // A standby's version is looked for first, since it must be found with no hub in reach.
+    let origin = app.site.standby_origin(name).await;
+    if let Ok(Some(origin)) = origin {
+        return Ok(Json(Version {
+            sites: Vec::new(),
+            standby: Some(standby::shown(origin)),
+        }));
+    }
+    let slots = match (app.site.version(name).await, origin) {
+        (Err(tamsin_site::Error::NotFound), Err(unreadable)) => return Err(unreadable.into()),
+        (slots, _) => slots?,
+    };
     let sites = slots.into_iter().map(|(site, contribution)| Slot {
         site: site.to_string(),
         contribution,
     });
     Ok(Json(Version {
         sites: sites.collect(),
+        standby: None,
     }))
 }
 

@@ -62,6 +62,7 @@ pub async fn link(
         who,
         may_erase,
         is_limited: is_limited(&caller),
+        ids: &ids,
     };
     Ok(Json(make(&app, sender, &persons, options).await?))
 }
@@ -72,6 +73,8 @@ struct Sender<'a> {
     who: &'a str,
     may_erase: bool,
     is_limited: bool,
+    /// The ids that the caller has named.
+    ids: &'a [PatientId],
 }
 
 impl<'a> Sender<'a> {
@@ -81,6 +84,7 @@ impl<'a> Sender<'a> {
             who,
             may_erase,
             is_limited: false,
+            ids: &[],
         }
     }
 }
@@ -256,13 +260,14 @@ async fn send(
         who,
         may_erase,
         is_limited,
+        ids,
     }: Sender<'_>,
     persons: &[Vec<Identifier>],
     action: fn(Vec<Vec<Identifier>>) -> LinkAction,
 ) -> Result<LinkReply> {
     let linked = app
         .site
-        .change_links(who, is_limited, action, persons)
+        .change_links(who, is_limited, action, persons, ids)
         .await?;
     let (mut erasures, mut waiting) = (linked.erasures, linked.waiting);
     let has_drafts = !waiting.is_empty() || !linked.doubtful.is_empty();
@@ -356,14 +361,14 @@ pub async fn withdraw(
     Params(NoOptions {}): Params<NoOptions>,
     Object(links, _room): Object<Links>,
 ) -> Result<Json<WithdrawReply>> {
-    let (persons, _) = persons(&app, &caller, links).await?;
+    let (persons, ids) = persons(&app, &caller, links).await?;
     let who = &caller.name;
     let event = Event::new(Action::Unlinked, who).about(pseudonyms(&persons));
     app.office.record_if_room(event).await?;
     let action = LinkAction::Withdraw;
     let withdrawal = app
         .site
-        .change_links(who, is_limited(&caller), action, &persons);
+        .change_links(who, is_limited(&caller), action, &persons, &ids);
     let still_linked = counted_from_one(withdrawal.await?.still_linked);
     Ok(Json(WithdrawReply { still_linked }))
 }

@@ -9,6 +9,7 @@ pub mod erasures;
 mod export;
 mod export_lines;
 pub mod follower;
+mod lease;
 mod lineage;
 mod links;
 mod lists;
@@ -21,7 +22,9 @@ mod proposals;
 mod records;
 mod recovery;
 mod room;
+mod scoring;
 mod search;
+mod standby;
 pub mod status;
 mod systems;
 mod trail;
@@ -69,10 +72,12 @@ pub fn lanes() -> Vec<(Lane, OpenApiRouter<App>)> {
             proof::certificate, proof::printable, proof::holders,
             proof::head, proof::entry, proof::keys
         ),
+        lane!(&[Erase, Audit], 16 => proof::certificates),
         lane!(&[Admin], 16 => recovery::consent, records::write_off, workers::write_off),
-        lane!(&[Admin], 4 => model::propose, model::abandon, model::switch),
-        lane!(&[Admin], 2 => predict::try_candidate),
-        lane!(&[Admin], 16 => proposals::approve, proposals::withdraw),
+        lane!(&[Admin], 4 => model::propose, model::abandon, model::switch, scoring::note_score),
+        lane!(&[Admin], 2 => scoring::try_candidate, scoring::try_weights),
+        lane!(&[Admin], 2 => standby::check_standby),
+        lane!(&[Admin], 16 => proposals::approve, proposals::withdraw, lease::change),
         lane!(&[Erase, Audit], 16 => proposals::list, proposals::proposal),
         lane!(&[Erase, Audit], 4 => export::export, trail::export),
         lane!(&[Erase, Audit], 256 => trail::latest, trail::people),

@@ -11,6 +11,7 @@ use tamsin_protocol::{Answer, Progress, Query, SiteId};
 use tamsin_site::PROPOSAL_LIFETIME;
 
 use super::proposals::{self, pending};
+use super::scoring::noted_score;
 use crate::app::App;
 use crate::extract::{Object, Who};
 use crate::pools;
@@ -72,14 +73,21 @@ pub async fn propose(
     }
     match &now.candidate {
         Some(candidate) if candidate.plan == plan.clone().into() => Ok(Json(now).into_response()),
-        Some(_) => Err(Refusal::Invalid(
+        Some(candidate) if !is_reweighted(candidate, &plan) => Err(Refusal::Invalid(
             "there is another candidate; switch to it or abandon it first".into(),
         )),
-        None => {
+        _ => {
             let change = Change::Train(plan.name());
             request(&app, &caller.name, change, Attachment::Plan(plan)).await
         }
     }
+}
+
+/// Whether `plan` is the candidate with another weight, and so can replace it with no training lost.
+fn is_reweighted(candidate: &NamedPlan, plan: &tamsin_protocol::TrainingPlan) -> bool {
+    let mut candidate = tamsin_protocol::TrainingPlan::from(candidate.plan.clone());
+    candidate.spec = candidate.spec.with_weight(plan.spec.weight());
+    candidate == *plan
 }
 
 /// Proposes a change of model, and replies with the model if that was enough.
@@ -141,7 +149,8 @@ pub async fn switch(
             .map(|straggler| straggler.site)
             .collect();
         return Err(Refusal::Invalid(format!(
-            "the candidate is not ready at {}",
+            "{} at {}",
+            Switch::NOT_READY,
             sites.join(", ")
         )));
     }
@@ -160,14 +169,18 @@ async fn current(app: &App) -> Result<Model> {
         spec: plan.spec.name(),
         plan: plan.into(),
     };
+    let (serving, candidate) = (named(plans.serving), plans.candidate.map(named));
+    let candidate_spec = candidate.as_ref().map(|candidate| candidate.spec);
     Ok(Model {
-        serving: named(plans.serving),
-        candidate: plans.candidate.map(named),
+        score: noted_score(app, serving.spec, candidate_spec).await,
+        serving,
+        candidate,
         waiting_for: sites.into_iter().filter_map(straggler).collect(),
     })
 }
 
 fn straggler((site, progress): (SiteId, Option<Progress>)) -> Option<Straggler> {
+    let percent_trained = progress.as_ref().map(|progress| progress.percent_trained);
     let reason = match progress {
         Some(Progress {
             trouble: Some(trouble),
@@ -181,5 +194,6 @@ fn straggler((site, progress): (SiteId, Option<Progress>)) -> Option<Straggler> 
     Some(Straggler {
         site: site.to_string(),
         reason,
+        percent_trained,
     })
 }

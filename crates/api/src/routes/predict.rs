@@ -1,11 +1,12 @@
-//! Predictions. They store nothing, so the care of an erased patient goes on.
+//! Predictions. They store nothing, so the care of an erased patient goes on. What the
+//! federation's model refuses goes to the standby model, if the hospital has installed one.
 
 use axum::Json;
 use axum::extract::{Request, State};
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
-use tamsin_client::shapes::{BatchPrediction, CandidatePrediction, Driver, Prediction, Warning};
-use tamsin_learn::Vote;
+use tamsin_client::shapes::{BatchPrediction, Driver, Prediction, Warning};
+use tamsin_learn::{Model, Vote};
 use tamsin_records::{Batch, Doubts, Labels, Row, STAY_HOURS_MAX, parse_question, screen};
 use utoipa::IntoParams;
 
@@ -13,7 +14,7 @@ use crate::app::App;
 use crate::extract::{Params, Upload, table};
 use crate::problem::{Refusal, Result};
 use crate::schemas::{Question, Table};
-use crate::{pools, warnings};
+use crate::{pools, standby, warnings};
 
 /// A stay of more hours than this takes the model long enough to be moved off the serving threads.
 const LONG_STAY_HOURS: usize = 1000;
@@ -53,36 +54,54 @@ pub async fn assess(app: App, mut stay: Vec<Row>, explain: bool) -> Result<Predi
     let long = stay.len() > LONG_STAY_HOURS;
     let mut work = move || {
         let doubts = screen(&mut stay);
-        app.site
-            .predict(|model| (model.vote(&stay), explain.then(|| model.drivers(&stay))))
-            .map(|served| (served, warnings::of_stay(&stay, &doubts, &app.columns)))
+        let drivers = |model: &dyn Model| explain.then(|| drivers_of(model, &stay));
+        let mut prediction = ask_federation(&app, &stay, drivers)
+            .or_else(|refusal| standby::predict(&app, &stay, drivers).ok_or(refusal))?;
+        let of_stay = warnings::of_stay(&stay, &doubts, &app.columns);
+        prediction.warnings.splice(..0, of_stay);
+        Ok(prediction)
     };
-    let (served, mut warnings) = if long {
+    if long {
         pools::urgent(work).await
     } else {
         work()
-    }?;
+    }
+}
+
+/// The answer of the federation's model, with the warnings about that model.
+fn ask_federation(
+    app: &App,
+    stay: &[Row],
+    drivers: impl Fn(&dyn Model) -> Option<Vec<Driver>>,
+) -> Result<Prediction> {
+    let served = app
+        .site
+        .predict(|model| (model.vote(stay), drivers(model)))?;
     let (Vote { risk, abstentions }, drivers) = served.value;
     require_known(&[risk])?;
     let extent = served.extent.without(abstentions)?;
-    warnings.extend(
-        extent
-            .is_partial()
-            .then(|| warnings::of_partial_model(extent)),
-    );
-    warnings.extend(warnings::of_no_sepsis(extent));
-    let shown = |driver: tamsin_learn::Driver| Driver {
-        measurement: driver.measurement,
-        effect: driver.effect,
-    };
+    let partial = extent
+        .is_partial()
+        .then(|| warnings::of_partial_model(extent));
     Ok(Prediction {
         risk,
         model_version: served.version,
         shards_serving: extent.shards_serving.into(),
         shards_total: extent.shards_total.into(),
-        drivers: drivers.map(|drivers| drivers.into_iter().map(shown).collect()),
-        warnings,
+        drivers,
+        warnings: partial
+            .into_iter()
+            .chain(warnings::of_no_sepsis(extent))
+            .collect(),
     })
+}
+
+fn drivers_of(model: &dyn Model, stay: &[Row]) -> Vec<Driver> {
+    let shown = |driver: tamsin_learn::Driver| Driver {
+        measurement: driver.measurement,
+        effect: driver.effect,
+    };
+    model.drivers(stay).into_iter().map(shown).collect()
 }
 
 /// Leaves out of each stay what the model must not see, and says what is doubtful.
@@ -111,76 +130,51 @@ pub async fn predict_batch(State(app): State<App>, request: Request) -> Result<R
         let systems = app.site.known_systems();
         let patients = batch.stays.iter().map(|stay| systems.key(&stay.patient));
         batch.unite(patients.collect())?;
-        let mut warnings = screen_table(&mut batch);
-        let served = app.site.predict_batch(|model, must_give_way| {
-            if room.is_abandoned() {
-                return Some(Err(hung_up()));
-            }
-            let by_stay = pools::map(&batch.stays, |stay| {
-                (!must_give_way() && !room.is_abandoned()).then(|| model.votes(&stay.rows))
-            });
-            by_stay.map(Ok)
-        })?;
-        let by_stay: Vec<Vec<Vote>> = served.value?;
-        let votes = batch.in_row_order(by_stay);
-        let risks = Vec::from_iter(votes.iter().map(|vote| vote.risk));
-        require_known(&risks)?;
-        warnings.extend(warnings::of_partial_rows(served.extent, &votes)?);
-        warnings.extend(warnings::of_no_sepsis_in_rows(served.extent, votes.len()));
-        Ok(Json(BatchPrediction {
-            model_version: served.version,
-            risks,
-            warnings,
-        })
-        .into_response())
+        let of_table = screen_table(&mut batch);
+        let is_abandoned = || room.is_abandoned();
+        let mut prediction = ask_federation_for_table(&app, &batch, is_abandoned)
+            .or_else(|refusal| standby::predict_batch(&app, &batch, is_abandoned).ok_or(refusal))?;
+        prediction.warnings.splice(..0, of_table);
+        Ok(Json(prediction).into_response())
     })
     .await
 }
 
-/// Ask the candidate for a risk for every row of a table, in order to judge it
-///
-/// The site gathers every hospital's part of the candidate, combines them as it would after a
-/// switch, and keeps nothing. The answer owes nothing to a patient whose erasure was accepted
-/// before it was worked out.
-#[utoipa::path(
-    post, path = "/v1/model/candidate/predict", tag = "model",
-    request_body(content((Table = "text/csv"), (Table = "application/vnd.apache.parquet"))),
-    responses(
-        (status = 200, description = "The candidate's risks.", body = CandidatePrediction),
-        (status = 422, description = "There is no candidate, or the table is not valid."),
-    )
-)]
-pub async fn try_candidate(
-    State(app): State<App>,
-    request: Request,
-) -> Result<Json<CandidatePrediction>> {
-    let (mut batch, room) = table(request, app.columns.schema(Labels::Optional)).await?;
-    let systems = app.site.known_systems();
-    let trial = app.site.try_candidate(move |model| {
-        let patients = batch.stays.iter().map(|stay| systems.key(&stay.patient));
-        batch.unite(patients.collect())?;
-        // The candidate is judged on the inputs that it would be served.
-        screen_table(&mut batch);
-        let stays = batch.stays.iter();
-        let by_stay = stays.map(|stay| (!room.is_abandoned()).then(|| model.risks(&stay.rows)));
-        let risks = batch.in_row_order(by_stay.collect::<Option<Vec<_>>>().ok_or_else(hung_up)?);
-        require_known(&risks).map(|()| risks)
-    });
-    let trial = trial.await?;
-    Ok(Json(CandidatePrediction {
-        candidate_version: trial.version,
-        without: trial.without.iter().map(ToString::to_string).collect(),
-        risks: trial.value?,
-    }))
+/// As [`ask_federation`], for every row of a table.
+fn ask_federation_for_table(
+    app: &App,
+    batch: &Batch,
+    is_abandoned: impl Fn() -> bool + Sync,
+) -> Result<BatchPrediction> {
+    let served = app.site.predict_batch(|model, must_give_way| {
+        if is_abandoned() {
+            return Some(Err(hung_up()));
+        }
+        let by_stay = pools::map(&batch.stays, |stay| {
+            (!must_give_way() && !is_abandoned()).then(|| model.votes(&stay.rows))
+        });
+        by_stay.map(Ok)
+    })?;
+    let by_stay: Vec<Vec<Vote>> = served.value?;
+    let votes = batch.in_row_order(by_stay);
+    let risks = Vec::from_iter(votes.iter().map(|vote| vote.risk));
+    require_known(&risks)?;
+    let mut warnings = Vec::from_iter(warnings::of_partial_rows(served.extent, &votes)?);
+    warnings.extend(warnings::of_no_sepsis_in_rows(served.extent, votes.len()));
+    Ok(BatchPrediction {
+        model_version: served.version,
+        risks,
+        warnings,
+    })
 }
 
 /// Ends work whose reply nobody would read.
-fn hung_up() -> Refusal {
+pub(super) fn hung_up() -> Refusal {
     Refusal::Malformed("the caller has hung up".into())
 }
 
 /// Refuses a prediction on which every member has failed, in a model without a base.
-fn require_known(risks: &[f64]) -> Result<()> {
+pub(super) fn require_known(risks: &[f64]) -> Result<()> {
     if risks.iter().any(|risk| risk.is_nan()) {
         let reason = "no member of the model gives a probability for these measurements, and it \
                       has no base; the site's status names the members";

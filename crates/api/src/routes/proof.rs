@@ -4,20 +4,27 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{Html, IntoResponse, Response};
+use futures_util::future::try_join_all;
 use serde::Deserialize;
 use serde_json::json;
+use tamsin_client::shapes::{CERTIFICATES_MAX, CertificateRequest, RECORD_SEPARATOR};
 use tamsin_office::{Action, Event};
 use tamsin_proof::audit::Challenge;
-use tamsin_proof::{Certificate, Explanation, Signed};
+use tamsin_proof::{Certificate, Evidence, Explanation, Signed};
 use tamsin_protocol::{LogIndex, Millis, Pseudonym, Query, Stage, Wanted};
+use tokio::sync::Semaphore;
 use utoipa::IntoParams;
 
 use crate::app::App;
 use crate::extract::{self, Named, Params, Who};
 use crate::pools;
-use crate::problem::Result;
+use crate::problem::{Refusal, Result};
 
 const NEW_PROOF_PATIENCE_MS: Millis = 5_000;
+
+/// How much evidence all requests for many certificates may await from the hub at once. Erasures
+/// share that link, and this much takes a regional one about as long as the question's round trip.
+static AWAITED_EVIDENCE: Semaphore = Semaphore::const_new(32);
 
 /// Get the certificate of a complete erasure
 ///
@@ -48,7 +55,52 @@ pub async fn certificate(
     ))
 }
 
-/// Get that certificate as a page to print
+/// Get the certificates of several complete erasures
+///
+/// The reply is a JSON text sequence (RFC 7464), in the order asked: the byte 0x1E stands before
+/// each certificate. Each is a file of its own for `tamsin verify`.
+#[utoipa::path(
+    post, path = "/v1/erasures/certificates", tag = "proof", request_body = CertificateRequest,
+    responses(
+        (status = 200, description = "The certificates.", body = String, content_type = "application/json-seq"),
+        (status = 404, description = "No erasure has one of the ids."),
+        (status = 409, description = "One of the erasures is not complete yet."),
+    )
+)]
+pub async fn certificates(
+    State(app): State<App>,
+    Who(caller): Who,
+    extract::Object(CertificateRequest { ids }, _room): extract::Object<CertificateRequest>,
+) -> Result<impl IntoResponse> {
+    if ids.len() > CERTIFICATES_MAX {
+        return Err(Refusal::Invalid(format!(
+            "a request may ask for at most {CERTIFICATES_MAX} certificates; send the ids in parts"
+        )));
+    }
+    let ids = ids
+        .iter()
+        .map(|id| id.parse().map_err(|_| Refusal::Unknown("erasure")));
+    let ids = ids.collect::<Result<Vec<Pseudonym>>>()?;
+    let files = try_join_all(ids.iter().map(|&id| one_of_many(&app, id))).await?;
+    let mut body = Vec::with_capacity(files.iter().map(|file| 1 + file.len()).sum());
+    for (id, file) in ids.into_iter().zip(files) {
+        body.push(RECORD_SEPARATOR);
+        body.extend_from_slice(file.as_bytes());
+        let event = Event::new(Action::CertificateIssued, &caller.name);
+        app.office.note(event.about(vec![id]));
+    }
+    Ok(([(CONTENT_TYPE, "application/json-seq")], body))
+}
+
+async fn one_of_many(app: &App, id: Pseudonym) -> Result<String> {
+    let turn = AWAITED_EVIDENCE.acquire().await;
+    let evidence = fetch_evidence(app, id).await?;
+    drop(turn);
+    let site = app.site.clone();
+    pools::bulk(move || Ok(site.certify(id, evidence)?.0.to_json())).await
+}
+
+/// Get a certificate as a page to print
 #[utoipa::path(
     get, path = "/v1/erasures/{id}/certificate.html", tag = "proof", params(("id" = String, Path)),
     responses(
@@ -134,21 +186,7 @@ async fn issue(
     id: Pseudonym,
     write: impl FnOnce(&Signed<Certificate>, &Explanation) -> String + Send + 'static,
 ) -> Result<String> {
-    let mut evidence = app.site.proof(Wanted::Certificate(id)).await;
-    if let Err(tamsin_site::Error::NotComplete) = evidence {
-        await_new_proof(&app, id).await?;
-        evidence = app.site.proof(Wanted::Certificate(id)).await;
-        if let Err(tamsin_site::Error::NotComplete) = evidence {
-            evidence = Err(tamsin_site::Error::unavailable(
-                "this erasure is complete, but the ledger has lost its proof and waits for \
-                 hospitals to give that again",
-            ));
-        }
-    }
-    if let Err(tamsin_site::Error::NotFound) = evidence {
-        super::erasures::require_every_member_heard(&app).await?;
-    }
-    let evidence = evidence?;
+    let evidence = fetch_evidence(&app, id).await?;
     let site = app.site.clone();
     let work = move || {
         site.certify(id, evidence)
@@ -158,6 +196,24 @@ async fn issue(
     let event = Event::new(action, who).about(vec![id]);
     app.office.note(event);
     Ok(text)
+}
+
+async fn fetch_evidence(app: &App, id: Pseudonym) -> Result<Evidence> {
+    let mut evidence = app.site.proof(Wanted::Certificate(id)).await;
+    if let Err(tamsin_site::Error::NotComplete) = evidence {
+        await_new_proof(app, id).await?;
+        evidence = app.site.proof(Wanted::Certificate(id)).await;
+        if let Err(tamsin_site::Error::NotComplete) = evidence {
+            evidence = Err(tamsin_site::Error::unavailable(
+                "this erasure is complete, but the ledger has lost its proof and waits for \
+                 hospitals to give that again",
+            ));
+        }
+    }
+    if let Err(tamsin_site::Error::NotFound) = evidence {
+        super::erasures::require_every_member_heard(app).await?;
+    }
+    Ok(evidence?)
 }
 
 /// An erasure whose completion the ledger has lost stays complete, but has a certificate only once

@@ -15,6 +15,7 @@ use tamsin_protocol::{Answer, Digest, ModelSpec, Query, SiteId, Succession, Trai
 use tamsin_site::{Standing, Unsigned};
 use tamsin_worker::Identity;
 
+use super::scoring::noted_score;
 use crate::app::App;
 use crate::authors::on_record;
 use crate::extract::{Named, Who};
@@ -133,7 +134,11 @@ pub fn pending(proposal: Proposal) -> Response {
 }
 
 async fn shown(app: &App, all: Vec<Standing>) -> Result<Vec<Proposal>> {
-    let (names, serving) = (app.site.names().await?, app.site.plans().await?.serving);
+    let (names, plans) = (app.site.names().await?, app.site.plans().await?);
+    let (serving, candidate) = (plans.serving, plans.candidate);
+    let candidate_spec = candidate.as_ref().map(|plan| plan.spec.name());
+    let score = noted_score(app, serving.spec.name(), candidate_spec).await;
+    let switch = candidate.map(|plan| Change::Switch(plan.name()));
     let label = move |site: SiteId| {
         let name = names.get(&site).map(ToString::to_string);
         hospital_label(&site.to_string(), name.as_ref())
@@ -149,6 +154,10 @@ async fn shown(app: &App, all: Vec<Standing>) -> Result<Vec<Proposal>> {
         let (kind, mut summary) = summary(&standing, &label);
         let leaving = (sites.iter()).find(|it| open_removal(&standing) == Some(it.site));
         summary.extend(leaving.and_then(roster_warning));
+        if switch.as_ref() == Some(&standing.ballot.proposal.change) {
+            let warning = score.and_then(|score| score.warning());
+            summary.extend(warning.map(|warning| format!(". {warning}")));
+        }
         let (proposal, approvals) = (&standing.ballot.proposal, &standing.ballot.approvals);
         let open_plan = standing.missing.and(standing.plan.as_ref());
         Proposal {
@@ -191,11 +200,13 @@ fn roster_warning(leaving: &overview::Standing) -> Option<&'static str> {
 fn summary(standing: &Standing, label: impl Fn(SiteId) -> String) -> (ProposalKind, String) {
     let model = |name: &Digest| match &standing.plan {
         Some(TrainingPlan { spec, layout, .. }) => format!(
-            "{:.80}, seed {}, {} x {}",
+            "{:.80}, seed {}, {} x {}{}",
             Identity::in_spec(spec).map_or(spec.learner.clone(), |identity| identity.label()),
             spec.seed,
             layout.shards,
-            layout.slices
+            layout.slices,
+            spec.weight()
+                .map_or(String::new(), |weight| format!(", at a weight of {weight}"))
         ),
         None => format!("plan {name:?}"),
     };
@@ -225,6 +236,14 @@ fn summary(standing: &Standing, label: impl Fn(SiteId) -> String) -> (ProposalKi
             format!("Serve the candidate at every hospital: {}", model(name)),
         ),
         Change::Abandon(_) => (ProposalKind::Abandon, "Drop the candidate".into()),
+        &Change::Lease(lease_ms) => (
+            ProposalKind::Lease,
+            format!(
+                "Set the lease to {}: a hospital that is cut off serves for that long, and \
+                 erasures wait that long for it",
+                humantime::format_duration(Duration::from_millis(lease_ms))
+            ),
+        ),
     }
 }
 

@@ -62,6 +62,7 @@ pub async fn load(
     Ok(Json(RecordsReply {
         counts: counted(&loaded),
         stays_left_out: loaded.stays_left_out,
+        stays_duplicated: loaded.stays_duplicated,
     }))
 }
 

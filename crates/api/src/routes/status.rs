@@ -35,12 +35,16 @@ pub async fn health() -> &'static str {
 #[utoipa::path(
     get, path = "/readyz", tag = "operations",
     responses(
-        (status = 200, description = "It would.", body = String),
+        (status = 200, description = "It would. The body is `ready`, or `standby` if the standby model would answer.", body = String),
         (status = 503, description = "It would not, and this is why."),
     )
 )]
 pub async fn readiness(State(app): State<App>) -> Result<&'static str> {
-    Ok(app.site.predict(|_| "ready\n")?.value)
+    match app.site.predict(|_| ()) {
+        Ok(_) => Ok("ready\n"),
+        Err(_) if app.site.standby().is_some() => Ok("standby\n"),
+        Err(refusal) => Err(refusal.into()),
+    }
 }
 
 /// Learn the name and roles that you call with
@@ -95,6 +99,7 @@ async fn status_of(app: &App) -> Result<Status> {
             .map(|(site, name)| (site.to_string(), name.to_string()))
             .collect(),
         serving: status.refusal.is_none(),
+        standby: crate::standby::status(app, status.refusal.is_some()),
         settled: status.settled,
         model_version: status.version,
         patients: engine.patients,
@@ -109,6 +114,7 @@ async fn status_of(app: &App) -> Result<Status> {
         checkpoints: engine.checkpoints,
         checkpoint_bytes: engine.checkpoint_bytes,
         hubs_voting: status.hubs_voting,
+        lease_ms: status.lease_ms,
         leader: status.leader.map(|hub| format!("hub-{hub}")),
         refusal: status.refusal.map(|refusal| refusal.to_string()),
         trouble: status
@@ -119,7 +125,8 @@ async fn status_of(app: &App) -> Result<Status> {
             .or_else(|| Some(app.site.engine().ensure_room().err()?.to_string()))
             .or(workers_trouble)
             .or_else(|| super::workers::audit_trouble(app))
-            .or(status.layout_trouble),
+            .or(status.layout_trouble)
+            .or(app.site.installed_standby().err()),
         left_out: (status.left_out.into_iter())
             .map(|it| (it.site.to_string(), it.reason))
             .collect(),
@@ -151,8 +158,28 @@ pub async fn scrape(State(app): State<App>) -> Result<Scrape> {
     }
     scrape.gauge(
         "serving",
-        "Whether a prediction would be answered",
+        "Whether the federation's model would answer a prediction",
         status.serving,
+    );
+    scrape.gauge(
+        "standby_installed",
+        "Whether the site has a sound standby model",
+        status.standby.is_some(),
+    );
+    scrape.gauge(
+        "standby_serving",
+        "Whether the standby model would answer a prediction",
+        status.standby.is_some_and(|standby| standby.serving),
+    );
+    scrape.gauge(
+        "standby_damaged",
+        "Whether the standby model's file is damaged or unreadable",
+        app.site.installed_standby().is_err(),
+    );
+    scrape.counter(
+        "standby_answers",
+        "Requests that the standby model has answered",
+        app.standby_answers.load(Ordering::Relaxed),
     );
     scrape.gauge(
         "settled",
@@ -235,10 +262,13 @@ pub async fn network(State(app): State<App>) -> Result<Json<Network>> {
         median_ms,
         longest_ms,
     };
+    let status = app.site.status().await?;
     Ok(Json(Network {
         as_of: Timestamp(backlog.as_of_ms),
         hubs: app.site.config().hubs.len() as u32,
-        hubs_voting: app.site.status().await?.hubs_voting,
+        hubs_voting: status.hubs_voting,
+        lease_ms: status.lease_ms,
+        longest_lease_ms: network.longest_lease_ms,
         keepers: Keepers {
             sites: codes(&keepers.sites),
             failing: codes(&keepers.failing),

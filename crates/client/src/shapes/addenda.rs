@@ -1,11 +1,11 @@
-//! The holders that turn up after an erasure is complete.
+//! The holders that turn up after an erasure is purged.
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::{DEADLINE_MS, State, Timestamp};
 
-/// The work of a hospital that turned out to hold the patient after the erasure was complete, as when
+/// The work of a hospital that turned out to hold the patient after the erasure was purged, as when
 /// it restores a backup. The erasure itself keeps its state, its outcome and its times.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Addendum {

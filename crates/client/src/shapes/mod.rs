@@ -10,6 +10,7 @@ mod model;
 mod office;
 mod overview;
 mod proposals;
+mod standby;
 mod stays;
 mod systems;
 mod timestamp;
@@ -30,6 +31,7 @@ pub use self::model::*;
 pub use self::office::*;
 pub use self::overview::*;
 pub use self::proposals::*;
+pub use self::standby::*;
 pub use self::stays::*;
 pub use self::systems::*;
 pub use self::timestamp::Timestamp;
@@ -39,6 +41,12 @@ pub const BODY_BYTES_MAX: usize = 64 << 20;
 
 /// The most ids that one request may name.
 pub const IDS_MAX: usize = 50_000;
+
+/// The most certificates that one request may ask for.
+pub const CERTIFICATES_MAX: usize = 32;
+
+/// Stands before each certificate in a reply that has several, as RFC 7464 says.
+pub const RECORD_SEPARATOR: u8 = 0x1e;
 
 /// An error, as RFC 9457 describes it. It never holds a patient's id or a measurement.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -109,7 +117,7 @@ pub const WARNING_ROWS_MAX: usize = 1000;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Warning {
     /// `impossible_value`, `unreadable_value`, `outside_population`, `missing_history`,
-    /// `no_measurements`, `partial_model` or `no_sepsis_seen`. More may be added.
+    /// `no_measurements`, `partial_model`, `no_sepsis_seen` or `standby_model`. More may be added.
     pub code: String,
     /// For people. It quotes no id and no value.
     pub detail: String,
@@ -224,6 +232,10 @@ pub struct Receipt {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<String>)]
     pub unfinished: Vec<Pseudonym>,
+    /// The holders that turned up after it was purged, oldest first. One that is not complete may
+    /// still have the patient, whatever `state` says.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub addenda: Vec<Addendum>,
 }
 
 /// The acknowledgement of a request to erase.
@@ -267,7 +279,7 @@ pub struct Erasure {
     /// backup of theirs may have the patient, even if the outcome is `not_found`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unsure_sites: Vec<String>,
-    /// The holders that turned up after it was complete, oldest first. One that is not complete
+    /// The holders that turned up after it was purged, oldest first. One that is not complete
     /// may still have the patient, whatever `state` says.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub addenda: Vec<Addendum>,
@@ -352,6 +364,14 @@ pub struct Lookup {
     pub ids: Vec<String>,
 }
 
+/// Complete erasures whose certificates are wanted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CertificateRequest {
+    /// As the site gave them. Any other text is an unknown id.
+    #[schema(max_items = 32)]
+    pub ids: Vec<String>,
+}
+
 /// The result of a lookup.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Erasures {
@@ -425,6 +445,9 @@ pub struct WrittenOff {
 pub struct Version {
     /// In order of site.
     pub sites: Vec<Slot>,
+    /// Only for a standby model, which has no sites: what it was trained on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub standby: Option<StandbyOrigin>,
 }
 
 /// One site's part in a version.
@@ -476,8 +499,12 @@ pub struct Status {
     pub name: Option<String>,
     /// The names of all hospitals that have one, by site.
     pub names: std::collections::BTreeMap<String, String>,
-    /// Whether a prediction would be answered now.
+    /// Whether the federation's model would answer a prediction now.
     pub serving: bool,
+    /// The standby model, which answers while `serving` is false. It is null if none is installed,
+    /// or if its file is damaged, which `trouble` then says.
+    #[serde(default)]
+    pub standby: Option<StandbyStatus>,
     /// Nothing is left to train, purge or publish, and the version served has this site's latest
     /// contribution.
     pub settled: bool,
@@ -510,9 +537,12 @@ pub struct Status {
     pub places_for_erasures: u32,
     /// Hubs that are up, caught up and voting, as last heard.
     pub hubs_voting: u32,
+    /// How long the site may serve without hearing from a hub.
+    #[serde(default)]
+    pub lease_ms: u64,
     /// The hub that this site is in session with, if any.
     pub leader: Option<String>,
-    /// Why predictions are refused, if they are.
+    /// Why the federation's model does not answer, if it does not.
     pub refusal: Option<String>,
     /// What keeps training or purging from going on, if anything does.
     pub trouble: Option<String>,

@@ -16,7 +16,8 @@ pub struct TrainingPlan {
     /// The learner's own settings, as TOML.
     pub settings: String,
     /// The settings of the `ridge` base that the learner's members are served over, as TOML.
-    /// Without them the learner serves alone.
+    /// Without them the learner serves alone. A first line such as `members_weight = 0.25` gives the
+    /// members that weight, from 0 to 1.
     #[serde(default)]
     pub base: Option<String>,
     /// Shards at each site that has not chosen its own layout.
@@ -122,7 +123,7 @@ pub struct NamedPlan {
 }
 
 /// What serves, and what may take its place.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Model {
     /// What predictions come from.
     pub serving: NamedPlan,
@@ -130,6 +131,9 @@ pub struct Model {
     pub candidate: Option<NamedPlan>,
     /// The sites that have not trained all of the candidate yet.
     pub waiting_for: Vec<Straggler>,
+    /// How the candidate last scored at this hospital, if it was scored here.
+    #[serde(default)]
+    pub score: Option<CandidateScore>,
 }
 
 /// A site that is not ready for a switch.
@@ -139,6 +143,10 @@ pub struct Straggler {
     pub site: String,
     /// "training", "not heard from", or why its training fails.
     pub reason: String,
+    /// How many in a hundred of its records the candidate has learned from. It rises a slice at a
+    /// time, and falls when an erasure undoes training. Null if the site is not heard from.
+    #[serde(default)]
+    pub percent_trained: Option<u8>,
 }
 
 /// A request to serve the candidate.
@@ -152,6 +160,11 @@ pub struct Switch {
     pub force: bool,
 }
 
+impl Switch {
+    /// How the refusal begins if some hospital is not ready. One that was ready can cease to be for a moment.
+    pub const NOT_READY: &str = "the candidate is not ready";
+}
+
 /// What the candidate would predict. It is for judging the candidate, and not for care.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct CandidatePrediction {
@@ -162,4 +175,59 @@ pub struct CandidatePrediction {
     pub without: Vec<String>,
     /// In row order.
     pub risks: Vec<f64>,
+    /// Only if it has members over a base.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub weight_ends: Option<WeightEnds>,
+}
+
+/// What the model that serves would predict at other weights. It is not for care.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ServedWeights {
+    /// The version whose base and members answered.
+    #[schema(value_type = String)]
+    pub model_version: Digest,
+    /// Null unless members are serving over a base.
+    pub weight_ends: Option<WeightEnds>,
+}
+
+/// A model's risks, in row order, if its members had the weights 0 and 1. At any other weight, the
+/// log-odds lie that far from the first towards the second.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct WeightEnds {
+    /// At the weight 0.
+    pub base: Vec<f64>,
+    /// At the weight 1.
+    pub members: Vec<f64>,
+}
+
+/// How a candidate compared with the model that serves, on one hospital's held-out patients.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct CandidateScore {
+    /// The name of the model spec that served.
+    #[schema(value_type = String)]
+    pub serving: Digest,
+    /// The name of the candidate's.
+    #[schema(value_type = String)]
+    pub candidate: Digest,
+    /// The AUROC of the model that served.
+    pub serving_auroc: f64,
+    /// The candidate's AUROC.
+    pub candidate_auroc: f64,
+    /// The 95% interval of the second less the first. Null if too few patients were septic.
+    pub interval: Option<[f64; 2]>,
+}
+
+impl CandidateScore {
+    /// What to tell whoever is about to switch, if the candidate scored worse.
+    pub fn warning(&self) -> Option<String> {
+        let interval = self.interval.map_or(String::new(), |[low, high]| {
+            format!(" (the difference is between {low:+.4} and {high:+.4})")
+        });
+        (self.candidate_auroc < self.serving_auroc).then(|| {
+            format!(
+                "The candidate scored worse on this hospital's patients: an AUROC of {:.4}, against {:.4} for the model that serves{interval}",
+                self.candidate_auroc, self.serving_auroc
+            )
+        })
+    }
 }

@@ -211,8 +211,18 @@ pub enum Action {
     RequestsSearched,
     /// Someone saw which hospitals held an erased patient, without taking the certificate.
     RequestOpened,
-    /// The ledger did not confirm a request of this person under this reference, and they were told so.
+    /// A request of this person under this reference was refused, or got no answer.
     RequestUnconfirmed,
+    /// The site read the standby model whose version is the `detail`, at its start or once it was installed.
+    StandbyLoaded,
+    /// The standby model's file was removed.
+    StandbyRemoved,
+    /// The standby model's file is damaged or unreadable, so no standby would answer.
+    StandbyDamaged,
+    /// The standby model answered a prediction, because the federation's model could not.
+    StandbyBegan,
+    /// The standby model stopped answering, after `count` requests.
+    StandbyEnded,
 }
 
 impl fmt::Display for Action {

@@ -102,6 +102,13 @@ pub struct Network {
     pub hubs: u32,
     /// How many are up, caught up and voting.
     pub hubs_voting: u32,
+    /// How long a site may serve without hearing from a hub.
+    #[serde(default)]
+    pub lease_ms: u64,
+    /// How long an erasure waits for a site that is cut off. It is more than `lease_ms` only after the
+    /// lease was shortened, until the earlier leases have run out.
+    #[serde(default)]
+    pub longest_lease_ms: u64,
     /// The hospitals that keep copies of the ledger.
     #[serde(default)]
     pub keepers: Keepers,
@@ -146,7 +153,7 @@ pub struct Backlog {
     pub complete: u64,
     /// When the oldest open one was accepted.
     pub oldest_accepted_at: Option<Timestamp>,
-    /// Addenda to complete erasures that are not complete themselves.
+    /// Addenda that are not complete.
     #[serde(default)]
     pub addenda_open: u64,
     /// Those of them that are past their own 72 hours.

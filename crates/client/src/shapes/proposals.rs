@@ -20,6 +20,17 @@ pub enum ProposalKind {
     Switch,
     /// That the candidate be dropped. One hospital is enough for that.
     Abandon,
+    /// That leases have another length.
+    Lease,
+}
+
+/// A request that leases have another length.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct LeaseChange {
+    /// How long a site may serve without hearing from a hub.
+    #[schema(minimum = 100, maximum = 3_600_000, example = 30_000)]
+    pub lease_ms: u64,
 }
 
 /// A change to the federation, with the approvals whose signatures this site has checked.

@@ -46,6 +46,11 @@ pub struct RecordsReply {
     /// are none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub stays_left_out: Vec<u64>,
+    /// The first row of each stay that the site also has under another patient, by its encounter id
+    /// and its first measurements. Both copies are stored, and erasing one patient leaves the other's,
+    /// so remove the wrong one. It is absent if there are none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stays_duplicated: Vec<u64>,
 }
 
 /// What became of a load of whole stays, now durable.

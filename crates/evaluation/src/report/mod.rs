@@ -34,6 +34,10 @@ impl Evaluation {
                 h2 { "Overall" }
                 (overall(everyone))
                 (self.plots())
+                @if let Some(weighing) = &self.weighing {
+                    h2 { "The members' weight" }
+                    pre { (weighing.to_string()) }
+                }
                 @for groups in self.groups[1..].chunk_by(|a, b| a.by == b.by) {
                     h2 { "By " (groups[0].by) }
                     (by_group(groups, everyone))
@@ -215,6 +219,9 @@ impl fmt::Display for Evaluation {
             for (value, interval) in models.iter().map(|model| texts(&model.estimates, measure)) {
                 write!(f, "{value:8}{interval:20}")?;
             }
+        }
+        if let Some(weighing) = &self.weighing {
+            write!(f, "\n\n{weighing}")?;
         }
         Ok(())
     }

@@ -2,7 +2,7 @@
 //!
 //! The base is clean again within milliseconds of an erasure, so it always serves. A member that
 //! has seen an erased patient can therefore simply be dropped until it has been retrained. The two
-//! are mixed in log-odds, by a fixed rule that [`Blending`] describes.
+//! are mixed in log-odds, by a rule that [`Blending`] describes.
 
 mod bundle;
 mod model;
@@ -12,12 +12,13 @@ mod tests;
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use tamsin_protocol::{Budget, Digest, Part};
+use tamsin_protocol::{Budget, Digest, Part, Weight};
 use tamsin_records::Row;
 
 pub use self::bundle::Bundle;
 use self::bundle::View;
-pub use self::model::mix;
+use self::model::Mix;
+pub use self::model::{between, mix};
 use crate::ensemble::read_member;
 use crate::{Combined, Combiner, Error, Learner, Members, Reversible, Run, Seed, Tally};
 
@@ -52,6 +53,16 @@ impl Blending {
         shared: false,
     };
 
+    /// The rule under a weight that the hospitals have chosen. They have judged the members as they
+    /// are, so a small shard stands as high as a large one.
+    fn chosen(self, weight: f64) -> Self {
+        Self {
+            weight,
+            full_at_records: 1,
+            ..self
+        }
+    }
+
     /// The standing of a shard that is clean and has learned from this many records.
     pub fn standing(self, records: u64) -> f64 {
         (records as f64 / self.full_at_records as f64).min(1.0)
@@ -67,12 +78,28 @@ impl Blending {
 
 /// The learner that trains `members`, and serves them over `base`.
 pub fn over(base: Arc<dyn Learner>, members: Arc<dyn Learner>) -> Arc<dyn Learner> {
-    Arc::new(Blended { base, members })
+    weighted(base, members, None)
+}
+
+/// The same with the weight that the hospitals have chosen, if they have.
+pub fn weighted(
+    base: Arc<dyn Learner>,
+    members: Arc<dyn Learner>,
+    weight: Option<Weight>,
+) -> Arc<dyn Learner> {
+    let usual = members.blending();
+    let blending = weight.map_or(usual, |weight| usual.chosen(weight.into()));
+    Arc::new(Blended {
+        base,
+        members,
+        blending,
+    })
 }
 
 struct Blended {
     base: Arc<dyn Learner>,
     members: Arc<dyn Learner>,
+    blending: Blending,
 }
 
 // A method that was left to its default would silently ignore what the members say.
@@ -131,7 +158,7 @@ impl Learner for Blended {
     }
 
     fn blending(&self) -> Blending {
-        self.members.blending()
+        self.blending
     }
 
     fn hides_from(&self) -> Option<u64> {
@@ -146,7 +173,7 @@ impl Learner for Blended {
         Box::new(Blender {
             base: self.base.combiner(),
             members: self.members.combiner(),
-            blending: self.members.blending(),
+            blending: self.blending,
         })
     }
 }
@@ -188,37 +215,47 @@ impl Combiner for Blender {
         });
         leave_out(&mut others, &members.refused);
 
-        let blending = self.blending;
         let unserved = members
             .members
             .iter()
             .filter(|member| member.refusal.is_some());
         let unserved: HashSet<Digest> = unserved.map(|member| member.part).collect();
-        let standing = |shared: &[Part], home: &[Part], shards| {
-            let served = shared.iter().chain(home);
-            blending.hospital(
-                served.filter(|part| !unserved.contains(&part.digest())),
-                shards,
-            )
+        let share_under = |blending: Blending| {
+            let standing = |shared: &[Part], home: &[Part], shards| {
+                let served = shared.iter().chain(home);
+                blending.hospital(
+                    served.filter(|part| !unserved.contains(&part.digest())),
+                    shards,
+                )
+            };
+            let own = own
+                .iter()
+                .map(|own| standing(&own.members.shared, &own.members.home, own.shards));
+            let others = others
+                .iter()
+                .flatten()
+                .map(|other| standing(other.members, &[], other.shards));
+            let mut standings: Vec<f64> = own.chain(others).collect();
+            // The sum then rounds alike at every hospital, whichever is its own.
+            standings.sort_by(f64::total_cmp);
+            blending.weight * standings.iter().sum::<f64>() / standings.len().max(1) as f64
         };
-        let own = own
-            .iter()
-            .map(|own| standing(&own.members.shared, &own.members.home, own.shards));
-        let others = others
-            .iter()
-            .flatten()
-            .map(|other| standing(other.members, &[], other.shards));
-        let mut standings: Vec<f64> = own.chain(others).collect();
-        // The sum then rounds alike at every hospital, whichever is its own.
-        standings.sort_by(f64::total_cmp);
-        let share = blending.weight * standings.iter().sum::<f64>() / standings.len().max(1) as f64;
+        let (share, share_at_most) = (
+            share_under(self.blending),
+            share_under(self.blending.chosen(1.0)),
+        );
 
         refused.extend(base.refused.into_iter().chain(members.refused));
         refused.sort_by_key(|&(place, _)| place);
         refused.dedup_by_key(|&mut (place, _)| place);
         let model = base.model.map(|base| match members.model {
-            Some(members) if share > 0.0 => mix(base, members, share),
-            _ => base,
+            Some(members) => Arc::new(Mix {
+                base,
+                members,
+                share,
+                share_at_most,
+            }),
+            None => base,
         });
         Combined {
             model,

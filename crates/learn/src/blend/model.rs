@@ -20,26 +20,35 @@ pub fn mix(base: Arc<dyn Model>, members: Arc<dyn Model>, share: f64) -> Arc<dyn
         base,
         members,
         share,
+        share_at_most: 1.0,
     })
 }
 
-struct Mix {
-    base: Arc<dyn Model>,
-    members: Arc<dyn Model>,
-    share: f64,
+/// The risk whose log-odds lie `share` of the way from those of `base` to those of `members`.
+pub fn between(base: f64, members: f64, share: f64) -> f64 {
+    if members.is_nan() || share == 0.0 {
+        return base;
+    }
+    1.0 / (1.0 + libm::exp(-log_odds(base) - shift(base, members, share)))
+}
+
+/// How far the members move the base's log-odds.
+fn shift(base: f64, members: f64, share: f64) -> f64 {
+    share * (log_odds(members) - log_odds(base))
+}
+
+pub(super) struct Mix {
+    pub base: Arc<dyn Model>,
+    /// They are not run while their share is 0.
+    pub members: Arc<dyn Model>,
+    pub share: f64,
+    /// The share that they would have at a weight of 1.
+    pub share_at_most: f64,
 }
 
 impl Mix {
-    /// How far the members move the base's log-odds.
-    fn shift(&self, base: f64, members: f64) -> f64 {
-        self.share * (log_odds(members) - log_odds(base))
-    }
-
     fn vote_of(&self, base: f64, members: Vote) -> Vote {
-        let risk = match members.risk.is_nan() {
-            true => base,
-            false => 1.0 / (1.0 + libm::exp(-log_odds(base) - self.shift(base, members.risk))),
-        };
+        let risk = between(base, members.risk, self.share);
         Vote { risk, ..members }
     }
 }
@@ -54,19 +63,33 @@ impl Model for Mix {
     }
 
     fn vote(&self, stay: &[Row]) -> Vote {
+        if self.share == 0.0 {
+            return self.base.vote(stay);
+        }
         self.vote_of(self.base.risk(stay), self.members.vote(stay))
     }
 
     fn votes(&self, stay: &[Row]) -> Vec<Vote> {
+        if self.share == 0.0 {
+            return self.base.votes(stay);
+        }
         let both = std::iter::zip(self.base.risks(stay), self.members.votes(stay));
         both.map(|(base, members)| self.vote_of(base, members))
             .collect()
     }
 
+    fn weight_ends(&self) -> Option<[Arc<dyn Model>; 2]> {
+        let at = |share| mix(Arc::clone(&self.base), Arc::clone(&self.members), share);
+        Some([at(0.0), at(self.share_at_most)])
+    }
+
     /// What moved the base, and then as one more driver all that the members add to it.
     fn drivers(&self, stay: &[Row]) -> Vec<Driver> {
         let mut drivers = self.base.drivers(stay);
-        let effect = self.shift(self.base.risk(stay), self.members.risk(stay));
+        if self.share == 0.0 {
+            return drivers;
+        }
+        let effect = shift(self.base.risk(stay), self.members.risk(stay), self.share);
         drivers.extend(effect.is_finite().then(|| Driver {
             measurement: MEMBERS_DRIVER.into(),
             effect,

@@ -4,14 +4,17 @@ mod direction;
 mod file;
 mod history;
 mod made_up;
+mod panel;
 mod signal;
 
 use std::ops::Range;
 
+use pulp::Arch;
 use tamsin_records::{Columns, Row};
 
 pub use self::direction::Direction;
-use self::history::{History, Summary};
+use self::history::{History, Passage, Summary};
+use self::panel::Panel;
 use self::signal::Signal;
 use crate::Error;
 
@@ -24,11 +27,20 @@ pub const INPUT_LIMIT: f32 = 6.0;
 const FORMAT: u32 = 1;
 const SIGNALS_MAX: usize = 64;
 
+/// One number for each signal. Keeping each summary in its own array lets an hour pass in vector
+/// steps.
+type Lanes = [f32; SIGNALS_MAX];
+
 /// A checked features file.
 pub struct Features {
     columns: Columns,
     signals: Vec<Signal>,
     inputs: Vec<Input>,
+    /// Where each input lies in a table that has [`Lanes`] for each kind of summary.
+    places: Vec<u16>,
+    panel: Panel,
+    one_hour: Passage,
+    arch: Arch,
 }
 
 struct Input {
@@ -59,6 +71,10 @@ impl Features {
             columns: columns.map_err(|error| refuse(error.to_string()))?,
             signals: Vec::new(),
             inputs: Vec::new(),
+            places: Vec::new(),
+            panel: Panel::new(&[]),
+            one_hour: Passage::of(1),
+            arch: Arch::new(),
         };
         for declared in &file.signal {
             features
@@ -68,6 +84,7 @@ impl Features {
         if features.inputs.is_empty() {
             return Err(refuse("it declares no summaries".into()));
         }
+        features.panel = Panel::new(&features.signals);
         Ok(features)
     }
 
@@ -82,6 +99,8 @@ impl Features {
         for name in &declared.summaries {
             let summary =
                 Summary::named(name).ok_or_else(|| format!("no summary is named {name:?}"))?;
+            let place = summary as usize * SIGNALS_MAX + signal;
+            self.places.push(place as u16);
             self.inputs.push(Input {
                 name: format!("{}.{name}", declared.name),
                 signal,

@@ -9,9 +9,9 @@ pub(super) struct Signal {
     pub name: String,
     pub direction: Direction,
     source: Source,
-    log: bool,
-    centre: f32,
-    half_width: f32,
+    pub log: bool,
+    pub centre: f32,
+    pub half_width: f32,
 }
 
 /// Columns index [`Row::values`]; other numbers index earlier signals.
@@ -71,8 +71,17 @@ impl Signal {
         })
     }
 
+    /// Where it lies in [`Row::values`], if it is a plain measurement.
+    pub fn column(&self) -> Option<usize> {
+        match self.source {
+            Source::Column(column) => Some(column),
+            _ => None,
+        }
+    }
+
     /// The value at this row in its own unit, or NaN. `latest` has the earlier signals' latest
     /// values.
+    #[inline]
     pub fn read(&self, row: &Row, latest: &[f32]) -> f32 {
         match &self.source {
             Source::Column(column) => row.values[*column],
@@ -110,13 +119,20 @@ impl Signal {
 
     /// Maps the normal range onto -1 to 1, and any value but NaN within [`INPUT_LIMIT`].
     pub fn scale(&self, value: f32) -> f32 {
-        let value = if self.log {
-            libm::logf(value.max(f32::MIN_POSITIVE))
-        } else {
-            value
-        };
-        ((value - self.centre) / self.half_width).clamp(-INPUT_LIMIT, INPUT_LIMIT)
+        let value = if self.log { logarithm(value) } else { value };
+        standardise(value, self.centre, self.half_width)
     }
+}
+
+/// The logarithm, which is finite for zero and below as well.
+pub(super) fn logarithm(value: f32) -> f32 {
+    libm::logf(value.max(f32::MIN_POSITIVE))
+}
+
+/// How many half widths `value` lies above the centre, within [`INPUT_LIMIT`]. NaN stays NaN.
+#[inline(always)]
+pub(super) fn standardise(value: f32, centre: f32, half_width: f32) -> f32 {
+    ((value - centre) / half_width).clamp(-INPUT_LIMIT, INPUT_LIMIT)
 }
 
 impl Source {

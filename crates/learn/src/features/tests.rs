@@ -172,3 +172,49 @@ fn a_direction_passes_to_whatever_the_measurement_feeds() {
     let error = declare("SOFA").err().unwrap();
     assert!(error.to_string().contains("only a measurement"), "{error}");
 }
+
+/// Stays with gaps, unmeasured hours, repeated values, zeros of both signs and absurd values.
+fn awkward_stays() -> Vec<Vec<Row>> {
+    let mut state = 1_u64;
+    let mut below = |bound: u64| {
+        state = state
+            .wrapping_mul(6_364_136_223_846_793_005)
+            .wrapping_add(1);
+        (state >> 33) % bound
+    };
+    let mut stays = vec![Vec::new(); 100];
+    for stay in &mut stays {
+        let mut hour = below(2) as u32;
+        for _ in 0..=below(40) {
+            let (mut row, rarity) = (Row::empty(hour), 1 << below(8));
+            for value in &mut row.values {
+                if below(rarity) == 0 {
+                    let odd = [0.0, -0.0, 1.0, 1.0, -3.0, f32::MAX, f32::MIN, 1e-40];
+                    let usual = below(20_000) as f32 / 100.0;
+                    *value = *odd.get(below(24) as usize).unwrap_or(&usual);
+                }
+            }
+            stay.push(row);
+            hour += [1, 1, 1, 1, 1, 2, 9, 500][below(8) as usize];
+        }
+    }
+    stays
+}
+
+/// An erasure subtracts the inputs that an earlier release has added, so not one bit may change.
+#[test]
+fn the_inputs_have_the_bits_of_earlier_releases_on_any_processor() {
+    for arch in [Arch::Scalar, Arch::new()] {
+        let features = Features {
+            arch,
+            ..Features::parse(DEFAULT_FEATURES).unwrap()
+        };
+        let inputs = awkward_stays()
+            .into_iter()
+            .flat_map(|stay| features.all(&stay));
+        let hash = inputs.fold(0_u64, |hash, input| {
+            (hash.rotate_left(5) ^ u64::from(input.to_bits())).wrapping_mul(0x0100_0000_01b3)
+        });
+        assert_eq!(hash, 14_058_453_100_427_642_759);
+    }
+}

@@ -9,6 +9,7 @@ mod training;
 
 use std::sync::Arc;
 
+use pulp::Arch;
 use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::SeedableRng;
 use serde::Deserialize;
@@ -76,6 +77,8 @@ pub struct Mlp {
     features: Arc<Features>,
     shape: Shape,
     settings: Settings,
+    /// The widest instructions at hand. They change the speed and never a result.
+    arch: Arch,
 }
 
 impl Mlp {
@@ -90,13 +93,14 @@ impl Mlp {
             )));
         }
         Ok(Self {
-            identity: Digest::of(CODE_VERSION, &[&spec.name().0]),
+            identity: Digest::of(CODE_VERSION, &[&spec.trained().0]),
             shape: Shape {
                 inputs: features.width(),
                 width: settings.width,
             },
             features: Arc::new(features),
             settings,
+            arch: Arch::new(),
         })
     }
 }

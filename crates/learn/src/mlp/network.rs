@@ -14,13 +14,8 @@ pub const BLOCK: usize = 16;
 /// One value for each unit of a block.
 pub type Lanes = [f32; BLOCK];
 
-/// An input that is not zero. Most labs are missing and so zero, and skipping them saves their
-/// work.
-#[derive(Clone, Copy)]
-pub struct Input {
-    pub index: u32,
-    pub value: f32,
-}
+/// A record's inputs, and whether it is septic.
+pub type Example<'a> = (&'a [f32], bool);
 
 /// Where each weight lies in a flat vector.
 ///
@@ -62,56 +57,78 @@ impl Shape {
         weights
     }
 
-    /// Adds one record's gradient to `gradient`. `hidden` is scratch space, one entry for each
-    /// block.
-    pub fn add_gradient(
+    /// Adds the gradients of `N` records to `gradient`, with the bits of adding them one after
+    /// another. Their sums run side by side, so that none waits for its own last addition. `hidden`
+    /// is scratch space, with at least `N` entries for each block.
+    // Inlined, so that it is compiled anew for each instruction set.
+    #[inline(always)]
+    pub fn add_gradients<const N: usize>(
         self,
         weights: &[f32],
-        (inputs, label): (&[Input], bool),
+        examples: [Example; N],
         hidden: &mut [Lanes],
         gradient: &mut [f32],
     ) {
         let (biases, outputs, output_bias) =
             (self.inputs, self.inputs + 1, self.weight_count() - 1);
+        let inputs = examples.map(|(inputs, _)| &inputs[..self.inputs]);
+        let hidden = hidden.as_chunks_mut::<N>().0;
 
-        let mut shares = [0.0; BLOCK];
+        let mut shares = [[0.0; BLOCK]; N];
         for (block, hidden) in self.blocks(weights).zip(&mut *hidden) {
-            let mut sums = block[biases];
-            for input in inputs {
-                add_scaled(&mut sums, &block[input.index as usize], input.value);
+            let mut sums = [block[biases]; N];
+            for (index, weights) in block[..self.inputs].iter().enumerate() {
+                for example in 0..N {
+                    add_scaled(&mut sums[example], weights, inputs[example][index]);
+                }
             }
-            *hidden = sums.map(rectify);
-            shares = std::array::from_fn(|unit| shares[unit] + hidden[unit] * block[outputs][unit]);
+            *hidden = sums;
+            for (hidden, shares) in hidden.iter_mut().zip(&mut shares) {
+                for unit in 0..BLOCK {
+                    hidden[unit] = rectify(hidden[unit]);
+                    shares[unit] += hidden[unit] * block[outputs][unit];
+                }
+            }
         }
-        let logit = shares
-            .iter()
-            .fold(weights[output_bias], |sum, share| sum + share);
-        let error = sigmoid(logit) - f32::from(label);
+        let mut errors = [0.0; N];
+        for ((error, shares), (_, label)) in errors.iter_mut().zip(&shares).zip(examples) {
+            let logit = shares
+                .iter()
+                .fold(weights[output_bias], |sum, share| sum + share);
+            *error = sigmoid(logit) - f32::from(label);
+            gradient[output_bias] += *error;
+        }
 
-        gradient[output_bias] += error;
         for ((block, hidden), gradient) in self
             .blocks(weights)
             .zip(&*hidden)
             .zip(self.blocks_mut(gradient))
         {
-            let deltas: Lanes = std::array::from_fn(|unit| {
-                if hidden[unit] > 0.0 {
-                    error * block[outputs][unit]
-                } else {
-                    0.0
+            let mut deltas = [[0.0; BLOCK]; N];
+            for ((deltas, hidden), error) in deltas.iter_mut().zip(hidden).zip(errors) {
+                for unit in 0..BLOCK {
+                    let delta = error * block[outputs][unit];
+                    deltas[unit] = if hidden[unit] > 0.0 { delta } else { 0.0 };
                 }
-            });
-            add_scaled(&mut gradient[outputs], hidden, error);
-            add_scaled(&mut gradient[biases], &deltas, 1.0);
-            for input in inputs {
-                add_scaled(&mut gradient[input.index as usize], &deltas, input.value);
+                add_scaled(&mut gradient[outputs], hidden, error);
+                add_scaled(&mut gradient[biases], deltas, 1.0);
+            }
+            for (index, gradient) in gradient[..self.inputs].iter_mut().enumerate() {
+                let mut sums = *gradient;
+                for example in 0..N {
+                    add_scaled(&mut sums, &deltas[example], inputs[example][index]);
+                }
+                *gradient = sums;
             }
         }
     }
 }
 
+#[inline(always)]
 fn add_scaled(sums: &mut Lanes, lanes: &Lanes, scale: f32) {
-    *sums = std::array::from_fn(|unit| sums[unit] + lanes[unit] * scale);
+    for unit in 0..BLOCK {
+        sums[unit] += lanes[unit] * scale;
+    }
 }
 
 /// Not `f32::max`, which may return either zero.
@@ -131,6 +148,27 @@ mod tests {
     use super::*;
 
     #[test]
+    fn records_side_by_side_give_the_bits_of_one_after_another() {
+        let shape = Shape {
+            inputs: 2,
+            width: 2 * BLOCK,
+        };
+        let weights = shape.initial_weights(&mut ChaCha8Rng::from_seed([1; 32]));
+        let examples: [Example; 3] = [
+            (&[1.37, 0.0], true),
+            (&[-0.61, 2.9], false),
+            (&[0.3, -4.1], false),
+        ];
+        let mut hidden = [[0.0; BLOCK]; 6];
+        let [mut together, mut in_turn] = [(); 2].map(|()| vec![0.0; weights.len()]);
+        shape.add_gradients(&weights, examples, &mut hidden, &mut together);
+        for example in examples {
+            shape.add_gradients(&weights, [example], &mut hidden, &mut in_turn);
+        }
+        assert_eq!(together, in_turn);
+    }
+
+    #[test]
     fn the_gradient_matches_finite_differences() {
         let shape = Shape {
             inputs: 3,
@@ -140,21 +178,12 @@ mod tests {
         let weights: Vec<f32> = (0..shape.weight_count())
             .map(|_| (random.next_u32() % 101) as f32 / 125.0 - 0.4)
             .collect();
-        let inputs = [
-            Input {
-                index: 0,
-                value: 1.37,
-            },
-            Input {
-                index: 2,
-                value: -0.61,
-            },
-        ];
+        let inputs = [1.37, 0.0, -0.61];
         let gradient_at = |weights: &[f32]| {
             let mut gradient = vec![0.0; weights.len()];
-            shape.add_gradient(
+            shape.add_gradients(
                 weights,
-                (&inputs, true),
+                [(&inputs[..], true)],
                 &mut [[0.0; BLOCK]; 2],
                 &mut gradient,
             );

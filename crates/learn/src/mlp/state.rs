@@ -36,6 +36,8 @@ impl State {
     }
 
     /// One step of Adam, which also clears `gradient`.
+    // Inlined, so that it is compiled anew for each instruction set.
+    #[inline(always)]
     pub fn step(&mut self, gradient: &mut [f32], settings: &Settings) {
         self.steps += 1;
         let steps = self.steps as f32;

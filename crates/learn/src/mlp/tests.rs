@@ -87,6 +87,28 @@ fn golden_digests_pin_the_arithmetic() {
 }
 
 #[test]
+fn every_instruction_set_gives_the_same_bits() {
+    let widest = mlp(FEATURES, SETTINGS).unwrap();
+    let stays = [stay(1), stay(2), stay(3)];
+    let others = [
+        Some(Arch::Scalar),
+        #[cfg(target_arch = "x86_64")]
+        pulp::x86::V3::try_new().map(Arch::V3),
+    ];
+    for arch in others.into_iter().flatten() {
+        let other = Mlp {
+            arch,
+            ..widest.clone()
+        };
+        assert_eq!(
+            trained(&other, &stays),
+            trained(&widest, &stays),
+            "{arch:?}"
+        );
+    }
+}
+
+#[test]
 fn training_resumes_from_a_checkpoint_as_if_it_had_never_stopped() {
     let settings = Settings::parse(SETTINGS).unwrap();
     let mut unbroken = State::new(vec![0.5; 3]);

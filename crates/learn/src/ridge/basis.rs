@@ -1,8 +1,12 @@
 //! Expands an hour's inputs into the terms that the model weighs.
 
+use pulp::Arch;
+
 use super::settings::{Settings, refusal};
+use super::triangle;
 use crate::Error;
 use crate::features::{Direction, Features};
+use crate::vectors::vectorised;
 
 /// Terms are whole numbers, and this one stands for 1.
 pub(super) const ONE: f32 = 32.0;
@@ -18,13 +22,14 @@ const _: () = assert!(2 * TERMS_MAX as u64 + 1024 <= tamsin_protocol::Budget::BA
 const ROUNDER: f32 = 1.5 * (1 << 23) as f32;
 
 /// A term as an integer. Unlike a cast, this is cheap in a vector register.
-pub(super) fn whole(term: f32) -> i16 {
-    (term + ROUNDER).to_bits() as i16
+#[inline(always)]
+pub(super) fn whole(term: f32) -> i8 {
+    (term + ROUNDER).to_bits() as i8
 }
 
 /// The terms in order: a constant, each input, each bend's ramps, and each product of two factors.
 pub(super) struct Basis {
-    bends: Vec<Ramp>,
+    bends: Bends,
     factors: Vec<Ramp>,
     directions: Vec<Direction>,
 }
@@ -92,9 +97,48 @@ impl Ramp {
         (self.direction.times(other.range())).and(other.direction.times(self.range()))
     }
 
+    #[inline(always)]
     fn at(&self, inputs: &[f32]) -> f32 {
         let sum: f32 = self.inputs.iter().map(|input| inputs[*input]).sum();
         self.start + self.slope * (sum.clamp(self.ends[0], self.ends[1]) - self.ends[0])
+    }
+}
+
+/// Ramps of one input each. Every field has an array of its own, so that they are worked out in
+/// vector steps.
+struct Bends {
+    inputs: Vec<usize>,
+    lows: Vec<f32>,
+    highs: Vec<f32>,
+    slopes: Vec<f32>,
+    starts: Vec<f32>,
+}
+
+impl Bends {
+    fn new(ramps: &[Ramp]) -> Self {
+        Self {
+            inputs: ramps.iter().map(|ramp| ramp.inputs[0]).collect(),
+            lows: ramps.iter().map(|ramp| ramp.ends[0]).collect(),
+            highs: ramps.iter().map(|ramp| ramp.ends[1]).collect(),
+            slopes: ramps.iter().map(|ramp| ramp.slope).collect(),
+            starts: ramps.iter().map(|ramp| ramp.start).collect(),
+        }
+    }
+
+    /// Writes what [`Ramp::at`] gives for each.
+    #[inline(always)]
+    fn write(&self, inputs: &[f32], terms: &mut [f32]) {
+        for (term, input) in terms.iter_mut().zip(&self.inputs) {
+            *term = inputs[*input];
+        }
+        let ends = self.lows.iter().zip(&self.highs);
+        let lines = self.slopes.iter().zip(&self.starts);
+        for (term, ((&low, &high), (slope, start))) in terms.iter_mut().zip(ends.zip(lines)) {
+            // `clamp` would check its bounds each time, one lane after another.
+            let raised = if *term < low { low } else { *term };
+            let within = if raised > high { high } else { raised };
+            *term = start + slope * (within - low);
+        }
     }
 }
 
@@ -139,7 +183,7 @@ impl Basis {
             )));
         }
         Ok(Self {
-            bends,
+            bends: Bends::new(&bends),
             factors,
             directions,
         })
@@ -156,17 +200,37 @@ impl Basis {
     }
 
     /// Replaces `terms` with those of these inputs.
-    pub fn expand(&self, inputs: &[f32], terms: &mut Vec<f32>) {
-        terms.clear();
-        terms.push(1.0);
+    pub fn expand(&self, arch: Arch, inputs: &[f32], terms: &mut Vec<f32>) {
+        // The factors lie behind the terms until their products are made.
+        terms.resize(self.width() + self.factors.len(), 0.0);
+        let (all, factors) = terms.split_at_mut(self.width());
+        vectorised(
+            arch,
+            #[inline(always)]
+            || self.write(inputs, all, factors),
+        );
+        terms.truncate(self.width());
+    }
+
+    // Inlined, so that it is compiled anew for each instruction set.
+    #[inline(always)]
+    fn write(&self, inputs: &[f32], terms: &mut [f32], factors: &mut [f32]) {
+        terms[0] = 1.0;
+        let (flattened, rest) = terms[1..].split_at_mut(inputs.len());
+        let (bends, products) = rest.split_at_mut(self.bends.inputs.len());
         // Ever flatter away from normal, since least squares would let extreme values dominate.
         // The input appears once in the magnitude, so not even rounding can reverse a direction.
-        let flatten = |input: &f32| (4.5 - 13.5 / (3.0 + input.abs())).copysign(*input);
-        terms.extend(inputs.iter().map(flatten));
-        terms.extend(self.bends.iter().map(|ramp| ramp.at(inputs)));
-        let factors: Vec<f32> = self.factors.iter().map(|ramp| ramp.at(inputs)).collect();
+        for (term, input) in flattened.iter_mut().zip(inputs) {
+            *term = (4.5 - 13.5 / (3.0 + input.abs())).copysign(*input);
+        }
+        self.bends.write(inputs, bends);
+        for (factor, ramp) in factors.iter_mut().zip(&self.factors) {
+            *factor = ramp.at(inputs);
+        }
         for (number, factor) in factors.iter().enumerate() {
-            terms.extend(factors[..=number].iter().map(|other| 0.5 * factor * other));
+            for (term, other) in products[triangle::row(number)].iter_mut().zip(&*factors) {
+                *term = 0.5 * factor * other;
+            }
         }
         for term in terms {
             *term = ((*term * ONE).clamp(-TERM_LIMIT, TERM_LIMIT) + ROUNDER) - ROUNDER;

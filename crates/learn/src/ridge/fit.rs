@@ -40,12 +40,11 @@ impl<'a> Fit<'a> {
         let product = |i, j| sums[triangle::cell(i, j)] as f64 / f64::from(ONE * ONE);
         let (order, label) = (&form.order, form.basis.width());
         let factorise = |ridge: f64| {
-            let mut matrix = Vec::with_capacity(triangle::cells(order.len()));
-            for (row, term) in order.iter().enumerate() {
-                matrix.extend(order[..row].iter().map(|other| product(*term, *other)));
-                matrix.push(product(*term, *term) + ridge);
-            }
-            Cholesky::new(form.arch, matrix, order.len())
+            Cholesky::new(form.arch, order.len(), |row, matrix| {
+                let term = order[row];
+                matrix.extend(order[..row].iter().map(|other| product(term, *other)));
+                matrix.push(product(term, term) + ridge);
+            })
         };
         // Only rounding can spoil the first try, given a minute ridge and billions of records.
         let factor = successors(Some(form.settings.ridge_at(records)), |ridge| {

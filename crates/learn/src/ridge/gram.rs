@@ -1,24 +1,31 @@
 //! Adds up the products of every two columns over many hours: nearly all the work of training.
 //!
-//! The columns are small integers, so no order of addition and no choice of instructions can change
-//! a bit. Hours are stored two to a word, because x86 multiplies and adds such pairs in one
-//! instruction.
+//! The columns are integers that fit a byte, so no order of addition and no choice of instructions
+//! can change a bit. Hours are stored four to a word, because x86 multiplies and adds four pairs of
+//! bytes in one instruction.
+
+use pulp::bytemuck::cast;
+use wide::{i16x8, i32x4};
 
 use super::basis::{TERM_LIMIT, whole};
 use super::checkpoint::Cell;
 use super::triangle;
 
-/// With this many hours, a panel fits the first-level cache.
-const HOURS_MAX: usize = 256;
-const _: () =
-    assert!(HOURS_MAX as f32 * TERM_LIMIT * TERM_LIMIT * (u8::MAX as f32) < i32::MAX as f32);
+/// Each batch passes once over the triangle, which is larger than the second-level cache. This is
+/// as many hours as still fit that cache themselves.
+const HOURS_MAX: usize = 1024;
+const _: () = assert!(HOURS_MAX as f32 * TERM_LIMIT * (u8::MAX as f32) < i32::MAX as f32);
 
+const HOURS_PER_WORD: usize = 4;
 /// Columns are stored in panels of this many, which is also the width of a tile.
 const PANEL: usize = 32;
 const TILE_ROWS: usize = 8;
 
-/// A panel's columns at two hours.
-type Pairs = [[i16; 2]; PANEL];
+/// A panel's columns at four hours: a word for each column, with a signed byte for each hour.
+#[derive(Clone, Copy)]
+#[repr(align(64))]
+struct Words([u32; PANEL]);
+
 type Tile = [[i32; PANEL]; TILE_ROWS];
 
 /// Hours of one weight that wait to be added to a triangle together.
@@ -27,8 +34,8 @@ pub(super) struct Batch {
     weight: i32,
     side: usize,
     hours: usize,
-    /// Zeros pad the last panel, and the last pair of an odd number of hours.
-    panels: Vec<Vec<Pairs>>,
+    /// Zeros pad the last panel, and the hours that the last words lack.
+    panels: Vec<Vec<Words>>,
 }
 
 impl Batch {
@@ -44,12 +51,21 @@ impl Batch {
     }
 
     /// Queues an hour's columns, and adds the batch to `cells` if that fills it.
+    // Inlined, so that it is compiled anew for each instruction set.
+    #[inline(always)]
     pub fn push(&mut self, columns: &[f32], cells: &mut [Cell]) {
-        let (pair, half) = (self.hours / 2, self.hours % 2);
-        for (panel, columns) in self.panels.iter_mut().zip(columns.chunks(PANEL)) {
-            panel.resize(pair + 1, [[0; 2]; PANEL]);
-            for (slot, column) in panel[pair].iter_mut().zip(columns) {
-                slot[half] = whole(*column);
+        let shift = 8 * (self.hours % HOURS_PER_WORD) as u32;
+        let (full_panels, rest) = columns.as_chunks::<PANEL>();
+        let mut last_panel = [0.0; PANEL];
+        last_panel[..rest.len()].copy_from_slice(rest);
+        for (number, panel) in self.panels.iter_mut().enumerate() {
+            if shift == 0 {
+                panel.push(Words([0; PANEL]));
+            }
+            let columns = *full_panels.get(number).unwrap_or(&last_panel);
+            let Words(words) = &mut panel[self.hours / HOURS_PER_WORD];
+            for lane in 0..PANEL {
+                words[lane] |= u32::from(whole(columns[lane]).cast_unsigned()) << shift;
             }
         }
         self.hours += 1;
@@ -66,22 +82,66 @@ impl Batch {
         }
     }
 
+    /// Goes through the triangle a strip of rows at a time, which is the order of its memory.
+    ///
+    /// `tile` multiplies a strip's columns, in the form that `prepare` has given them, with a panel's.
+    /// It may add `bias` to each of the panel's bytes first, and the effect of that is taken out here.
     // Inlined, so that it is compiled anew for each instruction set.
     #[inline(always)]
-    fn add_tiles(&self, cells: &mut [Cell], tile: impl Fn(&[Pairs], usize, &[Pairs]) -> Tile) {
-        for (left, across) in (0..).step_by(PANEL).zip(&self.panels) {
-            for top in (left..self.side).step_by(TILE_ROWS) {
-                let sums = tile(&self.panels[top / PANEL], top % PANEL, across);
-                for (row, sums) in (top..self.side).zip(&sums) {
-                    for (cell, sum) in cells[triangle::row(row)][left..].iter_mut().zip(sums) {
-                        *cell = i64::from_le_bytes(*cell)
-                            .wrapping_add(i64::from(sum * self.weight))
-                            .to_le_bytes();
-                    }
+    fn add_tiles<Prepared>(
+        &self,
+        cells: &mut [Cell],
+        bias: i32,
+        prepare: impl Fn(Strip) -> Prepared,
+        tile: impl Fn(&Prepared, &[Words]) -> Tile,
+    ) {
+        let mut sums = [(); TILE_ROWS].map(|()| vec![[0; PANEL]; self.panels.len()]);
+        for top in (0..self.side).step_by(TILE_ROWS) {
+            let in_strip = |words: &Words| words.0.as_chunks().0[top % PANEL / TILE_ROWS];
+            let strip = Vec::from_iter(self.panels[top / PANEL].iter().map(in_strip));
+            let totals = totals(&strip);
+            let strip = prepare(strip);
+            for (number, panel) in self.panels[..=top / PANEL].iter().enumerate() {
+                for (sums, of_tile) in sums.iter_mut().zip(&tile(&strip, panel)) {
+                    sums[number] = *of_tile;
+                }
+            }
+            for ((row, sums), total) in (top..self.side).zip(&sums).zip(totals) {
+                let (excess, weight) = (bias * total, i64::from(self.weight));
+                for (cell, sum) in cells[triangle::row(row)]
+                    .iter_mut()
+                    .zip(sums.as_flattened())
+                {
+                    *cell = i64::from_le_bytes(*cell)
+                        .wrapping_add(i64::from(sum.wrapping_sub(excess)).wrapping_mul(weight))
+                        .to_le_bytes();
                 }
             }
         }
     }
+}
+
+/// The words of the few columns that make the rows of a tile.
+type Strip = Vec<[u32; TILE_ROWS]>;
+
+/// The four hours in a word.
+#[inline(always)]
+fn hours_in(word: u32) -> [i32; HOURS_PER_WORD] {
+    let hour = |shift: u32| (word << shift).cast_signed() >> 24;
+    [hour(24), hour(16), hour(8), hour(0)]
+}
+
+/// The sum of each of a strip's columns over all hours.
+#[inline(always)]
+fn totals(strip: &Strip) -> [i32; TILE_ROWS] {
+    let mut totals = [0_i32; TILE_ROWS];
+    for words in strip {
+        for (total, word) in totals.iter_mut().zip(words) {
+            let [a, b, c, d] = hours_in(*word);
+            *total = total.wrapping_add(a + b + c + d);
+        }
+    }
+    totals
 }
 
 /// A way to compute tiles that this processor is known to have.
@@ -134,43 +194,71 @@ impl Kernel {
             // SAFETY: as above.
             #[cfg(target_arch = "x86_64")]
             Instructions::Avx2 => unsafe { x86::add_with_avx2(batch, cells) },
-            Instructions::Portable => batch.add_tiles(cells, portable_tile),
+            Instructions::Portable => batch.add_tiles(cells, 0, without_zeros, portable_tile),
         }
     }
 }
 
-/// The sums of the columns from `top` on in `down`, times every column of `across`.
-fn portable_tile(down: &[Pairs], top: usize, across: &[Pairs]) -> Tile {
-    let mut tile = [[0; PANEL]; TILE_ROWS];
-    for (sums, row) in tile.iter_mut().zip(top..) {
-        for (down, across) in down.iter().zip(across) {
-            let [a, b] = down[row].map(i32::from);
-            for (sum, [c, d]) in sums.iter_mut().zip(across) {
-                *sum += a * i32::from(*c) + b * i32::from(*d);
+/// For each column of a strip, the words that are not zero, each after its place. A stay lacks many
+/// signals, and passing over their zeros pays unless products are as cheap as with VNNI.
+type SparseStrip = [Vec<(u32, u32)>; TILE_ROWS];
+
+fn without_zeros(strip: Strip) -> SparseStrip {
+    std::array::from_fn(|column| {
+        let (mut kept, mut count) = (vec![(0, 0); strip.len()], 0);
+        for (place, words) in (0..).zip(&strip) {
+            // A branch here would often be mispredicted.
+            kept[count] = (place, words[column]);
+            count += usize::from(words[column] != 0);
+        }
+        kept.truncate(count);
+        kept
+    })
+}
+
+/// The sums of each column of `strip` times each column of `panel`.
+fn portable_tile(strip: &SparseStrip, panel: &[Words]) -> Tile {
+    // The low and the high byte of each half of a word.
+    let widen = |halves: i16x8| -> [i16x8; 2] { [(halves << 8_u32) >> 8_u32, halves >> 8_u32] };
+    strip.each_ref().map(|column| {
+        let mut sums = [i32x4::ZERO; PANEL / 4];
+        for &(place, down) in column {
+            let [down_low, down_high] = widen(cast([down; 4]));
+            let across: [i16x8; PANEL / 4] = cast(panel[place as usize].0);
+            for (sum, across) in sums.iter_mut().zip(across) {
+                let [low, high] = widen(across);
+                *sum += low.dot(down_low) + high.dot(down_high);
             }
         }
-    }
-    tile
+        cast(sums)
+    })
 }
 
 #[cfg(target_arch = "x86_64")]
 mod x86 {
     use std::arch::x86_64::*;
+    use std::convert::identity;
 
     use pulp::bytemuck::cast;
 
-    use super::{Batch, Cell, TILE_ROWS};
+    use super::{Batch, Cell, TILE_ROWS, without_zeros};
 
     #[target_feature(enable = "avx512f,avx512vnni")]
     pub(super) fn add_with_vnni(batch: &Batch, cells: &mut [Cell]) {
-        batch.add_tiles(cells, |down, top, across| {
+        // The instruction takes one side's bytes as unsigned. Flipping their top bits adds 128.
+        let top_bits = _mm512_set1_epi8(i8::MIN);
+        batch.add_tiles(cells, 128, identity, |strip, panel| {
             let mut sums = [[_mm512_setzero_si512(); 2]; TILE_ROWS];
-            for (down, across) in down.iter().zip(across) {
-                let across: [__m512i; 2] = cast(*across);
-                for (sums, down) in sums.iter_mut().zip(&down[top..top + TILE_ROWS]) {
-                    let down = _mm512_set1_epi32(cast(*down));
+            for (down, across) in strip.iter().zip(panel) {
+                let [left, right]: [__m512i; 2] = cast(across.0);
+                let across = [
+                    _mm512_xor_si512(left, top_bits),
+                    _mm512_xor_si512(right, top_bits),
+                ];
+                for (sums, down) in sums.iter_mut().zip(down) {
+                    let down = _mm512_set1_epi32(down.cast_signed());
                     for (sum, across) in sums.iter_mut().zip(across) {
-                        *sum = _mm512_dpwssd_epi32(*sum, down, across);
+                        *sum = _mm512_dpbusd_epi32(*sum, across, down);
                     }
                 }
             }
@@ -180,21 +268,23 @@ mod x86 {
 
     #[target_feature(enable = "avx2")]
     pub(super) fn add_with_avx2(batch: &Batch, cells: &mut [Cell]) {
-        batch.add_tiles(cells, |down, top, across| {
-            let mut tile = [[[_mm256_setzero_si256(); 4]; 2]; TILE_ROWS / 2];
-            // There are only 16 registers, so the tile is made two rows at a time.
-            for (rows, top) in tile.iter_mut().zip((top..).step_by(2)) {
-                let mut sums = *rows;
-                for (down, across) in down.iter().zip(across) {
-                    let across: [__m256i; 4] = cast(*across);
-                    for (sums, down) in sums.iter_mut().zip(&down[top..top + 2]) {
-                        let down = _mm256_set1_epi32(cast(*down));
-                        for (sum, across) in sums.iter_mut().zip(across) {
-                            *sum = _mm256_add_epi32(*sum, _mm256_madd_epi16(down, across));
-                        }
+        let ones = _mm256_set1_epi16(1);
+        batch.add_tiles(cells, 0, without_zeros, |strip, panel| {
+            let mut tile = [[_mm256_setzero_si256(); 4]; TILE_ROWS];
+            for (row, column) in tile.iter_mut().zip(strip) {
+                let mut sums = *row;
+                for &(place, down) in column {
+                    let across: [__m256i; 4] = cast(panel[place as usize].0);
+                    // One side must be unsigned, so its signs move to the other. No term is -128,
+                    // so the sum of two products never saturates.
+                    let down = _mm256_set1_epi32(down.cast_signed());
+                    let size = _mm256_abs_epi8(down);
+                    for (sum, across) in sums.iter_mut().zip(across) {
+                        let pairs = _mm256_maddubs_epi16(size, _mm256_sign_epi8(across, down));
+                        *sum = _mm256_add_epi32(*sum, _mm256_madd_epi16(pairs, ones));
                     }
                 }
-                *rows = sums;
+                *row = sums;
             }
             cast(tile)
         });

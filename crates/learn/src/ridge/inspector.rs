@@ -37,7 +37,7 @@ impl Inspector {
     pub fn terms(&self, stay: &[Row]) -> Vec<Vec<f64>> {
         let (mut all, mut terms) = (Vec::new(), Vec::new());
         self.0.features.each(stay, |_, inputs| {
-            self.0.basis.expand(inputs, &mut terms);
+            self.0.basis.expand(self.0.arch, inputs, &mut terms);
             all.push(terms.iter().map(|term| f64::from(term / ONE)).collect());
         });
         all

@@ -28,7 +28,7 @@ use std::sync::Arc;
 
 use pulp::Arch;
 use rayon::prelude::*;
-use tamsin_protocol::{Digest, ModelSpec};
+use tamsin_protocol::{Digest, ModelSpec, Part};
 use tamsin_records::Row;
 
 use self::basis::{Basis, ONE};
@@ -40,6 +40,7 @@ use self::settings::Settings;
 pub use self::settings::narrowed_to;
 use crate::ensemble::BASE_RATE;
 use crate::features::{Direction, Features};
+use crate::vectors::vectorised;
 use crate::{Combiner, Error, Learner, Model, Reversible, Run, Seed, Summation, Tally};
 
 pub(crate) const DEFAULT_SETTINGS: &str = include_str!("settings.toml");
@@ -79,6 +80,13 @@ impl Form {
         })
     }
 
+    /// The form for all records in one place.
+    fn pooled(spec: &ModelSpec) -> Result<Self, Error> {
+        let mut form = Self::new(spec)?;
+        form.settings.hospitals = 1;
+        Ok(form)
+    }
+
     /// The score of a model that has learned nothing: the usual rate, with septic hours weighted.
     fn base(&self) -> f64 {
         let septic = BASE_RATE * f64::from(self.settings.septic_weight);
@@ -112,9 +120,15 @@ impl Form {
         for stay in stays {
             self.features.each_example(stay, |row, inputs| {
                 let septic = row.label == Some(true);
-                self.basis.expand(inputs, &mut columns);
+                self.basis.expand(self.arch, inputs, &mut columns);
                 columns.push(if septic { ONE } else { 0.0 });
-                batches[usize::from(septic)].push(&columns, cells);
+                vectorised(
+                    self.arch,
+                    #[inline(always)]
+                    || {
+                        batches[usize::from(septic)].push(&columns, cells);
+                    },
+                );
             });
         }
         batches.iter_mut().for_each(|batch| batch.flush(cells));
@@ -185,9 +199,14 @@ impl Reversible for Ridge {
 /// The yardstick for a federation: the exact minimum of the same loss on all `stays` in one place,
 /// with no shards and no noise.
 pub fn pooled(spec: &ModelSpec, stays: &[&[Row]]) -> Result<Arc<dyn Model>, Error> {
-    let mut form = Form::new(spec)?;
-    form.settings.hospitals = 1;
-    let form = Arc::new(form);
+    let form = Arc::new(Form::pooled(spec)?);
+    let member = Member::read(&form, &[pooled_member(spec, stays)?])?;
+    Ok(Arc::new(Scorer::new(form, &[vec![(1.0, &member)]])))
+}
+
+/// The one member of the [`pooled`] model.
+pub fn pooled_member(spec: &ModelSpec, stays: &[&[Row]]) -> Result<Part, Error> {
+    let form = Arc::new(Form::pooled(spec)?);
     let shares = stays
         .par_chunks(stays.len() / rayon::current_num_threads() + 1)
         .map(|stays| {
@@ -198,7 +217,6 @@ pub fn pooled(spec: &ModelSpec, stays: &[&[Row]]) -> Result<Arc<dyn Model>, Erro
     for checkpoint in shares.collect::<Result<Vec<_>, _>>()? {
         sum.insert(0, &checkpoint)?;
     }
-    let home = sum.parts(Seed::default()).home;
-    let member = Member::read(&form, &home)?;
-    Ok(Arc::new(Scorer::new(form, &[vec![(1.0, &member)]])))
+    let member = sum.parts(Seed::default()).home.pop();
+    member.ok_or_else(|| Error::Training("there are no records to train on".into()))
 }

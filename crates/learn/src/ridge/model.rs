@@ -58,7 +58,7 @@ impl Scorer {
 
     fn log_odds(&self, inputs: &[f32]) -> f64 {
         let mut terms = Vec::with_capacity(self.weights.len());
-        self.form.basis.expand(inputs, &mut terms);
+        self.form.basis.expand(self.form.arch, inputs, &mut terms);
         let sums = self.form.arch.dispatch(Sums(&terms, &self.weights));
         let base = self.form.base();
         let opinion = |(weight, sum): (&f64, f32)| Opinion {

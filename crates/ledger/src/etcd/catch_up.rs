@@ -2,17 +2,21 @@
 //!
 //! Entries that etcd has trimmed come from a peer's archive, a page at a time, through etcd itself:
 //! hubs need no other way to reach each other. They count only once the chain reaches a tip in
-//! etcd.
+//! etcd. Raft brings each page to this hub's own member, so the hub waits for that, and reads the
+//! page there.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use super::store::{HubStatus, Relay, RelayRequest, Survey};
+use super::owner::Guarded;
+use super::store::{HubStatus, Relay, RelayRequest, Store, Survey};
 use super::{Pulled, Replica};
 use crate::Error;
-use crate::archive::Tip;
+use crate::archive::{Archive, Tip};
 
+/// A relayed page ends with the first entry that takes it to this many bytes.
+const RELAY_BYTES: usize = 2 << 20;
 /// How long a peer has to answer before the next is asked.
 const RELAY_PATIENCE: Duration = Duration::from_secs(3);
 /// How long nobody must have offered the next entry before this hub says so. That leaves time for a
@@ -25,6 +29,8 @@ pub(super) struct CatchUp {
     stranded: Option<(Tip, Instant)>,
     /// The request that this hub's status carries, and since when.
     asking: Option<(RelayRequest, Instant)>,
+    /// The revision at which this hub found that it needs entries from a peer.
+    behind_since: Option<i64>,
     attempts: u64,
     /// How many peers have been passed over for not answering.
     silences: usize,
@@ -68,6 +74,7 @@ impl CatchUp {
             match pulled {
                 Pulled::Progress => self.asking = None,
                 Pulled::Diverged => self.cut_further(replica).await?,
+                Pulled::Trimmed if self.awaits_member(replica, survey).await => {}
                 Pulled::Trimmed => {
                     self.fetch(replica, survey).await?;
                     if self.asking.is_none() && survey.head.is_some() {
@@ -81,7 +88,7 @@ impl CatchUp {
         }
         let reached = replica.tip_at(target.length).await? == target;
         if reached {
-            (self.asking, self.step_back) = (None, 0);
+            (self.asking, self.step_back, self.behind_since) = (None, 0, None);
         } else {
             self.cut_further(replica).await?;
         }
@@ -110,11 +117,14 @@ impl CatchUp {
                 continue;
             }
             let page = if replica.tip_at(request.after.length).await? == request.after {
-                Some(
-                    replica
-                        .on_disk(move |archive| archive.page(request.after.length + 1, length))
-                        .await?,
-                )
+                let read = move |archive: &Archive| archive.page(request.after.length + 1, length);
+                let (mut page, mut bytes) = (replica.on_disk(read).await?, 0);
+                page.retain(|entry| {
+                    let has_room = bytes < RELAY_BYTES;
+                    bytes += entry.len();
+                    has_room
+                });
+                Some(page)
             } else {
                 None
             };
@@ -124,14 +134,31 @@ impl CatchUp {
         Ok(any)
     }
 
+    /// Whether this hub's member has yet to catch up, or to receive the page that a peer has sent.
+    async fn awaits_member(&mut self, replica: &Replica, survey: &Survey) -> bool {
+        let Some(member) = &replica.member else {
+            return false;
+        };
+        // A new cluster counts its revisions from the start.
+        let behind_since = survey.revision.min(self.behind_since.unwrap_or(i64::MAX));
+        self.behind_since = Some(behind_since);
+        let sent_at = survey.relay.as_ref().map_or(0, |&(_, revision)| revision);
+        member.is_approaching(behind_since.max(sent_at)).await
+    }
+
     /// Takes the page that a peer has sent, if any, and asks for the next.
     async fn fetch(&mut self, replica: &Replica, survey: &mut Survey) -> Result<(), Error> {
         let tip = replica.archive.tip();
-        match survey.relay.take().filter(|relay| relay.after == tip) {
+        let relay = survey.relay.take().map(|(relay, _)| relay);
+        match relay.filter(|relay| relay.after == tip) {
             Some(Relay {
                 page: Some(page), ..
             }) => {
-                let entries = replica.store.open(page).await;
+                let store = match &replica.member {
+                    Some(member) => Store::new(Guarded::new(member.local_client(), None)),
+                    None => replica.store.clone(),
+                };
+                let entries = store.open(page).await;
                 replica.store.clear_relay(replica.hub).await?;
                 replica.extend(tip, entries?).await?;
             }

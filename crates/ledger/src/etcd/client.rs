@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout};
 use tonic::codegen::http::uri::PathAndQuery;
@@ -29,6 +30,8 @@ pub(crate) struct Client {
     channels: Arc<[Channel]>,
     /// The member to try first.
     preferred: Arc<AtomicUsize>,
+    /// Changes whenever etcd is seen to have a new leader.
+    elections: watch::Sender<()>,
 }
 
 impl Client {
@@ -50,11 +53,26 @@ impl Client {
         Ok(Self {
             channels,
             preferred: Arc::default(),
+            elections: watch::Sender::default(),
         })
     }
 
     pub fn prefer(&self, member: usize) {
         self.preferred.store(member, Ordering::Relaxed);
+    }
+
+    /// A client on the same connections that tries `member` first.
+    pub fn starting_at(&self, member: usize) -> Self {
+        Self {
+            preferred: Arc::new(member.into()),
+            ..self.clone()
+        }
+    }
+
+    /// Has each call that is under way start its round of the members again, because etcd has a new
+    /// leader and has dropped whatever it had forwarded to the old one.
+    pub fn repeat_pending_calls(&self) {
+        self.elections.send_replace(());
     }
 
     /// Asks one member, once.
@@ -115,8 +133,10 @@ impl Client {
     ) -> Result<C::Reply, Error> {
         let (first, members) = (self.preferred.load(Ordering::Relaxed), self.channels.len());
         let deadline = Instant::now() + limit;
-        let mut attempts = JoinSet::new();
-        for attempt in 1.. {
+        let (mut attempts, mut elections) = (JoinSet::new(), self.elections.subscribe());
+        let mut attempt = 0;
+        loop {
+            attempt += 1;
             let (client, request, member) = (
                 self.clone(),
                 request.clone(),
@@ -136,6 +156,10 @@ impl Client {
                         Err(_) => break,
                     },
                     () = sleep_until(next) => break,
+                    _ = elections.changed() => {
+                        attempt = 0;
+                        break;
+                    }
                 }
             }
             if Instant::now() >= deadline {

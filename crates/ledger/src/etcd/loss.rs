@@ -32,6 +32,10 @@ impl Losses {
         Some((dialect.mark)())
     }
 
+    pub fn dialect(&self) -> Option<Dialect> {
+        self.dialect
+    }
+
     /// Saves that the archive is about to be cut.
     pub async fn note_cut(&self) -> Result<(), Error> {
         let path = self.unmarked.clone();
@@ -50,7 +54,7 @@ pub(super) async fn mark_cut(replica: &Replica, tip: Tip) -> Result<(), Error> {
         return Ok(());
     }
     if let Some(mark) = replica.losses.mark_after(tip) {
-        let swap = replica.store.swap(tip, tip.after(&mark), Some(mark));
+        let swap = replica.store.swap(tip, tip.after(&mark), Some(mark), None);
         if let Swap::Refused(_) = swap.await? {
             return Ok(());
         }

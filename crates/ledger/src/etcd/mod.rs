@@ -11,6 +11,7 @@ mod loan;
 mod loss;
 mod member;
 mod owner;
+mod parts;
 mod store;
 mod upkeep;
 mod wire;
@@ -77,11 +78,16 @@ struct View {
     absence: Absence,
     heartbeat: u64,
     voting: u32,
+    /// Until when this hub is among those that vote, unless it hears more.
+    votes_until: Option<Instant>,
+    /// Of the other voting hubs, the one that most sites reach.
+    successor: Option<u8>,
     /// By hub, as last heard. They may be of any age.
     statuses: BTreeMap<u8, HubStatus>,
     /// This hub's last report of its sites, and when it was made.
     sites_linked: Option<(u32, Instant)>,
     sites_linked_elsewhere: u32,
+    vocabularies_elsewhere: Vec<u8>,
 }
 
 /// What an attempt to extend the archive from etcd came to.
@@ -151,7 +157,7 @@ impl Etcd {
         losses: Losses,
         member: Option<Arc<Signals>>,
     ) -> Self {
-        let (store, archive) = (Store(client), Arc::new(archive));
+        let (store, archive) = (Store::new(client), Arc::new(archive));
         let replica = Arc::new(Replica {
             hub,
             hubs,
@@ -194,15 +200,15 @@ async fn open_archive(
 #[async_trait]
 impl Ledger for Etcd {
     async fn append(&self, log_index: u64, entry: Bytes) -> Result<Outcome, Error> {
-        check_size(&entry)?;
-        let Some(length) = log_index.checked_sub(1) else {
-            return Ok(Outcome::Overtaken);
-        };
-        self.replica.write(length, Some(entry)).await
+        self.replica.append(log_index, entry, None).await
+    }
+
+    async fn claim(&self, log_index: u64, entry: Bytes, heartbeat: u64) -> Result<Outcome, Error> {
+        self.replica.append(log_index, entry, Some(heartbeat)).await
     }
 
     async fn touch(&self, length: u64) -> Result<Outcome, Error> {
-        self.replica.write(length, None).await
+        self.replica.write(length, None, None).await
     }
 
     async fn read(&self, from: u64) -> Result<Page, Error> {
@@ -231,6 +237,23 @@ impl Ledger for Etcd {
 
     fn voting(&self) -> u32 {
         self.replica.view().voting
+    }
+
+    fn is_voting(&self) -> bool {
+        let votes_until = self.replica.view().votes_until;
+        votes_until.is_some_and(|until| Instant::now() < until)
+    }
+
+    fn orders_writes(&self) -> Option<bool> {
+        Some(self.replica.member.as_ref()?.leads())
+    }
+
+    async fn hand_over(&self) -> Option<u8> {
+        let successor = self.replica.view().successor;
+        match &self.replica.member {
+            Some(member) => member.hand_over(successor).await,
+            None => successor,
+        }
     }
 
     fn take_warning(&self) -> bool {
@@ -280,6 +303,10 @@ impl Ledger for Etcd {
         self.replica.view().sites_linked_elsewhere
     }
 
+    fn vocabularies_elsewhere(&self) -> Vec<u8> {
+        self.replica.view().vocabularies_elsewhere.clone()
+    }
+
     fn integrity(&self) -> Integrity {
         self.replica.scrub.integrity()
     }
@@ -299,8 +326,27 @@ impl Replica {
         self.member.is_some() && self.hubs == 3
     }
 
-    /// Appends `entry`, or with none just touches, if the log has `length` entries.
-    async fn write(&self, length: u64, entry: Option<Bytes>) -> Result<Outcome, Error> {
+    async fn append(
+        &self,
+        log_index: u64,
+        entry: Bytes,
+        heartbeat: Option<u64>,
+    ) -> Result<Outcome, Error> {
+        check_size(&entry)?;
+        let Some(length) = log_index.checked_sub(1) else {
+            return Ok(Outcome::Overtaken);
+        };
+        self.write(length, Some(entry), heartbeat).await
+    }
+
+    /// Appends `entry`, or with none just touches, if the log has `length` entries, and if it has any
+    /// `heartbeat` that is given.
+    async fn write(
+        &self,
+        length: u64,
+        entry: Option<Bytes>,
+        heartbeat: Option<u64>,
+    ) -> Result<Outcome, Error> {
         if self.asks_after_absence() && self.view().absence.is_open() {
             return Err(catching_up());
         }
@@ -314,16 +360,21 @@ impl Replica {
             link: [0xff; 32],
         });
         let to = entry.as_ref().map_or(from, |entry| from.after(entry));
-        let began_at = absence::now();
-        let head = match self.store.swap(from, to, entry.clone()).await? {
+        let (began_at, asked_at) = (absence::now(), Instant::now());
+        let head = match self.store.swap(from, to, entry.clone(), heartbeat).await? {
             Swap::Done(head) => {
                 self.view().absence.level(began_at);
                 self.wrote(from, head, entry).await?;
+                if let Some(member) = &self.member {
+                    member.note_write(asked_at, head.heartbeat as i64);
+                }
                 return Ok(Outcome::Written);
             }
             Swap::Refused(head) => head.ok_or_else(catching_up)?,
         };
-        if head.tip.length < length || (entry.is_none() && head.tip.length > length) {
+        let was_touched = head.tip == from && heartbeat.is_some();
+        if was_touched || head.tip.length < length || (entry.is_none() && head.tip.length > length)
+        {
             return Ok(Outcome::Overtaken);
         }
         // The winner may be an earlier attempt at this very write. Only the entry itself can tell.
@@ -350,9 +401,6 @@ impl Replica {
         }
         self.verify(head.tip).await?;
         self.view().heartbeat = head.heartbeat;
-        if let Some(member) = &self.member {
-            member.writing.store(true, Ordering::Relaxed);
-        }
         Ok(())
     }
 

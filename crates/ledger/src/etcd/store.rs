@@ -19,13 +19,14 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::owner::Guarded;
+use super::parts::{self, PART_BYTES, Pace};
 use super::wire::{Compare, KeyValue, Op, Txn};
 use crate::archive::{SegmentCopy, Tip};
 use crate::witness::Standing;
@@ -33,11 +34,6 @@ use crate::{Error, checked};
 
 /// The first byte under the checksum of every value but a part.
 const FORMAT: u8 = 2;
-/// etcd passes writes on in order, so whatever is in flight holds up every hub's signs of life, and
-/// every lease. So parts go one at a time, and more at once only while each is quick.
-const PART_BYTES: usize = 64 << 10;
-const PARTS_IN_FLIGHT_MAX: usize = 4;
-const PART_QUICK: Duration = Duration::from_millis(250);
 /// A slow read is repeated at the other members, and then given up with all that it had received.
 /// So each is kept short enough for a narrow link.
 const PARTS_PER_READ: usize = 4;
@@ -71,6 +67,8 @@ pub(super) struct HubStatus {
     pub epoch: Option<Epoch>,
     /// What its [witness](crate::witness) says of the archive.
     pub standing: Standing,
+    /// See [`Dialect::vocabulary`](crate::Dialect::vocabulary).
+    pub vocabulary: u8,
 }
 
 impl HubStatus {
@@ -126,7 +124,8 @@ pub(super) struct Survey {
     pub head: Option<Head>,
     /// By hub, each with the revision at which it was written.
     pub statuses: BTreeMap<u8, (HubStatus, i64)>,
-    pub relay: Option<Relay>,
+    /// What a peer has sent this hub, and the revision at which it did.
+    pub relay: Option<(Relay, i64)>,
     pub revision: i64,
 }
 
@@ -153,25 +152,52 @@ pub(super) enum Swap {
 }
 
 #[derive(Clone)]
-pub(super) struct Store(pub Guarded);
+pub(super) struct Store(pub Guarded, Pace);
 
 impl Store {
-    /// Moves the head from `from` to `to`, adding the entry between them if there is one.
-    pub async fn swap(&self, from: Tip, to: Tip, entry: Option<Bytes>) -> Result<Swap, Error> {
+    pub fn new(client: Guarded) -> Self {
+        Self(client, Pace::default())
+    }
+
+    /// Moves the head from `from` to `to`, adding the entry between them if there is one. With a
+    /// `heartbeat`, the head must not have been touched since then either.
+    pub async fn swap(
+        &self,
+        from: Tip,
+        to: Tip,
+        entry: Option<Bytes>,
+        heartbeat: Option<u64>,
+    ) -> Result<Swap, Error> {
         let mut success = vec![Op::put(head_key(), encode(&to))];
+        let (Self(client, pace), mut has_parts) = (self, false);
         if let Some(entry) = entry {
-            let payload = self.wrap(part_key(to.length), entry, Some(from)).await?;
+            let (payload, parts) = split(part_key(to.length), entry);
+            let touch = Txn {
+                compare: vec![Compare::equal(head_key(), encode(&from))],
+                ..Txn::of([Op::put(head_key(), encode(&from))])
+            };
+            let last_parts = parts::put_first(client, parts, touch, pace).await?;
+            has_parts = !last_parts.is_empty();
+            success.extend(last_parts);
             success.push(Op::put(entry_key(to.length), encode(&(to, payload))));
         }
-        let compare = vec![Compare::equal(head_key(), encode(&from))];
-        let reply = self
-            .0
-            .call(Txn {
-                compare,
-                success,
-                failure: vec![Op::get(head_key())],
-            })
-            .await?;
+        let mut compare = vec![Compare::equal(head_key(), encode(&from))];
+        compare.extend(
+            heartbeat.map(|revision| Compare::last_written_at(head_key(), revision as i64)),
+        );
+        let swap = Txn {
+            compare,
+            success,
+            failure: vec![Op::get(head_key())],
+        };
+        let reply = if has_parts {
+            let began_at = Instant::now();
+            let reply = client.call_patiently(swap).await?;
+            pace.measure(began_at, Instant::now());
+            reply
+        } else {
+            client.call(swap).await?
+        };
         Ok(if reply.succeeded {
             Swap::Done(Head {
                 tip: to,
@@ -254,7 +280,8 @@ impl Store {
                 statuses.insert(hub, (status, found.mod_revision));
             }
         }
-        let relay = sound(reply.found(3)).pop();
+        let relay = reply.found(3).first();
+        let relay = relay.and_then(|found| Some((decode(found).ok()?, found.mod_revision)));
         Ok(Some(Survey {
             head: head(reply.found(1))?,
             statuses,
@@ -270,7 +297,7 @@ impl Store {
         page: Option<Vec<Bytes>>,
     ) -> Result<(), Error> {
         let page = match page {
-            Some(entries) => Some(self.wrap(relay_key(hub), encode(&entries), None).await?),
+            Some(entries) => Some(self.wrap(relay_key(hub), encode(&entries)).await?),
             None => None,
         };
         self.0
@@ -320,7 +347,7 @@ impl Store {
     pub async fn lend(&self, loan: Loan, lender: u8, copy: &SegmentCopy) -> Result<(), Error> {
         let lent = lent_key(loan.borrower);
         let parts = format!("{lent}part/{lender}/{}/", loan.nonce);
-        let payload = self.wrap(parts.clone(), encode(copy), None).await?;
+        let payload = self.wrap(parts.clone(), encode(copy)).await?;
         let answer = Txn {
             compare: vec![Compare::equal(loan_key(loan.borrower), encode(&loan))],
             success: vec![Op::put(
@@ -356,52 +383,10 @@ impl Store {
         self.0.compact(revision).await
     }
 
-    /// Parts are named by the whole's digest, so two hubs racing for a log index cannot mix theirs.
-    ///
-    /// While the head is `touching`, each part also changes the heartbeat. So a leader is not taken
-    /// for dead as long as its entry is getting through, however slowly.
-    async fn wrap(
-        &self,
-        prefix: String,
-        bytes: Bytes,
-        touching: Option<Tip>,
-    ) -> Result<Payload, Error> {
-        if bytes.len() <= PART_BYTES {
-            return Ok(Payload::Inline(bytes));
-        }
-        let prefix = format!("{prefix}{}/", blake3::hash(&bytes));
-        let (mut puts, mut in_flight_max) = (tokio::task::JoinSet::new(), 1);
-        for (number, part) in bytes.chunks(PART_BYTES).enumerate() {
-            while puts.len() >= in_flight_max
-                && let Some(put) = puts.join_next().await
-            {
-                let took: Result<Duration, Error> = put.expect("a panic ends the process");
-                in_flight_max = match took? < PART_QUICK {
-                    true => PARTS_IN_FLIGHT_MAX.min(in_flight_max + 1),
-                    false => 1,
-                };
-            }
-            let put = || Op::put(part_name(&prefix, number), bytes.slice_ref(part));
-            let request = match touching {
-                Some(tip) => Txn {
-                    compare: vec![Compare::equal(head_key(), encode(&tip))],
-                    success: vec![put(), Op::put(head_key(), encode(&tip))],
-                    failure: vec![put()],
-                },
-                None => Txn::of([put()]),
-            };
-            let client = self.0.clone();
-            puts.spawn(async move {
-                let began_at = Instant::now();
-                client.call_patiently(request).await?;
-                Ok(began_at.elapsed())
-            });
-        }
-        puts.join_all()
-            .await
-            .into_iter()
-            .try_for_each(|put| put.map(drop))?;
-        Ok(Payload::Parts(prefix))
+    async fn wrap(&self, prefix: String, bytes: Bytes) -> Result<Payload, Error> {
+        let (payload, parts) = split(prefix, bytes);
+        parts::put_all(&self.0, parts).await?;
+        Ok(payload)
     }
 
     pub async fn unwrap(&self, payload: Payload) -> Result<Bytes, Error> {
@@ -438,6 +423,17 @@ fn entry_key(log_index: u64) -> String {
 
 fn part_key(log_index: u64) -> String {
     format!("tamsin/part/{log_index:020}/")
+}
+
+/// Parts are named by the whole's digest, so two hubs racing for a log index cannot mix theirs.
+fn split(prefix: String, bytes: Bytes) -> (Payload, Vec<Op>) {
+    if bytes.len() <= PART_BYTES {
+        return (Payload::Inline(bytes), Vec::new());
+    }
+    let prefix = format!("{prefix}{}/", blake3::hash(&bytes));
+    let put = |(number, part)| Op::put(part_name(&prefix, number), bytes.slice_ref(part));
+    let parts = bytes.chunks(PART_BYTES).enumerate().map(put).collect();
+    (Payload::Parts(prefix), parts)
 }
 
 fn part_name(prefix: &str, number: usize) -> String {

@@ -1,6 +1,7 @@
 //! The worker that keeps a hub's archive current and durable, tells the other hubs so, and keeps
 //! etcd small.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -20,6 +21,8 @@ const ROUND: Duration = Duration::from_millis(250);
 const BUSY_ROUND: Duration = Duration::from_millis(10);
 /// A hub whose status has not changed for this long is taken to be down.
 const SILENCE: Duration = Duration::from_secs(2);
+/// A hub whose member is further behind than this does not count as voting.
+const LAG_MAX: Duration = Duration::from_secs(2);
 const TRIM_EVERY: Duration = Duration::from_secs(3);
 /// For how many trims etcd keeps what only a minority lacks, to spare a restarted hub the relay.
 const GRACE_TRIMS: usize = 3;
@@ -35,6 +38,8 @@ struct Upkeep {
     /// That of the archive, as it was when etcd was found without a head.
     epoch: Option<Epoch>,
     heard: BTreeMap<u8, Heard>,
+    /// When each of the recent surveys was answered, and its revision, oldest first.
+    surveys: VecDeque<(Instant, i64)>,
     served_at: Option<Instant>,
     trimmed_at: Instant,
     /// How many entries were safe on a majority at each of the last few trims, oldest first.
@@ -47,6 +52,8 @@ struct Heard {
     revision: i64,
     /// When the revision was last seen to change. A status found at the start may be of any age.
     changed_at: Option<Instant>,
+    /// How long the ledger was when the hub last returned.
+    length_at_return: u64,
 }
 
 pub(super) async fn run(replica: Arc<Replica>) {
@@ -57,6 +64,7 @@ pub(super) async fn run(replica: Arc<Replica>) {
         at_head: false,
         epoch: None,
         heard: BTreeMap::new(),
+        surveys: VecDeque::new(),
         served_at: None,
         trimmed_at: Instant::now(),
         safe_history: VecDeque::from([0; GRACE_TRIMS]),
@@ -96,6 +104,7 @@ impl Upkeep {
             self.at_head = false;
             return super::owner::claim(replica).await;
         };
+        self.surveys.push_back((Instant::now(), survey.revision));
         self.listen(&survey);
         // Trouble with a peer's request must not hold up this hub's own repair.
         let served = self.catch_up.serve(replica, &survey).await;
@@ -129,15 +138,12 @@ impl Upkeep {
     }
 
     async fn status(&mut self) -> Result<HubStatus, Error> {
+        let votes = self.keeps_up();
         let (replica, tip) = (&self.replica, self.replica.archive.tip());
         if tip != self.synced {
             replica.on_disk(Archive::sync).await?;
             self.synced = tip;
         }
-        let votes = replica
-            .member
-            .as_ref()
-            .is_none_or(|member| member.is_voting());
         let safe = replica.view().verified.min(tip.length);
         let report = replica.view().sites_linked;
         let report = report.filter(|(_, made_at)| made_at.elapsed() < SILENCE / 2);
@@ -150,7 +156,17 @@ impl Upkeep {
             sites_linked: report.map_or(0, |(sites, _)| sites),
             epoch: self.epoch,
             standing: replica.archive.witness.standing(),
+            vocabulary: replica.losses.dialect().map_or(0, |own| own.vocabulary),
         })
+    }
+
+    /// Whether this hub has lately been in touch with etcd, and has no member that has yet to reach
+    /// what it saw then. A member that names a leader may still be megabytes behind it.
+    fn keeps_up(&mut self) -> bool {
+        self.surveys
+            .retain(|(answered_at, _)| answered_at.elapsed() < LAG_MAX);
+        let (oldest, member) = (self.surveys.front(), self.replica.member.as_ref());
+        oldest.is_some_and(|&(_, revision)| member.is_none_or(|member| member.votes_at(revision)))
     }
 
     /// If every hub is intact and none is ahead of the `head`, the ledger has lost nothing.
@@ -229,10 +245,19 @@ impl Upkeep {
         for (&hub, &(status, revision)) in &survey.statuses {
             let before = self.heard.get(&hub).map(|heard| heard.revision);
             if before != Some(revision) {
-                let voting = status.voting && survey.head.is_some();
+                // The first few statuses after a pause or a cut may have been made before it.
+                let changed_at = self.heard.get(&hub).and_then(|heard| heard.changed_at);
+                let was_present = changed_at.is_some_and(|at| at.elapsed() < absence::ABSENCE);
+                let length = survey.head.map_or(0, |head| head.tip.length);
+                let earlier = self.heard.get(&hub).filter(|_| was_present);
+                let length_at_return =
+                    earlier.map_or(length, |heard| length.min(heard.length_at_return));
+                let has_returned = was_present && status.tip.length >= length_at_return;
+                let voting = status.voting && survey.head.is_some() && has_returned;
                 let heard = Heard {
                     status: HubStatus { voting, ..status },
                     revision,
+                    length_at_return,
                     changed_at: before.map(|_| Instant::now()),
                 };
                 self.heard.insert(hub, heard);
@@ -255,10 +280,19 @@ impl Upkeep {
 
     fn count_voters(&self) {
         let others = self.voters().filter(|&(hub, _)| hub != self.replica.hub);
-        let most_sites = others.map(|(_, status)| status.sites_linked).max();
+        let successor = others.max_by_key(|&(hub, status)| (status.sites_linked, Reverse(hub)));
+        let most_sites = successor.map(|(_, status)| status.sites_linked);
+        let own = self
+            .heard
+            .get(&self.replica.hub)
+            .filter(|own| own.status.voting);
         let mut view = self.replica.view();
+        view.successor = successor.map(|(hub, _)| hub);
+        view.votes_until = own.and_then(|own| Some(own.changed_at? + SILENCE));
         view.voting = self.voters().count() as u32;
         view.sites_linked_elsewhere = most_sites.unwrap_or(0);
+        let others = self.present().filter(|&(hub, _)| hub != self.replica.hub);
+        view.vocabularies_elsewhere = others.map(|(_, status)| status.vocabulary).collect();
     }
 
     fn statuses(&self, survey: &Survey) -> impl Iterator<Item = Option<HubStatus>> {

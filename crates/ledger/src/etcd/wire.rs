@@ -69,6 +69,7 @@ messages! {
         target: i32 = (int32, tag = 2),
         key: String = (string, tag = 3),
         version: Option<i64> = (int64, optional, tag = 4),
+        mod_revision: Option<i64> = (int64, optional, tag = 6),
         value: Option<Bytes> = (bytes = "bytes", optional, tag = 7),
     }
     Op {
@@ -142,7 +143,7 @@ impl Compare {
             target: VERSION,
             key,
             version: Some(0),
-            value: None,
+            ..Self::default()
         }
     }
 
@@ -151,8 +152,18 @@ impl Compare {
         Self {
             target: VALUE,
             key,
-            version: None,
             value: Some(value),
+            ..Self::default()
+        }
+    }
+
+    pub fn last_written_at(key: String, revision: i64) -> Self {
+        const MOD: i32 = 2;
+        Self {
+            target: MOD,
+            key,
+            mod_revision: Some(revision),
+            ..Self::default()
         }
     }
 }

@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 
-use tamsin_ledger::Dialect;
+use tamsin_ledger::{Dialect, Outcome};
 use tokio::sync::Semaphore;
 
 use crate::hubs::{Hubs, answered, back_up, grow, large_entry, restore, until};
@@ -50,6 +50,28 @@ async fn a_hub_learns_how_many_sites_reach_another_for_as_long_as_that_one_says_
     assert_eq!(hubs.get(0).sites_linked_elsewhere(), 0);
     let lapsed = async || (hubs.get(1).sites_linked_elsewhere() == 0).then_some(());
     until("the report lapses", lapsed).await;
+}
+
+#[tokio::test]
+async fn a_hub_learns_the_vocabulary_of_each_other_hub_for_as_long_as_that_one_is_up() {
+    let mut hubs = Hubs::with_external(2).await;
+    hubs.stop(0).await;
+    hubs.dialect = Some(Dialect {
+        vocabulary: 7,
+        mark: || "restored".into(),
+        epoch_begun_by: |_| None,
+    });
+    hubs.start_all().await;
+    let arrived = async || (hubs.get(1).vocabularies_elsewhere() == [7]).then_some(());
+    until("the vocabulary arrives", arrived).await;
+    hubs.stop(0).await;
+    let lapsed = async || {
+        hubs.get(1)
+            .vocabularies_elsewhere()
+            .is_empty()
+            .then_some(())
+    };
+    until("the vocabulary lapses", lapsed).await;
 }
 
 /// Of five hubs, a majority is still waiting when the second joins.
@@ -125,6 +147,7 @@ async fn emptied_hubs_wait_for_an_absent_one_that_may_have_the_entries() {
 async fn a_long_archive_from_before_a_recovery_loses_to_a_short_one_from_after_it() {
     let mut hubs = Hubs::with_external(3).await;
     hubs.dialect = Some(Dialect {
+        vocabulary: 1,
         mark: || "restored".into(),
         epoch_begun_by: |entry| entry.starts_with(b"halt").then_some(1),
     });
@@ -150,4 +173,41 @@ async fn a_long_archive_from_before_a_recovery_loses_to_a_short_one_from_after_i
         let page = answered(async || hubs.get(hub).read(1).await).await;
         assert!(page.entries.starts_with(&log), "{page:?}");
     }
+}
+
+#[tokio::test]
+async fn the_member_of_the_hub_that_writes_leads_etcd_until_that_hub_hands_over() {
+    let hubs = Hubs::with_members(3).await;
+    let orders_writes = |hub| (hubs.get(hub).orders_writes() == Some(true)).then_some(());
+    until("the writer's member leads", async || {
+        _ = hubs.get(2).touch(0).await;
+        orders_writes(2)
+    })
+    .await;
+    until("the report arrives", async || {
+        hubs.get(1).report_sites_linked(7);
+        (hubs.get(2).sites_linked_elsewhere() == 7).then_some(())
+    })
+    .await;
+    assert_eq!(hubs.get(2).hand_over().await, Some(2));
+    until("the successor's member leads", async || orders_writes(1)).await;
+}
+
+#[tokio::test]
+async fn a_claim_fails_if_the_leader_has_touched_the_ledger_since_the_claimant_read_it() {
+    let hubs = Hubs::with_external(2).await;
+    let heartbeat = async || answered(async || hubs.get(1).read(1).await).await.heartbeat;
+    let claim =
+        async |seen| answered(async || hubs.get(1).claim(1, "claim".into(), seen).await).await;
+    let stale = heartbeat().await;
+    answered(async || hubs.get(0).touch(0).await).await;
+    assert_eq!(claim(stale).await, Outcome::Overtaken);
+    // A slow touch is sent more than once, and a copy may still arrive.
+    let has_won = async || (claim(heartbeat().await).await == Outcome::Written).then_some(());
+    until("a claim that has seen the last touch wins", has_won).await;
+    assert_eq!(
+        claim(stale).await,
+        Outcome::Written,
+        "this repeats the winner"
+    );
 }

@@ -31,7 +31,8 @@ site = {number}
 # Where it dials hub-1 onwards. Hubs never dial a site.
 hubs = {hubs}
 
-# How long it may serve without hearing from a hub. Fixed at the founding.
+# How long it may serve without hearing from a hub, as it was founded. Do not edit this:
+# the hospitals change the lease together, with `tamsin lease`.
 lease = "{lease}"
 
 # Predictions are refused while a smaller share of the base, or of the members over it, is serving. Set it
@@ -115,7 +116,8 @@ hub = {number}
 # Where sites dial in.
 listen = "{listen}"
 
-# How long a site may serve without hearing from a hub. Fixed at the founding.
+# How long a site may serve without hearing from a hub, as it was founded. Do not edit this:
+# the hospitals change the lease together, with `tamsin lease`.
 lease = "{lease}"
 
 # After the hubs have all been down, serve nothing until every hospital is heard or left out, even if the

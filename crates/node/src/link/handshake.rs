@@ -16,12 +16,14 @@ use rustls::{
     SignatureScheme,
 };
 
+use super::Formats;
 use crate::tls::provider;
 
-/// The version of the framing. The handshake refuses a peer that speaks another.
-const PROTOCOL: &[u8] = b"tamsin-link/1";
-
-pub fn client(identity: &SigningKey, hub_key: VerifyingKey) -> Result<Arc<ClientConfig>, Error> {
+pub fn client(
+    identity: &SigningKey,
+    hub_key: VerifyingKey,
+    formats: Formats,
+) -> Result<Arc<ClientConfig>, Error> {
     let mut config = ClientConfig::builder_with_provider(provider())
         .with_protocol_versions(&[&TLS13])?
         .dangerous()
@@ -29,19 +31,19 @@ pub fn client(identity: &SigningKey, hub_key: VerifyingKey) -> Result<Arc<Client
         .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(raw_key(
             identity,
         )?)));
-    config.alpn_protocols = vec![PROTOCOL.into()];
+    config.alpn_protocols = formats.protocol_names();
     config.resumption = Resumption::disabled();
     Ok(Arc::new(config))
 }
 
-pub fn server(identity: &SigningKey) -> Result<Arc<ServerConfig>, Error> {
+pub fn server(identity: &SigningKey, formats: Formats) -> Result<Arc<ServerConfig>, Error> {
     let mut config = ServerConfig::builder_with_provider(provider())
         .with_protocol_versions(&[&TLS13])?
         .with_client_cert_verifier(Arc::new(AnyOwnedKey))
         .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(raw_key(
             identity,
         )?)));
-    config.alpn_protocols = vec![PROTOCOL.into()];
+    config.alpn_protocols = formats.protocol_names();
     // Without resumption, every link proves its key afresh.
     config.send_tls13_tickets = 0;
     Ok(Arc::new(config))
@@ -158,7 +160,8 @@ mod tests {
             raw_key(claimed).unwrap().cert.clone(),
             raw_key(owned).unwrap().key.clone(),
         );
-        let mut config = Arc::unwrap_or_clone(client(owned, hub.verifying_key()).unwrap());
+        let mut config =
+            Arc::unwrap_or_clone(client(owned, hub.verifying_key(), Formats::SPOKEN).unwrap());
         config.client_auth_cert_resolver =
             Arc::new(AlwaysResolvesClientRawPublicKeys::new(forged.into()));
         let (near, far) = tokio::io::duplex(1 << 16);
@@ -166,7 +169,7 @@ mod tests {
             TlsConnector::from(Arc::new(config)).connect("hub".try_into().unwrap(), near);
         tokio::join!(
             dialling,
-            TlsAcceptor::from(server(&hub).unwrap()).accept(far)
+            TlsAcceptor::from(server(&hub, Formats::SPOKEN).unwrap()).accept(far)
         )
         .1
         .is_ok()
@@ -180,5 +183,22 @@ mod tests {
         );
         assert!(admits(&honest, &honest).await);
         assert!(!admits(&honest, &rogue).await);
+    }
+
+    #[tokio::test]
+    async fn both_ends_can_explain_a_peer_from_before_formats_were_negotiated() {
+        let (key, formats) = (SigningKey::from_bytes(&[1; 32]), Formats::SPOKEN);
+        let mut earlier = Arc::unwrap_or_clone(server(&key, formats).unwrap());
+        earlier.alpn_protocols = vec![b"tamsin-link/1".into()];
+        let (near, far) = tokio::io::duplex(1 << 16);
+        let connector = TlsConnector::from(client(&key, key.verifying_key(), formats).unwrap());
+        let (dialled, accepted) = tokio::join!(
+            connector.connect("hub".try_into().unwrap(), near),
+            TlsAcceptor::from(Arc::new(earlier)).accept(far)
+        );
+        for error in [dialled.unwrap_err(), accepted.unwrap_err()] {
+            let message = formats.explain(error).to_string();
+            assert!(message.contains("wire format 7 or older"), "{message}");
+        }
     }
 }

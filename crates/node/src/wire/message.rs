@@ -1,22 +1,23 @@
 //! What a link must know of the messages that it carries.
 
-use std::sync::Arc;
-
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tamsin_protocol::{LogIndex, Part, ToHub, ToSite};
+use tamsin_protocol::{Answer, LogIndex, Reply, ToHub, ToSite};
 
-/// A message that may carry parts.
+/// A message of either direction.
 pub trait Message: Serialize + DeserializeOwned {
-    /// The parts, if it is of the kind that has them.
-    fn parts(&self) -> Option<&[Part]>;
+    /// Whether messages of this direction may arrive compressed. A hub must know what a message will
+    /// cost it from the bytes that it has read, so sites compress nothing.
+    const MAY_BE_PACKED: bool = false;
 
-    /// Puts them back.
-    fn set_parts(&mut self, parts: Vec<Part>);
+    /// Whether it lists things that differ in little but their pseudonyms, and so is worth compressing.
+    fn is_repetitive(&self) -> bool {
+        false
+    }
 
-    /// Whether an earlier message with parts need not be sent any more.
-    fn supersedes(&self) -> bool {
-        self.parts().is_some()
+    /// Whether it need not be sent if a later message of its kind is waiting too.
+    fn is_replaceable(&self) -> bool {
+        false
     }
 
     /// When it may go ahead of a long message, if ever. Such messages keep their own order.
@@ -41,18 +42,8 @@ pub enum Overtaking {
 }
 
 impl Message for ToHub {
-    fn parts(&self) -> Option<&[Part]> {
-        if let Self::Offer { contribution, .. } = self {
-            Some(&contribution.members)
-        } else {
-            None
-        }
-    }
-
-    fn set_parts(&mut self, parts: Vec<Part>) {
-        if let Self::Offer { contribution, .. } = self {
-            Arc::make_mut(contribution).members = parts;
-        }
+    fn is_replaceable(&self) -> bool {
+        matches!(self, Self::Offer { .. })
     }
 
     fn overtaking(&self) -> Option<Overtaking> {
@@ -61,24 +52,19 @@ impl Message for ToHub {
 }
 
 impl Message for ToSite {
-    fn parts(&self) -> Option<&[Part]> {
-        match self {
-            Self::Version { version, .. } => Some(&version.parts),
-            Self::Coming(parts) => Some(parts),
-            _ => None,
-        }
-    }
+    const MAY_BE_PACKED: bool = true;
 
-    fn set_parts(&mut self, parts: Vec<Part>) {
+    fn is_repetitive(&self) -> bool {
         match self {
-            Self::Version { version, .. } => version.parts = parts.into(),
-            Self::Coming(coming) => *coming = parts.into(),
-            _ => {}
+            Self::Reply(
+                _,
+                Reply::Answer(Answer::Proof(_) | Answer::Sample(_) | Answer::Deposits(_)),
+            ) => false,
+            other => matches!(
+                other,
+                Self::Erase { .. } | Self::Receipts(_) | Self::Reply(..)
+            ),
         }
-    }
-
-    fn supersedes(&self) -> bool {
-        matches!(self, Self::Version { .. })
     }
 
     fn overtaking(&self) -> Option<Overtaking> {

@@ -214,7 +214,7 @@ fn broken_settings_are_explained() {
     );
     check("site-1/site.toml", "site = 1", "site = 2", "mixed up");
     check("site-1/pseudonym.key", "\n", "0", "64 hexadecimal digits");
-    check("hub-1/hub.toml", "\"5s\"", "5", "line 9");
+    check("hub-1/hub.toml", "\"27s\"", "5", "line 10");
     check("hub-1/hub.toml", "hub = 1", "hub = 2", "hub 2 of 1");
 }
 

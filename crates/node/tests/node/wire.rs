@@ -4,11 +4,10 @@ use std::time::{Duration, Instant};
 
 use ed25519_dalek::SigningKey;
 use tamsin_node::link::{self, FrameReader, Listener};
-use tamsin_node::wire::{self, Exchange, Inbox};
-use tamsin_protocol::sealing::SealedContribution;
+use tamsin_node::wire::{self, Inbox};
 use tamsin_protocol::{
-    Call, LinkAction, LinkChange, Manifest, Part, Provenance, Pseudonym, SignedHead, Tag, ToHub,
-    ToSite, Version,
+    Call, Digest, ErasureRequest, LinkAction, LinkChange, Position, Provenance, Pseudonym,
+    ReceiptKey, SignedHead, SiteId, SlotUpdate, Tag, ToHub, ToSite, VersionUpdate,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -16,13 +15,6 @@ use tokio::sync::mpsc;
 
 /// A link whose bytes only trickle for `narrow_for`, from just after its handshake.
 async fn connect<M>(narrow_for: Duration) -> (mpsc::Sender<M>, FrameReader)
-where
-    M: wire::Message + Send + 'static,
-{
-    connect_in(Exchange::default(), narrow_for).await
-}
-
-async fn connect_in<M>(exchange: Exchange, narrow_for: Duration) -> (mpsc::Sender<M>, FrameReader)
 where
     M: wire::Message + Send + 'static,
 {
@@ -48,7 +40,7 @@ where
     let dialling = link::connect(&key, &near, key.verifying_key());
     let (dialled, (_, reader, _)) = tokio::join!(dialling, hub.accept());
     let (outbox, queue) = mpsc::channel(8);
-    tokio::spawn(async move { wire::send_all_in(&exchange, dialled.unwrap().1, queue).await });
+    tokio::spawn(wire::send_all(dialled.unwrap().1, queue));
     (outbox, reader)
 }
 
@@ -94,17 +86,12 @@ async fn arrivals(messages: &[ToSite], count: usize) -> Vec<usize> {
     places
 }
 
-fn large_parts(first: u8) -> std::sync::Arc<[Part]> {
-    let part = |byte| Part::new(vec![byte; 100_000]);
-    [part(first), part(first + 1)].into()
-}
-
 fn large_version() -> ToSite {
     let provenance: Provenance = postcard::from_bytes(&[0; 512]).unwrap();
     ToSite::Version {
-        version: Version {
-            parts: large_parts(0),
-            ..Version::default()
+        version: VersionUpdate {
+            slots: vec![SlotUpdate::Gone(SiteId(1)); 100_000].into(),
+            ..VersionUpdate::default()
         },
         provenance: Box::new(provenance),
     }
@@ -119,6 +106,7 @@ async fn a_lease_overtakes_a_version_but_never_the_news_of_its_watermark_or_anot
         ToSite::Head { head, proof }
     };
     let grant = |asked_at, watermark| ToSite::Grant {
+        lease_ms: 5_000,
         asked_at,
         watermark,
         hubs_voting: 1,
@@ -135,47 +123,13 @@ async fn a_lease_overtakes_a_version_but_never_the_news_of_its_watermark_or_anot
     assert_eq!(arrivals(&[large_version(), grant(1, 0)], 2).await, [0, 1]);
 
     let renewal = |asked_at, watermark| ToSite::Renewal {
+        lease_ms: 5_000,
         asked_at,
         watermark,
     };
-    let long = ToSite::Attested(vec![Pseudonym::default(); 10_000]);
+    let long = ToSite::SetAside(vec![(Pseudonym::default(), true); 10_000]);
     let messages = [renewal(1, 5), long, renewal(2, 5), renewal(3, 6)];
     assert_eq!(arrivals(&messages, 4).await, [0, 2, 1, 3]);
-}
-
-#[tokio::test]
-async fn no_lease_overtakes_on_a_link_that_is_told_to_keep_order() {
-    let exchange = Exchange::default();
-    exchange.set_keeps_order(true);
-    let (outbox, reader) = connect_in(exchange, Duration::ZERO).await;
-    let grant = |asked_at| ToSite::Grant {
-        asked_at,
-        watermark: 0,
-        hubs_voting: 1,
-    };
-    let messages = [grant(1), large_version(), grant(2)];
-    for message in &messages {
-        outbox.try_send(message.clone()).unwrap();
-    }
-    let mut inbox = Inbox::new(reader);
-    for message in messages {
-        assert!(inbox.receive::<ToSite>().await.unwrap() == message);
-    }
-}
-
-#[tokio::test]
-async fn parts_that_are_sent_ahead_displace_no_version_and_cross_once() {
-    let messages = [large_version(), ToSite::Coming(large_parts(2))];
-    assert_eq!(arrivals(&messages, 2).await, [0, 1]);
-
-    let (outbox, reader) = connect(Duration::ZERO).await;
-    let (mut inbox, mut places) = (Inbox::new(reader), Vec::new());
-    for message in [ToSite::Coming(large_parts(0)), large_version()] {
-        outbox.send(message).await.unwrap();
-        let received: ToSite = inbox.receive().await.unwrap();
-        places.push(wire::Message::parts(&received).unwrap()[1].clone());
-    }
-    assert_eq!(places[0].bytes().as_ptr(), places[1].bytes().as_ptr());
 }
 
 #[tokio::test]
@@ -183,7 +137,7 @@ async fn a_message_that_would_swell_in_memory_is_refused_and_the_largest_honest_
     let is_taken = async |message, envelope_bytes_max| {
         let (outbox, reader) = connect(Duration::ZERO).await;
         outbox.send(message).await.unwrap();
-        let mut inbox = Inbox::within(reader, envelope_bytes_max, 0);
+        let mut inbox = Inbox::within(reader, envelope_bytes_max);
         inbox.receive::<ToHub>().await.is_ok()
     };
     let empty_lists = LinkAction::Add(vec![Vec::new(); 100_000]);
@@ -196,46 +150,7 @@ async fn a_message_that_would_swell_in_memory_is_refused_and_the_largest_honest_
 }
 
 #[tokio::test]
-async fn parts_that_were_kept_from_an_earlier_link_do_not_cross_a_new_one() {
-    let key = SigningKey::from_bytes(&[1; 32]);
-    let mut listener = Listener::bind(([127, 0, 0, 1], 0).into(), &key)
-        .await
-        .unwrap();
-    let address = listener.local_addr().unwrap().to_string();
-    let dialling = link::connect(&key, &address, key.verifying_key());
-    let (dialled, (_, reader, writer)) = tokio::join!(dialling, listener.accept());
-    let end = |(reader, writer)| {
-        let (exchange, (outbox, queue)) = (Exchange::default(), mpsc::channel::<ToHub>(8));
-        let inbox = Inbox::new(reader).sharing(&exchange);
-        tokio::spawn(async move { wire::send_all_in(&exchange, writer, queue).await });
-        (inbox, outbox)
-    };
-    let (mut keeper, mut sender) = (end(dialled.unwrap()), end((reader, writer)));
-
-    let part = |byte| Part::new(vec![byte; 100]);
-    let kept = [part(1), part(2), part(3)];
-    keeper.0.keep(&kept);
-    keeper.1.send(ToHub::Ping).await.unwrap();
-    assert_eq!(sender.0.receive::<ToHub>().await.unwrap(), ToHub::Ping);
-    let offer = ToHub::Offer {
-        applied: 0,
-        contribution: std::sync::Arc::new(SealedContribution {
-            manifest: Manifest::default(),
-            keyring: tamsin_protocol::sealing::Keyring(Default::default()).root(),
-            member_keys: Vec::new(),
-            signature: [0; 64].into(),
-            members: vec![part(3), part(4), part(1)],
-        }),
-    };
-    sender.1.send(offer.clone()).await.unwrap();
-    let received: ToHub = keeper.0.receive().await.unwrap();
-    assert_eq!(received, offer);
-    let parts = wire::Message::parts(&received).unwrap();
-    assert_eq!(parts[0].bytes().as_ptr(), kept[2].bytes().as_ptr());
-}
-
-#[tokio::test]
-async fn a_peer_of_another_release_is_refused_with_the_remedy() {
+async fn a_message_in_another_format_than_the_agreed_one_is_refused() {
     let key = SigningKey::from_bytes(&[1; 32]);
     let mut listener = Listener::bind(([127, 0, 0, 1], 0).into(), &key)
         .await
@@ -253,6 +168,40 @@ async fn a_peer_of_another_release_is_refused_with_the_remedy() {
         let error = Inbox::new(reader).receive::<ToHub>().await.unwrap_err();
         // Both ends log a link that ends with this kind as a warning.
         assert_eq!(error.kind(), std::io::ErrorKind::InvalidData);
-        assert!(error.to_string().contains("run the same release on both"));
+        assert!(error.to_string().contains("and then sent another"));
     }
+}
+
+#[tokio::test]
+async fn a_storms_receipts_travel_in_half_their_size_and_no_hub_unpacks_anything() {
+    let receipt = |number: u32| {
+        let digest = Digest::of("test", &[&number.to_le_bytes()]);
+        let request = ErasureRequest {
+            position: Position {
+                epoch: 0,
+                tick: 1 << 50,
+            },
+            ..ErasureRequest::new(Pseudonym(*digest.0.first_chunk().unwrap()), 1 << 40)
+        };
+        ReceiptKey([1; 32]).issue(request, None)
+    };
+    let receipts = ToSite::Receipts((0..5_000).map(receipt).collect());
+    let send = async || {
+        let (outbox, reader) = connect(Duration::ZERO).await;
+        outbox.send(receipts.clone()).await.unwrap();
+        (outbox, reader)
+    };
+
+    let (_outbox, mut reader) = send().await;
+    let length = reader.recv().await.unwrap().unwrap();
+    let length = u32::from_le_bytes(length[..].try_into().unwrap());
+    // A pseudonym and a tag take 28 bytes.
+    assert!(length < 5_000 * 30, "{length}");
+
+    let (_outbox, reader) = send().await;
+    assert!(Inbox::new(reader).receive::<ToSite>().await.unwrap() == receipts);
+
+    let (_outbox, reader) = send().await;
+    let refusal = Inbox::new(reader).receive::<ToHub>().await.unwrap_err();
+    assert!(refusal.to_string().contains("and then sent another"));
 }

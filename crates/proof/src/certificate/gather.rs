@@ -113,6 +113,7 @@ impl SupplementEntries {
 #[derive(Clone, Copy)]
 struct Accepted {
     identifier: Pseudonym,
+    accepted_ms: u64,
     entry: Stub,
 }
 
@@ -152,7 +153,11 @@ impl ErasureEntries {
                 delayed = erasure.first_fenced.max(delayed);
             }
             let entry = stub(erasure.accepted);
-            accepted.push(Accepted { identifier, entry });
+            accepted.push(Accepted {
+                identifier,
+                accepted_ms: erasure.accepted_ms,
+                entry,
+            });
             for (site, attested) in erasures.attestations(identifier) {
                 if attested <= own.completed {
                     holdings.push(Holding::new(state, site, identifier, fence)?);
@@ -307,8 +312,15 @@ impl Accepted {
             } if request.pseudonym == self.identifier => Some((site, request, restored)),
             _ => None,
         };
+        // A recovery can write the requests of several histories into one entry. None has the time that
+        // stands if the erasure got that time only after it was assigned.
+        let standing = |fact: &Fact| {
+            pick(fact).filter(|(_, request, _)| request.accepted_ms == self.accepted_ms)
+        };
+        let entry = archive.open(self.entry)?;
+        let found = entry.find(roster_snapshot, standing);
         let ((taken_by, request, restored), place) =
-            archive.open(self.entry)?.find(roster_snapshot, pick)?;
+            found.or_else(|_| entry.find(roster_snapshot, pick))?;
         Ok(ErasureRequest {
             taken_by,
             accepted_ms: request.accepted_ms,

@@ -429,7 +429,9 @@ impl Evidence {
         let first_fence = self.first_fence.as_ref();
         let fenced_ms =
             first_fence.map_or(fenced_ms, |entry| entry.header.time_ms.max(accepted_ms));
-        let purged_ms = time_ms(&mut self.holders.iter().map(Holder::purge_place));
+        let is_in_time = |holder: &&Holder| !self.has_addendum(holder.site, holder.identifier);
+        let in_time = self.holders.iter().filter(is_in_time);
+        let purged_ms = time_ms(&mut in_time.map(Holder::purge_place));
         let completed_ms = completion.time_ms.max(fenced_ms).max(purged_ms);
         // These did their part in time, and signed again only because the ledger had lost that.
         let returned = self.late_holders().map(|late| &late.holder);

@@ -57,7 +57,7 @@ impl Certificate {
                 ),
             };
             format!(
-                "Addendum: at {}, after the erasure was complete, {} turned out to hold the \
+                "Addendum: at {}, after all known holders had purged, {} turned out to hold the \
                  patient's records. {progress}",
                 addendum.accepted_at, addendum.site
             )
@@ -86,7 +86,7 @@ impl Certificate {
         for addendum in evidence.addenda() {
             let site = addendum.site;
             trusted.push(format!(
-                "The hub signed that {site} turned up only after the erasure was complete."
+                "The hub signed that {site} turned up only after all known holders had purged."
             ));
             let mut identifiers = addendum.identifiers.iter();
             let is_proven = identifiers.all(|&id| evidence.has_late_holder(site, id));

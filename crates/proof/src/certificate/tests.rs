@@ -1,7 +1,7 @@
 //! What a certificate shows, and that a forged one is refused.
 
 use serde_json::{from_value, to_value, to_vec};
-use tamsin_protocol::{Claim, CompletionDetail, CompletionTimes, Event, LateHolding};
+use tamsin_protocol::{Account, Claim, CompletionDetail, CompletionTimes, Era, Event, LateHolding};
 use tamsin_transparency::Roster;
 
 use super::*;
@@ -122,6 +122,63 @@ fn a_late_holder_is_an_addendum_that_no_issuer_can_leave_out() {
     assert!(judge(evidence).is_err());
 }
 
+#[test]
+fn a_holder_that_turns_up_between_the_purge_and_the_completion_moves_no_time() {
+    for is_fenced in [false, true] {
+        let mut story = cleared();
+        if is_fenced {
+            story.fence([]);
+        }
+        story.claim(SITES[0], Claim::Purged);
+        story.claim(SITES[2], Claim::Purged);
+        let purged_ms = story.state.status(patient(SHARED)).unwrap().purged_ms;
+        story.enrol(SITES[1], [SHARED]);
+        story.publish_clean(SITES[1]);
+        story.fence([]);
+        story.attest(SITES[1]);
+        let story = completed(story);
+        let evidence = story.evidence(SHARED, &story.roster_snapshot(&SITES));
+        let summary = evidence.summary();
+        assert_eq!(Some(summary.purged_at), purged_ms.map(timestamp));
+        assert_eq!(summary.addenda[0].site, "site-2");
+        assert!(!judge(evidence).unwrap().addenda_open);
+    }
+}
+
+fn era(epoch: u32) -> Era {
+    Era {
+        epoch,
+        number: 1,
+        began_ms: 0,
+    }
+}
+
+#[test]
+fn of_two_requests_that_return_in_one_entry_the_certificate_shows_the_one_that_stands() {
+    let account = |epoch: u32| Account {
+        era: era(epoch),
+        request: tamsin_protocol::ErasureRequest::new(patient(UNKNOWN), epoch.into()),
+        origin: None,
+        ending: None,
+    };
+    let (mut story, site) = (Story::new(), SITES[0]);
+    let (requests, accounts) = (vec![account(0).request], vec![account(0), account(1)]);
+    story.write([Event::Halt { epoch: 2 }]);
+    story.write([
+        Event::Erase {
+            site,
+            requests,
+            restored: true,
+        },
+        Event::Accounts { site, accounts },
+    ]);
+    story.write(SITES.map(|site| Event::Vouch { site }));
+    story.write([Event::Resume]);
+    let evidence = story.evidence(UNKNOWN, &story.roster_snapshot(&SITES));
+    assert_eq!(evidence.summary().accepted_at, timestamp(1));
+    judge(evidence).unwrap();
+}
+
 /// Site 2 has turned up as a holder of [`SHARED`] after a recovery, and has done nothing yet.
 fn with_open_addendum() -> Story {
     let mut story = story();
@@ -135,10 +192,12 @@ fn with_open_addendum() -> Story {
 fn no_hub_can_complete_the_addendum_of_a_hospital_that_lists_the_patient() {
     let mut story = with_open_addendum();
     let accepted_ms = story.state.addenda_of(patient(SHARED))[0].accepted_ms;
+    let root = story.state.tree().root_at(story.state.last_index() - 1);
     let holding = LateHolding {
         erasure: patient(SHARED),
         site: SITES[1],
         accepted_ms,
+        opened_on: std::array::from_fn(|index| root.0[index]),
         identifier: patient(SHARED),
     };
     let times = CompletionTimes {
@@ -146,7 +205,7 @@ fn no_hub_can_complete_the_addendum_of_a_hospital_that_lists_the_patient() {
         purged_ms: accepted_ms,
         fenced_ms: accepted_ms,
     };
-    let lie = CompletionDetail::Addendum(holding, Some(times));
+    let lie = CompletionDetail::Addendum(holding, Some(times), era(2));
     story.write([Event::CompletionDetails(vec![lie])]);
     let verdict = judge(story.evidence(SHARED, &story.roster_snapshot(&SITES)));
     assert!(matches!(verdict, Err(Invalid::Unattested(site)) if site == SITES[1]));

@@ -1,4 +1,4 @@
-//! What the hospitals have decided together: who belongs, and what is trained.
+//! What the hospitals have decided together: who belongs, what is trained, and how long a lease lasts.
 //!
 //! All of it follows from the founding terms and a list of [`Record`]s, which hold only hospitals'
 //! signatures. Hubs keep the list in order and pass it on. Hubs, sites, newcomers and auditors each
@@ -10,6 +10,7 @@
 //! A site asks more of one that is new to it: that enough of the *present* members have.
 
 mod histories;
+mod lease;
 mod membership;
 mod proposal;
 mod succession;
@@ -22,11 +23,13 @@ use std::num::NonZeroU16;
 use ed25519_dalek::VerifyingKey;
 use serde::{Deserialize, Serialize};
 
+pub use self::lease::LEASES_MS;
 pub use self::membership::{Electorate, Membership};
 pub use self::proposal::{Approval, Attachment, Ballot, Change, OpenProposal, Proposal};
 use crate::encoding::encode;
 use crate::{
-    Admission, Digest, HospitalName, Revision, SiteId, Succession, TrainingPlan, TrainingPlans,
+    Admission, Digest, HospitalName, Millis, Revision, SiteId, Succession, TrainingPlan,
+    TrainingPlans,
 };
 
 /// One step in a federation's government.
@@ -80,11 +83,12 @@ pub enum Unsound {
 
 /// A decision that a later one can replace.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct Choice {
+struct Choice<T = Digest> {
     revision: Revision,
     /// Breaks a tie between two histories.
     id: Digest,
-    plan: Digest,
+    /// What was chosen: the name of a training plan, or the length of a lease.
+    of: T,
 }
 
 /// The founding terms, and the sound records since.
@@ -109,6 +113,8 @@ pub struct Governance {
     last_switch: Option<Choice>,
     last_training: Option<Choice>,
     abandoned: BTreeSet<Digest>,
+    /// Every length that was ever approved. The last is in force.
+    leases: BTreeSet<Choice<Millis>>,
 }
 
 /// Adding records up.
@@ -138,6 +144,7 @@ impl Governance {
             last_switch: None,
             last_training: None,
             abandoned: BTreeSet::new(),
+            leases: BTreeSet::new(),
         }
     }
 
@@ -274,7 +281,7 @@ impl Governance {
 
     fn enact(&mut self, id: Digest, proposal: &Proposal) {
         let revision = proposal.revision;
-        let choice = |plan| Some(Choice { revision, id, plan });
+        let choice = |of| Some(Choice { revision, id, of });
         match proposal.change {
             Change::Invite(ref invitation) => {
                 _ = self.tickets.entry(invitation.ticket).or_insert(proposal.by)
@@ -286,6 +293,7 @@ impl Governance {
             Change::Train(plan) => self.last_training = self.last_training.max(choice(plan)),
             Change::Switch(plan) => self.last_switch = self.last_switch.max(choice(plan)),
             Change::Abandon(training) => _ = self.abandoned.insert(training),
+            Change::Lease(of) => _ = self.leases.insert(Choice { revision, id, of }),
         }
     }
 }
@@ -294,18 +302,25 @@ impl Governance {
 impl Governance {
     /// A proposal for the federation as it is, in this epoch of the ledger.
     pub fn propose(&self, by: SiteId, change: Change, epoch: u32, expires_ms: u64) -> Proposal {
+        let revision = self.next_revision(&change, epoch);
         Proposal {
             by,
             change,
             expires_ms,
             electorate: self.membership.electorate(),
-            revision: self.next_revision(epoch),
+            revision,
         }
     }
 
-    fn next_revision(&self, epoch: u32) -> Revision {
-        let last = self.last_switch.max(self.last_training);
-        let last = last.map_or(Revision::default(), |choice| choice.revision);
+    /// The lease and the model count their revisions apart, so that a change of one leaves the
+    /// proposals for the other open.
+    fn next_revision(&self, change: &Change, epoch: u32) -> Revision {
+        let of_model = self.last_switch.max(self.last_training);
+        let last = match change {
+            Change::Lease(_) => self.leases.last().map(|choice| choice.revision),
+            _ => of_model.map(|choice| choice.revision),
+        };
+        let last = last.unwrap_or_default();
         Revision {
             epoch: epoch.max(last.epoch),
             changes: last.changes.saturating_add(1),
@@ -314,7 +329,7 @@ impl Governance {
 
     /// Why `proposal` cannot be approved, or not any more. Hubs and approvers both ask this.
     pub fn objection(&self, proposal: &Proposal, epoch: u32, wall_ms: u64) -> Option<&'static str> {
-        let next = self.next_revision(epoch);
+        let next = self.next_revision(&proposal.change, epoch);
         let candidate = self.candidate();
         Some(match proposal.change {
             _ if wall_ms >= proposal.expires_ms => "the proposal has expired",
@@ -345,8 +360,14 @@ impl Governance {
             Change::Abandon(training) if candidate.is_some_and(|(it, _)| it != training) => {
                 "that is not the candidate"
             }
-            ref change if change.is_revisable() && proposal.revision != next => {
+            Change::Train(_) | Change::Switch(_) if proposal.revision != next => {
                 "the model has changed since the proposal was made"
+            }
+            Change::Lease(lease_ms) if !LEASES_MS.contains(&lease_ms) => {
+                "the lease must be from 100ms to 1h"
+            }
+            Change::Lease(_) if proposal.revision != next => {
+                "the lease has changed since the proposal was made"
             }
             _ => return None,
         })
@@ -395,7 +416,8 @@ impl Governance {
 
     /// The name of the plan that serves.
     pub fn serving(&self) -> Digest {
-        self.last_switch.map_or(self.founding_plan, |it| it.plan)
+        self.last_switch
+            .map_or(self.founding_plan, |switch| switch.of)
     }
 
     /// The id of the proposal that began the candidate, and the name of its plan.
@@ -405,7 +427,7 @@ impl Governance {
         };
         self.last_training
             .filter(is_live)
-            .map(|it| (it.id, it.plan))
+            .map(|training| (training.id, training.of))
     }
 
     /// The plans in force, if they are among `known`.

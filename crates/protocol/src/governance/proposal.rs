@@ -5,7 +5,9 @@ use serde::{Deserialize, Serialize};
 
 use super::Electorate;
 use crate::encoding::encode;
-use crate::{Digest, HospitalName, Invitation, Revision, SiteId, Succession, Ticket, TrainingPlan};
+use crate::{
+    Digest, HospitalName, Invitation, Millis, Revision, SiteId, Succession, Ticket, TrainingPlan,
+};
 
 /// A change to the federation. Training plans go by [their names](TrainingPlan::name).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,13 +24,8 @@ pub enum Change {
     Switch(Digest),
     /// Drops the candidate that the proposal with this id began. One hospital is enough.
     Abandon(Digest),
-}
-
-impl Change {
-    /// Whether a later change can take its place. Of those, the highest revision is in force.
-    pub(super) fn is_revisable(&self) -> bool {
-        matches!(self, Self::Train(_) | Self::Switch(_))
-    }
+    /// Gives leases this length.
+    Lease(Millis),
 }
 
 /// A change, and the circumstances in which alone it may be made.

@@ -12,7 +12,7 @@ use crate::Digest;
 
 /// Names one holding of a patient.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Stamp {
+pub struct Stamp {
     /// Greater than that of every ancestor. Zero stands for a patient who was never loaded.
     revision: u32,
     /// The 64 random bits of the process that made the holding. A process builds each holding of a
@@ -23,7 +23,7 @@ pub(super) struct Stamp {
 
 impl Stamp {
     /// Names a holding that the process `run` builds on `parents`.
-    pub fn after(parents: impl Iterator<Item = Self>, run: u64) -> Self {
+    pub(super) fn after(parents: impl Iterator<Item = Self>, run: u64) -> Self {
         let latest = parents.map(|parent| parent.revision).max();
         Self {
             revision: latest.unwrap_or(0) + 1,
@@ -32,26 +32,32 @@ impl Stamp {
     }
 
     /// A run for a holding that stands for these two, and that no process continues.
-    pub fn joint_run(self, other: Self) -> u64 {
+    pub(super) fn joint_run(self, other: Self) -> u64 {
         let stamps = [self, other].map(Self::to_bytes);
         let digest = Digest::of("joint holding", &[stamps.as_flattened().as_flattened()]);
         u64::from_le_bytes(std::array::from_fn(|index| digest.0[index]))
     }
 
+    /// Whether the process `run` made the holding.
     pub fn is_of_run(self, run: u64) -> bool {
         self.revision > 0 && self.run == halves(run)
     }
 
+    /// Whether the names allow that `other` was built on this holding.
+    pub fn may_precede(self, other: Self) -> bool {
+        self.revision < other.revision
+    }
+
     /// Whether the names alone show that this holding was built on `other`.
-    pub fn is_after(self, other: Self) -> bool {
+    pub(super) fn is_after(self, other: Self) -> bool {
         self.revision > other.revision && (self.run == other.run || other.revision == 0)
     }
 
-    pub fn to_bytes(self) -> [[u8; 4]; 3] {
+    pub(super) fn to_bytes(self) -> [[u8; 4]; 3] {
         [self.revision, self.run[0], self.run[1]].map(u32::to_le_bytes)
     }
 
-    pub fn from_bytes(bytes: [[u8; 4]; 3]) -> Self {
+    pub(super) fn from_bytes(bytes: [[u8; 4]; 3]) -> Self {
         let [revision, run @ ..] = bytes.map(u32::from_le_bytes);
         Self { revision, run }
     }
@@ -62,7 +68,7 @@ fn halves(run: u64) -> [u32; 2] {
 }
 
 /// The holdings that one was built on, as the last of them in each run. It gains an entry for each
-/// process that changes the patient, and none for further loads by the same process.
+/// process that loads the patient, and none for further loads by the same process.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Ancestors {
     listed: Arc<[Stamp]>,

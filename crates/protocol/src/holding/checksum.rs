@@ -74,8 +74,13 @@ impl Checksum {
 
     /// Whether every row of the set is among `rows`, or was until one of the `corrections`.
     pub fn is_among(&self, rows: &[RowHash], corrections: &[u128]) -> bool {
+        self.find_among(rows, corrections).is_some()
+    }
+
+    /// If it is, says of each of `rows` whether it is in the set.
+    pub fn find_among(&self, rows: &[RowHash], corrections: &[u128]) -> Option<Vec<bool>> {
         if self.sum == sum(rows) && self.rows as usize == rows.len() {
-            return true;
+            return Some(vec![true; rows.len()]);
         }
         let is_marked = |edge| self.edges & edge == edge;
         let finest_first: [IsOnePiece; 4] = [
@@ -90,30 +95,29 @@ impl Checksum {
                 .expect("the last way makes one piece, and corrections are few")
         };
         let pieces = cut(TERMS_MAX);
-        if self.is_made_of(rows, &pieces, &[], corrections) {
-            return true;
-        } else if pieces.len() == rows.len() || rows.len() <= self.rows as usize {
-            return false;
+        let found = self.find_in_pieces(rows, &pieces, &[], corrections);
+        if found.is_some() || pieces.len() == rows.len() || rows.len() <= self.rows as usize {
+            return found;
         }
         let pieces = cut(TERMS_A_TRY / 2);
         let count = TERMS_A_TRY - pieces.len() - corrections.len();
-        (0..TRIES).any(|attempt| {
-            self.is_made_of(rows, &pieces, &singles(rows, count, attempt), corrections)
+        (0..TRIES).find_map(|attempt| {
+            self.find_in_pieces(rows, &pieces, &singles(rows, count, attempt), corrections)
         })
     }
 
-    /// Whether the set is some of the `pieces` of `rows`, with some `singles` added or taken away.
-    fn is_made_of(
+    /// Finds the set if it is some of the `pieces` of `rows`, with some `singles` added or taken away.
+    fn find_in_pieces(
         &self,
         rows: &[RowHash],
         pieces: &[Piece],
         singles: &[usize],
         corrections: &[u128],
-    ) -> bool {
+    ) -> Option<Vec<bool>> {
         let terms = (pieces.iter().map(|piece| piece.sum))
             .chain(singles.iter().map(|&row| rows[row].hash))
             .chain(corrections.iter().copied());
-        solve(terms, self.sum).is_some_and(|chosen| {
+        solve(terms, self.sum).and_then(|chosen| {
             let ranges = (pieces.iter().map(|piece| piece.rows.clone()))
                 .chain(singles.iter().map(|&row| row..row + 1));
             let mut is_inside = vec![false; rows.len()];
@@ -123,7 +127,8 @@ impl Checksum {
             {
                 is_inside[range].iter_mut().for_each(|row| *row = !*row);
             }
-            is_inside.iter().filter(|&&row| row).count() == self.rows as usize
+            let count = is_inside.iter().filter(|&&row| row).count();
+            (count == self.rows as usize).then_some(is_inside)
         })
     }
 }

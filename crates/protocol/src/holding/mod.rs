@@ -19,8 +19,9 @@ mod seal;
 #[cfg(test)]
 mod tests;
 
-pub use ancestry::Ancestors;
-use ancestry::Stamp;
+use std::collections::BTreeSet;
+
+pub use ancestry::{Ancestors, Stamp};
 use checksum::Checksum;
 pub use checksum::RowHash;
 pub use seal::Seal;
@@ -79,13 +80,23 @@ pub struct Load<'a> {
     /// The frame lists further hours as sent while records are missing. Even if no row has changed,
     /// a frame without them must not pass for this one.
     pub lists_more_hours: bool,
+    /// The load has an hour that this process had not been sent before. Even if no row has changed, a
+    /// copy from an abandoned history that has changed the hour must not pass for a descendant.
+    pub has_hours_new_to_run: bool,
+    /// Rows of the `joined` frames that were not merged in, although they may be the newer ones. They
+    /// count as lost.
+    pub disputed: &'a [RowHash],
+    /// Those of `after` that came back with an old copy, and that no load has sent since.
+    pub unvouched: &'a [RowHash],
+    /// What had been confirmed when that copy came back, unless another frame has shown its rows.
+    pub missed: Option<&'a Holding>,
     /// An operator has given up whatever is still missing.
     pub write_off: bool,
 }
 
 impl Load<'_> {
-    /// What to write beside the merged rows, and to confirm. It is `last` if the load changes
-    /// nothing.
+    /// What to write beside the merged rows, and to confirm. It is `last` if the load only
+    /// repeats what this process has been sent.
     pub fn holding(self) -> (Holding, Corrections) {
         let confirmed = self.confirmed.unwrap_or_default();
         let (last, Corrections(earlier_corrections)) = self.last.unwrap_or_default();
@@ -124,8 +135,21 @@ impl Load<'_> {
                 parents.push(other);
             }
         }
+        let disputed = Some(Checksum::of(self.disputed)).filter(Checksum::has_rows);
+        if let Some(sum) = disputed.filter(is_lost) {
+            next.lose(sum);
+        }
+        if !next.has_lost() && !self.write_off && !self.unvouched.is_empty() {
+            // Rows only grow, so an old copy has more than was confirmed only after a write-off,
+            // which may have given up their removal. The alarm lasts until a load speaks of them.
+            let surplus = surplus(self.unvouched, self.after, self.missed, &corrections);
+            if !surplus.is_empty() {
+                next.lose(Checksum::of(&surplus));
+            }
+        }
         let is_merger = parents.iter().any(|parent| !base.follows(parent));
-        if next != *base || is_merger || (self.lists_more_hours && next.has_lost()) {
+        let has_new_notes = self.has_hours_new_to_run || (self.lists_more_hours && next.has_lost());
+        if next != *base || is_merger || has_new_notes {
             next.descend_from(&parents, self.run);
         }
         if !next.has_lost() {
@@ -135,12 +159,35 @@ impl Load<'_> {
     }
 }
 
+/// Those of the `unvouched` rows, which are some of `rows`, that `missed` was not made of. There are
+/// none if that can no longer be told.
+fn surplus(
+    unvouched: &[RowHash],
+    rows: &[RowHash],
+    missed: Option<&Holding>,
+    corrections: &[u128],
+) -> Vec<RowHash> {
+    let mut confirmed = BTreeSet::new();
+    for sum in missed.into_iter().flat_map(Holding::checksums) {
+        let Some(is_inside) = sum.find_among(rows, corrections) else {
+            return Vec::new();
+        };
+        let inside = std::iter::zip(rows, is_inside).filter(|&(_, is_inside)| is_inside);
+        confirmed.extend(inside.map(|(row, _)| row.hash));
+    }
+    let is_surplus = |row: &RowHash| !confirmed.contains(&row.hash);
+    unvouched.iter().copied().filter(is_surplus).collect()
+}
+
 impl Holding {
     /// Whether a disk with this holding lacks any record that was acknowledged when the ledger took
     /// `confirmed`. A disk with nothing of the patient has the default holding.
     pub fn lacks(&self, confirmed: &Self) -> bool {
         if self.follows(confirmed) {
             self.has_lost()
+        } else if confirmed.checksums().next().is_none() {
+            // Everything was written off, perhaps with the removal of these very rows.
+            self.held.has_rows() && self.stamp.may_precede(confirmed.stamp)
         } else {
             confirmed.checksums().any(|sum| sum != self.held)
         }
@@ -157,8 +204,23 @@ impl Holding {
     }
 
     /// Whether `other` could be one of the ancestors that this holding's list lacks.
-    pub(crate) fn may_follow(&self, other: &Self) -> bool {
-        self.ancestors.may_lack(self.stamp, other.stamp)
+    pub fn may_follow(&self, other: &Self) -> bool {
+        self.may_have_seen(other.stamp)
+    }
+
+    /// The holding's name.
+    pub fn stamp(&self) -> Stamp {
+        self.stamp
+    }
+
+    /// Whether this is the holding named `stamp` or was built on it.
+    pub fn has_seen(&self, stamp: Stamp) -> bool {
+        self.stamp == stamp || self.stamp.is_after(stamp) || self.ancestors.contains(stamp)
+    }
+
+    /// Whether `stamp` could name one of the ancestors that this holding's list lacks.
+    pub fn may_have_seen(&self, stamp: Stamp) -> bool {
+        self.ancestors.may_lack(self.stamp, stamp)
     }
 
     /// Whether the two were made of the same rows.

@@ -162,14 +162,12 @@ impl World {
             .insert(
                 Load {
                     run,
-                    joined: &[],
-                    found: None,
-                    lists_more_hours: false,
                     confirmed,
                     last,
                     before: &before,
                     after: &after,
                     write_off,
+                    ..Load::default()
                 }
                 .holding(),
             )

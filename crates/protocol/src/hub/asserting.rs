@@ -1,6 +1,6 @@
 //! Writing down what charts assert, and what an erasure makes of it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use itertools::Itertools;
 
@@ -10,9 +10,8 @@ use super::linking::Attempt;
 use super::quota::{Priority, Quotas};
 use crate::state::{Crossing, ends, remarks_on_bridge};
 use crate::{
-    Asserted, Assertion, Author, CARRIERS_MAX, ErasureOrder, Evidence, LinkRefusal, LinkState,
-    ListMark, PERSON_IDENTIFIERS_MAX, PairRemark, PatientLink, Position, Pseudonym, Relation,
-    Remark, Reply,
+    Asserted, Assertion, CARRIERS_MAX, ErasureOrder, Evidence, LinkRefusal, LinkState, ListMark,
+    PERSON_IDENTIFIERS_MAX, PairRemark, PatientLink, Position, Pseudonym, Relation, Remark, Reply,
 };
 
 /// The most numbers that one chart may ever have had. Each assertion and erasure reads them all.
@@ -218,6 +217,20 @@ impl<'a> EntryBuilder<'a> {
         }
     }
 
+    /// If `order` approves the draft of a chart or of its number, notes that the two ends are one
+    /// person, since no link says so. Returns how many remarks that took.
+    pub(super) fn note_approval(&mut self, order: &ErasureOrder, request: Position) -> usize {
+        let is_no_link = |word: &&PatientLink| {
+            word.state == LinkState::Carried || self.links.pair(word.ends).is_question()
+        };
+        let Some(&PatientLink { ends, .. }) = order.approves.as_deref().filter(is_no_link) else {
+            return 0;
+        };
+        let remark = Remark::Crossed { request };
+        self.restore_links(vec![PairRemark { ends, remark }], Vec::new());
+        1
+    }
+
     /// Notes that the request at `position` follows the pairs of `crossing`, as far as its review
     /// allows. Returns how many remarks that took.
     pub(super) fn note_crossing(
@@ -249,75 +262,5 @@ impl<'a> EntryBuilder<'a> {
             self.restore_links(remarks, Vec::new());
         }
         count
-    }
-
-    /// `person` has just been erased at their own request. If another patient's erasure had taken one
-    /// of their numbers along, cancelled drafts may have parted them from the other charts with that
-    /// number. Those may well be this patient's, so each gets a draft of its own.
-    pub(super) fn draft_spared_charts(
-        &mut self,
-        author: Author,
-        person: &BTreeSet<Pseudonym>,
-        is_new: impl Fn(Pseudonym) -> bool,
-    ) {
-        let numbers = person.iter().flat_map(|&chart| {
-            self.links
-                .numbers_of(chart)
-                .map(move |number| (chart, number))
-        });
-        let mut spared = Vec::new();
-        for (chart, number) in
-            numbers.filter(|&(_, number)| self.is_erased(number) && !is_new(number))
-        {
-            let word_of = |chart| {
-                let word = self.links.get(ends(chart, number));
-                word.filter(|word| word.state != LinkState::Withdrawn)
-            };
-            let others = self
-                .links
-                .charts_with(number)
-                .take(CARRIERS_MAX)
-                .map(|(_, other, _)| other);
-            let others = others
-                .filter(|&other| !self.is_erased(other))
-                .filter_map(word_of);
-            for (other, own) in others.cartesian_product(word_of(chart)) {
-                if !own.holds() || !other.holds() {
-                    spared.push([own.other_end(number), other.other_end(number)]);
-                }
-            }
-        }
-        for list in spared.into_iter().unique_by(|[_, other]| other.pseudonym) {
-            let mut words = self.links_in(&list, author);
-            words.retain(|word| self.links.get(word.ends).is_none());
-            // Nobody has said since the erasure that the two are one person.
-            words.iter_mut().for_each(|word| word.list.late = false);
-            self.restore_links(Vec::new(), words);
-        }
-    }
-
-    /// Somebody asks for the first time for a number that another patient's erasure took along. A
-    /// chart whose draft was cancelled is not that patient's, but may well be this one's, so its draft
-    /// opens again.
-    pub(super) fn reopen_drafts_of(&mut self, author: Author, number: Pseudonym) {
-        let charts = self.links.charts_with(number).map(|(_, chart, _)| chart);
-        let charts = charts.filter(|&chart| !self.is_erased(chart)).unique();
-        let words = charts.filter_map(|chart| self.links.get(ends(chart, number)));
-        let mut words = words
-            .filter(|word| word.state == LinkState::Cancelled)
-            .collect_vec();
-        for word in &mut words {
-            *word = PatientLink {
-                state: LinkState::Restored,
-                late: true,
-                seconded: false,
-                author,
-                position: self.next_position(),
-                ..*word
-            };
-        }
-        if !words.is_empty() {
-            self.restore_links(Vec::new(), words);
-        }
     }
 }

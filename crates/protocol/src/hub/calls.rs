@@ -9,8 +9,8 @@ use super::quota::{Priority, Quotas};
 use crate::runs::RunNews;
 use crate::trail::Deposit;
 use crate::{
-    Call, CallId, Commitment, Endorsement, ErasureOrder, Event, Pseudonym, Query, Receipt, Reply,
-    SealedCopies, SiteId, Subject, Wanted,
+    Call, CallId, Commitment, Endorsement, ErasureOrder, Event, Pseudonym, Query, Reply,
+    SealedCopies, SiteId, Wanted,
 };
 
 /// The most patients, or links, in one call.
@@ -196,44 +196,6 @@ impl EntryBuilder<'_> {
             )),
             false => Ok(()),
         }
-    }
-
-    fn restore(&mut self, site: SiteId, receipts: Vec<Receipt>) -> Outcome {
-        let (mut requests, mut links, mut completions) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut held, mut remarks, mut details) = (Vec::new(), Vec::new(), Vec::new());
-        for receipt in receipts {
-            match self
-                .receipt_key
-                .redeem(receipt, self.state.governance().membership())
-            {
-                Some(Subject::Request(request)) => requests.push((request, None)),
-                Some(Subject::Attributed(request, origin)) => {
-                    requests.push((request, Some(origin)))
-                }
-                Some(Subject::Link(link)) => links.push(link),
-                Some(Subject::Completion(completion)) => completions.push(completion),
-                Some(Subject::Detail(detail)) => details.push(detail),
-                Some(Subject::Held(pseudonym)) => held.push(pseudonym),
-                Some(Subject::Remark(remark)) => remarks.push(remark),
-                None => {}
-            }
-        }
-        // None of them costs quota: hubs issued them, and the ledger takes each only once.
-        completions.retain(|completion| self.state.lacks_completion(completion));
-        if !completions.is_empty() {
-            self.events.push(Event::WereComplete(completions));
-        }
-        held.retain(|&pseudonym| !self.state.was_ever_held(pseudonym));
-        if !held.is_empty() {
-            self.events.push(Event::WereHeld(held));
-        }
-        self.restore_links(remarks, links);
-        self.restore_requests(site, requests)?;
-        details.retain(|&detail| self.state.lacks_detail(detail));
-        if !details.is_empty() {
-            self.events.push(Event::CompletionDetails(details));
-        }
-        Ok(())
     }
 
     fn refuse_the_erased(&self, pseudonyms: &[Pseudonym]) -> Outcome {

@@ -1,6 +1,6 @@
 //! An entry in the making, and the replies that wait for it to be written.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeSet, HashMap};
 
 use super::quota::{OVERHEAD_BYTES, Priority, Quotas};
 use crate::state::Graph;
@@ -39,6 +39,7 @@ pub(super) struct LinkReply {
 /// What a session is owed once the write in flight succeeds.
 pub(super) enum DeferredReply {
     Greet,
+    Farewell,
     Welcome(Hello),
     Grant(Incarnation, Millis),
     Renewal(Incarnation, Millis),
@@ -62,9 +63,9 @@ pub(super) struct EntryBuilder<'a> {
     /// The last position that was given to a link or a request.
     pub(super) position: Position,
     /// The identifiers that it erases.
-    pub(super) erasing: BTreeMap<Pseudonym, ErasureRequest>,
+    pub(super) erasing: HashMap<Pseudonym, ErasureRequest>,
     /// What caused those erasures.
-    pub(super) origins: BTreeMap<Pseudonym, Origin>,
+    pub(super) origins: HashMap<Pseudonym, Origin>,
     /// How many identifiers its persons list.
     pub(super) listed: usize,
     pub(super) links: Graph<'a>,
@@ -93,8 +94,8 @@ impl<'a> EntryBuilder<'a> {
             wall_ms,
             events: Vec::new(),
             position: state.last_position(),
-            erasing: BTreeMap::new(),
-            origins: BTreeMap::new(),
+            erasing: HashMap::new(),
+            origins: HashMap::new(),
             listed: 0,
             links: state.links().graph(),
             unnoted: BTreeSet::new(),

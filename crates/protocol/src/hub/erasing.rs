@@ -1,15 +1,16 @@
 //! How a request for one identifier becomes the erasure of a person.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use itertools::Itertools;
 
 use super::entry_builder::{EntryBuilder, Outcome, over_quota};
 use super::quota::{Priority, Quotas};
 use super::recovery::{HeldBack, may_follow_links};
+use crate::state::ends;
 use crate::{
     Author, ErasureOrder, ErasureRequest, Event, LinkRefusal, LogIndex, Origin, PairRemark,
-    Pseudonym, Reply, SiteId,
+    Position, Pseudonym, Reply, SiteId,
 };
 
 /// One entry erases about this many identifiers at most, and its persons list about as many, which
@@ -20,16 +21,18 @@ const RESOLVED_MAX: usize = 4_096;
 /// What a hub spends on each identifier that a person lists. A late link lists the earlier ones
 /// again.
 const LISTING_BYTES: usize = 32;
+/// A draft's word and remark take about as many bytes as this many listed identifiers.
+const LISTINGS_A_DRAFT: usize = 8;
 
 /// Requests that are about to join the entry.
 #[derive(Default)]
 struct Batch {
     requests: Vec<ErasureRequest>,
     /// The last of `requests` for each identifier.
-    latest: BTreeMap<Pseudonym, ErasureRequest>,
+    latest: HashMap<Pseudonym, ErasureRequest>,
     /// The identifiers that are new to the ledger, in order, and what caused their erasures.
     opened: Vec<Pseudonym>,
-    origins: BTreeMap<Pseudonym, Origin>,
+    origins: HashMap<Pseudonym, Origin>,
     persons: Vec<Vec<Pseudonym>>,
     /// How many identifiers they list.
     listed: usize,
@@ -124,11 +127,12 @@ impl EntryBuilder<'_> {
             return Err(Reply::Unavailable(reason.into()));
         }
         let asked = orders.iter().map(|order| order.pseudonym);
+        let asked = asked.filter(|&id| !self.links.is_alone(id));
         self.hold_bridges(asked.filter(|&id| !self.is_erased(id)).collect_vec());
         let position = self.next_position();
         let (mut batch, mut outcome) = (Batch::default(), Ok(()));
         let (mut remarks, mut newly_named) = (Vec::new(), Vec::new());
-        let mut requested = Vec::new();
+        let (mut requested, mut contested) = (Vec::new(), Vec::new());
         let (events_before, links_before) = (self.events.len(), self.links.clone());
         for order in orders {
             match self.request_for(&batch, order.pseudonym) {
@@ -157,14 +161,24 @@ impl EntryBuilder<'_> {
                         .state
                         .crossing(&self.links, order.pseudonym, &is_erased);
                     batch.listed += self.note_crossing(order, position, crossing);
+                    batch.listed += self.note_approval(order, position);
                     batch.open(request, Some(origin));
                     if order.approves.is_none() && self.links.has_charts() {
                         requested.push(order);
                     }
+                    let rivals = match self.links.has_charts() {
+                        true => self.rivals_of(&self.reach_of(order, position)),
+                        false => Vec::new(),
+                    };
+                    // Only the receipt of a linked request keeps its drafts through a lost ledger.
+                    let has_rivals = !rivals.is_empty();
+                    batch.listed += LISTINGS_A_DRAFT * rivals.len();
+                    contested.extend(has_rivals.then_some((order, rivals)));
                     if !may_follow {
                         // This leaves it to `resolve_persons`. What it will follow is noted now,
                         // since the ledger may be lost as soon as the request has a copy.
-                        batch.requests[index].linked = self.links.person(order.pseudonym).len() > 1;
+                        batch.requests[index].linked =
+                            has_rivals || self.links.person(order.pseudonym).len() > 1;
                         let mut trial = Batch::default();
                         trial.push(request);
                         self.follow_links(&mut trial, order.pseudonym, &[]);
@@ -172,9 +186,12 @@ impl EntryBuilder<'_> {
                         remarks.extend(trial.remarks);
                         continue;
                     }
+                    if !has_rivals && self.links.is_alone(order.pseudonym) {
+                        continue;
+                    }
                     let reviewed = order.reviewed.as_deref().unwrap_or_default();
                     let person = self.follow_links(&mut batch, order.pseudonym, reviewed);
-                    if person.len() > 1 {
+                    if person.len() > 1 || has_rivals {
                         batch.requests[index].linked = true;
                         batch.add_person(person);
                     }
@@ -197,6 +214,16 @@ impl EntryBuilder<'_> {
             return Err(refusal);
         }
         self.restore_links(remarks, Vec::new());
+        for (order, rivals) in contested {
+            let name = order.requester;
+            self.draft_rivals(Author { site, name }, rivals, order.approves.is_some());
+        }
+        for order in orders.iter().filter(|order| order.approves.is_some()) {
+            if self.is_erased(order.pseudonym) {
+                let name = order.requester;
+                self.settle_number(Author { site, name }, order.pseudonym);
+            }
+        }
         for order in requested {
             let name = order.requester;
             let person = self
@@ -209,6 +236,17 @@ impl EntryBuilder<'_> {
             self.reopen_drafts_of(Author { site, name }, order.pseudonym);
         }
         outcome
+    }
+
+    /// The identifiers that a new `order` at `position` takes, now or once it may follow links.
+    fn reach_of(&self, order: &ErasureOrder, position: Position) -> BTreeSet<Pseudonym> {
+        self.links.walk(order.pseudonym, |from, to| {
+            order
+                .reviewed
+                .as_ref()
+                .is_none_or(|shown| shown.contains(&to))
+                && self.links.pair(ends(from, to)).is_followed_at(position)
+        })
     }
 
     /// Erases every identifier that the erasures around `start` take with them. A reviewed erasure
@@ -242,7 +280,13 @@ impl EntryBuilder<'_> {
                     pair.holds_since(request.position) && other.position.precedes(request.position)
                 };
                 let was_due = pair.is_followed_at(cause.position) && !cause.reviewed;
-                return was_known(first) || was_known(cause) || was_due;
+                let was_approved = pair.is_chosen_by(cause.position)
+                    && other.position != cause.position
+                    && other.position.precedes(cause.position);
+                if was_approved {
+                    return true;
+                }
+                return (was_known(first) || was_known(cause) || was_due) && !pair.is_question();
             }
             let was_shown = || taken_along.contains(&from) && reviewed.contains(&to);
             let follows = pair.is_surely_followed_at(cause.position, *seen)
@@ -275,17 +319,8 @@ impl EntryBuilder<'_> {
         let mut batch = Batch::default();
         for (request, origin) in requests {
             self.position = self.position.join(request.position);
-            let is_open = !self.state.erasures().is_complete(request.pseudonym);
             match self.request_for(&batch, request.pseudonym) {
                 None => batch.open(request, origin),
-                // Somebody asked again while this request was lost. The first deadline stands.
-                Some(again) if is_open && request.is_earlier_than(again) => {
-                    batch.push(ErasureRequest {
-                        accepted_ms: request.accepted_ms,
-                        asked: request.asked || again.asked,
-                        ..again
-                    })
-                }
                 Some(earlier) if request.asked => batch.ask_by_name(earlier),
                 Some(_) => {}
             }

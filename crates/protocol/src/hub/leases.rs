@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use crate::{Departure, Event, Incarnation, LogIndex, Millis, SignedHead, State};
+use crate::{Departure, Event, Incarnation, LogIndex, Millis, SignedHead, SiteId, State};
 
 #[derive(Default)]
 struct Account {
@@ -16,6 +16,12 @@ pub(super) struct Leases {
     accounts: BTreeMap<Incarnation, Account>,
     /// Low watermarks not yet fenced, each with a time after which no lease below it was granted.
     watermarks: VecDeque<(LogIndex, Millis)>,
+    /// The runs that each site last said will never answer again.
+    ended: BTreeMap<SiteId, Vec<u64>>,
+    took_office_at: Millis,
+    /// The change of the lease that has yet to settle, and a time after which no lease was granted for
+    /// longer than that change says.
+    change: Option<(LogIndex, Millis)>,
 }
 
 impl Leases {
@@ -33,6 +39,9 @@ impl Leases {
         let mut leases = Self {
             accounts: accounts.collect(),
             watermarks: VecDeque::new(),
+            ended: BTreeMap::new(),
+            took_office_at: now,
+            change: None,
         };
         leases.follow(state, now);
         leases
@@ -40,6 +49,9 @@ impl Leases {
 
     /// Catches up with an entry that was just written.
     pub(super) fn follow(&mut self, state: &State, now: Millis) {
+        if self.change.map(|(changed_at, _)| changed_at) != state.lease_changed_at() {
+            self.change = state.lease_changed_at().map(|changed_at| (changed_at, now));
+        }
         self.watermarks
             .retain(|&(watermark, _)| watermark > state.fenced_watermark());
         if state.watermark()
@@ -56,6 +68,14 @@ impl Leases {
         self.accounts.entry(incarnation).or_default().granted_at = now;
     }
 
+    /// A survey has missed these sites. If lost entries granted them leases, they did so before this
+    /// leader took over.
+    pub(super) fn assume_lost_grants(&mut self, sites: &[SiteId]) {
+        for &site in sites {
+            self.grant(Incarnation::unknown(site), self.took_office_at);
+        }
+    }
+
     pub(super) fn cosign(&mut self, state: &State, incarnation: Incarnation, cosigned: SignedHead) {
         // An earlier run that never joined will never lapse either.
         self.accounts.retain(|other, _| {
@@ -68,10 +88,23 @@ impl Leases {
         self.accounts.remove(&incarnation);
     }
 
-    /// The processes in the ledger whose last lease has run out.
+    /// See [`ToHub::Ended`](crate::ToHub::Ended).
+    pub(super) fn end(&mut self, site: SiteId, runs: Vec<u64>) {
+        self.ended.insert(site, runs);
+    }
+
+    fn has_ended(&self, Incarnation { site, run }: Incarnation) -> bool {
+        self.ended
+            .get(&site)
+            .is_some_and(|runs| runs.contains(&run))
+    }
+
+    /// The processes in the ledger whose last lease has run out, or was given up.
     pub(super) fn expired(&self, state: &State, now: Millis) -> impl Iterator<Item = Incarnation> {
         self.in_ledger(state)
-            .filter(move |(_, account)| now >= account.granted_at + state.lease_ms())
+            .filter(move |&(incarnation, account)| {
+                self.has_ended(incarnation) || now >= account.granted_at + state.longest_lease_ms()
+            })
             .map(|(incarnation, _)| incarnation)
     }
 
@@ -87,9 +120,10 @@ impl Leases {
             .iter()
             .rev()
             .find(|&&(watermark, raised_at)| {
-                self.in_ledger(state).all(|(_, account)| {
+                self.in_ledger(state).all(|(incarnation, account)| {
                     signed(account, watermark).is_some()
-                        || now >= account.granted_at.min(raised_at) + state.lease_ms()
+                        || self.has_ended(incarnation)
+                        || now >= account.granted_at.min(raised_at) + state.longest_lease_ms()
                 })
             })?;
         assert!(
@@ -108,6 +142,16 @@ impl Leases {
         })
     }
 
+    /// The event that settles a change of the lease, once it is due. The keepers must have the change
+    /// first, among their `kept_size` entries. Otherwise a ledger could lose it unnoticed, and fence by
+    /// the old length while longer leases run.
+    pub(super) fn settle(&self, state: &State, now: Millis, kept_size: LogIndex) -> Option<Event> {
+        let (changed_at, since) = self.change?;
+        let longest_ms = state.longest_lease_ms();
+        let longer_may_run = longest_ms > state.lease_ms() && now < since + longest_ms;
+        (kept_size >= changed_at && !longer_may_run).then_some(Event::LeaseSettled { changed_at })
+    }
+
     fn in_ledger(&self, state: &State) -> impl Iterator<Item = (Incarnation, &Account)> {
         let accounts = self
             .accounts
@@ -120,7 +164,7 @@ impl Leases {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Genesis, Layout, ModelSpec, SiteId, TrainingPlan};
+    use crate::{Genesis, Layout, ModelSpec, TrainingPlan};
 
     #[test]
     fn runs_that_cosign_and_never_ask_for_a_lease_do_not_pile_up() {

@@ -148,8 +148,7 @@ impl EntryBuilder<'_> {
     }
 
     /// Whether a list is barred, but only by what other hospitals' limited callers have withdrawn.
-    /// Those speak for their own hospitals, so the list is then restored. A ledger in doubt may have
-    /// lost an officer's withdrawal, which a restoration would overrule as well.
+    /// Those speak for their own hospitals, so the sender's is then taken for another list.
     pub(super) fn is_barred_only_by_other_feeds(
         &self,
         sender: Sender,
@@ -161,14 +160,27 @@ impl EntryBuilder<'_> {
             retractions.all(|word| self.is_of_another_feed(sender, pair, word))
         };
         std::iter::zip(links, pairs).any(|(link, pair)| pair.bars(*link))
-            && !self.state.is_in_doubt()
             && pairs.iter().all(has_no_other_retraction)
     }
 
-    /// Whether `pair` is full, and another hospital's limited caller has a part in that.
-    pub(super) fn is_filled_by_another_feed(&self, sender: Sender, pair: &Pair) -> bool {
-        let mut words = pair.words().iter();
-        pair.is_full() && words.any(|word| self.is_of_another_feed(sender, pair, word))
+    /// Whether `pair` is full, and a limited caller that must not block `sender` has a part in that.
+    /// A limited sender gets no further room on a pair on which it has withdrawn a list.
+    pub(super) fn has_spare_room_for(&self, sender: Sender, pair: &Pair) -> bool {
+        let is_own_withdrawal = |word: &PatientLink| {
+            !word.holds()
+                && self
+                    .state
+                    .is_same_hospital(word.author.site, sender.author.site)
+        };
+        let words = || pair.words().iter();
+        pair.is_full()
+            && match sender.is_limited {
+                true => {
+                    words().any(|word| self.is_of_another_feed(sender, pair, word))
+                        && !words().any(is_own_withdrawal)
+                }
+                false => words().any(|word| pair.is_limited(word)),
+            }
     }
 
     /// Whether `sender` may cancel the list of `word`.

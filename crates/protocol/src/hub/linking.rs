@@ -10,7 +10,7 @@ use super::quota::{OVERHEAD_BYTES, Priority, Quotas};
 use crate::state::{Graph, ends};
 use crate::{
     Author, Event, Identifier, LinkAction, LinkChange, LinkRefusal, LinkState, ListMark, LogIndex,
-    PairRemark, PatientLink, Pseudonym, Remark, Reply, SiteId, encoded_bytes,
+    PairRemark, PatientLink, Pseudonym, Remark, Reply, SiteId, Tag, encoded_bytes,
 };
 
 /// How far back a leader looks for the first sending of a repeated call.
@@ -100,13 +100,16 @@ impl<'a> EntryBuilder<'a> {
                 return Err(Reply::held_back());
             }
         }
+        let local = &change.local_systems;
         match &change.action {
-            LinkAction::Add(lists) => self.link(quotas, sender, lists, false, Priority::Ordinary),
+            LinkAction::Add(lists) => {
+                self.link(quotas, sender, local, lists, false, Priority::Ordinary)
+            }
             LinkAction::AddForErasure(lists) => {
-                self.link(quotas, sender, lists, false, Priority::Vital)
+                self.link(quotas, sender, local, lists, false, Priority::Vital)
             }
             LinkAction::Restore(lists) => {
-                self.link(quotas, sender, lists, true, Priority::Ordinary)
+                self.link(quotas, sender, local, lists, true, Priority::Ordinary)
             }
             LinkAction::Withdraw(lists) => {
                 self.withdraw(quotas, sender, lists, change.first_sent_at)
@@ -147,17 +150,23 @@ impl<'a> EntryBuilder<'a> {
         &mut self,
         quotas: &mut Quotas,
         sender @ Sender { author, .. }: Sender,
+        local_systems: &BTreeSet<Tag>,
         lists: &[Vec<Identifier>],
         restores: bool,
         priority: Priority,
     ) -> Result<LinkReply, Reply> {
         let (mut attempt, mut reply) = (self.attempt(), LinkReply::default());
         for (row, list) in lists.iter().enumerate() {
-            let links = self.links_in(list, author);
+            let mut links = self.links_in(list, author);
             let pairs = Vec::from_iter(links.iter().map(|link| attempt.graph.pair(link.ends)));
+            if self.is_barred_only_by_other_feeds(sender, &links, &pairs) {
+                let hospital = self.state.governance().original(author.site);
+                for link in &mut links {
+                    link.list.hash = link.list.hash_for(hospital);
+                }
+            }
             let mut named = std::iter::zip(&links, &pairs);
-            let restores = restores && pairs.iter().all(|pair| self.may_restore(sender, pair))
-                || self.is_barred_only_by_other_feeds(sender, &links, &pairs);
+            let restores = restores && pairs.iter().all(|pair| self.may_restore(sender, pair));
             // A full pair is not needed if another identifier of the list is joined to both its ends.
             let has_centre = list.iter().any(|end| {
                 let mut full = named.clone().filter(|(_, pair)| pair.is_full());
@@ -167,12 +176,20 @@ impl<'a> EntryBuilder<'a> {
                 reply.withdrawn.push(row);
                 continue;
             }
-            for (link, pair) in std::iter::zip(links, pairs) {
+            for (mut link, pair) in std::iter::zip(links, pairs) {
+                // However a feed has filled a pair, there is room for the list of just its two ends.
+                let takes_spare_room =
+                    pair.list_of(&link).is_none() && self.has_spare_room_for(sender, &pair);
+                if takes_spare_room {
+                    link.list.hash = ListMark::hash_of(link.ends.into_iter());
+                }
                 let is_spent = link.ends.iter().all(|&end| self.is_erased(end));
                 match pair.list_of(&link) {
                     _ if is_spent && pair.summary().is_some_and(|known| known.holds()) => {}
-                    None if has_centre && self.is_filled_by_another_feed(sender, &pair) => continue,
-                    None if pair.is_full() => return refuse(row, LinkRefusal::TooManyLists),
+                    None if has_centre && takes_spare_room => continue,
+                    None if pair.is_full() && !takes_spare_room => {
+                        return refuse(row, LinkRefusal::TooManyLists);
+                    }
                     Some(_) if sender.is_limited => {}
                     // Written even if the link holds, since the ledger may have lost a withdrawal.
                     _ if restores => {
@@ -188,6 +205,10 @@ impl<'a> EntryBuilder<'a> {
                     let (ends, list, site) = (link.ends, link.list.hash, author.site);
                     let remark = Remark::Repeated { list, site };
                     attempt.note(PairRemark { ends, remark });
+                }
+                let are_local = link.systems.map(|system| local_systems.contains(&system));
+                if !is_spent && are_local.contains(&true) {
+                    attempt.note_all(link.ends, vec![Remark::Local(are_local)]);
                 }
                 reply.links.push(link);
             }

@@ -6,35 +6,45 @@
 //!
 //! The driver loops: feed it what arrives, call [`Hub::next_write`], perform the [`Write`], report
 //! the outcome, and carry out [`Hub::take_outputs`]. One write is in flight at a time, so work
-//! batches itself.
+//! batches itself. Only [a touch](Hub::begin_side_touch) may run beside it.
 
 mod asserting;
 mod calls;
+mod contested_numbers;
+mod depot;
+mod election;
 mod entry_builder;
 mod erasing;
+mod gathering;
+mod handover;
 mod leader;
 mod leases;
 mod limited_linking;
 mod linking;
 mod output;
+mod overlap;
 mod pace;
 mod quota;
 mod reach;
 mod reconfiguring;
 mod recovery;
 mod relay;
+mod restoring;
 mod roster_snapshot;
+mod sent_versions;
 mod session;
 mod settings;
 mod slots;
+mod vacancy;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 pub use calls::CALL_PATIENTS_MAX;
 use ed25519_dalek::VerifyingKey;
+use election::Election;
 use leader::LeaderState;
-pub use output::{LinkId, Output, Write};
+pub use output::{Dispatch, LinkId, Output, Write};
 pub use quota::QUOTA_BYTES_DEFAULT;
 use reach::Reach;
 pub use reconfiguring::PROPOSALS_A_SITE_MAX;
@@ -43,13 +53,14 @@ pub use roster_snapshot::{RosterSnapshot, SiteRoster};
 use settings::GRACE_MS;
 pub use settings::Settings;
 use tamsin_transparency::Shelf;
+use vacancy::{Stopping, Vacancy};
 
 use crate::overview::{Keepers, Overview};
 use crate::state::quorum_of;
-use crate::{CallId, Entry, Event, LogIndex, Millis, Reply, SiteId, State, ToHub};
+use crate::{
+    CallId, Entry, Event, LogIndex, Millis, Reply, SiteId, State, ToHub, ToSite, Vocabulary,
+};
 
-/// Hubs take over one after another, this far apart, so that they seldom race.
-const STAGGER_MS: Millis = 150;
 /// A follower that sees the heartbeat change this often under one settled leader knows that the
 /// ledger was not just restored. One change proves nothing: it may be a lagging member catching up
 /// with the copy.
@@ -72,6 +83,8 @@ pub struct Hub {
     /// Whether this process has seen the ledger alive, or has led. Either way, the ledger itself
     /// says whether a survey is needed.
     witnessed: bool,
+    /// When this hub applied the ledger's last entry.
+    grown_at: Millis,
     /// Whether that has ceased to count, which takes effect once no write is in flight.
     is_doubting: bool,
     precautions: Precautions,
@@ -81,8 +94,15 @@ pub struct Hub {
     heartbeats_seen: u32,
     links: BTreeMap<LinkId, VerifyingKey>,
     in_flight: Option<Write>,
+    /// Whether the driver has yet to end a side touch, which may be one of an earlier term of office.
+    has_side_touch: bool,
+    /// See [`Hub::gathers_until`].
+    gathers_until: Option<Millis>,
     hubs_voting: u32,
+    election: Election,
     reach: Reach,
+    stopping: Option<Stopping>,
+    vacancy: Option<Vacancy>,
     outputs: Vec<Output>,
 }
 
@@ -97,14 +117,20 @@ impl Hub {
                 heartbeat: None,
             },
             witnessed: false,
+            grown_at: now,
             is_doubting: false,
             precautions: Precautions::default(),
             vouched_to: 0,
             heartbeats_seen: 0,
             links: BTreeMap::new(),
             in_flight: None,
+            has_side_touch: false,
+            gathers_until: None,
             hubs_voting: 0,
+            election: Election::default(),
             reach: Reach::default(),
+            stopping: None,
+            vacancy: None,
             outputs: Vec::new(),
         }
     }
@@ -227,12 +253,19 @@ impl Hub {
         self.hubs_voting = hubs_voting;
     }
 
-    /// Notes whether the links are still busy with the last version. Call it before each
-    /// [`Hub::next_write`].
-    pub fn set_relaying(&mut self, is_relaying: bool) {
+    /// Notes the newest vocabulary of each hub that is up, this one included. A hub that is down may
+    /// come back with any release, so the ledger takes up a new vocabulary only when all are up.
+    pub fn set_vocabularies(&mut self, vocabularies: &[Vocabulary]) {
         if let Role::Leading(leader) = &mut self.role {
-            leader.slots.pace.is_relaying = is_relaying;
+            let are_all_up = vocabularies.len() == usize::from(self.settings.hubs);
+            leader.common_vocabulary = vocabularies.iter().copied().min().filter(|_| are_all_up);
         }
+    }
+
+    /// Notes whether this hub's own etcd member leads etcd, if the hub runs one. That hub takes over
+    /// first, since its writes need one round trip where the others' need two.
+    pub fn set_orders_writes(&mut self, now: Millis, orders_writes: Option<bool>) {
+        self.election.set_orders_writes(now, orders_writes);
     }
 
     /// How many members reach this hub. A leader also counts those that it has just heard, since it
@@ -273,16 +306,25 @@ impl Hub {
         else {
             return;
         };
-        entries.iter().for_each(|entry| self.state.apply(entry));
+        for entry in entries {
+            self.state.apply(entry);
+            self.grown_at = now;
+        }
+        self.vacancy = entries.last().map_or(self.vacancy, Vacancy::left_by);
         if *heartbeat != Some(latest_heartbeat) || !entries.is_empty() {
             let mut events = entries.iter().flat_map(|entry| &entry.events);
-            self.heartbeats_seen = match events.any(|event| matches!(event, Event::Lead { .. })) {
+            let has_new_leader = events.any(|event| matches!(event, Event::Lead { .. }));
+            self.heartbeats_seen = match has_new_leader {
                 true => 0,
                 false => self
                     .heartbeats_seen
                     .saturating_add(heartbeat.is_some_and(|old| old != latest_heartbeat).into()),
             };
             self.witnessed |= self.heartbeats_seen >= WITNESS_HEARTBEATS;
+            if has_new_leader {
+                self.election.forget_silence();
+            }
+            self.election.end_silence(now);
             // A hub that has given way keeps the handicap that it took.
             (*quiet_since, *heartbeat) = (now.max(*quiet_since), Some(latest_heartbeat));
         }
@@ -324,6 +366,7 @@ impl Hub {
     /// Lets time pass, and returns the next write if one is due. Call it after every batch of
     /// input.
     pub fn next_write(&mut self, now: Millis, wall_ms: u64) -> Option<Write> {
+        self.gathers_until = None;
         if let Role::Leading(leader) = &mut self.role {
             if self.vouched_to >= self.state.started_at() {
                 leader.vouch();
@@ -336,23 +379,24 @@ impl Hub {
         if std::mem::take(&mut self.is_doubting) {
             (self.witnessed, self.heartbeats_seen) = (false, 0);
             // A follower too: the silence that it has measured may be its own absence.
+            self.election.forget_silence();
             self.follow(now);
         }
+        let vacancy_wait_ms = self.wait_for_vacancy_ms();
         let events = match &mut self.role {
+            _ if self.stopping.is_some() => self.last_events(now)?,
             Role::Following {
                 quiet_since,
                 heartbeat,
             } => {
-                let Settings { index, hubs, .. } = self.settings;
-                // A cold hub goes last: with any site down it would survey until all leases had run
-                // out.
-                let turn = index - 1 + if self.witnessed { 0 } else { hubs };
-                let wait_ms = if hubs == 1 {
+                let wait_ms = if self.settings.hubs == 1 {
                     0
                 } else {
-                    GRACE_MS + STAGGER_MS * Millis::from(turn) + self.reach.handicap_ms()
+                    let is_cold = !self.witnessed;
+                    self.election.wait_ms(&self.settings, is_cold, *quiet_since)
+                        + self.reach.handicap_ms()
                 };
-                if heartbeat.is_none() || now < *quiet_since + wait_ms {
+                if heartbeat.is_none() || now < *quiet_since + vacancy_wait_ms.unwrap_or(wait_ms) {
                     return None;
                 }
                 self.role = Role::Claiming;
@@ -363,14 +407,27 @@ impl Hub {
             // chance.
             Role::Leading(leader)
                 if self.settings.hubs > 1
-                    && (self.reach.gives_way(now)
+                    && (self.reach.gives_way(now, &self.state)
                         || leader.is_isolated(&self.state, now, self.reach.elsewhere())) =>
             {
                 self.follow(now + GRACE_MS);
                 return None;
             }
-            Role::Leading(leader) => leader.next_events(&self.state, now, wall_ms)?,
+            Role::Leading(leader) => {
+                self.gathers_until = leader.gathers_until(&self.state, now);
+                if self.gathers_until.is_some() {
+                    return None;
+                }
+                leader.plan_version(&self.state, &mut self.outputs, now);
+                let events = leader.next_events(&self.state, now, wall_ms)?;
+                leader.gathering.note_write(now);
+                events
+            }
         };
+        assert!(
+            events.iter().all(|event| self.state.may_hold(event)),
+            "no hub writes a kind of event until the ledger says that every hub can read it"
+        );
         self.in_flight = Some(if events.is_empty() {
             Write::Touch(self.state.last_index())
         } else {
@@ -404,12 +461,6 @@ impl Hub {
         events
     }
 
-    /// Whether leases may go ahead of a long message on a link, or of a slow entry. Not while an
-    /// erasure is overdue, since they would keep its patient in service for as long as that takes.
-    pub fn leases_may_overtake(&self, now: Millis) -> bool {
-        matches!(&self.role, Role::Leading(leader) if now >= leader.leases_in_turn_until)
-    }
-
     /// The entry in flight is slow to arrive, and the driver is about to touch the ledger beside it.
     pub fn touching(&mut self) {
         if let (Role::Leading(leader), Some(Write::Append(_, entry))) =
@@ -421,8 +472,7 @@ impl Hub {
 
     /// That touch has found the ledger as long as it was before the entry.
     pub fn touched(&mut self, now: Millis) {
-        if self.leases_may_overtake(now)
-            && !self.is_doubting
+        if !self.is_doubting
             && let Role::Leading(leader) = &mut self.role
         {
             let touch = leader::Written {
@@ -438,13 +488,26 @@ impl Hub {
 
     /// The write in flight is durable.
     pub fn written(&mut self, now: Millis) {
+        self.written_with(now, &mut |_| {});
+    }
+
+    /// The same, but `dispatch` is offered the outputs whenever urgent ones are ready. Holders and keepers
+    /// can then start on a storm while the leader is still making its receipts and its reply.
+    pub fn written_with(&mut self, now: Millis, dispatch: Dispatch) {
         let entry = match self.in_flight.take() {
             Some(Write::Append(_, entry)) => Some(entry),
             Some(Write::Touch(_)) => None,
             None => return,
         };
-        entry.iter().for_each(|entry| self.state.apply(entry));
-        if let Role::Leading(leader) = &mut self.role {
+        let quiet_ms = now.saturating_sub(self.grown_at);
+        if let Some(entry) = &entry {
+            self.state.apply(entry);
+            self.grown_at = now;
+        }
+        self.vacancy = entry.as_ref().and_then(Vacancy::left_by);
+        if self.vacancy.is_some() {
+            self.follow(now);
+        } else if let Role::Leading(leader) = &mut self.role {
             let written = leader::Written {
                 state: &self.state,
                 events: entry.as_ref().map_or(&[], |entry| &entry.events),
@@ -452,12 +515,15 @@ impl Hub {
                 hubs_voting: self.hubs_voting,
                 now,
             };
-            leader.announce(&written, &mut self.outputs);
+            leader.announce(&written, &mut self.outputs, dispatch);
         } else {
-            self.reach.take_office(now, self.state.lease_ms());
-            let links = self.links.keys().copied().collect();
-            let leader =
-                LeaderState::new(&self.state, now, links, &self.settings, &self.precautions);
+            self.reach.take_office(now, &self.state);
+            self.election.forget_silence();
+            let greet = |&link| Output::Send(link, ToSite::Greeting);
+            self.outputs.extend(self.links.keys().map(greet));
+            let mut leader = LeaderState::new(&self.state, now, &self.settings, &self.precautions);
+            let quiet_ms = self.witnessed.then_some(quiet_ms);
+            leader.slots.inherit(&self.state, now, quiet_ms);
             self.witnessed = true;
             self.role = Role::Leading(Box::new(leader));
         }

@@ -25,3 +25,6 @@ pub enum Output {
     /// [`Hub::answer`](super::Hub::answer).
     Answer(LinkId, SiteId, CallId, Query),
 }
+
+/// Takes as many of the first outputs as it can carry out while the rules are in the middle of a step.
+pub type Dispatch<'a> = &'a mut dyn FnMut(&mut Vec<Output>);

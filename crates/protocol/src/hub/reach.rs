@@ -2,7 +2,7 @@
 
 use super::settings::GRACE_MS;
 use super::slots::PATIENCE_MS;
-use crate::Millis;
+use crate::{LogIndex, Millis, State};
 
 /// A smaller difference is no reason to change leaders at once, or one hospital could depose each
 /// in turn by dropping its link.
@@ -24,14 +24,17 @@ pub(super) struct Reach {
     doublings: u32,
     /// A leader does not give way before this.
     term_ends_at: Millis,
+    /// The low watermark when the leader took over, and by when every lease below it has run out.
+    inherited_fence: (LogIndex, Millis),
 }
 
 impl Reach {
     /// Every leader starts the waits for leases and for offers anew. It stays until they are over,
     /// or two sites could put off every fence by dropping their links to whichever hub leads.
-    pub(super) fn take_office(&mut self, now: Millis, lease_ms: Millis) {
+    pub(super) fn take_office(&mut self, now: Millis, state: &State) {
         *self = Self {
-            term_ends_at: now + lease_ms.max(PATIENCE_MS) + GRACE_MS,
+            term_ends_at: now + PATIENCE_MS + GRACE_MS,
+            inherited_fence: (state.watermark(), now + state.longest_lease_ms() + GRACE_MS),
             doublings: self.doublings,
             ..Self::default()
         };
@@ -55,8 +58,10 @@ impl Reach {
     }
 
     /// Whether a leader gives way now.
-    pub(super) fn gives_way(&mut self, now: Millis) -> bool {
-        if now < self.term_ends_at {
+    pub(super) fn gives_way(&mut self, now: Millis, state: &State) -> bool {
+        let (watermark, due_at) = self.inherited_fence;
+        let owes_fence = state.fenced_watermark() < watermark && now < due_at;
+        if now < self.term_ends_at || owes_fence {
             return false;
         }
         if self.short_ms() >= LONE_WAIT_MS << self.doublings {

@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use super::output::LinkId;
+use super::sent_versions::SentVersions;
 use crate::sealing::KeyringTree;
 use crate::{
     Attestation, Call, CallId, Claim, Hello, Incarnation, LogIndex, Millis, Pseudonym, Query,
@@ -35,6 +36,7 @@ pub(super) struct Session {
     pub(super) lookup_turn: u64,
     /// What opens its next offers.
     pub(super) keyring: Option<Arc<KeyringTree>>,
+    pub(super) versions: SentVersions,
     /// The patients of its attestations that are not in the ledger yet.
     pub(super) attesting: BTreeSet<(Claim, Pseudonym)>,
     /// The size of the last head sent; zero before the welcome.
@@ -60,6 +62,7 @@ impl Session {
             calls: Calls::default(),
             lookup_turn: 0,
             keyring: None,
+            versions: SentVersions::default(),
             attesting: BTreeSet::new(),
             told: 0,
             told_awaited: Vec::new(),
@@ -118,6 +121,16 @@ impl Calls {
         self.queue
             .pop_front()
             .inspect(|(.., bytes)| self.bytes -= bytes)
+    }
+
+    pub(super) fn has_erasure(&self) -> bool {
+        let mut calls = self.queue.iter();
+        calls.any(|(_, call, _)| matches!(call, Call::Erase(_)))
+    }
+
+    pub(super) fn are_all_queries(&self) -> bool {
+        let mut calls = self.queue.iter();
+        calls.all(|(_, call, _)| matches!(call, Call::Query(_)))
     }
 
     pub(super) fn has_lookup(&self) -> bool {

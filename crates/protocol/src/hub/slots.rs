@@ -1,34 +1,33 @@
 //! Which contributions make the next version, and when a holder has kept an erasure waiting too
 //! long.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 
+use super::depot::Depot;
 use super::pace::Pace;
 use super::quota::{OVERHEAD_BYTES, Priority, Quotas};
 use super::recovery::HeldBack;
-use super::relay::{Keyrings, Offer, Place, Relay};
+use super::relay::{Offer, Place, Readers, Relay};
 use super::settings::GRACE_MS;
 use crate::{
-    Attestation, Claim, Digest, Event, LogIndex, Member, Millis, Part, Publication, SiteId,
-    SlotChange, State, encoded_bytes,
+    Attestation, Claim, Digest, Event, LogIndex, Member, Millis, Publication, SiteId, SlotChange,
+    State, encoded_bytes,
 };
 
-/// Versions that clear no erasure are at least this far apart.
-const REFRESH_MS: Millis = 250;
 /// A holder that is alive but has nothing clean to offer is withdrawn after this long. It is far
 /// longer than the grace of a silent one, because withdrawing every busy site would stop all
 /// serving.
 pub(super) const PATIENCE_MS: Millis = 10_000;
 /// How long sites have to answer when all of them are asked for a new offer.
 const CALL_MS: Millis = 3 * GRACE_MS;
-/// An erasure that no version is clean of is *overdue* once it is this many leases old. Nothing then
-/// keeps leases alive around a large message any more, so that buys one more lease at most.
-const OVERDUE_LEASES: Millis = 2;
+/// An erasure that no version is clean of is *overdue* after this many times [`State::away_after_ms`].
+/// Nothing then keeps leases alive around a slow entry any more, so that buys one more lease at most.
+const OVERDUE_FACTOR: Millis = 2;
 
 /// How long leases may go on covering a patient whose erasure has been accepted.
 fn time_limit_ms(state: &State) -> Millis {
-    OVERDUE_LEASES * state.lease_ms() + GRACE_MS
+    OVERDUE_FACTOR * state.away_after_ms() + GRACE_MS
 }
 
 #[derive(Clone, Copy)]
@@ -54,10 +53,10 @@ impl Pending {
 struct SiteProgress {
     heard_at: Millis,
     offer: Option<Offer>,
-    /// A newer offer that waits for room on the links, and since when the site has had one.
-    queued: Option<(Offer, Millis)>,
-    /// A still newer offer, whose manifest the site's quota has yet to pay for.
-    unpaid: Option<Offer>,
+    /// A newer offer, which waits for room in a version or for the site's quota.
+    waiting: Option<Offer>,
+    /// When an offer was last taken in the site's present session.
+    taken_at: Option<Millis>,
     /// When it joined, if that was under this leader.
     admitted_at: Option<Millis>,
     /// The site's pending erasures that its slot is not yet clean of.
@@ -71,7 +70,60 @@ struct SiteProgress {
     released: Vec<Attestation>,
 }
 
+/// How soon a waiting offer should be in a version.
+enum Urgency {
+    /// No erasure waits for it.
+    Refresh,
+    /// One does, so it goes in the hospital's next turn.
+    Erasure,
+    /// Without it, the hospital could lose its slot, or some site be unable to open the version.
+    Immediate,
+}
+
 impl SiteProgress {
+    fn urgency(
+        &self,
+        state: &State,
+        now: Millis,
+        is_fit: impl Fn(&Offer) -> bool,
+    ) -> Option<Urgency> {
+        let waiting = self.waiting.as_ref()?;
+        let taken = self.offer.as_ref().filter(|_| self.taken_at.is_some());
+        let Some(taken) = taken.filter(|taken| taken.has_key_of(waiting) && is_fit(taken)) else {
+            return Some(Urgency::Immediate);
+        };
+        if waiting.applied == taken.applied && !self.attests_waiting_offer() {
+            return Some(Urgency::Refresh);
+        }
+        let oldest = self.oldest_pending(taken.applied);
+        let is_late = oldest.is_some_and(|oldest| now >= oldest.written_at + state.away_after_ms());
+        Some(match is_late || now >= self.heard_at + GRACE_MS {
+            true => Urgency::Immediate,
+            false => Urgency::Erasure,
+        })
+    }
+
+    /// Whether the site has attested a retraining that only its waiting offer may have. If the taken
+    /// offer has every shard, then it or the offer that fences the erasure has the retrained ones.
+    fn attests_waiting_offer(&self) -> bool {
+        let lacks_shards = |taken: &Offer| !taken.is_whole;
+        !self.attestations.is_empty()
+            && self.waiting.is_some()
+            && self.offer.as_ref().is_some_and(lacks_shards)
+    }
+
+    /// Takes the waiting offer, and returns about how many bytes each site must be sent for it. A site
+    /// that is over its quota keeps its last offer, or loses its slot if an erasure will wait no longer.
+    fn take_offer(&mut self, quotas: &mut Quotas, now: Millis, site: SiteId) -> Option<usize> {
+        let offer = self.waiting.take_if(|offer| {
+            let bytes = encoded_bytes(&offer.manifest) + 2 * OVERHEAD_BYTES;
+            quotas.spend(now, site, bytes, Priority::Ordinary)
+        })?;
+        let bytes = offer.bytes_since(self.offer.as_ref());
+        (self.offer, self.taken_at) = (Some(offer), Some(now));
+        Some(bytes)
+    }
+
     /// The oldest of the site's pending erasures after `clean_through`.
     fn oldest_pending(&self, clean_through: LogIndex) -> Option<&Pending> {
         let mut pending = self.pending.iter();
@@ -79,7 +131,7 @@ impl SiteProgress {
     }
 
     /// Whether an erasure after `clean_through` has been overdue for a whole grace. The next version
-    /// must then be clean of it, whatever the holder or its offer is waiting for.
+    /// must then be clean of it, whatever the holder is waiting for.
     fn is_out_of_time(&self, clean_through: LogIndex, state: &State, now: Millis) -> bool {
         self.oldest_pending(clean_through)
             .is_some_and(|oldest| now >= oldest.written_at + time_limit_ms(state))
@@ -90,9 +142,6 @@ enum Verdict<'a> {
     Include(&'a Offer),
     /// Empty the slot, and count it clean of every pending erasure so far.
     Withdraw,
-    /// Empty the slot, and count it clean only as far as the queued offer is, so that the offer keeps
-    /// its place in the queue.
-    AwaitTurn(LogIndex),
     StayEmpty,
     /// The ledger names a contribution for this slot that this hub has not been sent yet.
     Wait,
@@ -105,8 +154,6 @@ struct Next {
     relay: Relay,
     /// The manifests that are not in the ledger yet.
     descriptions: Vec<Event>,
-    /// If its parts were sent ahead: whose offer they are, and when.
-    ahead: Option<(SiteId, Millis)>,
 }
 
 /// The leading hub's contributions and version. They live in memory only.
@@ -115,12 +162,15 @@ pub(super) struct Slots {
     /// When sites were last asked for all their contributions: at a takeover or a change of model
     /// spec.
     called_at: Millis,
-    planned_at: Millis,
     next: Option<Next>,
     current: Option<Relay>,
+    pub(super) depot: Depot,
     pub(super) pace: Pace,
-    /// The site whose offer was last taken, if that did not fit even by itself.
-    oversized: Option<SiteId>,
+    readers: Readers,
+    /// When an erasure that earlier leaders did not clear runs out of time.
+    inherited_due_at: Option<Millis>,
+    /// Since when an erasure has been out of time, while there is no first version.
+    late_since: Option<Millis>,
     /// Whose attestation was written last. Sites take turns.
     last_attester: SiteId,
     pub(super) held_back: HeldBack,
@@ -143,22 +193,38 @@ impl Slots {
         Self {
             sites,
             called_at: now,
-            planned_at: 0,
             next: None,
             current: None,
-            pace: Pace::new(now),
-            oversized: None,
+            depot: Depot::default(),
+            pace: Pace::default(),
+            readers: Readers::default(),
+            inherited_due_at: None,
+            late_since: None,
             last_attester: SiteId(0),
             held_back: HeldBack::default(),
         }
+    }
+
+    /// Works out when the erasures that are waiting at a takeover run out of time, without comparing
+    /// two hubs' clocks. A hub that followed its predecessor knows that the ledger had not grown for
+    /// `quiet_ms` before its own claim. One that did not allows only the time that sites need to offer.
+    pub(super) fn inherit(&mut self, state: &State, now: Millis, quiet_ms: Option<Millis>) {
+        let left_ms = |erased_at| {
+            let last_ms = state.time_ms(state.last_index() - 1)?;
+            let waited_ms = last_ms.saturating_sub(state.time_ms(erased_at)?);
+            let left_ms = time_limit_ms(state).saturating_sub(waited_ms);
+            Some(quiet_ms.map_or(left_ms.min(CALL_MS), |quiet| left_ms.saturating_sub(quiet)))
+        };
+        let left_ms = state.erasures().oldest_uncleared().and_then(left_ms);
+        self.inherited_due_at = left_ms.map(|left_ms| now + left_ms);
     }
 
     fn progress(&mut self, site: SiteId) -> &mut SiteProgress {
         self.sites.entry(site).or_default()
     }
 
-    pub(super) fn current(&self) -> Option<&Relay> {
-        self.current.as_ref()
+    pub(super) fn current(&mut self) -> Option<&mut Relay> {
+        self.current.as_mut()
     }
 
     pub(super) fn hear(&mut self, now: Millis, site: SiteId) {
@@ -201,7 +267,7 @@ impl Slots {
     }
 
     pub(super) fn offer(&mut self, site: SiteId, offer: Offer) {
-        self.progress(site).unpaid = Some(offer);
+        self.progress(site).waiting = Some(offer);
     }
 
     pub(super) fn attest(&mut self, site: SiteId, attestation: Attestation) {
@@ -215,7 +281,8 @@ impl Slots {
 
     /// A new session attests all that its welcome says is owed, so nothing may be left over from
     /// the last.
-    pub(super) fn forget_attestations(&mut self, site: SiteId) {
+    pub(super) fn begin_session(&mut self, site: SiteId) {
+        self.depot.begin_session(site);
         let progress = self.progress(site);
         (
             progress.attestations,
@@ -224,56 +291,38 @@ impl Slots {
         ) = Default::default();
     }
 
-    /// A site that is over its quota keeps its last offer, or loses its slot if an erasure will
-    /// wait no longer.
-    fn pay_for_offers(&mut self, quotas: &mut Quotas, now: Millis) {
+    /// Takes the waiting offers that the next version has room for.
+    fn take_offers(&mut self, state: &State, quotas: &mut Quotas, now: Millis) {
+        let mut room_bytes = self.pace.advance(now);
+        let (is_fit, mut refreshes) = (fitness(state, &self.readers), Vec::new());
         for (&site, progress) in &mut self.sites {
-            let bytes =
-                |offer: &Offer| encoded_bytes(&offer.contribution.manifest) + 2 * OVERHEAD_BYTES;
-            if let Some(offer) = progress
-                .unpaid
-                .take_if(|offer| quotas.spend(now, site, bytes(offer), Priority::Ordinary))
-            {
-                let since = progress.queued.take().map_or(now, |(_, since)| since);
-                progress.queued = Some((offer, since));
+            match progress.urgency(state, now, |offer| is_fit(site, offer)) {
+                None => {}
+                Some(Urgency::Refresh) => refreshes.push((site, progress)),
+                Some(Urgency::Erasure) if !self.pace.has_turn(site) => {}
+                Some(Urgency::Erasure | Urgency::Immediate) => {
+                    let taken_bytes = progress.take_offer(quotas, now, site);
+                    if taken_bytes.is_some() {
+                        self.pace.use_turn(site);
+                    }
+                }
             }
         }
-    }
-
-    /// Takes as many queued offers as the links have room for, the longest waiting first. One that
-    /// no version can be made without is taken regardless, and so are a few small ones that are out of
-    /// time.
-    fn take_queued(&mut self, state: &State, now: Millis, is_fit: impl Fn(SiteId, &Offer) -> bool) {
-        let mut queue: Vec<_> = (self.sites.iter_mut())
-            .filter_map(|(&site, progress)| Some((progress.queued.as_ref()?.1, site, progress)))
-            .collect();
-        queue.sort_by_key(|&(since, site, _)| (since, site));
-        let (mut has_room, mut spare_bytes) = (true, self.pace.allowance_bytes());
-        for (_, site, progress) in queue {
-            let slot = state.member(site).map(|member| member.slot);
-            let slot = slot.filter(|slot| slot.contribution.is_some());
-            let before = progress.offer.as_ref();
-            let is_needed = slot.is_some() && before.is_none_or(|before| !is_fit(site, before));
-            let is_out_of_time =
-                slot.is_some_and(|slot| progress.is_out_of_time(slot.clean_through, state, now));
-            let taken = progress.queued.take_if(|(offer, _)| {
-                if is_needed {
-                    return true;
-                }
-                let bytes = offer.bytes_since(before);
-                has_room = has_room && self.pace.take(now, bytes);
-                if has_room {
-                    self.oversized = self.pace.is_oversized().then_some(site);
-                    return true;
-                }
-                // The pace is not told of these bytes, or they would put off the next offer's turn.
-                let goes_anyway = is_out_of_time && bytes <= spare_bytes;
-                spare_bytes -= if goes_anyway { bytes } else { 0 };
-                goes_anyway
-            });
-            if let Some((offer, _)) = taken {
-                progress.offer = Some(offer);
+        if room_bytes == 0 {
+            return;
+        }
+        refreshes.sort_by_key(|(_, progress)| Reverse(progress.taken_at));
+        let mut has_taken = false;
+        while room_bytes > 0
+            && let Some((site, progress)) = refreshes.pop()
+        {
+            if let Some(bytes) = progress.take_offer(quotas, now, site) {
+                room_bytes = room_bytes.saturating_sub(bytes * self.readers.count());
+                has_taken = true;
             }
+        }
+        if has_taken {
+            self.pace.took_refreshes(now, refreshes.is_empty());
         }
     }
 
@@ -284,33 +333,16 @@ impl Slots {
         quotas: &mut Quotas,
         now: Millis,
     ) -> Option<Vec<SiteId>> {
-        self.pace.measure(now, state.lease_ms());
         if self.next.is_some() {
             return None;
         }
-        self.pay_for_offers(quotas, now);
-        let (spec, readers) = (state.plans().serving.spec.name(), self.readers(state, now));
-        let present = state
-            .members()
-            .filter(|(_, member)| !member.removed)
-            .count();
-        let is_fit = |site, offer: &Offer| {
-            // A hospital's share shrinks when another joins, once it has had time to hear of that.
-            let sharers = if readers.contains(&site) {
-                readers.len()
-            } else {
-                present
-            };
-            let budget = state.plans().serving.budget.among(sharers);
-            offer.contribution.manifest.spec == spec
-                && budget.spend(offer.cost()).is_ok()
-                && (readers.iter()).all(|&it| it == site || offer.keyring.reaches(it))
-        };
-        self.take_queued(state, now, is_fit);
+        self.readers.set(self.readers(state, now));
+        self.take_offers(state, quotas, now);
+        let spec = state.plans().serving.spec.name();
+        let is_fit = fitness(state, &self.readers);
         let (mut choices, mut withheld) = (Vec::new(), Vec::new());
         // A cover does not name its model spec, and two specs can train the same members.
-        let mut changed = (self.current.as_ref()).is_none_or(|relay| relay.version.spec != spec);
-        let mut urgent = false;
+        let mut changed = (self.current.as_ref()).is_none_or(|relay| relay.spec != spec);
         for (site, member) in state.members() {
             let is_fit = |offer: &Offer| is_fit(site, offer);
             let (offer, clean_through) = match self.judge(state, now, site, member, is_fit) {
@@ -320,7 +352,6 @@ impl Slots {
                 }
                 Verdict::Include(offer) => (Some(offer), offer.applied),
                 Verdict::Withdraw => (None, state.erasures().last_erasure(site)),
-                Verdict::AwaitTurn(applied) => (None, applied),
                 Verdict::StayEmpty => (None, member.slot.clean_through),
                 Verdict::Wait => return None,
             };
@@ -329,26 +360,15 @@ impl Slots {
                 "invariant 8: the log index that a slot is clean through never goes back"
             );
             changed |= (self.current.as_ref()).is_some_and(|relay| !relay.has(site, offer));
-            urgent |= clean_through != member.slot.clean_through;
+            changed |= clean_through != member.slot.clean_through;
             choices.push((site, member, offer, clean_through));
         }
-        if !changed && !urgent {
-            // What was taken is in no version, so it takes no room.
-            self.pace.forget_taken();
-            self.unqueued()
+        drop(is_fit);
+        if !changed {
+            self.attesters()
                 .for_each(|progress| progress.released.append(&mut progress.attestations));
             return None;
         }
-        urgent |= (self.sites.values()).any(|progress| {
-            // An offer that waits for room should not wait for the clock as well.
-            progress.queued.is_some() || !progress.attestations.is_empty()
-        });
-        if !urgent && now < self.planned_at + REFRESH_MS {
-            return None;
-        }
-
-        let cleared = choices.iter().map(|&(site, .., through)| (site, through));
-        let cleared: BTreeMap<SiteId, LogIndex> = cleared.collect();
         let (next, mut excluded) = assemble(spec, choices);
 
         // These offers are sound, and return once nothing is held back.
@@ -359,61 +379,73 @@ impl Slots {
             let progress = self.progress(site);
             let clean_through = state.erasures().last_erasure(site);
             let tainted = progress
-                .unpaid
+                .waiting
                 .take_if(|offer| offer.applied < clean_through);
-            // A queued offer is as good as an included one, until its slot is cleared past it. The
-            // site then owes an offer for the later erasure, and needs no new session to make it.
-            (progress.queued).take_if(|(offer, _)| offer.applied < cleared[&site]);
             let is_dropped = progress.offer.take().or(tainted).is_some();
-            is_dropped && progress.unpaid.is_none() && progress.queued.is_none()
+            is_dropped && progress.waiting.is_none()
         });
-        self.unqueued()
+        self.attesters()
             .for_each(|progress| progress.publishing.append(&mut progress.attestations));
+        self.depot.follow(&next.relay);
         self.next = Some(next);
-        self.planned_at = now;
         Some(excluded)
-    }
-
-    /// The parts of the version that was just planned, if they should cross the links before it is
-    /// published. Publishing it would end the renewals of the older version's lease, and the parts
-    /// may take longer than that has left.
-    pub(super) fn send_ahead(&mut self, state: &State, now: Millis) -> Option<Arc<[Part]>> {
-        let site = (self.oversized.take())
-            .filter(|&site| self.pace.is_oversized() && self.may_wait_for(site, state, now))?;
-        let next = self.next.as_mut()?;
-        let raises_watermark = next.changes.iter().any(|change| {
-            let before = state.member(change.site);
-            before.is_some_and(|member| member.slot.clean_through < change.slot.clean_through)
-        });
-        raises_watermark.then(|| {
-            next.ahead = Some((site, now));
-            self.pace.sent(now);
-            Arc::clone(&next.relay.version.parts)
-        })
-    }
-
-    /// An erasure waits for a site's large offer only if that site is its holder, so no other site
-    /// may have one pending.
-    fn may_wait_for(&self, site: SiteId, state: &State, now: Millis) -> bool {
-        !self.has_overdue(state, now) && self.uncleared(state).all(|(holder, _)| holder == site)
     }
 
     /// Whether the version in service has a patient whose erasure is overdue, or may be held back.
     pub(super) fn has_overdue(&self, state: &State, now: Millis) -> bool {
-        let is_overdue = |(_, written_at)| now >= written_at + OVERDUE_LEASES * state.lease_ms();
-        self.uncleared(state).any(is_overdue) || !self.held_back.is_empty()
+        let is_overdue =
+            |(_, written_at)| now >= written_at + OVERDUE_FACTOR * state.away_after_ms();
+        self.uncleared(state).any(is_overdue)
+            || self.late_since.is_some()
+            || !self.held_back.is_empty()
     }
 
     /// Whether an erasure has run out of time while this leader has yet to make its first version.
-    /// Only the wall clock spans a change of leader. If that is wrong, leases end sooner or later than
-    /// they should, and no fence depends on it.
-    pub(super) fn is_late_with_first_version(&self, state: &State, wall_ms: u64) -> bool {
-        self.current.is_none()
-            && (state.erasures().oldest_uncleared())
-                .and_then(|log_index| state.time_ms(log_index))
-                .is_some_and(|written_ms| {
-                    wall_ms >= written_ms.saturating_add(time_limit_ms(state))
-                })
+    /// A wall clock that is ahead ends leases sooner than it should. No fence depends on it.
+    pub(super) fn is_late_with_first_version(
+        &mut self,
+        state: &State,
+        now: Millis,
+        wall_ms: u64,
+    ) -> bool {
+        let is_out_of_time = |erased_at| {
+            let written_ms = state.time_ms(erased_at).unwrap_or(wall_ms);
+            wall_ms >= written_ms.saturating_add(time_limit_ms(state))
+                || self.inherited_due_at.is_some_and(|due_at| now >= due_at)
+        };
+        let erasures = state.erasures();
+        let is_late =
+            self.current.is_none() && erasures.oldest_uncleared().is_some_and(is_out_of_time);
+        self.late_since = is_late.then(|| self.late_since.unwrap_or(now));
+        is_late
+    }
+
+    /// When the sites' time to answer a call for offers is over.
+    fn call_ends_at(&self, state: &State) -> Millis {
+        if self.current.is_some() {
+            return self.called_at + CALL_MS;
+        }
+        // A new leader's welcomes, and the answers to them, all cross its links at once.
+        let ends_at = self.called_at + (2 * state.away_after_ms()).clamp(CALL_MS, PATIENCE_MS);
+        // A late leader grants no lease, so its version must come before the last ones run out.
+        let hurried = |since: Millis| (since + state.lease_ms() / 4).max(self.called_at + GRACE_MS);
+        ends_at.min(self.late_since.map_or(ends_at, hurried))
+    }
+
+    /// Whether every holder of one entry's erasures has made an offer that is clean of them, and that
+    /// is not published yet.
+    pub(super) fn has_all_offers_for_an_entry(&self, state: &State) -> bool {
+        let mut by_entry = BTreeMap::new();
+        for (site, member) in state.members() {
+            if let Some(progress) = self.sites.get(&site)
+                && let Some(oldest) = progress.oldest_pending(member.slot.clean_through)
+            {
+                let newest = progress.waiting.as_ref().or(progress.offer.as_ref());
+                let has_offered = newest.is_some_and(|offer| offer.applied >= oldest.log_index);
+                *by_entry.entry(oldest.log_index).or_insert(true) &= has_offered;
+            }
+        }
+        by_entry.into_values().any(|has_all| has_all)
     }
 
     /// The sites whose slots are not clean of every erasure, and when the oldest of those was written.
@@ -425,10 +457,13 @@ impl Slots {
         })
     }
 
-    /// The sites whose attestations follow no offer that is still queued.
-    fn unqueued(&mut self) -> impl Iterator<Item = &mut SiteProgress> {
-        let sites = self.sites.values_mut();
-        sites.filter(|progress| progress.queued.is_none())
+    /// The sites whose attestations need not wait for an offer's turn.
+    fn attesters(&mut self) -> impl Iterator<Item = &mut SiteProgress> {
+        let sites = self.sites.iter_mut();
+        sites.filter_map(|(&site, progress)| {
+            let awaits_turn = progress.attests_waiting_offer() && !self.pace.has_turn(site);
+            (!awaits_turn).then_some(progress)
+        })
     }
 
     /// The hospitals that must be able to open an offer. Otherwise one site could keep another from
@@ -459,15 +494,13 @@ impl Slots {
             .as_ref()
             .filter(|offer| offer.applied >= slot.clean_through && is_fit(offer));
         let clean_through = offer.map_or(slot.clean_through, |offer| offer.applied);
-        // Time spent in the hub's queue is not held against the site, until it is out of time.
-        let queued = progress.queued.as_ref();
-        let offered_through = clean_through.max(queued.map_or(0, |(offer, _)| offer.applied));
-        let holds_up_ms = (progress.oldest_pending(offered_through))
+        let holds_up_ms = progress
+            .oldest_pending(clean_through)
             .map(|oldest| now.saturating_sub(oldest.written_at + oldest.excused_ms));
         let silence_ms = now.saturating_sub(progress.heard_at);
         let silent = silence_ms >= GRACE_MS;
 
-        let gone = member.removed || silence_ms >= state.lease_ms().max(GRACE_MS);
+        let gone = member.removed || silence_ms >= state.away_after_ms().max(GRACE_MS);
         let patience_ms = if slot.contribution.is_some() {
             PATIENCE_MS
         } else {
@@ -475,46 +508,31 @@ impl Slots {
         };
         if gone
             || holds_up_ms.is_some_and(|waited_ms| silent || waited_ms >= patience_ms)
-            || progress.is_out_of_time(offered_through, state, now)
+            || progress.is_out_of_time(clean_through, state, now)
         {
             return Verdict::Withdraw;
         }
-        if progress.is_out_of_time(clean_through, state, now) {
-            return Verdict::AwaitTurn(offered_through);
-        }
-        // A new leader's welcomes, and the answers to them, all cross its links at once.
-        let call_ms = match self.current {
-            Some(_) => CALL_MS,
-            None => (2 * state.lease_ms()).clamp(CALL_MS, PATIENCE_MS),
-        };
         match (offer, slot.contribution) {
             (Some(offer), _) => Verdict::Include(offer),
             (None, None) => Verdict::StayEmpty,
-            (None, Some(_)) if silent || now >= self.called_at + call_ms => Verdict::Withdraw,
+            (None, Some(_)) if silent || now >= self.call_ends_at(state) => Verdict::Withdraw,
             (None, Some(_)) => Verdict::Wait,
         }
     }
 
     /// The next event of the version on its way: its manifests one by one, and then the version
     /// itself.
-    pub(super) fn next_publishing(&mut self, state: &State, now: Millis) -> Option<Event> {
-        // At the moment of sending, the links have yet to say that they are busy.
-        let awaits_parts = self.next.as_ref()?.ahead.is_some_and(|(site, sent_at)| {
-            (now == sent_at || self.pace.is_relaying) && self.may_wait_for(site, state, now)
-        });
+    pub(super) fn next_publishing(&mut self) -> Option<Event> {
         let next = self.next.as_mut().filter(|next| !next.is_being_written)?;
         if let Some(description) = next.descriptions.pop() {
             return Some(description);
-        }
-        if awaits_parts {
-            return None;
         }
         next.is_being_written = true;
         self.sites
             .values_mut()
             .for_each(|progress| progress.released.append(&mut progress.publishing));
         Some(Event::Publish(Publication {
-            name: next.relay.version.name,
+            name: next.relay.name,
             changes: std::mem::take(&mut next.changes),
         }))
     }
@@ -534,20 +552,35 @@ impl Slots {
             .map(|attestation| Event::Attest { site, attestation })
     }
 
-    /// The publication is in the ledger. Returns the keyrings that are new in it.
-    pub(super) fn published(&mut self, state: &State, now: Millis) -> Keyrings {
-        self.pace.sent(now);
+    /// The publication is in the ledger. Returns how many bytes of it a site lacks that has the last.
+    pub(super) fn published(&mut self, state: &State) -> usize {
         for (site, member) in state.members() {
             self.progress(site)
                 .pending
                 .retain(|erasure| erasure.log_index > member.slot.clean_through);
         }
-        let before = self.current.take();
-        let Some(Next { mut relay, .. }) = self.next.take() else {
-            return Keyrings::new();
+        let relay = self.next.take().map(|next| next.relay);
+        let before = self.current.take().map(|relay| relay.outline);
+        self.current = relay.map(|relay| relay.published_at(state.last_index()));
+        let bytes = |relay: &mut Relay| relay.update_since(&before.unwrap_or_default()).bytes;
+        self.current.as_mut().map_or(0, bytes)
+    }
+}
+
+/// Tells whether a version may have an offer of a site.
+fn fitness(state: &State, readers: &Readers) -> impl Fn(SiteId, &Offer) -> bool {
+    let plan = &state.plans().serving;
+    let present = state.members().filter(|(_, member)| !member.removed);
+    let (spec, present) = (plan.spec.name(), present.count());
+    move |site, offer| {
+        // A hospital's share shrinks when another joins, once it has had time to hear of that.
+        let sharers = match readers.has(site) {
+            true => readers.count(),
+            false => present,
         };
-        relay.version.log_index = state.last_index();
-        self.current.insert(relay).keyrings_since(before.as_ref())
+        offer.manifest.spec == spec
+            && plan.budget.among(sharers).spend(offer.cost).is_ok()
+            && offer.reaches(site, readers)
     }
 }
 
@@ -559,7 +592,7 @@ type Choice<'a> = (SiteId, &'a Member, Option<&'a Offer>, LogIndex);
 fn assemble(spec: Digest, choices: Vec<Choice>) -> (Next, Vec<SiteId>) {
     let (mut changes, mut descriptions, mut slots, mut excluded) = (vec![], vec![], vec![], vec![]);
     for (site, member, offer, clean_through) in choices {
-        let contribution = offer.map(|offer| (offer.name, &offer.contribution.manifest));
+        let contribution = offer.map(|offer| (offer.name, &offer.manifest));
         let change = SlotChange::new(site, member.slot, clean_through, contribution);
         slots.extend((!member.removed).then_some(Place {
             site,
@@ -579,7 +612,6 @@ fn assemble(spec: Digest, choices: Vec<Choice>) -> (Next, Vec<SiteId>) {
         changes,
         relay: Relay::new(spec, &slots),
         descriptions,
-        ahead: None,
     };
     (next, excluded)
 }

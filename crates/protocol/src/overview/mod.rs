@@ -72,7 +72,7 @@ pub struct Standing {
     pub site: SiteId,
     /// Whether an operator has removed it.
     pub removed: bool,
-    /// Whether it has been silent for a whole lease.
+    /// Whether it has been silent for five seconds, or for a whole lease if that is shorter.
     pub away: bool,
     /// How long it has been silent.
     pub silent_ms: Millis,
@@ -110,6 +110,8 @@ pub struct Network {
     pub backlog: Backlog,
     /// How many wait for a site that is away or removed.
     pub blocked: u64,
+    /// See [`State::longest_lease_ms`].
+    pub longest_lease_ms: Millis,
     /// Every site ever admitted, in order.
     pub sites: Vec<Standing>,
     /// Recent waits, oldest first.
@@ -185,7 +187,7 @@ impl<'a> Overview<'a> {
         let standing = |((site, member), &(_, silent_ms)): ((_, &Member), _)| Standing {
             site,
             removed: member.removed,
-            away: silent_ms >= state.lease_ms(),
+            away: silent_ms >= state.away_after_ms(),
             silent_ms,
             enrolled: member.roster.len() as u64,
             patients: member.roster.len() as u64 - erasures.count_at(site),
@@ -227,6 +229,7 @@ impl<'a> Overview<'a> {
     /// The same, with `counts` that may have been taken a moment ago.
     pub fn network_with(&self, counts: &Counts) -> Network {
         Network {
+            longest_lease_ms: self.state.longest_lease_ms(),
             backlog: self.backlog(),
             blocked: counts.blocked,
             sites: self.standings(counts),
@@ -238,8 +241,9 @@ impl<'a> Overview<'a> {
     pub fn counts(&self) -> Counts {
         let owed = |(site, _)| (site, self.state.erasures().owed_indexes(site).len() as u64);
         let mut owed: BTreeMap<SiteId, u64> = self.state.members().map(owed).collect();
-        for &(.., site) in &self.state.addenda().open {
-            *owed.entry(site).or_default() += 1;
+        for &(_, erasure, _, site) in &self.state.addenda().open {
+            // An open erasure waits for its late holders, and is counted already.
+            *owed.entry(site).or_default() += u64::from(self.state.erasures().is_complete(erasure));
         }
         Counts {
             owed,
@@ -289,7 +293,7 @@ impl<'a> Overview<'a> {
             .iter()
             .skip(usize::try_from(offset).unwrap_or(usize::MAX));
         let page = rest.take(limit.min(PAGE_MAX) as usize);
-        let page = page.filter_map(|&(_, erasure, _)| self.state.status(erasure));
+        let page = page.filter_map(|&(_, erasure, ..)| self.state.status(erasure));
         (page.collect(), open.len() as u64)
     }
 
@@ -390,7 +394,9 @@ impl<'a> Overview<'a> {
     fn blocked(&self) -> Vec<usize> {
         let state = self.state;
         let owed = (self.silences_ms.iter())
-            .filter(|&&(site, silent_ms)| silent_ms >= state.lease_ms() || !state.belongs(site))
+            .filter(|&&(site, silent_ms)| {
+                silent_ms >= state.away_after_ms() || !state.belongs(site)
+            })
             .map(|&(site, _)| state.erasures().owed_indexes(site))
             .collect_vec();
         let indexes = owed.iter().map(|owed| owed.iter().copied());

@@ -113,6 +113,7 @@ fn the_network_counts_what_waits_and_for_whom() {
         blocked,
         sites,
         waits,
+        ..
     } = overview(&mixed()).network();
     assert_eq!(
         (backlog.open, backlog.overdue, backlog.complete, blocked),

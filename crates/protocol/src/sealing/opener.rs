@@ -4,11 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ed25519_dalek::VerifyingKey;
+use itertools::Itertools;
 use tamsin_transparency::Hash;
 
-use super::{Cover, Credentials, Key, KeyCopy, cover_key, decrypt, members_digest, statement};
-use crate::model::version_name;
-use crate::{Contribution, Digest, Part, SiteId, Version};
+use super::{Body, Cover, Credentials, Key, KeyCopy, SealedPart, decrypt, statement, wrapping_key};
+use crate::model::{member_name, version_name};
+use crate::{Contribution, Digest, Parcel, Parcels, Part, SiteId, Version};
+
+/// The covers of a version's contributions.
+pub(crate) type Covers = BTreeMap<SiteId, Arc<Cover>>;
 
 /// What a site makes its model of.
 #[derive(Clone, Debug, Default)]
@@ -17,11 +21,23 @@ pub struct Members {
     pub contributions: Vec<(SiteId, Digest)>,
     /// Its own contribution, unless the version goes without that.
     pub own: Option<Arc<Contribution>>,
-    /// The other hospitals' shared members, in order of site.
+    /// The other hospitals' shared parts that have arrived, in order of site. A base always has.
     pub others: Vec<(SiteId, Arc<[Part]>)>,
+    /// The members that have yet to arrive, each with its hospital and its name.
+    pub missing: Vec<(SiteId, Digest)>,
     /// Hospitals that signed something that does not open, or is not what it is named. They are
     /// left out, since one of them could otherwise stop everybody's predictions.
     pub unreadable: Vec<SiteId>,
+}
+
+impl Members {
+    /// The name under which these members of the version `name` are served.
+    pub fn served_name(&self, name: Digest) -> Digest {
+        match self.missing.is_empty() {
+            true => name,
+            false => Version::name_of_some(name, &("lacks", &self.missing, &self.unreadable)),
+        }
+    }
 }
 
 /// Why a version cannot be served.
@@ -34,6 +50,7 @@ pub(crate) enum Unopened {
 }
 
 /// Another hospital's sender key, as the hub last handed it over.
+#[derive(Clone, Copy)]
 struct Sender {
     keyring: Hash,
     key: Option<Key>,
@@ -42,18 +59,54 @@ struct Sender {
 /// Another hospital's contribution to the last version that was opened.
 #[derive(Clone)]
 struct Opened {
+    cover: Arc<Cover>,
+    spec: Digest,
     name: Digest,
-    keyring: Hash,
-    /// The cover, and then the members.
-    sealed: Vec<Digest>,
-    plain: Option<Arc<[Part]>>,
+    sender: Sender,
+    /// For each part of the cover, its plain bytes once they have arrived. Nothing at all if the
+    /// contribution is unreadable.
+    plain: Option<Vec<Option<Part>>>,
 }
 
-/// Remembers the last version, so that the next costs only what has changed.
+impl Opened {
+    /// Opens the parts that are enclosed, or among `parcels`.
+    fn open_parts(&mut self, parcels: &Parcels) {
+        let open_all = |mut plain: Vec<Option<Part>>| {
+            for (place, part) in plain.iter_mut().zip(&self.cover.parts) {
+                let sealed = match &part.body {
+                    Body::Enclosed(sealed) => Some(sealed),
+                    Body::Apart(parcel) => parcels.get(parcel),
+                };
+                if let (None, Some(sealed)) = (&place, sealed) {
+                    *place = Some(open_part(&self.sender.key?, part, sealed)?);
+                }
+            }
+            Some(plain)
+        };
+        self.plain = self.plain.take().and_then(open_all);
+    }
+
+    fn missing(&self) -> impl Iterator<Item = &SealedPart> {
+        let parts = self.plain.iter().flatten().zip(&self.cover.parts);
+        parts.filter_map(|(plain, part)| plain.is_none().then_some(part))
+    }
+}
+
+fn open_part(sender_key: &Key, part: &SealedPart, sealed: &[u8]) -> Option<Part> {
+    let key = decrypt(&wrapping_key(sender_key, part.name), &part.key)?;
+    let key = Key::try_from(key).ok()?;
+    let plain = Part::new(decrypt(&key, sealed)?);
+    (member_name(&key, &plain) == part.name).then_some(plain)
+}
+
+/// Holds the last version that it opened and no part of any other, so that the next costs only what
+/// has changed.
 #[derive(Default)]
 pub(crate) struct Opener {
     senders: BTreeMap<SiteId, Sender>,
-    opened: BTreeMap<SiteId, Opened>,
+    contributions: Vec<(SiteId, Digest)>,
+    own: Option<Arc<Contribution>>,
+    opened: BTreeMap<SiteId, Arc<Opened>>,
 }
 
 impl Opener {
@@ -65,118 +118,124 @@ impl Opener {
                 continue;
             };
             let keyring = copy.keyring(own.site);
-            if (self.senders.get(&site)).is_none_or(|known| known.keyring != keyring) {
+            if self.keyring(site) != Some(keyring) {
                 let key = own.identity.unwrap_key(&copy.wrapped);
                 self.senders.insert(site, Sender { keyring, key });
             }
         }
     }
 
+    /// The keyring from which it has the sender key of `site`.
+    pub(crate) fn keyring(&self, site: SiteId) -> Option<Hash> {
+        Some(self.senders.get(&site)?.keyring)
+    }
+
     /// Opens a version whose name is known to be in the ledger. `others` are the hospitals that
-    /// belong, and `made` the site's own recent contributions.
-    pub(crate) fn open<'a>(
+    /// belong, and `made` finds the site's own recent contributions by name.
+    pub(crate) fn open(
         &mut self,
         own: Credentials,
         version: &Version,
+        covers: &Covers,
         others: &BTreeMap<SiteId, VerifyingKey>,
-        made: impl Iterator<Item = &'a Arc<Contribution>> + Clone,
-    ) -> Result<Members, Unopened> {
-        let (this_site, contributions) = (own.site, split(version)?);
-        let (mut members, mut opened) = (Members::default(), BTreeMap::new());
-        for (cover, name, sealed) in contributions {
-            let site = cover.site;
-            members.contributions.push((site, name));
-            if site == this_site {
+        made: impl Fn(Digest) -> Option<Arc<Contribution>>,
+    ) -> Result<(), Unopened> {
+        let spec = version.spec;
+        let unchanged = |site, cover| {
+            let before = self.opened.get(&site);
+            before.filter(|before| Arc::ptr_eq(&before.cover, cover) && before.spec == spec)
+        };
+        let named = |(&site, cover)| match unchanged(site, cover) {
+            Some(before) => (site, before.name),
+            None => (site, cover.name(site, spec)),
+        };
+        let contributions = covers.iter().map(named).collect_vec();
+        if version_name(spec, contributions.iter().map(|&(_, name)| name)) != version.name {
+            return Err(Unopened::Forged("its name is of other contributions"));
+        }
+        let (mut own_contribution, mut opened) = (None, BTreeMap::new());
+        for (&(site, name), cover) in contributions.iter().zip(covers.values()) {
+            if site == own.site {
                 // Members that stay at home are nowhere else. A site that has just started makes
                 // them again, or offers others.
-                let found = made.clone().find(|it| it.manifest.name(site) == name);
-                members.own = Some(Arc::clone(found.ok_or(Unopened::Early)?));
+                own_contribution = Some(made(name).ok_or(Unopened::Early)?);
                 continue;
             }
             // The signer may have been removed a moment ago, or this site admitted.
             let signer = others.get(&site).ok_or(Unopened::Early)?;
-            let contribution = self.open_one(own, signer, &cover, name, sealed)?;
-            match &contribution.plain {
-                Some(plain) => members.others.push((site, Arc::clone(plain))),
-                None => members.unreadable.push(site),
+            let sender = *self.senders.get(&site).ok_or(Unopened::Early)?;
+            let before = unchanged(site, cover);
+            if let Some(same) = before.filter(|before| before.sender.keyring == sender.keyring) {
+                opened.insert(site, Arc::clone(same));
+                continue;
             }
-            opened.insert(site, contribution);
+            let statement = statement(own.origin, name, sender.keyring, &cover.parts);
+            if !own.identity.verify(signer, &statement, &cover.signature) {
+                return Err(Unopened::Forged("its hospital did not sign a contribution"));
+            }
+            let mut contribution = Opened {
+                cover: Arc::clone(cover),
+                spec,
+                name,
+                sender,
+                plain: sender.key.map(|_| self.known_parts(site, cover)),
+            };
+            contribution.open_parts(&Parcels::new());
+            opened.insert(site, Arc::new(contribution));
         }
+        (self.contributions, self.own) = (contributions, own_contribution);
         self.opened = opened;
-        Ok(members)
+        Ok(())
     }
 
-    fn open_one(
-        &self,
-        own: Credentials,
-        signer: &VerifyingKey,
-        cover: &Cover,
-        name: Digest,
-        sealed: &[Part],
-    ) -> Result<Opened, Unopened> {
-        let &Sender { keyring, key } = self.senders.get(&cover.site).ok_or(Unopened::Early)?;
-        let digests: Vec<Digest> = sealed.iter().map(Part::digest).collect();
-        let before = self.opened.get(&cover.site);
-        let is_same = |it: &&Opened| (it.name, it.keyring, &it.sealed) == (name, keyring, &digests);
-        if let Some(same) = before.filter(is_same) {
-            return Ok(same.clone());
+    /// For each part of `cover`, its plain bytes if the hospital's last contribution had them too.
+    fn known_parts(&self, site: SiteId, cover: &Cover) -> Vec<Option<Part>> {
+        let before = self.opened.get(&site).into_iter();
+        let known: BTreeMap<Digest, &Part> = before
+            .flat_map(|before| before.cover.parts.iter().zip(before.plain.iter().flatten()))
+            .filter_map(|(part, plain)| Some((part.name, plain.as_ref()?)))
+            .collect();
+        let find = |part: &SealedPart| known.get(&part.name).copied().cloned();
+        cover.parts.iter().map(find).collect()
+    }
+
+    /// The site's own contribution to the version.
+    pub(crate) fn own(&self) -> Option<&Arc<Contribution>> {
+        self.own.as_ref()
+    }
+
+    /// The version's members that have yet to arrive.
+    pub(crate) fn missing(&self) -> impl Iterator<Item = Parcel> {
+        let parts = self.opened.values().flat_map(|opened| opened.missing());
+        parts.filter_map(SealedPart::parcel)
+    }
+
+    /// Opens those of `parcels` that the version lists.
+    pub(crate) fn take_in(&mut self, parcels: &Parcels) {
+        for site in parcels.keys().map(|parcel| parcel.site).sorted().dedup() {
+            if let Some(opened) = self.opened.get_mut(&site) {
+                Arc::make_mut(opened).open_parts(parcels);
+            }
         }
-        let members = &sealed[1..];
-        let statement = statement(own.origin, name, keyring, &cover.member_keys, members);
-        if !own.identity.verify(signer, &statement, &cover.signature) {
-            return Err(Unopened::Forged("its hospital did not sign a contribution"));
+    }
+
+    /// As much of the version as has arrived.
+    pub(crate) fn members(&self) -> Members {
+        let mut members = Members {
+            contributions: self.contributions.clone(),
+            own: self.own.clone(),
+            ..Members::default()
+        };
+        for (&site, opened) in &self.opened {
+            let Some(plain) = &opened.plain else {
+                members.unreadable.push(site);
+                continue;
+            };
+            let arrived = plain.iter().flatten().cloned();
+            members.others.push((site, arrived.collect()));
+            let missing = opened.missing().map(|part| (site, part.name));
+            members.missing.extend(missing);
         }
-        Ok(Opened {
-            name,
-            keyring,
-            sealed: digests,
-            plain: key.and_then(|key| decrypt_members(&key, cover, members, before)),
-        })
+        members
     }
-}
-
-/// A contribution's cover and name, and its parts: the cover and then the members.
-type Piece<'a> = (Cover, Digest, &'a [Part]);
-
-fn split(version: &Version) -> Result<Vec<Piece<'_>>, Unopened> {
-    let (mut contributions, mut rest) = (Vec::new(), &version.parts[..]);
-    while let Some(first) = rest.first() {
-        let cover: Cover = postcard::from_bytes(first.bytes())
-            .ok()
-            .filter(|cover: &Cover| cover.members < rest.len())
-            .ok_or(Unopened::Forged("it is malformed"))?;
-        let (name, parts);
-        (name, (parts, rest)) = (cover.name(version.spec), rest.split_at(1 + cover.members));
-        contributions.push((cover, name, parts));
-    }
-    if !contributions.is_sorted_by(|(one, ..), (next, ..)| one.site < next.site) {
-        return Err(Unopened::Forged("it has a hospital twice, or out of order"));
-    }
-    let names = contributions.iter().map(|&(_, name, _)| name);
-    if version_name(version.spec, names) != version.name {
-        return Err(Unopened::Forged("its name is of other contributions"));
-    }
-    Ok(contributions)
-}
-
-/// Members that were in the hospital's last contribution too are not decrypted again.
-fn decrypt_members(
-    sender_key: &Key,
-    cover: &Cover,
-    members: &[Part],
-    before: Option<&Opened>,
-) -> Option<Arc<[Part]>> {
-    let keys = decrypt(&cover_key(sender_key, cover.shared), &cover.member_keys)?;
-    let (keys, _) = keys.as_chunks();
-    let known: BTreeMap<&Digest, &Part> = (before.into_iter())
-        .filter_map(|before| Some(before.sealed[1..].iter().zip(before.plain.as_deref()?)))
-        .flatten()
-        .collect();
-    let open = |(key, member): (&Key, &Part)| match known.get(&member.digest()) {
-        Some(&plain) => Some(plain.clone()),
-        None => decrypt(key, member.bytes()).map(Part::new),
-    };
-    let plain: Arc<[Part]> = keys.iter().zip(members).map(open).collect::<Option<_>>()?;
-    let is_as_named = members_digest(keys.iter().copied().zip(plain.iter())) == cover.shared;
-    (is_as_named && plain.len() == members.len()).then_some(plain)
 }

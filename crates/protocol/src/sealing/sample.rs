@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Credentials, Keyring, KeyringTree, Opener, SealedContribution, Sealer};
 use crate::model::version_name;
-use crate::{Contribution, Digest, LogIndex, Part, SiteId, State, Version, encoded_bytes};
+use crate::{Contribution, Digest, LogIndex, Parcel, Part, SiteId, State, Version, encoded_bytes};
 
 /// What a member or a copy of a key counts for besides its bytes. However short it is, its reader
 /// must hash it.
@@ -57,8 +57,10 @@ impl Sample {
 
     /// Whether it is small enough to be sent, and to be opened between two requests for a lease.
     pub fn fits(&self) -> bool {
-        let parts = self.members.len() + self.keyring.0.len();
-        encoded_bytes(self) + parts * PART_OVERHEAD_BYTES <= Self::BYTES_MAX
+        let parts = self.members.len().max(self.contribution.parts.len()) + self.keyring.0.len();
+        // A member that is listed many times is sent once, but decrypted each time.
+        let bytes = encoded_bytes(self).max(self.contribution.relayed_bytes() as usize);
+        bytes + parts * PART_OVERHEAD_BYTES <= Self::BYTES_MAX
     }
 
     pub(crate) fn seal(
@@ -68,19 +70,18 @@ impl Sample {
         contribution: &Contribution,
     ) -> Self {
         let mut sealer = Sealer::new(own, readers);
-        let contribution = sealer.seal(own, contribution);
-        let members = contribution.members.iter().map(|it| it.bytes().clone());
+        let (contribution, parcels) = sealer.seal(own, contribution);
         Self {
             stamp,
             keyring: sealer.keyring(),
-            members: members.collect(),
+            members: parcels.into_values().collect(),
             contribution,
         }
     }
 
     /// The contribution's name and its shared members, if `site` signed it and it opens.
     pub(crate) fn open(
-        mut self,
+        self,
         own: Credentials,
         site: SiteId,
         others: &BTreeMap<SiteId, VerifyingKey>,
@@ -88,23 +89,22 @@ impl Sample {
         if !self.fits() {
             return None;
         }
-        self.contribution.members = self.members.into_iter().map(Part::new).collect();
         let (spec, name) = (self.stamp.candidate, self.contribution.manifest.name(site));
-        let cover = self.contribution.cover(site);
+        let covers = [(site, Arc::new(self.contribution.cover()))].into();
         let alone = Version {
             name: version_name(spec, [name].into_iter()),
             spec,
-            parts: [cover]
-                .into_iter()
-                .chain(self.contribution.members)
-                .collect(),
             ..Version::default()
         };
         let mut opener = Opener::default();
         let copy = KeyringTree::new(self.keyring).copy_for(own.site);
         opener.learn(own, vec![(site, copy)]);
-        let mut members = opener.open(own, &alone, others, [].iter()).ok()?;
-        Some((name, members.others.pop()?.1))
+        opener.open(own, &alone, &covers, others, |_| None).ok()?;
+        let named = |sealed| (Parcel::of(site, &sealed), sealed);
+        opener.take_in(&self.members.into_iter().map(named).collect());
+        let mut members = opener.members();
+        let (_, parts) = members.others.pop()?;
+        members.missing.is_empty().then_some((name, parts))
     }
 }
 

@@ -3,14 +3,17 @@
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use ed25519_dalek::VerifyingKey;
 use tamsin_transparency::Hash;
 
 use super::{
-    Credentials, Key, Keyring, SealedContribution, cover_key, encrypt, member_key, statement,
+    Body, Credentials, Key, Keyring, SealedContribution, SealedPart, encrypt, statement,
+    wrapping_key,
 };
 use crate::encoding::encode;
-use crate::{Contribution, Digest, Part, SiteId};
+use crate::model::{member_key, member_name};
+use crate::{Contribution, Digest, Parcel, Parcels, SiteId};
 
 /// One sender key, and what was last sealed under it.
 pub struct Sealer {
@@ -19,7 +22,7 @@ pub struct Sealer {
     keyring: Arc<Keyring>,
     root: Hash,
     /// The last contribution's ciphertexts, by the digest of their plain bytes.
-    sealed: HashMap<Digest, Part>,
+    sealed: HashMap<Digest, (Parcel, Bytes)>,
 }
 
 impl Sealer {
@@ -52,27 +55,39 @@ impl Sealer {
         Arc::clone(&self.keyring)
     }
 
-    /// Encrypts and signs the shared members. Those that stay at home are only named.
-    pub fn seal(&mut self, own: Credentials, contribution: &Contribution) -> SealedContribution {
+    /// Encrypts and signs the shared parts, and also returns those that travel apart. The members that
+    /// stay at home are only named.
+    pub fn seal(
+        &mut self,
+        own: Credentials,
+        contribution: &Contribution,
+    ) -> (SealedContribution, Parcels) {
         let (manifest, before) = (&contribution.manifest, std::mem::take(&mut self.sealed));
-        let (mut keys, mut members) = (Vec::new(), Vec::new());
+        let (mut parts, mut parcels) = (Vec::new(), Parcels::new());
         for plain in &contribution.parts.shared {
             let key = member_key(own.secret, plain);
-            let sealed = (before.get(&plain.digest()).cloned())
-                .unwrap_or_else(|| Part::new(encrypt(&key, plain.bytes())));
-            self.sealed.insert(plain.digest(), sealed.clone());
-            keys.extend(key);
-            members.push(sealed);
+            let (parcel, sealed) = before.get(&plain.digest()).cloned().unwrap_or_else(|| {
+                let sealed = encrypt(&key, plain.bytes()).into();
+                (Parcel::of(own.site, &sealed), sealed)
+            });
+            self.sealed.insert(plain.digest(), (parcel, sealed.clone()));
+            let body = if parts.len() < contribution.base_parts {
+                Body::Enclosed(sealed)
+            } else {
+                parcels.insert(parcel, sealed);
+                Body::Apart(parcel)
+            };
+            let name = member_name(&key, plain);
+            let key = encrypt(&wrapping_key(&self.sender_key, name), &key);
+            parts.push(SealedPart { name, key, body });
         }
-        let member_keys = encrypt(&cover_key(&self.sender_key, manifest.shared), &keys);
-        let name = manifest.name(own.site);
-        let statement = statement(own.origin, name, self.root, &member_keys, &members);
-        SealedContribution {
+        let statement = statement(own.origin, manifest.name(own.site), self.root, &parts);
+        let sealed = SealedContribution {
             manifest: manifest.clone(),
             keyring: self.root,
-            member_keys,
+            parts,
             signature: own.signer.sign(&statement),
-            members,
-        }
+        };
+        (sealed, parcels)
     }
 }

@@ -7,9 +7,9 @@ use ed25519_dalek::SigningKey;
 
 use super::*;
 use crate::governance::Governance;
-use crate::model::version_name;
+use crate::model::{member_key, version_name};
 use crate::site::Settings;
-use crate::{Contribution, Incarnation, Parts, Version};
+use crate::{Contribution, Incarnation, Parcel, Parcels, Part, Parts, Version};
 
 const SPEC: Digest = Digest([7; 32]);
 
@@ -37,35 +37,46 @@ fn hospitals(sites: &[u16]) -> BTreeMap<SiteId, VerifyingKey> {
     sites.iter().map(entry).collect()
 }
 
+/// The first of the `shared` parts is its base.
 pub(crate) fn contribution(site: u16, shared: &[&'static str]) -> Arc<Contribution> {
     let parts = Parts {
         shared: shared.iter().map(|&text| Part::new(text)).collect(),
         home: vec![Part::new("stays at home")],
     };
     let secret = settings(site).secret;
-    Arc::new(Contribution::new(
-        &secret,
-        SPEC,
-        1,
-        Vec::new(),
-        Vec::new(),
-        parts,
-    ))
+    let mut contribution = Contribution::new(&secret, SPEC, 1, Vec::new(), Vec::new(), parts);
+    contribution.base_parts = shared.len().min(1);
+    Arc::new(contribution)
 }
 
 /// All that a hub has of one site.
 #[derive(Clone)]
-pub(crate) struct Held {
+struct Held {
     site: SiteId,
     sealed: SealedContribution,
+    parcels: Parcels,
     keyring: Arc<Keyring>,
 }
 
-pub(crate) fn seal(site: u16, readers: &[u16], contribution: &Contribution) -> Held {
+impl Held {
+    fn spoil_base(&mut self) {
+        self.sealed.parts[0].body = Body::Enclosed("x".into());
+    }
+
+    fn spoil_member(&mut self) {
+        let parcel = Parcel::of(self.site, &"x".into());
+        self.sealed.parts[1].body = Body::Apart(parcel);
+        self.parcels.insert(parcel, "x".into());
+    }
+}
+
+fn seal(site: u16, readers: &[u16], contribution: &Contribution) -> Held {
     let mut sealer = Sealer::new(settings(site).credentials(), hospitals(readers));
+    let (sealed, parcels) = sealer.seal(settings(site).credentials(), contribution);
     Held {
         site: SiteId(site),
-        sealed: sealer.seal(settings(site).credentials(), contribution),
+        sealed,
+        parcels,
         keyring: sealer.keyring(),
     }
 }
@@ -78,22 +89,16 @@ fn resign(mut held: Held) -> Held {
     held
 }
 
-pub(crate) fn version(held: &[Held]) -> Version {
-    let parts = |held: &Held| {
-        [
-            vec![held.sealed.cover(held.site)],
-            held.sealed.members.clone(),
-        ]
-    };
+fn version(held: &[Held]) -> Version {
     Version {
         name: version_name(SPEC, held.iter().map(|it| it.sealed.manifest.name(it.site))),
         spec: SPEC,
-        parts: held.iter().flat_map(parts).flatten().collect(),
         ..Version::default()
     }
 }
 
-/// What site 1 makes of `version`, with the copies that the hub made for `recipient`.
+/// What site 1 makes of `version` before it has fetched anything, with the copies that the hub made
+/// for `recipient`.
 fn open_with(
     opener: &mut Opener,
     recipient: u16,
@@ -103,17 +108,20 @@ fn open_with(
     let copy = |it: &Held| KeyringTree::new(it.keyring.clone()).copy_for(SiteId(recipient));
     let copies = held.iter().map(|it| (it.site, copy(it)));
     opener.learn(settings(1).credentials(), copies.collect());
-    let made = [contribution(1, &["one"])];
-    opener.open(
-        settings(1).credentials(),
-        version,
-        &hospitals(&[2, 3]),
-        made.iter(),
-    )
+    let covers = held.iter().map(|one| (one.site, one.sealed.cover().into()));
+    let own = contribution(1, &["one"]);
+    let made = |name| (own.manifest.name(SiteId(1)) == name).then(|| Arc::clone(&own));
+    let (covers, others) = (covers.collect(), hospitals(&[2, 3]));
+    opener.open(settings(1).credentials(), version, &covers, &others, made)?;
+    Ok(opener.members())
 }
 
+/// The same once every member has arrived.
 fn open(held: &[Held]) -> Result<Members, Unopened> {
-    open_with(&mut Opener::default(), 1, held, &version(held))
+    let mut opener = Opener::default();
+    open_with(&mut opener, 1, held, &version(held))?;
+    held.iter().for_each(|one| opener.take_in(&one.parcels));
+    Ok(opener.members())
 }
 
 fn honest() -> [Held; 3] {
@@ -136,9 +144,7 @@ fn hospitals_read_each_other_and_a_hub_reads_nothing() {
     assert_eq!(texts(&members), [&b"two"[..], b"second", b"three"]);
     assert_eq!(members.own, Some(contribution(1, &["one"])));
 
-    let second = &held[1].sealed;
-    let mut seen = encode(&(second, &held[1].keyring));
-    seen.extend(second.members.iter().flat_map(|it| it.bytes().to_vec()));
+    let seen = encode(&(&held[1].sealed, &held[1].keyring, &held[1].parcels));
     let plain = Part::new("second");
     let key = member_key(&settings(2).secret, &plain);
     for secret in [&b"second"[..], b"stays at home", &plain.digest().0, &key] {
@@ -148,15 +154,15 @@ fn hospitals_read_each_other_and_a_hub_reads_nothing() {
 
 #[test]
 fn a_removal_changes_the_key_and_neither_the_name_nor_the_members() {
-    let plain = contribution(2, &["two"]);
+    let plain = contribution(2, &["two", "second"]);
     let (before, after) = (seal(2, &[1, 3], &plain), seal(2, &[1], &plain));
     assert_eq!(before.sealed.manifest, after.sealed.manifest);
-    assert_eq!(before.sealed.members, after.sealed.members);
+    assert_eq!(before.parcels, after.parcels);
 
     let old_key = key(3).unwrap_key(&before.keyring.0[1].1).unwrap();
     let reads = |held: &Held| {
-        let key = cover_key(&old_key, held.sealed.manifest.shared);
-        decrypt(&key, &held.sealed.member_keys).is_some()
+        let part = &held.sealed.parts[0];
+        decrypt(&wrapping_key(&old_key, part.name), &part.key).is_some()
     };
     assert!(reads(&before));
     let later = seal(2, &[1], &contribution(2, &["later"]));
@@ -168,10 +174,12 @@ fn a_removal_changes_the_key_and_neither_the_name_nor_the_members() {
 #[test]
 fn whatever_a_hub_changes_is_found_out() {
     type Tampering = fn(&mut [Held; 3]);
-    let tamperings: [(&str, Tampering); 6] = [
-        ("a member", |it| it[1].sealed.members[0] = Part::new("x")),
-        ("a member less", |it| _ = it[1].sealed.members.pop()),
-        ("the member keys", |it| it[1].sealed.member_keys[0] ^= 1),
+    let tamperings: [(&str, Tampering); 8] = [
+        ("a base", |held| held[1].spoil_base()),
+        ("a member", |held| held[1].spoil_member()),
+        ("a member less", |held| _ = held[1].sealed.parts.pop()),
+        ("a name", |held| held[1].sealed.parts[1].name.0[0] ^= 1),
+        ("a member key", |held| held[1].sealed.parts[1].key[0] ^= 1),
         ("the manifest", |it| it[1].sealed.manifest.slices = 2),
         ("a copy of the key", |it| {
             Arc::make_mut(&mut it[1].keyring).0[0].1.0[40] ^= 1
@@ -210,10 +218,10 @@ fn whatever_a_hub_changes_is_found_out() {
 fn a_hospital_that_signs_nonsense_is_left_out_and_the_rest_is_served() {
     type Lie = fn(&mut Held);
     let lies: [Lie; 5] = [
-        |it| it.sealed.members[0] = Part::new("x"),
-        |it| _ = it.sealed.members.pop(),
-        |it| it.sealed.members.push(Part::new("x")),
-        |it| it.sealed.member_keys[0] ^= 1,
+        Held::spoil_base,
+        Held::spoil_member,
+        |held| held.sealed.parts[0].key[0] ^= 1,
+        |held| held.sealed.parts[1].key[0] ^= 1,
         |it| Arc::make_mut(&mut it.keyring).0[0].1.0.clear(),
     ];
     for lie in lies {
@@ -227,12 +235,45 @@ fn a_hospital_that_signs_nonsense_is_left_out_and_the_rest_is_served() {
 
 #[test]
 fn a_hospital_cannot_put_other_bytes_under_a_name() {
-    let plain = Contribution {
-        manifest: contribution(2, &["two"]).manifest.clone(),
-        parts: contribution(2, &["other"]).parts.clone(),
-    };
-    let members = open(&[seal(2, &[1], &plain)]).unwrap();
-    assert_eq!(members.unreadable, [SiteId(2)]);
+    let named = seal(2, &[1], &contribution(2, &["two", "second"]));
+    let sender_key = key(1).unwrap_key(&named.keyring.0[0].1).unwrap();
+    let other = seal(2, &[1], &contribution(2, &["other", "other"]));
+    let other_key = member_key(&settings(2).secret, &Part::new("other"));
+    for place in 0..2 {
+        let mut liar = named.clone();
+        liar.parcels.extend(other.parcels.clone());
+        let part = &mut liar.sealed.parts[place];
+        part.body = other.sealed.parts[place].body.clone();
+        part.key = encrypt(&wrapping_key(&sender_key, part.name), &other_key);
+        assert_eq!(open(&[resign(liar)]).unwrap().unreadable, [SiteId(2)]);
+    }
+}
+
+#[test]
+fn a_base_opens_alone_and_only_members_that_the_version_lists_join_it() {
+    let mut opener = Opener::default();
+    let [first, second] = [
+        ["base", "kept", "tainted"],
+        ["new base", "kept", "retrained"],
+    ]
+    .map(|parts| [seal(2, &[1], &contribution(2, &parts))]);
+    let alone = open_with(&mut opener, 1, &first, &version(&first)).unwrap();
+    assert_eq!(texts(&alone), [b"base"]);
+    opener.take_in(&first[0].parcels);
+
+    open_with(&mut opener, 1, &second, &version(&second)).unwrap();
+    // An answer to an earlier fetch is still on its way.
+    opener.take_in(&first[0].parcels);
+    let (some, name) = (opener.members(), version(&second).name);
+    assert_eq!(texts(&some), [&b"new base"[..], b"kept"]);
+    assert_eq!(opener.missing().count(), 1);
+
+    opener.take_in(&second[0].parcels);
+    assert_eq!(texts(&opener.members())[2], b"retrained");
+    assert_eq!(opener.members().served_name(name), name);
+    let names = [&alone, &some].map(|members| members.served_name(name));
+    assert!(names[0] != names[1] && !names.contains(&name));
+    assert!(Version::is_served_as(name, names[1]));
 }
 
 #[test]
@@ -268,5 +309,5 @@ fn a_sample_of_countless_empty_members_is_not_opened() {
         assert!(crate::encoded_bytes(&sample) <= Sample::BYTES_MAX);
         (sample.open(settings(1).credentials(), SiteId(2), &hospitals(&[2]))).is_some()
     };
-    assert!(opens(1_000) && !opens(100_000));
+    assert!(opens(1_000) && !opens(30_000));
 }

@@ -10,6 +10,7 @@ use super::holdings::Holdings;
 use super::interface::{ClientRequest, Disk, Outcome, Output, Settings, Trouble, Verdict};
 use super::memory::{Memory, Note};
 use super::serving::Serving;
+use super::versions::Versions;
 use crate::governance::{Governance, Unsound};
 use crate::{
     CallId, Configuration, Digest, Millis, Pseudonym, Query, Receipt, Reply, SignedConfiguration,
@@ -41,6 +42,7 @@ pub(super) struct Core {
     pub(super) comparisons: u32,
     pub(super) serving: Serving,
     pub(super) exchange: Exchange,
+    pub(super) versions: Versions,
     pub(super) requests: BTreeMap<CallId, Pending>,
     pub(super) last_call: CallId,
     pub(super) last_batch: u64,
@@ -111,6 +113,11 @@ impl Core {
         membership.is_removed(self.settings.incarnation.site)
     }
 
+    /// The longest lease that the site accepts, whatever a hub says.
+    pub(super) fn lease_ms(&self) -> Millis {
+        self.governance.lease_ms().unwrap_or(self.settings.lease_ms)
+    }
+
     /// The other hospitals that belong.
     pub(super) fn others(&self) -> BTreeMap<SiteId, VerifyingKey> {
         let (own, membership) = (self.settings.incarnation.site, self.governance.membership());
@@ -123,7 +130,7 @@ impl Core {
     /// Ends every lease, and lets go of all that was learned from patients.
     pub(super) fn withdraw(&mut self) {
         self.serving.withdraw(&mut self.outputs);
-        self.exchange = Exchange::default();
+        (self.exchange, self.versions) = Default::default();
     }
 
     /// Passes changes to whom the site sets aside on to training.

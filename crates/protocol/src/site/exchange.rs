@@ -1,4 +1,4 @@
-//! The site's end of the relay: what it has offered, and the versions that come back.
+//! What the site has offered, for as long as a version may include it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -6,23 +6,29 @@ use std::sync::Arc;
 use ed25519_dalek::VerifyingKey;
 
 use super::interface::Settings;
-use crate::sealing::{KeyCopy, Members, Opener, Sealer, Unopened};
-use crate::{Contribution, LogIndex, SiteId, ToHub, Version};
+use crate::sealing::Sealer;
+use crate::{Contribution, Digest, Fetch, LogIndex, Parcels, Piece, SiteId, ToHub};
 
 /// A hub includes the same offer as before, or one of the last few. Should it name another, the site
 /// waits for the next version.
 const OFFERS_KEPT: usize = 32;
 
-/// It outlives a session, so that a new leader costs no new keys and no second decrypting.
+struct Offered {
+    /// The last pending erasure that it is clean of.
+    applied: LogIndex,
+    name: Digest,
+    contribution: Arc<Contribution>,
+    parcels: Parcels,
+}
+
+/// It outlives a session, so that a new leader costs no new keys and no second encrypting.
 #[derive(Default)]
 pub(super) struct Exchange {
     sealer: Option<Sealer>,
     /// Whether the hub of this session has the sealer's keyring.
     keyring_sent: bool,
-    /// The offers that a version may yet include, oldest first, each with the last pending erasure
-    /// that it is clean of.
-    offered: VecDeque<(LogIndex, Arc<Contribution>)>,
-    opener: Opener,
+    /// The offers that a version may yet include, oldest first.
+    offered: VecDeque<Offered>,
 }
 
 impl Exchange {
@@ -45,13 +51,19 @@ impl Exchange {
             (self.sealer).get_or_insert_with(|| Sealer::new(settings.credentials(), others));
         let is_new = !std::mem::replace(&mut self.keyring_sent, true);
         let keys = is_new.then(|| ToHub::Keys(sealer.keyring()));
+        let (sealed, parcels) = sealer.seal(settings.credentials(), &contribution);
         let offer = ToHub::Offer {
             applied,
-            contribution: Arc::new(sealer.seal(settings.credentials(), &contribution)),
+            contribution: Arc::new(sealed),
         };
-        self.offered
-            .retain(|(_, old)| old.manifest != contribution.manifest);
-        self.offered.push_back((applied, contribution));
+        let name = contribution.manifest.name(settings.incarnation.site);
+        self.offered.retain(|old| old.name != name);
+        self.offered.push_back(Offered {
+            applied,
+            name,
+            contribution,
+            parcels,
+        });
         if self.offered.len() > OFFERS_KEPT {
             // The oldest stays: a hub goes on including it while the site is over its quota.
             self.offered.remove(1);
@@ -59,30 +71,29 @@ impl Exchange {
         keys.into_iter().chain([offer])
     }
 
-    pub(super) fn learn(&mut self, settings: &Settings, copies: Vec<(SiteId, Option<KeyCopy>)>) {
-        self.opener.learn(settings.credentials(), copies);
+    pub(super) fn find(&self, name: Digest) -> Option<Arc<Contribution>> {
+        let offer = self.offered.iter().find(|offer| offer.name == name)?;
+        Some(Arc::clone(&offer.contribution))
     }
 
-    pub(super) fn open(
+    pub(super) fn answer(&self, fetch: &Fetch) -> Vec<Piece> {
+        let offered = || self.offered.iter();
+        fetch.answer(|parcel| offered().find_map(|offer| offer.parcels.get(parcel)))
+    }
+
+    /// A version has `included` this of the site. What no version will go back to may owe something to
+    /// erased patients, so it is let go.
+    pub(super) fn drop_superseded(
         &mut self,
-        settings: &Settings,
-        others: &BTreeMap<SiteId, VerifyingKey>,
-        version: &Version,
+        included: Option<&Arc<Contribution>>,
         last_erasure: LogIndex,
-    ) -> Result<Members, Unopened> {
-        let made = self.offered.iter().map(|(_, made)| made);
-        let members = (self.opener).open(settings.credentials(), version, others, made)?;
-        // What no version will go back to may owe something to erased patients, so it is let go.
-        let superseded = self
-            .offered
-            .iter()
-            .position(|(applied, made)| match &members.own {
-                Some(own) => Arc::ptr_eq(own, made),
-                None => *applied >= last_erasure,
-            });
+    ) {
+        let superseded = self.offered.iter().position(|offer| match included {
+            Some(included) => Arc::ptr_eq(included, &offer.contribution),
+            None => offer.applied >= last_erasure,
+        });
         self.offered
             .drain(..superseded.unwrap_or(self.offered.len()));
-        Ok(members)
     }
 }
 
@@ -90,7 +101,7 @@ impl Exchange {
 mod tests {
     use super::*;
     use crate::Part;
-    use crate::sealing::tests::{contribution, seal, settings, version};
+    use crate::sealing::tests::{contribution, settings};
 
     #[test]
     fn a_site_that_is_withdrawn_lets_go_of_what_saw_erased_patients() {
@@ -99,8 +110,7 @@ mod tests {
         for (applied, offer) in [0, 7].into_iter().zip(&offers) {
             _ = exchange.offer(&settings, BTreeMap::new(), applied, Arc::clone(offer));
         }
-        let without = exchange.open(&settings, &BTreeMap::new(), &version(&[]), 7);
-        assert!(without.is_ok());
+        exchange.drop_superseded(None, 7);
         assert_eq!(offers.each_ref().map(Arc::strong_count), [1, 2]);
     }
 
@@ -108,11 +118,12 @@ mod tests {
     fn the_offer_that_versions_go_on_including_is_never_forgotten() {
         let (mut exchange, settings) = (Exchange::default(), settings(1));
         let paid = contribution(1, &["paid for"]);
-        let held = [seal(1, &[], &paid)];
+        let name = paid.manifest.name(SiteId(1));
         _ = exchange.offer(&settings, BTreeMap::new(), 0, paid);
         for number in 0..2 * OFFERS_KEPT {
-            let opened = exchange.open(&settings, &BTreeMap::new(), &version(&held), 0);
-            assert!(opened.is_ok(), "after {number} more offers");
+            let included = exchange.find(name);
+            assert!(included.is_some(), "after {number} more offers");
+            exchange.drop_superseded(included.as_ref(), 0);
             let mut unpaid = Contribution::clone(&contribution(1, &[]));
             unpaid.manifest.home = Part::new(number.to_string()).digest();
             _ = exchange.offer(&settings, BTreeMap::new(), 0, unpaid.into());

@@ -127,6 +127,23 @@ impl Holdings {
         !self.roster.contains(&pseudonym.0) && !self.erased.contains(&pseudonym)
     }
 
+    /// The roster as the next welcome will probably list it. A mistake here only lengthens that welcome.
+    pub(super) fn expected_listings(&self) -> Vec<(Pseudonym, RosterStatus)> {
+        let status = |pseudonym| match self.owed.get(&pseudonym) {
+            Some(Some(Claim::Purged)) => RosterStatus::Purged,
+            Some(_) => RosterStatus::Owed,
+            None if self.erased.contains(&pseudonym) => RosterStatus::Attested,
+            None => {
+                let confirmed = self.confirmed.get(&pseudonym);
+                RosterStatus::Held(confirmed.map(|holding| holding.seal(&self.secret)))
+            }
+        };
+        let pseudonyms = self.roster.iter().map(|bytes| Pseudonym(*bytes));
+        pseudonyms
+            .map(|pseudonym| (pseudonym, status(pseudonym)))
+            .collect()
+    }
+
     pub(super) fn root(&self) -> Hash {
         self.roster.root()
     }

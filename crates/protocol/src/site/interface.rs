@@ -33,7 +33,7 @@ pub struct Settings {
     pub identity: Box<dyn Identity>,
     /// The site's own secret.
     pub secret: [u8; 32],
-    /// The longest lease that the site accepts, whatever a hub says.
+    /// The length of a lease at the founding.
     pub lease_ms: Millis,
 }
 
@@ -157,6 +157,7 @@ pub enum Output {
     Attested(Vec<Pseudonym>),
     /// Serves new predictions from this version, leased until then. Once nothing can answer from it
     /// any more, the driver calls [`Site::released`]. A fence waits for those before `watermark`.
+    /// A version is installed again, and so released again, as more of its members arrive.
     Install {
         version: Version,
         members: Members,
@@ -167,6 +168,17 @@ pub enum Output {
     Extend { watermark: LogIndex, until: Millis },
     /// Ends every lease at once. No later [`Output::Extend`] covers the versions installed so far.
     Withdraw,
+}
+
+/// How far a site has come with stopping.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Leaving {
+    /// No new prediction gets a model, and some that had begun still hold one.
+    Finishing,
+    /// The last prediction has ended, and the site tells each hub that greets it.
+    Ended,
+    /// A leader has heard that.
+    Heard,
 }
 
 /// Something that an operator should know.

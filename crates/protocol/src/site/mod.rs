@@ -10,12 +10,14 @@ mod exchange;
 mod expected;
 mod holdings;
 mod interface;
+mod leaving;
 mod memory;
 mod recovery;
 mod requests;
 mod samples;
 mod serving;
 mod session;
+mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -25,16 +27,19 @@ use self::exchange::Exchange;
 use self::expected::Standing;
 use self::holdings::Holdings;
 use self::interface::Verdict;
-pub use self::interface::{ClientRequest, Disk, Outcome, Output, Recalled, Settings, Trouble};
+pub use self::interface::{
+    ClientRequest, Disk, Leaving, Outcome, Output, Recalled, Settings, Trouble,
+};
 pub use self::memory::{Memory, Note};
 use self::recovery::{History, Recovery};
 use self::serving::Serving;
 use self::session::Session;
+use self::versions::Versions;
 use crate::governance::{Governance, Membership};
 use crate::systems::Declarations;
 use crate::{
     Bookmark, CallId, Contribution, Digest, Hello, Holding, LogIndex, Millis, Pseudonym, Purge,
-    SignedHead, SiteId, ToHub, ToSite, TrainingPlans, Welcome,
+    RosterStatus, RosterSummary, SignedHead, SiteId, ToHub, ToSite, TrainingPlans, Welcome,
 };
 
 /// How often a site asks for a lease, which is also how the hub knows that it lives.
@@ -53,9 +58,14 @@ enum Link {
 pub struct Site {
     core: Core,
     link: Link,
+    /// The roster that the last hello summarized, until the welcome has come.
+    expected_roster: Vec<(Pseudonym, RosterStatus)>,
     asked_at: Option<Millis>,
     /// The time of the last [`Site::advance`].
     advanced_at: Millis,
+    /// The runs of this site whose leases it gives up.
+    ended_runs: Vec<u64>,
+    leaving: Option<Leaving>,
 }
 
 impl Site {
@@ -89,6 +99,7 @@ impl Site {
             comparisons: 0,
             serving: Serving::default(),
             exchange: Exchange::default(),
+            versions: Versions::default(),
             requests: BTreeMap::new(),
             last_call: 0,
             last_batch: 0,
@@ -105,8 +116,11 @@ impl Site {
         Self {
             core,
             link: Link::Down,
+            expected_roster: Vec::new(),
             asked_at: None,
             advanced_at: 0,
+            ended_runs: Vec::new(),
+            leaving: None,
         }
     }
 
@@ -124,6 +138,7 @@ impl Site {
         if core.serving.is_leased(asked_at) {
             core.send(ToHub::Renew { asked_at });
         }
+        self.expected_roster = core.holdings.expected_listings();
         let hello = Hello {
             incarnation: core.settings.incarnation,
             head: core.memory.head,
@@ -132,8 +147,14 @@ impl Site {
             has_unnoted_records: core.has_unnoted_records.unwrap_or(true),
             witnessed: core.memory.witnessed,
             may_have_forgotten: core.memory.may_have_forgotten,
+            roster: RosterSummary::of(&self.expected_roster),
         };
         core.send(ToHub::Hello(hello));
+        let held = core.versions.held();
+        if !held.is_empty() {
+            core.send(ToHub::Holds(held));
+        }
+        self.name_ended_runs();
     }
 
     /// The link to the leading hub has broken. The lease runs on, and client requests wait for the
@@ -144,26 +165,37 @@ impl Site {
 
     /// A message has arrived from the hub that last greeted, and any head in it is signed by a hub.
     pub fn receive(&mut self, now: Millis, message: ToSite, disk: &dyn Disk) {
+        if self.leaving.is_some() {
+            return self.receive_while_leaving(&message);
+        }
         let verdict = match (&mut self.link, message) {
             (Link::Down, _) => return,
-            (Link::Greeted, ToSite::Welcome(welcome)) => self
-                .core
-                .begin(*welcome, disk)
-                .map(|link| (self.link, self.asked_at) = (link, None)),
+            (Link::Greeted, ToSite::Welcome(mut welcome)) => {
+                let expected = std::mem::take(&mut self.expected_roster);
+                welcome.roster = welcome.omitted.restore(welcome.roster, &expected);
+                self.core
+                    .begin(*welcome, disk)
+                    .map(|link| (self.link, self.asked_at) = (link, None))
+            }
             (
                 Link::Greeted,
                 ToSite::Renewal {
                     asked_at,
+                    lease_ms,
                     watermark,
                 },
             ) => {
                 let core = &mut self.core;
-                return (core.serving).renew(&mut core.outputs, now, asked_at, watermark);
+                let lease_ms = lease_ms.min(core.lease_ms());
+                return core
+                    .serving
+                    .renew(&mut core.outputs, now, asked_at, lease_ms, watermark);
             }
             // The last renewals arrive behind the welcome.
-            (_, ToSite::Renewal { .. } | ToSite::Coming(_)) => return,
+            (_, ToSite::Renewal { .. }) => return,
             (Link::Greeted, ToSite::Awaiting(sites)) => {
                 self.core.withdraw();
+                self.core.send(ToHub::Holds(Vec::new()));
                 self.core.trouble = Some(Trouble::Awaiting(sites));
                 return;
             }
@@ -176,6 +208,11 @@ impl Site {
         if let Err(trouble) = verdict {
             self.end_session(trouble);
         }
+    }
+
+    /// The roster that the last hello summarized, from which [`Welcome::omitted`] is filled in.
+    pub fn expected_roster(&self) -> &[(Pseudonym, RosterStatus)] {
+        &self.expected_roster
     }
 
     fn end_session(&mut self, trouble: Option<Trouble>) {
@@ -284,6 +321,9 @@ impl Site {
     /// Does all that has become possible. Call it after every batch of input, and as time passes.
     pub fn advance(&mut self, now: Millis, disk: &dyn Disk) {
         self.advanced_at = now;
+        if self.leaving.is_some() {
+            return self.advance_leaving();
+        }
         let core = &mut self.core;
         core.has_unnoted_records.get_or_insert_with(|| {
             (disk.holdings().iter()).any(|(pseudonym, _)| !core.memory.roster.contains(pseudonym))
@@ -304,7 +344,7 @@ impl Site {
         };
         if self
             .asked_at
-            .is_none_or(|asked_at| now >= asked_at + ASK_MS.min(core.settings.lease_ms / 8))
+            .is_none_or(|asked_at| now >= asked_at + ASK_MS.min(core.lease_ms() / 8))
         {
             self.asked_at = Some(now);
             core.send(match asking {
@@ -382,6 +422,11 @@ impl Site {
         self.head().map_or(0, |signed| signed.head.epoch)
     }
 
+    /// The length of a lease that the hospitals have agreed on, as this site has verified it.
+    pub fn lease_ms(&self) -> Millis {
+        self.core.lease_ms()
+    }
+
     /// How many hubs were voting, as last heard.
     pub fn hubs_voting(&self) -> u32 {
         self.core.hubs_voting
@@ -417,6 +462,11 @@ impl Site {
             .then(|| self.core.holdings.missing(held))
     }
 
+    /// Whether the newest version that the site could open is installed, with all its members.
+    pub fn has_all_members(&self) -> bool {
+        self.core.versions.is_whole()
+    }
+
     /// The log index of the newest version, if it holds the site's latest contribution and nothing
     /// is owed.
     pub fn settled_at(&self) -> Option<LogIndex> {
@@ -435,7 +485,9 @@ impl Core {
     fn begin(&mut self, welcome: Welcome, disk: &dyn Disk) -> Verdict<Link> {
         let (on_disk, rivals) = (disk.holdings(), disk.rivals());
         let has_head = self.memory.head.is_some();
-        let history = History::open(self, &welcome)?;
+        let stored = on_disk.iter().chain(&rivals);
+        let mut known = BTreeSet::from_iter(stored.map(|&(pseudonym, _)| pseudonym));
+        let history = History::open(self, &welcome, &known)?;
         if !welcome.vouched && (welcome.halted || !history.is_consistent()) {
             // Another history may take them back.
             self.erased_strays.clear();
@@ -445,13 +497,7 @@ impl Core {
             .iter()
             .map(|&(pseudonym, _)| pseudonym)
             .collect();
-        let known: BTreeSet<Pseudonym> = on_disk
-            .iter()
-            .chain(&rivals)
-            .map(|(pseudonym, _)| pseudonym)
-            .chain(&self.memory.roster)
-            .copied()
-            .collect();
+        known.extend(&self.memory.roster);
         let (erased, strays): (Vec<Pseudonym>, Vec<_>) =
             (known.difference(&listed)).partition(|stray| self.erased_strays.contains(stray));
         let (site, secret) = (self.settings.incarnation.site, self.settings.secret);

@@ -137,14 +137,7 @@ impl Enrolment {
     /// The hub has answered the call that enrols the new patients.
     fn answered(&mut self, core: &mut Core, reply: Reply) {
         match reply {
-            Reply::Done => {
-                core.holdings.enrol(&self.pseudonyms);
-                let notes = core.enrol(self.pseudonyms.drain(..));
-                if !notes.is_empty() {
-                    core.save(notes);
-                }
-                return;
-            }
+            Reply::Done => return core.holdings.enrol(&self.pseudonyms),
             // The client requests stay, and the next enrolment goes without these patients.
             Reply::Erased(pseudonyms) => core.holdings.refuse(&pseudonyms),
             refusal => refuse_loads(core, &self.requests, refusal),
@@ -152,10 +145,26 @@ impl Enrolment {
         self.requests.clear();
     }
 
+    /// Saves that the site may hold these loads' patients. A load that is refused never gets here, so
+    /// a ledger that loses its enrolment is not told later that the site held them.
+    fn remember_patients(&self, core: &mut Core) {
+        let mut enrolled = Vec::new();
+        for pending in self.requests.iter().filter_map(|id| core.requests.get(id)) {
+            if let ClientRequest::Enrol(pseudonyms) = &pending.request {
+                enrolled.extend(core.holdings.enrolled(pseudonyms));
+            }
+        }
+        let notes = core.enrol(enrolled.into_iter().map(|(pseudonym, _)| pseudonym));
+        if !notes.is_empty() {
+            core.save(notes);
+        }
+    }
+
     /// The hub has said whether the records may be written.
     fn checked(self, core: &mut Core, reply: Reply) {
         match reply {
             Reply::Done if self.call.is_none() => {
+                self.remember_patients(core);
                 for id in self.requests {
                     if let Some(Pending {
                         request: ClientRequest::Enrol(pseudonyms),

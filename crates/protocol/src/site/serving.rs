@@ -14,12 +14,30 @@ pub(super) struct Serving {
     /// That one, and older ones that a prediction in progress still holds.
     in_use: Vec<LogIndex>,
     leased_until: Millis,
-    /// The length of the last lease, and the version from which on it runs until `leased_until`.
-    terms: (Millis, LogIndex),
+    /// The version from which on the last lease runs until `leased_until`.
+    leased_from: LogIndex,
 }
 
 impl Serving {
-    /// `watermark` is the highest that the site has seen, so every lease so far covers the version.
+    /// The oldest version that the next lease will cover. `watermark` is the highest that the site has
+    /// seen.
+    fn oldest_covered(&self, watermark: LogIndex) -> LogIndex {
+        watermark.max(self.leased_from)
+    }
+
+    /// Whether a version is installed that no further lease will cover.
+    pub(super) fn is_outdated(&self, watermark: LogIndex) -> bool {
+        let oldest = self.oldest_covered(watermark);
+        self.newest.is_some_and(|newest| newest < oldest)
+    }
+
+    /// Whether every lease so far covers `version`. It may be installed again, with more members.
+    pub(super) fn may_install(&self, version: &Version, watermark: LogIndex) -> bool {
+        version.log_index >= self.oldest_covered(watermark)
+            && self.newest <= Some(version.log_index)
+    }
+
+    /// Call it only if the site [may](Self::may_install).
     pub(super) fn install(
         &mut self,
         outputs: &mut Vec<Output>,
@@ -27,16 +45,14 @@ impl Serving {
         members: Members,
         watermark: LogIndex,
     ) {
-        if version.log_index >= watermark && self.newest < Some(version.log_index) {
-            self.newest = Some(version.log_index);
-            self.in_use.push(version.log_index);
-            outputs.push(Output::Install {
-                version,
-                members,
-                watermark,
-                until: self.leased_until,
-            });
-        }
+        self.newest = Some(version.log_index);
+        self.in_use.push(version.log_index);
+        outputs.push(Output::Install {
+            version,
+            members,
+            watermark,
+            until: self.leased_until,
+        });
     }
 
     /// A lease counts from the asking, because the site cannot know how long the grant was under
@@ -48,7 +64,7 @@ impl Serving {
         lease_ms: Millis,
         watermark: LogIndex,
     ) {
-        self.terms = (lease_ms, watermark);
+        self.leased_from = watermark;
         self.leased_until = self
             .leased_until
             .max(asked_at + lease_ms - lease_ms / DRIFT_DIVISOR);
@@ -62,27 +78,21 @@ impl Serving {
         now < self.leased_until
     }
 
-    /// Whether the last lease covers no version that is installed.
-    pub(super) fn awaits_version(&self) -> bool {
-        let (_, leased_from) = self.terms;
-        self.newest < Some(leased_from)
-    }
-
     /// Never brings back a lease that has run out, not even that of one old version.
     pub(super) fn renew(
         &mut self,
         outputs: &mut Vec<Output>,
         now: Millis,
         asked_at: Millis,
+        lease_ms: Millis,
         watermark: LogIndex,
     ) {
-        let (lease_ms, leased_from) = self.terms;
         if self.is_leased(now) {
             self.grant(
                 outputs,
                 asked_at.min(now),
                 lease_ms,
-                watermark.max(leased_from),
+                watermark.max(self.leased_from),
             );
         }
     }

@@ -1,6 +1,6 @@
 //! One conversation with a leading hub, from its welcome on.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use tamsin_transparency::{Hash, Head};
@@ -10,16 +10,17 @@ use super::holdings::CatchUp;
 use super::interface::{Disk, Output, Recalled, Trouble, Verdict};
 use super::recovery::{History, Restoring};
 use crate::hub::CALL_PATIENTS_MAX;
-use crate::sealing::Unopened;
 use crate::{
     Attestation, Call, CallId, Claim, Contribution, Digest, LogIndex, Millis, Pseudonym, Purge,
-    Receipt, Reply, RosterSignature, Seal, SignedHead, ToHub, ToSite, TrainingPlans, Version,
-    Welcome,
+    Receipt, Reply, RosterSignature, Seal, SignedHead, ToHub, ToSite, TrainingPlans, Welcome,
 };
 
 /// How long a purge waits for its retraining, so that one signature can cover both. A learner that
 /// subtracts needs a few milliseconds.
 const ONE_SIGNATURE_MS: Millis = 250;
+
+/// A site that is further behind than this many low watermarks signs for none of the older ones.
+const EARLIER_HEADS_MAX: usize = 64;
 
 /// The one enrolment in flight. There is only one, because each commits to the roster after the
 /// last.
@@ -51,7 +52,6 @@ pub(super) struct Session {
     /// The last asking before an operator consented to a recovery. A grant for a later one shows that
     /// there is nothing to recover.
     consented_after: Option<Millis>,
-    lease_ms: Millis,
     /// Each batch of erasures handed to training, with the log index of the last erasure that it
     /// covers. Nothing from an older batch can be offered.
     batches: VecDeque<(u64, LogIndex)>,
@@ -59,13 +59,13 @@ pub(super) struct Session {
     /// Purges whose retraining may yet overtake them, oldest first, and when each is due.
     unsent_purges: VecDeque<(Millis, Vec<Purge>)>,
     unsent_retrained: Vec<Purge>,
+    /// The patients of each attestation of retraining that is on its way into the ledger, by its root.
+    attesting: BTreeMap<Hash, Vec<Pseudonym>>,
     /// The batch and name of the latest contribution.
     latest: Option<(u64, Digest)>,
-    /// The newest version, until the site has been able to open it.
-    unopened: Option<Version>,
-    /// The name of the site's contribution in the last version that it opened.
-    included: Option<Digest>,
     cosigned_watermark: Option<LogIndex>,
+    /// The last head under each of the latest low watermarks but the present one, newest first.
+    earlier_heads: VecDeque<Head>,
     /// A roster snapshot not yet answered: its head, and the root of the roster at that head.
     roster_snapshot: Option<(Head, Hash)>,
 }
@@ -80,12 +80,12 @@ impl Session {
     ) -> Self {
         let Welcome {
             halted,
-            lease_ms,
-            configuration,
             last_erasure,
             set_aside,
             ..
         } = welcome;
+        let configuration = core.memory.configuration.as_ref();
+        let configuration = configuration.expect("a welcome is refused unless it leaves one");
         let (plans, removed) = (configuration.configuration.plans.clone(), core.is_removed());
         let mut session = Self {
             history,
@@ -99,19 +99,19 @@ impl Session {
             requests_sent: 0,
             asked_at: None,
             consented_after: None,
-            lease_ms: lease_ms.min(core.settings.lease_ms),
             batches: VecDeque::new(),
             unsent_offer: None,
             unsent_purges: VecDeque::new(),
             unsent_retrained: Vec::new(),
+            attesting: BTreeMap::new(),
             latest: None,
-            unopened: None,
-            included: None,
             cosigned_watermark: None,
+            earlier_heads: VecDeque::new(),
             roster_snapshot: None,
         };
         core.trouble = None;
         core.exchange.begin_session();
+        core.versions.begin_session();
         core.outputs
             .extend([Output::Follow(plans), Output::Attested(catch_up.attested)]);
         core.reset_set_aside(set_aside, &catch_up.to_erase);
@@ -144,18 +144,22 @@ impl Session {
     pub(super) fn receive(&mut self, core: &mut Core, now: Millis, message: ToSite) -> Verdict {
         match message {
             ToSite::Head { head, proof } => {
-                // No version is installed below a watermark that the site has heard of. So if the
-                // lease needs the version that has just arrived, this is the last chance.
-                if head.head.watermark > self.head().watermark && core.serving.awaits_version() {
-                    self.open_version(core)?;
+                if head.head.watermark > self.head().watermark {
+                    // No version is installed below a watermark that the site has heard of, so this is
+                    // the last chance for the one that has just arrived.
+                    self.follow_versions(core, now)?;
+                    self.earlier_heads.truncate(EARLIER_HEADS_MAX);
+                    self.earlier_heads.push_front(self.head());
                 }
                 return self.history.extend(core, head, &proof);
             }
             ToSite::Grant { .. } | ToSite::Keys(_) | ToSite::Version { .. } if self.removed => {}
+            ToSite::Pieces(_) if self.removed => {}
             // Only the site knows whether its disk is fit to serve, and it says so by asking.
             ToSite::Grant { asked_at, .. } if Some(asked_at) > self.asked_at => return Err(None),
             ToSite::Grant {
                 asked_at,
+                lease_ms,
                 watermark,
                 hubs_voting,
             } => {
@@ -163,8 +167,9 @@ impl Session {
                 if self.consented_after.take_if(|at| *at < asked_at).is_some() {
                     core.recovery = None;
                 }
+                let lease_ms = lease_ms.min(core.lease_ms());
                 core.serving
-                    .grant(&mut core.outputs, asked_at, self.lease_ms, watermark);
+                    .grant(&mut core.outputs, asked_at, lease_ms, watermark);
                 // The newer the heads that sites have saved, the smaller a rollback that they can
                 // miss.
                 if core.saved != core.memory.head {
@@ -191,7 +196,8 @@ impl Session {
                     replaces_all,
                 });
             }
-            ToSite::Attested(pseudonyms) => {
+            ToSite::Attested(root) => {
+                let pseudonyms = self.attesting.remove(&root).unwrap_or_default();
                 pseudonyms
                     .iter()
                     .for_each(|&pseudonym| core.holdings.discharge(pseudonym));
@@ -199,11 +205,8 @@ impl Session {
             }
             ToSite::Keys(copies) => {
                 // They are for the version that follows, and may not open the last.
-                if core.serving.awaits_version() {
-                    self.open_version(core)?;
-                }
-                self.unopened = None;
-                core.exchange.learn(&core.settings, copies);
+                self.follow_versions(core, now)?;
+                core.versions.learn(&core.settings, copies);
             }
             ToSite::Version {
                 version,
@@ -212,8 +215,11 @@ impl Session {
                 if !provenance.shows(&version, self.head()) {
                     return Err(Some(Trouble::Forged("the ledger does not have it")));
                 }
-                self.unopened = Some(version);
+                core.send(ToHub::Received(version.log_index));
+                return core.versions.receive(&version);
             }
+            ToSite::Fetch(fetch) => core.send(ToHub::Pieces(core.exchange.answer(&fetch))),
+            ToSite::Pieces(pieces) => return core.versions.receive_pieces(now, &pieces),
             ToSite::SignRoster => self.roster_snapshot = Some((self.head(), core.holdings.root())),
             ToSite::Configured(signed) => {
                 let (plans, others) = (signed.configuration.plans.clone(), core.others());
@@ -239,10 +245,10 @@ impl Session {
             ToSite::Reply(id, reply) => self.replied(core, now, id, reply),
             ToSite::Greeting
             | ToSite::Renewal { .. }
-            | ToSite::Coming(_)
             | ToSite::Welcome(_)
             | ToSite::Awaiting(_)
             | ToSite::Diverged
+            | ToSite::Farewell
             | ToSite::Renumbered(_)
             | ToSite::Decision(_) => {
                 return Err(None);
@@ -279,7 +285,7 @@ impl Session {
             self.send_offer(core);
             self.send_attestations(core, now);
         }
-        self.open_version(core)?;
+        self.follow_versions(core, now)?;
         // A removed hospital attests in any history, but endorses only one that continues its own.
         if self.history.is_consistent() {
             self.answer_roster_snapshot(core);
@@ -289,24 +295,26 @@ impl Session {
         Ok(core.caught_up)
     }
 
-    /// Opens only the newest of the versions that came together.
-    fn open_version(&mut self, core: &mut Core) -> Verdict {
-        // Around a change of model, a version of the old one may still be on its way.
-        let is_wanted = |it: &&Version| !self.removed && it.spec == self.plans.serving.spec.name();
-        let Some(version) = self.unopened.as_ref().filter(is_wanted) else {
+    /// Opens only the newest of the versions that came together, installs what is due, and asks for
+    /// missing members.
+    fn follow_versions(&self, core: &mut Core, now: Millis) -> Verdict {
+        if self.removed {
             return Ok(());
-        };
-        let (others, last_erasure) = (core.others(), self.last_erasure());
-        let members = match (core.exchange).open(&core.settings, &others, version, last_erasure) {
-            Ok(members) => members,
-            Err(Unopened::Early) => return Ok(()),
-            Err(Unopened::Forged(why)) => return Err(Some(Trouble::Forged(why))),
-        };
-        let site = core.settings.incarnation.site;
-        self.included = members.own.as_ref().map(|own| own.manifest.name(site));
-        let (version, watermark) = (version.clone(), self.head().watermark);
-        (core.serving).install(&mut core.outputs, version, members, watermark);
-        self.unopened = None;
+        }
+        // Around a change of model, a version of the old one may still be on its way.
+        let is_wanted = |spec| spec == self.plans.serving.spec.name();
+        if core.versions.unopened_spec().is_some_and(is_wanted) {
+            let (others, last_erasure) = (core.others(), self.last_erasure());
+            let (settings, offers) = (&core.settings, &mut core.exchange);
+            core.versions
+                .open(now, settings, &others, offers, last_erasure)?;
+        }
+        let (site, watermark) = (core.settings.incarnation.site, self.head().watermark);
+        core.versions
+            .install(now, site, watermark, &mut core.serving, &mut core.outputs);
+        if let Some(fetch) = core.versions.next_fetch(now) {
+            core.send(ToHub::Fetch(fetch));
+        }
         Ok(())
     }
 
@@ -318,9 +326,15 @@ impl Session {
         }
     }
 
+    /// Signs the newest head whose low watermark the site has left behind. While erasures keep coming,
+    /// a site that lags a little never gets as far as the very newest.
     fn cosign(&mut self, core: &mut Core) {
-        let (head, settings) = (self.head(), &core.settings);
-        if self.cosigned_watermark < Some(head.watermark) && core.serving.has_left(head.watermark) {
+        let heads = [self.head()]
+            .into_iter()
+            .chain(self.earlier_heads.iter().copied());
+        let mut unsigned = heads.take_while(|head| self.cosigned_watermark < Some(head.watermark));
+        if let Some(head) = unsigned.find(|head| core.serving.has_left(head.watermark)) {
+            let settings = &core.settings;
             self.cosigned_watermark = Some(head.watermark);
             core.send(ToHub::Cosign(SignedHead::sign(
                 head,
@@ -454,7 +468,7 @@ impl Session {
     }
 
     /// Signs for those of the patients of whom `claim` is news.
-    fn attest(&self, core: &mut Core, claim: Claim, mut purges: Vec<Purge>) {
+    fn attest(&mut self, core: &mut Core, claim: Claim, mut purges: Vec<Purge>) {
         for Purge { pseudonyms, .. } in &mut purges {
             pseudonyms.retain(|&pseudonym| core.holdings.attest(claim, pseudonym));
         }
@@ -469,12 +483,16 @@ impl Session {
                 &settings.origin,
                 &settings.signer,
             );
+            if claim == Claim::Retrained {
+                let patients = attestation.pseudonyms().collect();
+                self.attesting.insert(attestation.root, patients);
+            }
             core.send(ToHub::Attest(attestation));
         }
     }
 
     pub(super) fn is_settled(&self, core: &Core) -> bool {
-        let is_included = |(batch, name)| batch == core.last_batch && self.included == Some(name);
+        let is_included = |(batch, name)| batch == core.last_batch && core.versions.includes(name);
         self.latest.is_some_and(is_included)
             && core.holdings.owes_nothing()
             && core.comparisons == 0

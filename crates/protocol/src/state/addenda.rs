@@ -1,8 +1,8 @@
-//! The holders that turn up after an erasure is complete.
+//! The holders that turn up after an erasure is purged, whether or not it is complete.
 //!
 //! A hospital's backup can bring back a patient whom a lost ledger had forgotten, and a link can
 //! bring in a further identifier. The holder then owes the same work as any other, which
-//! [`Erasures`](super::Erasures) tracks. This module only records which complete erasures that work
+//! [`Erasures`](super::Erasures) tracks. This module only records which erasures that work
 //! is reported beside, and since when. A holder is known only from its own signed roster, so no
 //! hospital can open an addendum in another's name.
 
@@ -11,18 +11,11 @@ use itertools::Itertools;
 use super::State;
 use super::late_holdings::{Addenda, Moment, Progress, age, first_of};
 use crate::{
-    Addendum, CompletionDetail, CompletionTimes, LateHolding, LogIndex, Pseudonym, SiteId,
+    Addendum, CompletionDetail, CompletionTimes, Era, LateHolding, LogIndex, Pseudonym, SiteId,
 };
 
-/// A time shortly after `time_ms` that no nearby epoch chooses. Otherwise an addendum of a lost
-/// history could come back with the time of another one, and the two would become one.
-fn just_after(time_ms: u64, epoch: u64) -> u64 {
-    const EPOCHS: u64 = 16;
-    (time_ms + 1).next_multiple_of(EPOCHS) + epoch % EPOCHS
-}
-
 impl State {
-    /// Gives the complete `erasure` an addendum for `site`, unless it has one for `identifier`.
+    /// Gives `erasure` an addendum for `site`, unless it has one for `identifier`.
     pub(super) fn open_addendum(
         &mut self,
         now: Moment,
@@ -30,22 +23,21 @@ impl State {
         site: SiteId,
         identifier: Pseudonym,
     ) {
+        let root = self.tree.root().0;
         let mut holding = LateHolding {
             erasure,
             site,
             accepted_ms: now.time_ms.max(self.completed_ms(erasure).unwrap_or(0)),
+            opened_on: std::array::from_fn(|index| root[index]),
             identifier,
         };
         if self.addenda.like(holding).next().is_some() {
             return;
         }
-        // Even if the clock has gone back, this must not join an addendum of an earlier entry.
-        for (other, progress) in self.addenda.of(erasure) {
-            if other.site == site && other.accepted_ms >= holding.accepted_ms {
-                holding.accepted_ms = match progress.noted_at < now.log_index {
-                    true => just_after(other.accepted_ms, self.epoch().into()),
-                    false => other.accepted_ms,
-                };
+        // Wall clocks jump, but a hospital's addenda should still read in order.
+        for (other, _) in self.addenda.of(erasure) {
+            if other.site == site && other.opened_on != holding.opened_on {
+                holding.accepted_ms = holding.accepted_ms.max(other.accepted_ms + 1);
             }
         }
         let round = Some(self.erasures.round(identifier));
@@ -58,11 +50,21 @@ impl State {
             noted_at: now.log_index,
             round,
             times: None,
+            returned: Era::default(),
         };
         let erasure = self.erasures.get(holding.erasure);
         let is_asked = erasure.is_some_and(|erasure| erasure.asked);
         self.addenda.insert(holding, progress, is_asked);
         self.erasures.note_amendment(holding.erasure);
+    }
+
+    /// Whether what `era` said of `holding` [outranks](super::eras) what the ledger says.
+    pub(super) fn lacks_addendum(&self, holding: LateHolding, is_complete: bool, era: Era) -> bool {
+        self.addenda.holdings.get(&holding).is_none_or(|known| {
+            let standing = self.era_behind(known.noted_at, known.returned);
+            let was_complete = known.times.is_some();
+            self.may_replace(was_complete) && (era, is_complete) > (standing, was_complete)
+        })
     }
 
     /// Takes back part of an addendum that the ledger had lost.
@@ -71,6 +73,7 @@ impl State {
         now: Moment,
         holding: LateHolding,
         times: Option<CompletionTimes>,
+        era: Era,
     ) {
         if !self.addenda.holdings.contains_key(&holding) {
             // The hospital's roster may have come back first, and opened the same addendum anew.
@@ -89,7 +92,9 @@ impl State {
             }
             self.add_holding(now, holding, anew.and_then(|(_, progress)| progress.round));
         }
+        self.addenda.holdings[&holding].returned = era;
         if let Some(times) = times {
+            self.addenda.holdings[&holding].times = None;
             self.close(holding, times);
         }
     }
@@ -228,8 +233,10 @@ impl State {
         &self,
         erasure: Pseudonym,
     ) -> impl Iterator<Item = CompletionDetail> {
-        let holdings = self.addenda.of(erasure);
-        holdings.map(|(holding, progress)| CompletionDetail::Addendum(holding, progress.times))
+        self.addenda.of(erasure).map(|(holding, progress)| {
+            let era = self.era_behind(progress.noted_at, progress.returned);
+            CompletionDetail::Addendum(holding, progress.times, era)
+        })
     }
 
     pub(crate) fn addenda(&self) -> &Addenda {

@@ -3,18 +3,20 @@
 //! Its outcome is fixed in the entry that completes it, and a holder that it does not cover gets an
 //! [addendum](super::addenda). Sites keep a hub's receipt for each [`Completion`], and give it back
 //! to a ledger that has lost entries. A receipt never completes anything: the erasure takes its steps
-//! again, so that it has a certificate. But it ends with the receipt's times and outcome.
+//! again, so that it has a certificate. But it ends with the times and the outcome of the
+//! [account that stands](super::eras).
 
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
 
-use super::State;
 use super::late_holdings::Moment;
 use super::previews::Remainders;
+use super::reports::Reporter;
+use super::{ErasureKey, Located, State};
 use crate::{
-    Completion, CompletionDetail, CompletionTimes, Finding, LogIndex, PatientLink, Pseudonym,
-    SiteId, Subject,
+    Account, Completion, CompletionDetail, CompletionTimes, Finding, LogIndex, PatientLink,
+    Pseudonym, SiteId, Subject,
 };
 
 /// Taking back what the ledger has lost.
@@ -32,12 +34,11 @@ impl State {
         }
         let earlier = &mut self.earlier_completions;
         match detail {
-            CompletionDetail::Outcome(id, outcome) => earlier.outcomes.insert(id, outcome),
             CompletionDetail::Unsure { completed_ms, site } => {
                 earlier.unsure.insert((completed_ms, site), now.log_index);
             }
-            CompletionDetail::Addendum(holding, times) => {
-                self.restore_addendum(now, holding, times);
+            CompletionDetail::Addendum(holding, times, era) => {
+                self.restore_addendum(now, holding, times, era);
             }
         }
     }
@@ -51,13 +52,12 @@ impl State {
     pub(crate) fn lacks_detail(&self, detail: CompletionDetail) -> bool {
         let earlier = &self.earlier_completions;
         match detail {
-            CompletionDetail::Outcome(id, _) => {
-                earlier.outcomes.get(id).is_none() && !self.erasures.is_complete(id)
-            }
             CompletionDetail::Unsure { completed_ms, site } => {
                 earlier.unsure.get((completed_ms, site)).is_none()
             }
-            CompletionDetail::Addendum(holding, times) => self.addenda.lacks(holding, times),
+            CompletionDetail::Addendum(holding, times, era) => {
+                self.lacks_addendum(holding, times.is_some(), era)
+            }
         }
     }
 
@@ -67,29 +67,41 @@ impl State {
         let restored = self.earlier_completions.times.get(key);
         let restored_ms = restored.map(|times| times.completed_ms);
         let erasure = self.erasures.get(completion.pseudonym);
+        let erasure = erasure.filter(|_| self.earlier_ending(completion.pseudonym).is_none());
         let written_ms = erasure.and_then(|erasure| self.time_ms(erasure.completed));
         let mut known_ms = restored_ms.into_iter().chain(written_ms);
         known_ms.all(|known_ms| completion.times.completed_ms < known_ms)
     }
 
-    /// When the erasure of `pseudonym` was first complete in a lost history.
+    /// When the erasure of `pseudonym` was complete in a lost history.
     pub(crate) fn earlier_completion(&self, pseudonym: Pseudonym) -> Option<CompletionTimes> {
+        let account = self.earlier_completions.accounts.get(pseudonym);
+        if let Some(account) =
+            account.filter(|account| account.era.is_known() || account.ending.is_some())
+        {
+            return account.ending.map(|(times, _)| times);
+        }
+        // Earlier releases gave no accounts, and reported a completion before any site had saved it.
         let completions = self.earlier_completions.of(pseudonym);
-        completions.map(|(_, times)| times).min()
+        let follows_request = |times: &CompletionTimes| {
+            let erasure = self.erasures.get(pseudonym);
+            erasure.is_none_or(|erasure| erasure.accepted_ms <= times.completed_ms)
+        };
+        let times = completions.map(|(_, times)| times);
+        times.filter(follows_request).min()
     }
 
-    /// The outcome and the time of acceptance with which it was complete then.
-    pub(super) fn earlier_outcome(&self, pseudonym: Pseudonym) -> Option<(Finding, u64)> {
-        let completed_ms = self.earlier_completion(pseudonym)?.completed_ms;
-        let outcome = self.earlier_completions.outcomes.get(pseudonym);
-        outcome.filter(|&(_, accepted_ms)| accepted_ms <= completed_ms)
+    /// The times and the outcome in the account of `pseudonym` that the ledger has adopted.
+    pub(super) fn earlier_ending(
+        &self,
+        pseudonym: Pseudonym,
+    ) -> Option<(CompletionTimes, Finding)> {
+        self.earlier_completions.accounts.get(pseudonym)?.ending
     }
 
     /// What sites have given back of the completion of `pseudonym`. Those sites may drop their copies,
     /// so the keepers need these even while the erasure is taking its steps again.
     pub(super) fn given_back_of(&self, pseudonym: Pseudonym) -> impl Iterator<Item = Subject> {
-        let outcome = self.earlier_completions.outcomes.get(pseudonym);
-        let outcome = outcome.map(|outcome| CompletionDetail::Outcome(pseudonym, outcome));
         let earlier = self.earlier_completion(pseudonym).into_iter();
         let unsure = earlier.flat_map(move |CompletionTimes { completed_ms, .. }| {
             let sites = self
@@ -97,10 +109,7 @@ impl State {
                 .unsure_at(completed_ms, LogIndex::MAX);
             sites.map(move |site| CompletionDetail::Unsure { completed_ms, site })
         });
-        let details = self
-            .addendum_details(pseudonym)
-            .chain(outcome)
-            .chain(unsure);
+        let details = self.addendum_details(pseudonym).chain(unsure);
         let completions = self.earlier_completions.of(pseudonym);
         let completions = completions.map(move |(holder, times)| Completion {
             pseudonym,
@@ -119,29 +128,29 @@ impl State {
             || completions.any(|(holder, _)| holder.is_some())
     }
 
-    /// Whether a hospital held `pseudonym` in any history.
-    pub(crate) fn was_ever_held(&self, pseudonym: Pseudonym) -> bool {
-        self.holders_of(pseudonym).next().is_some() || self.was_held_earlier(pseudonym)
+    /// Whether a hospital held `key` in any history.
+    pub(crate) fn was_ever_held(&self, key: impl ErasureKey) -> bool {
+        self.holders_of(key).next().is_some() || self.was_held_earlier(key.pseudonym())
     }
 
-    pub(super) fn holders_of(&self, pseudonym: Pseudonym) -> impl Iterator<Item = SiteId> {
-        let attested = self.erasures.attestations(pseudonym).map(|(site, _)| site);
-        attested.chain(self.erasures.waiting_for(pseudonym))
+    pub(super) fn holders_of(&self, key: impl ErasureKey) -> impl Iterator<Item = SiteId> {
+        let attested = self.erasures.attestations(key).map(|(site, _)| site);
+        attested.chain(self.erasures.waiting_for(key))
     }
 
     /// What sites keep of the complete identifiers of these persons. Identifiers that earlier requests
     /// erased are included, or their holders would later seem to have turned up since.
-    pub(crate) fn completion_subjects(&self, erased: Vec<Pseudonym>) -> Vec<Subject> {
+    pub(crate) fn completion_subjects(&self, erased: Vec<Located>) -> Vec<Subject> {
         let mut seen = BTreeSet::new();
-        let persons = erased.into_iter().filter(|&pseudonym| {
-            let person = self.erasures.person_number(pseudonym);
+        let persons = erased.into_iter().filter(|&erased| {
+            let person = self.erasures.person_number(erased);
             person.is_none_or(|person| seen.insert(person))
         });
-        let members = persons.flat_map(|pseudonym| self.erasures.members(pseudonym));
-        let pseudonyms = members.map(|&(member, _)| member).unique().collect_vec();
+        let members = persons.flat_map(|erased| self.erasures.locate_members(erased));
         let (mut subjects, mut unsure) = (Vec::new(), BTreeSet::new());
-        for status in self.statuses(&pseudonyms).into_iter().flatten() {
-            let pseudonym = status.pseudonym;
+        let mut reporter = Reporter::new(self);
+        for erased in members.unique_by(|member| member.pseudonym) {
+            let (pseudonym, status) = (erased.pseudonym, reporter.unmarked_status(erased));
             // The details come first, so that whoever has a completion has them too.
             subjects.extend(self.addendum_details(pseudonym).map(Subject::Detail));
             let (Some(completed_ms), Some(purged_ms), Some(fenced_ms), Some(outcome)) = (
@@ -158,19 +167,23 @@ impl State {
                     subjects.push(Subject::Detail(detail));
                 }
             }
-            let holders = self.holders_of(pseudonym);
+            let holders = self.holders_of(erased);
             let in_time = holders.filter(|&site| !self.addenda.has_own(pseudonym, site));
             let mut holders: Vec<_> = in_time.map(Some).collect();
             if holders.is_empty() {
                 holders.push(None);
             }
-            let detail = CompletionDetail::Outcome(pseudonym, (outcome, status.accepted_ms));
-            subjects.push(Subject::Detail(detail));
             let times = CompletionTimes {
                 completed_ms,
                 purged_ms,
                 fenced_ms,
             };
+            subjects.push(Subject::Account(Account {
+                era: self.standing_era(erased),
+                request: self.erasures.request_at(erased),
+                origin: self.erasures.origin(erased),
+                ending: Some((times, outcome)),
+            }));
             subjects.extend(holders.into_iter().map(|holder| {
                 Subject::Completion(Completion {
                     pseudonym,
@@ -188,42 +201,38 @@ impl State {
     /// Fixes the outcome of each erasure that the entry being applied has completed.
     pub(super) fn conclude(&mut self, now: Moment, completions_before: usize) {
         let completed = self.erasures.completed_after(completions_before);
-        let lacks_outcome = |&pseudonym: &Pseudonym| {
-            let erasure = self.erasures.get(pseudonym);
-            erasure.is_some_and(|erasure| erasure.completed == now.log_index)
-        };
+        let lacks_outcome = |&erased: &Located| self.erasures.at(erased).completed == now.log_index;
         let completed = completed.filter(lacks_outcome).collect_vec();
         let mut remainders = Remainders::new(self);
-        let outcome = |&pseudonym: &Pseudonym| self.find_outcome(pseudonym, &mut remainders);
+        let outcome = |&erased: &Located| self.find_outcome(erased, &mut remainders);
         let outcomes = completed.iter().map(outcome).collect_vec();
-        for (&pseudonym, outcome) in completed.iter().zip(outcomes) {
-            self.erasures.set_outcome(pseudonym, outcome);
+        for (&erased, outcome) in completed.iter().zip(outcomes) {
+            self.erasures.set_outcome(erased, outcome);
         }
         // Its receipts may have come back only after its holders were assigned.
         if self.epoch() > 0 {
-            self.find_late_holders(now, &completed);
+            let amended = self.erasures.completed_after(completions_before);
+            let amended = amended.map(|erased| erased.pseudonym);
+            let complete = amended.filter(|&pseudonym| self.erasures.is_complete(pseudonym));
+            self.find_late_holders(now, &complete.collect_vec());
         }
     }
 
-    pub(super) fn find_outcome(
-        &self,
-        pseudonym: Pseudonym,
-        remainders: &mut Remainders,
-    ) -> Finding {
-        if let Some((outcome, _)) = self.earlier_outcome(pseudonym) {
+    pub(super) fn find_outcome(&self, erased: Located, remainders: &mut Remainders) -> Finding {
+        let pseudonym = erased.pseudonym;
+        if let Some((_, outcome)) = self.earlier_ending(pseudonym) {
             return outcome;
         }
         // The receipts of earlier releases name the holders, but not the outcome.
-        let members = self.erasures.members(pseudonym);
-        let mut members = members.map(|&(member, _)| member);
+        let mut located = self.erasures.locate_members(erased);
+        let mut members = located.clone().map(|member| member.pseudonym);
         let is_found = match self.earlier_completion(pseudonym) {
             Some(_) => members.any(|member| {
                 let is_covered = |site| self.covers(pseudonym, member, site);
                 self.was_held_earlier(member) || self.holders_of(member).any(is_covered)
             }),
             None => {
-                members.clone().any(|member| self.was_ever_held(member))
-                    || remainders.of(members).found
+                located.any(|member| self.was_ever_held(member)) || remainders.of(members).found
             }
         };
         match is_found {
@@ -232,7 +241,8 @@ impl State {
         }
     }
 
-    /// Opens an addendum for each holder of these erasures' persons that a completion does not cover.
+    /// Opens an addendum for each holder of these erasures' persons that a completion does not cover,
+    /// or else the purge.
     pub(super) fn find_late_holders(&mut self, now: Moment, erased: &[Pseudonym]) {
         for &erasure in erased {
             let was_complete = self.earlier_completion(erasure).is_some();
@@ -242,6 +252,9 @@ impl State {
             } else if was_complete {
                 self.erasures.stop_aging(erasure);
             } else if !self.erasures.is_complete(erasure) {
+                for (identifier, site) in self.erasures.late_for_purge(erasure) {
+                    self.open_addendum(now, erasure, site, identifier);
+                }
                 continue;
             }
             let members = self.erasures.members(erasure).map(|&(member, _)| member);
@@ -363,11 +376,11 @@ impl State {
         Some(returned)
     }
 
-    /// When the erasure of `pseudonym` was first complete, in any history.
-    pub(crate) fn completed_ms(&self, pseudonym: Pseudonym) -> Option<u64> {
-        let erasure = self.erasures.get(pseudonym)?;
+    /// When the erasure of `key` was first complete, in any history.
+    pub(crate) fn completed_ms(&self, key: impl ErasureKey) -> Option<u64> {
+        let erasure = self.erasures.get(key)?;
         let written_ms = self.time_ms(erasure.completed);
-        match self.earlier_completion(pseudonym) {
+        match self.earlier_completion(key.pseudonym()) {
             Some(times) => Some(times.completed_ms),
             None => written_ms.map(|written_ms| written_ms.max(erasure.accepted_ms)),
         }
@@ -382,7 +395,8 @@ impl State {
         let through = if completed == 0 {
             LogIndex::MAX
         } else {
-            completed
+            let adopted = self.earlier_completions.accounts.get(pseudonym);
+            adopted.map_or(completed, |account| account.log_index.max(completed))
         };
         self.earlier_completions
             .unsure_at(completed_ms, through)

@@ -44,7 +44,7 @@ struct Search<'a> {
     person: BTreeSet<Pseudonym>,
     /// What the person's charts assert now.
     asserted: Vec<Carrier>,
-    /// The identifiers of the erased people to whom the person was joined too late.
+    /// The identifiers of the erased people whose erasure this one [may continue](Self::may_continue).
     erased: BTreeSet<Pseudonym>,
     /// What those had asserted. A chart that came late must lead no further than an early one would.
     asserted_by_erased: Vec<Carrier>,
@@ -161,6 +161,15 @@ fn is_merge(one: &Carrier, other: &Carrier) -> bool {
     one.evidence.hospital == other.evidence.hospital && (one.is(Merged) || other.is(Merged))
 }
 
+/// Whether the number that `ours` carry names the chart of `other`. A merge names its chart by the
+/// number, and a hospital's own number stands for its chart.
+fn is_named(ours: &[Carrier], other: &Carrier) -> bool {
+    match ours.is_empty() {
+        true => other.evidence.is_local,
+        false => ours.iter().all(|own| is_merge(own, other)),
+    }
+}
+
 impl<'a> Search<'a> {
     fn new(state: &'a State, graph: &'a Graph, is_erased: &'a dyn Fn(Pseudonym) -> bool) -> Self {
         Self {
@@ -232,11 +241,15 @@ impl<'a> Search<'a> {
         }
     }
 
-    /// Whether a link, or a number that names a person, has joined the two since one was erased.
-    fn joined_late(&self, ends: [Pseudonym; 2]) -> bool {
-        let pair = self.graph.pair(ends);
+    /// Whether a link, or a number that names a person, has joined `member` to `erased` since that was
+    /// erased. For a chart without a date of birth, a draft that the erasure itself left counts too.
+    fn may_continue(&self, member: Pseudonym, erased: Pseudonym) -> bool {
+        let pair = self.graph.pair(ends(member, erased));
         let mut evidence = pair.evidence();
-        pair.standing().any(|word| word.list.late)
+        let mut own = self.graph.said_of(member, member).into_iter();
+        let lacks_birth_date = own.any(|own| !own.evidence.traits.has_birth_date());
+        pair.standing()
+            .any(|word| word.list.late || lacks_birth_date)
             && evidence
                 .all(|said| said.relation == Merged || said.relation == Number && said.names_person)
     }
@@ -249,7 +262,7 @@ impl<'a> Search<'a> {
         {
             for id in self.graph.neighbours(next).take(IDENTIFIERS_MAX) {
                 if (self.is_erased)(id)
-                    && (next != member || self.joined_late(ends(member, id)))
+                    && (next != member || self.may_continue(member, id))
                     && self.erased.insert(id)
                 {
                     self.asserted_by_erased.extend(self.graph.asserted_by(id));
@@ -304,7 +317,7 @@ impl<'a> Search<'a> {
         }
         let all = charts
             .into_iter()
-            .flat_map(|chart| self.graph.standing_of(chart, number));
+            .flat_map(|chart| self.claims_of(chart, number));
         let (ours, others) = all
             .filter(|carrier| counts(carrier.chart, carrier.evidence.relation))
             .partition(|carrier| self.person.contains(&carrier.chart));
@@ -313,6 +326,21 @@ impl<'a> Search<'a> {
             ours,
             others,
         })
+    }
+
+    /// What counts of that which `chart` has said of `number`. An erased chart that carried it still
+    /// contests it once the number's draft is cancelled, since an officer may cancel what is merely unsure.
+    fn claims_of(&self, chart: Pseudonym, number: Pseudonym) -> Vec<Carrier> {
+        let was_cancelled = || {
+            let word = self.graph.get(ends(chart, number));
+            word.is_some_and(|word| word.state == LinkState::Cancelled)
+        };
+        if !(self.is_erased)(chart) || !was_cancelled() {
+            return self.graph.standing_of(chart, number);
+        }
+        let mut claims = self.graph.said_of(chart, number);
+        claims.retain(|carrier| carrier.is(Number));
+        claims
     }
 
     /// Whether two carriers of one number must not be taken for one person without a link.
@@ -332,12 +360,7 @@ impl<'a> Search<'a> {
         if ours.iter().any(|own| self.conflict(own, other)) {
             return true;
         }
-        // A merge names its chart by the number, and a hospital's own number stands for its chart.
-        let is_named = match ours.is_empty() {
-            true => other.evidence.is_local,
-            false => ours.iter().all(|own| is_merge(own, other)),
-        };
-        if is_named {
+        if is_named(ours, other) {
             return false;
         }
         let is_erased = |carrier: &&Carrier| (self.is_erased)(carrier.chart);
@@ -395,9 +418,11 @@ impl<'a> Search<'a> {
                     && ours.iter().all(|own| is_merge(own, one))
                     && !self.is_held_beyond(*number, one.evidence.hospital);
             }
+            // A rival that is ruled out without a contradiction may yet be the person's own chart.
+            let is_stranger = |rival| ours.iter().any(|own| contradict(own, rival));
             rivals.all(|(rival, &is_ruled_out)| match is_ruled_out {
                 // Otherwise this chart could as well be the rival's patient's.
-                true => contradict(one, rival),
+                true => contradict(one, rival) && (is_stranger(rival) || is_named(ours, one)),
                 false => !self.conflict(one, rival),
             })
         };
@@ -429,7 +454,7 @@ impl<'a> Search<'a> {
     }
 
     /// Whether the number itself, which a chart of the person carries, is erased with the person. If
-    /// records or links hang on it, they may be those of another of its carriers.
+    /// records or links hang on it, now or later, they may be those of another of its carriers.
     fn takes_number(&self, carriers: &Carriers, matches: &[Carrier]) -> bool {
         let Carriers {
             number,
@@ -441,7 +466,9 @@ impl<'a> Search<'a> {
         if others.iter().any(is_in_group) {
             matches.iter().any(is_in_group)
         } else if group.len() == 1 && !self.may_be_held(*number) {
-            true
+            // Either of two charts may have it by mistake, unless a third one agrees with ours.
+            let is_contested = others.iter().any(|other| !(self.is_erased)(other.chart));
+            !(is_contested && matches.is_empty() && self.names_person(carriers))
         } else if self.leads_to_uncompared(carriers, &group) {
             false
         } else if others.is_empty() {

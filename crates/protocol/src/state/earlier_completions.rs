@@ -3,15 +3,24 @@
 use serde::{Deserialize, Serialize};
 
 use super::paged::Map;
-use crate::{CompletionTimes, Finding, LogIndex, Pseudonym, SiteId};
+use crate::{CompletionTimes, Era, Finding, LogIndex, Pseudonym, SiteId};
+
+/// What the ledger keeps of an [`Account`](crate::Account) besides its request.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Returned {
+    /// Where the ledger adopted it.
+    pub(super) log_index: LogIndex,
+    pub(super) era: Era,
+    pub(super) ending: Option<(CompletionTimes, Finding)>,
+}
 
 /// What sites have given back of the erasures that were complete in lost entries.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct EarlierCompletions {
     /// The earliest times for each identifier and holder.
     pub(super) times: Map<(Pseudonym, Option<SiteId>), CompletionTimes>,
-    /// See [`CompletionDetail::Outcome`].
-    pub(super) outcomes: Map<Pseudonym, (Finding, u64)>,
+    /// The [account](super::eras) that stands for each identifier.
+    pub(super) accounts: Map<Pseudonym, Returned>,
     /// See [`CompletionDetail::Unsure`]. Each has the log index at which it came back.
     pub(super) unsure: Map<(u64, SiteId), LogIndex>,
 }

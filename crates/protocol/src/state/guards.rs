@@ -41,6 +41,7 @@ impl Guards {
     pub(super) fn note(&mut self, log_index: LogIndex, event: &Event) {
         match event {
             Event::Lead { .. }
+            | Event::Resign { .. }
             | Event::Join(_)
             | Event::Lapse(_)
             | Event::Describe { .. }

@@ -29,7 +29,7 @@ impl State {
         self.contains(&bookmark.head) && self.reach().covers(bookmark.reach)
     }
 
-    /// Sites have given back more about these erasures, which the keepers are sent with the requests.
+    /// The keepers need new copies of these requests, with all that sites have given back about them.
     /// A ledger that never had keepers counts nothing, so earlier releases' bookmarks keep their meaning.
     pub(super) fn note_given_back(&mut self, pseudonyms: impl Iterator<Item = Pseudonym>) {
         if self.guards.named_at > 0 {
@@ -51,27 +51,28 @@ impl State {
             reach.links += 1;
         }
 
-        for request in self.erasures.changed_after(reach.requests) {
+        for erased in self.erasures.changed_after(reach.requests) {
+            let request = self.erasures.request_at(erased);
             // A request stays on one page with the identifiers that it took along.
             let limit = PAGE_SUBJECTS * if request.asked { 1 } else { 2 };
             if subjects.len() >= limit {
                 return (subjects, reach);
             }
-            subjects.push(self.subject_of(request));
-            let is_held = self.was_ever_held(request.pseudonym);
+            subjects.push(self.kept_subject(erased));
+            let is_held = self.was_ever_held(erased);
             subjects.extend(is_held.then_some(Subject::Held(request.pseudonym)));
             subjects.extend(self.given_back_of(request.pseudonym));
             reach.requests += 1;
         }
 
         let (mut completed, mut counted) = (Vec::new(), subjects.len());
-        for pseudonym in self.erasures.completed_after(reach.completions) {
+        for erased in self.erasures.completed_after(reach.completions) {
             if counted >= PAGE_COMPLETIONS {
                 break;
             }
             // Each completion brings those of its whole person.
-            counted += self.erasures.members(pseudonym).count();
-            completed.push(pseudonym);
+            counted += self.erasures.members(erased).count();
+            completed.push(erased);
             reach.completions += 1;
         }
         subjects.extend(self.completion_subjects(completed));

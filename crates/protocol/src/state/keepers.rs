@@ -4,6 +4,9 @@ use super::State;
 use super::guards::{Guard, Guards};
 use crate::{LogIndex, SiteId};
 
+/// How many keepers there are, given as many hospitals.
+pub(crate) const KEEPERS_MAX: usize = 7;
+
 impl State {
     pub(super) fn name_keepers(&mut self, log_index: LogIndex, keepers: &[SiteId]) {
         let guard = Guard {

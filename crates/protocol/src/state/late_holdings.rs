@@ -3,7 +3,7 @@
 use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 
-use crate::{CompletionTimes, LateHolding, LogIndex, Pseudonym, SiteId};
+use crate::{CompletionTimes, Era, LateHolding, LogIndex, Pseudonym, SiteId};
 
 /// The entry that is being applied.
 #[derive(Clone, Copy)]
@@ -20,8 +20,10 @@ pub(super) struct Progress {
     /// Which of the identifier's [fences](super::Erasures::fences) covers this holder. Nothing if it
     /// came back from a lost ledger, and the hospital has not listed the identifier again.
     pub(super) round: Option<usize>,
-    /// Set once, when it becomes complete.
+    /// Set when it becomes complete.
     pub(super) times: Option<CompletionTimes>,
+    /// The latest era from which a site has given it back.
+    pub(super) returned: Era,
 }
 
 /// Every addendum, and the lists in which they are looked up.
@@ -33,7 +35,7 @@ pub(crate) struct Addenda {
     /// Those that came back from a lost ledger, until their hospitals' rosters are back too.
     pub(super) unconfirmed: OrdSet<LateHolding>,
     /// The open addenda of the erasures that were asked for, oldest first.
-    pub(crate) open: OrdSet<(u64, Pseudonym, SiteId)>,
+    pub(crate) open: OrdSet<AddendumKey>,
     /// The erasure of each addendum that has entered `open`, in that order.
     pub(crate) opened: Vector<Pseudonym>,
     /// The erasure of each addendum that has left `open`, in that order.
@@ -46,12 +48,21 @@ pub(super) fn first_of(erasure: Pseudonym) -> LateHolding {
         erasure,
         site: SiteId(0),
         accepted_ms: 0,
+        opened_on: [0; 8],
         identifier: Pseudonym::default(),
     }
 }
 
-pub(super) fn age(holding: LateHolding) -> (u64, Pseudonym, SiteId) {
-    (holding.accepted_ms, holding.erasure, holding.site)
+/// What the holdings of one addendum share. It sorts addenda oldest first.
+type AddendumKey = (u64, Pseudonym, [u8; 8], SiteId);
+
+pub(super) fn age(holding: LateHolding) -> AddendumKey {
+    (
+        holding.accepted_ms,
+        holding.erasure,
+        holding.opened_on,
+        holding.site,
+    )
 }
 
 impl Addenda {
@@ -64,7 +75,7 @@ impl Addenda {
         })
     }
 
-    /// The holdings that differ from `holding` in their time at most.
+    /// The holdings that name the same hospital and identifier as `holding`.
     pub(super) fn like(
         &self,
         holding: LateHolding,
@@ -89,11 +100,6 @@ impl Addenda {
             age(other) == age(holding) && self.waiting.contains(&(other.identifier, other))
         });
         !has_more && self.open.remove(&age(holding)).is_some()
-    }
-
-    pub(super) fn lacks(&self, holding: LateHolding, times: Option<CompletionTimes>) -> bool {
-        let known = self.holdings.get(&holding);
-        known.is_none_or(|known| known.times.is_none() && times.is_some())
     }
 
     pub(super) fn has_any(&self, erasure: Pseudonym) -> bool {

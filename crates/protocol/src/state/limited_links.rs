@@ -1,8 +1,10 @@
 //! Links from callers that speak only for their own hospital, such as its data feed.
 //!
-//! Such a caller can say that its chart has two shared numbers, and those may be on the charts of two
-//! strangers at other hospitals. So its links are [limited](Remark::Limited): no erasure follows them
-//! where they alone would join charts of other hospitals, and they become drafts instead.
+//! Such a caller knows which numbers its own charts have. It cannot know that two shared numbers are
+//! one person's at other hospitals, where one of them may be a stranger's. So its links are
+//! [limited](Remark::Limited). An erasure follows them to that hospital's charts, and from a chart of
+//! that hospital that was asked for. It does not follow them from one shared number to another
+//! hospital's chart, and leaves a draft instead.
 //!
 //! That is judged when somebody is erased, and not when the link is made. The other hospitals may
 //! give their charts those numbers only later, and a reply must not tell the sender who has them.
@@ -11,8 +13,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 
-use super::{Graph, Pair, State, ends};
-use crate::{PERSON_IDENTIFIERS_MAX, PairRemark, PatientLink, Pseudonym, Remark, SiteId};
+use super::{Carrier, Graph, Pair, State, ends};
+use crate::{PERSON_IDENTIFIERS_MAX, PairRemark, PatientLink, Pseudonym, Remark, SiteId, Tag};
 
 impl Pair {
     /// Whether the sender of `word` spoke only for its own hospital.
@@ -27,6 +29,15 @@ impl Pair {
         words.all(|other| other.list.hash != word.list.hash || self.is_limited(&other))
     }
 
+    /// Those of this pair's `ends` that a limited sender's hospital gives out.
+    fn local_ends(&self, ends: [Pseudonym; 2]) -> impl Iterator<Item = Pseudonym> {
+        let is_local = |&place: &usize| {
+            self.remarks()
+                .any(|remark| matches!(remark, Remark::Local(are_local) if are_local[place]))
+        };
+        (0..2).filter(is_local).map(move |place| ends[place])
+    }
+
     fn all_senders(&self) -> impl Iterator<Item = SiteId> {
         self.lists().flat_map(|word| self.senders(word))
     }
@@ -38,6 +49,10 @@ struct Edge {
     senders: BTreeSet<SiteId>,
     /// Whether all that it would be followed for is limited.
     is_limited: bool,
+    /// The ends that are known to be ids which only one hospital gives out.
+    local: Vec<Pseudonym>,
+    /// What hospitals have asserted of it, if it is a chart and a number that the erasure crosses.
+    carriers: Vec<Carrier>,
 }
 
 /// The identifiers that an erasure would reach if no link were limited.
@@ -45,6 +60,9 @@ struct Person {
     /// With the hospitals that hold or held each.
     identifiers: BTreeMap<Pseudonym, BTreeSet<SiteId>>,
     edges: BTreeMap<[Pseudonym; 2], Edge>,
+    systems: BTreeMap<Pseudonym, Tag>,
+    /// Whether a recovery has left out a hospital, which may hold any shared number.
+    has_unknown_holders: bool,
 }
 
 impl Person {
@@ -77,10 +95,70 @@ impl Person {
                 seen.extend(part);
             }
         }
-        let leads_beyond = |ends: &[Pseudonym; 2]| ends.iter().any(|end| beyond.contains(end));
-        let edges = self.edges.iter().filter(|_| parts > 1);
-        let bridges = edges.filter(|(ends, edge)| !is_firm(edge) && leads_beyond(ends));
+        if parts == 0 && !self.has_unknown_holders {
+            return Vec::new();
+        }
+        let search = |follows: &dyn Fn(Pseudonym, Pseudonym, &Edge) -> bool| {
+            graph.search(start, |from, to, _| {
+                let edge = self.edges.get(&ends(from, to));
+                edge.is_some_and(|edge| is_firm(edge) || follows(from, to, edge))
+            })
+        };
+        let is_own = |id, edge: &Edge| self.is_chart_of(hospital, id, edge);
+        // What the hospital says of the chart that was asked for, without going by any shared number.
+        let requested = search(&|from, to, edge| is_own(from, edge) && !beyond.contains(&to));
+        let reached = search(&|from, to, edge| {
+            let is_one_system = self.systems[&from] == self.systems[&to];
+            if beyond.contains(&to) {
+                let is_number_of_requested_chart =
+                    requested.contains(&from) && is_own(from, edge) && !self.has_rival(to, &beyond);
+                parts == 1 && (is_number_of_requested_chart || self.is_compared(edge))
+            } else if self.has_unknown_holders && is_one_system {
+                edge.local.contains(&to)
+            } else {
+                is_own(from, edge) || is_own(to, edge) && !is_one_system
+            }
+        });
+        let is_bridge = |[one, other]: &[Pseudonym; 2]| {
+            reached.contains(one) != reached.contains(other)
+                || parts > 1 && (beyond.contains(one) || beyond.contains(other))
+        };
+        let bridges = self
+            .edges
+            .iter()
+            .filter(|(ends, edge)| !is_firm(edge) && is_bridge(ends));
         bridges.map(|(&ends, _)| ends).collect()
+    }
+
+    /// Whether `hospital` gives out, holds or has asserted `id`, which is an end of its `edge`.
+    fn is_chart_of(&self, hospital: SiteId, id: Pseudonym, edge: &Edge) -> bool {
+        edge.local.contains(&id)
+            || edge.carriers.iter().any(|carrier| carrier.chart == id)
+            || self
+                .identifiers
+                .get(&id)
+                .is_some_and(|holders| holders.contains(&hospital))
+    }
+
+    /// Whether the person has a second number of the system of `number`, outside the part that other
+    /// hospitals know. One of the two may then be a stranger's.
+    fn has_rival(&self, number: Pseudonym, known_to_others: &BTreeSet<Pseudonym>) -> bool {
+        let mut all = self.systems.iter();
+        all.any(|(id, system)| *system == self.systems[&number] && !known_to_others.contains(id))
+    }
+
+    /// Whether `edge` gives a number to a chart that agrees in some trait with another hospital's
+    /// chart with that number.
+    fn is_compared(&self, edge: &Edge) -> bool {
+        let agree = |own: &Carrier, other: &Carrier| {
+            own.number == other.number
+                && own.evidence.hospital != other.evidence.hospital
+                && own.evidence.traits.stated() & other.evidence.traits.stated() != 0
+        };
+        let all = || self.edges.values().flat_map(|other| &other.carriers);
+        edge.carriers
+            .iter()
+            .any(|own| all().any(|other| agree(own, other)))
     }
 }
 
@@ -129,6 +207,7 @@ impl State {
     ) -> Person {
         let hospital = |site| self.governance.original(site);
         let (mut identifiers, mut edges) = (BTreeMap::new(), BTreeMap::new());
+        let mut systems = BTreeMap::new();
         for &id in reached {
             let holders = self.holders_through(graph, id);
             identifiers.insert(id, holders.map(hospital).collect());
@@ -141,7 +220,16 @@ impl State {
                     .collect_vec();
                 if !followed.is_empty() || !evidence.is_empty() {
                     let asserters = evidence.iter().map(|said| said.hospital);
+                    let carriers = evidence.iter().map(|&said| Carrier::new([id, other], said));
+                    let local = carriers.clone().filter(|carrier| carrier.evidence.is_local);
+                    let local = local
+                        .map(|carrier| carrier.number)
+                        .chain(pair.local_ends([id, other]));
+                    let word = pair.words().first().into_iter();
+                    systems.extend(word.flat_map(|word| std::iter::zip(word.ends, word.systems)));
                     let edge = Edge {
+                        local: local.collect(),
+                        carriers: carriers.collect(),
                         senders: pair.all_senders().map(hospital).chain(asserters).collect(),
                         is_limited: followed.iter().all(|word| pair.is_limited(word))
                             && evidence.iter().all(|said| said.is_limited),
@@ -150,7 +238,12 @@ impl State {
                 }
             }
         }
-        Person { identifiers, edges }
+        Person {
+            identifiers,
+            edges,
+            systems,
+            has_unknown_holders: self.lacks_a_member(),
+        }
     }
 
     /// The sites that hold or held `id`. If it waits in a draft, it also stands for the erased person's

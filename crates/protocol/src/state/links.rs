@@ -413,10 +413,18 @@ impl Graph<'_> {
         let written = self.written.ways(of);
         let written = written.filter(move |&(to, _)| !self.unwritten.contains_key(&[of, to]));
         let ways = [of, Pseudonym::default()]..=[of, Pseudonym([u8::MAX; 16])];
-        let unwritten = self.unwritten.range(ways).filter(|(_, link)| link.holds());
+        // Nearly every entry has no links of its own, and even an empty range is slow to make.
+        let unwritten = (!self.unwritten.is_empty()).then(|| self.unwritten.range(ways));
+        let unwritten = unwritten.into_iter().flatten();
+        let unwritten = unwritten.filter(|(_, link)| link.holds());
         let joins =
             |link: &PatientLink| link.state != LinkState::Carried || self.pairs[&link.ends].joins();
         written.chain(unwritten.map(move |(&[_, to], link)| (to, joins(link))))
+    }
+
+    /// Whether no link joins `pseudonym` to any other identifier, so that a search would find nobody.
+    pub(crate) fn is_alone(&self, pseudonym: Pseudonym) -> bool {
+        self.ways(pseudonym).next().is_none()
     }
 
     /// Every identifier of the person who has this one.
@@ -427,7 +435,7 @@ impl Graph<'_> {
     /// How many links the persons who have these identifiers have in all.
     pub(crate) fn links_among(&self, pseudonyms: impl Iterator<Item = Pseudonym>) -> usize {
         let (mut counted, mut ways) = (BTreeSet::new(), 0);
-        for start in pseudonyms {
+        for start in pseudonyms.filter(|&pseudonym| !self.is_alone(pseudonym)) {
             let (mut frontier, mut numbers) = (vec![start], 0);
             while let Some(from) = frontier.pop() {
                 if !counted.insert(from) {

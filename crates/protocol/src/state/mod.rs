@@ -7,12 +7,15 @@ mod completions;
 mod crossing;
 mod drafts;
 mod earlier_completions;
+mod eras;
 mod erasures;
 mod guards;
 mod held_back;
 mod history;
 mod keepers;
 mod late_holdings;
+mod lease;
+mod lease_lengths;
 mod limited_links;
 mod links;
 mod member;
@@ -22,6 +25,7 @@ mod pair;
 mod persons;
 mod previews;
 mod proposals;
+mod readable;
 mod receipts;
 mod recovery;
 mod reports;
@@ -38,13 +42,14 @@ use std::sync::Arc;
 
 pub(crate) use crossing::Crossing;
 use earlier_completions::EarlierCompletions;
-pub(crate) use erasures::{Age, STEP_ERASURES};
-pub use erasures::{Erasure, Erasures, Fence};
+pub(crate) use erasures::{Age, Located, STEP_ERASURES};
+pub use erasures::{Erasure, ErasureKey, Erasures, Fence};
 pub(crate) use guards::Guard;
 use guards::Guards;
 use imbl::OrdMap;
-pub(crate) use keepers::{is_quorum, meets_every_quorum, quorum_of};
+pub(crate) use keepers::{KEEPERS_MAX, is_quorum, meets_every_quorum, quorum_of};
 use late_holdings::{Addenda, Moment};
+use lease_lengths::LeaseLengths;
 pub(crate) use limited_links::remarks_on_bridge;
 use links::Links;
 pub(crate) use links::{Carrier, Graph, ends};
@@ -53,20 +58,24 @@ pub use member::Member;
 use paged::Map;
 pub(crate) use pair::Pair;
 use serde::{Deserialize, Serialize};
-use tamsin_transparency::{Branch, Hash, Head, Shelf, Spool, Tree};
+use tamsin_transparency::{Branch, Hash, Head, Shelf, Spool, Tree, root_of};
 use timeline::as_of;
 use unsure::UnknownLosses;
 use versions::Versions;
 use waiting_charts::SetAside;
 
+use crate::era::LastEra;
 use crate::governance::{Governance, OpenProposal, Record};
 use crate::systems::Declarations;
 use crate::trail::Deposited;
 use crate::{
-    Digest, Entry, ErasureRequest, Event, Fact, Genesis, Header, Incarnation, LogIndex, Millis,
-    PairRemark, PatientLink, Position, Provenance, Pseudonym, Publication, Remark, SiteId,
-    SlotChange, TrainingPlans,
+    Digest, Entry, ErasureRequest, Event, Fact, Genesis, Header, Incarnation, LogIndex, PairRemark,
+    PatientLink, Position, Provenance, Pseudonym, Publication, Remark, SiteId, SlotChange,
+    TrainingPlans, Vocabulary,
 };
+
+/// Each entry [sweeps](Erasures::sweep) the rows of this many erasures away, in about 0.2 ms.
+const SWEPT_AN_ENTRY: usize = 64;
 
 /// Why a leader listens to the members before it acts.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,7 +94,8 @@ pub struct State {
     governance: Governance,
     /// Those neither decided nor withdrawn, by id.
     proposals: OrdMap<Digest, OpenProposal>,
-    lease_ms: Millis,
+    lease: LeaseLengths,
+    vocabulary: Vocabulary,
     plans: TrainingPlans,
     systems: Declarations,
     /// The head just after the last change to the [`Configuration`](crate::Configuration).
@@ -97,6 +107,7 @@ pub struct State {
     erasures: Erasures,
     addenda: Addenda,
     earlier_completions: EarlierCompletions,
+    last_era: LastEra,
     /// The erased identifiers that hospitals held in a lost history.
     held_earlier: Map<Pseudonym, ()>,
     links: Links,
@@ -105,6 +116,8 @@ pub struct State {
     fresh_retractions: OrdMap<([Pseudonym; 2], Option<[u8; 4]>), PatientLink>,
     /// The log index of the last cold start.
     started_at: LogIndex,
+    /// Whether there has been any survey. Only release 9c4fe45 started without one.
+    has_surveyed: bool,
     /// The hub that leads. During a survey, also all that led since just before it.
     leaders: Vec<u8>,
     /// What those were at the last cold start.
@@ -146,7 +159,8 @@ impl State {
         let mut state = Self {
             governance: genesis.governance(),
             proposals: OrdMap::new(),
-            lease_ms: genesis.lease_ms,
+            lease: LeaseLengths::settled(genesis.lease_ms),
+            vocabulary: Vocabulary::FIRST,
             plans: TrainingPlans {
                 serving: genesis.plan.clone(),
                 candidate: None,
@@ -159,10 +173,12 @@ impl State {
             erasures: Erasures::default(),
             addenda: Addenda::default(),
             earlier_completions: EarlierCompletions::default(),
+            last_era: LastEra::default(),
             held_earlier: Map::default(),
             links: Links::default(),
             fresh_retractions: OrdMap::new(),
             started_at: 1,
+            has_surveyed: false,
             leaders: Vec::new(),
             leaders_before_start: Vec::new(),
             has_removed_unheard: false,
@@ -205,6 +221,7 @@ impl State {
         // The root of all rosters is recomputed only when an event may have changed one.
         let mut rosters = self.header.map(|header| header.rosters);
         self.set_aside.begin_entry();
+        self.erasures.sweep(SWEPT_AN_ENTRY);
         for event in &entry.events {
             if matches!(
                 event,
@@ -222,13 +239,14 @@ impl State {
         let fenced = self.erasures.take_newly_fenced();
         self.settle_addenda(now, fenced.into_iter());
         self.conclude(now, completions_before);
+        self.extend_era(now);
         self.expire_invitations(entry.time_ms);
         let facts = entry.facts();
-        let fact_tree: Tree = facts.iter().map(Fact::leaf).collect();
+        let leaves = Vec::from_iter(facts.iter().map(Fact::leaf));
         let header = Header {
             log_index,
             time_ms: entry.time_ms,
-            facts: fact_tree.root(),
+            facts: root_of(&leaves),
             rosters: rosters.unwrap_or_else(|| self.rosters_root()),
             epoch: self.epoch(),
         };
@@ -239,6 +257,7 @@ impl State {
         }
         self.header = Some(header);
         if let Some(place) = (facts.iter()).position(|fact| matches!(fact, Fact::Version { .. })) {
+            let fact_tree = Tree::from_iter(leaves);
             self.publication = Some((header, fact_tree.branch(place as u64)));
         }
         if entry
@@ -268,7 +287,9 @@ impl State {
             // The ledger's genesis overrules this hub's own settings.
             Event::Genesis(genesis) => *self = Self::new(genesis),
             Event::Lead { hub, .. } => self.note_leader(*hub),
-            Event::Describe { .. } => {}
+            Event::Vocabulary(vocabulary) => self.vocabulary = *vocabulary,
+            Event::LeaseSettled { changed_at } => self.settle_lease(*changed_at),
+            Event::Describe { .. } | Event::Resign { .. } => {}
             Event::Join(incarnation) => _ = self.incarnations.insert(*incarnation),
             Event::Lapse(incarnation) => _ = self.incarnations.remove(incarnation),
             Event::Enrol {
@@ -333,6 +354,7 @@ impl State {
                 self.confirm_addenda(now);
                 self.note_given_back(details.iter().filter_map(|detail| detail.erasure()));
             }
+            Event::Accounts { site, accounts } => self.adopt(log_index, *site, accounts),
             Event::WereHeld(pseudonyms) => {
                 self.note_given_back(pseudonyms.iter().copied());
                 for &pseudonym in pseudonyms {
@@ -353,7 +375,7 @@ impl State {
             Event::Admit(admission) => _ = self.record(&Record::Admission(admission.clone())),
             Event::Enact(ballot) => self.enact(log_index, ballot),
             Event::Halt { epoch } => self.halt(log_index, *epoch),
-            Event::Reinstate(configuration) => self.reinstate(configuration),
+            Event::Reinstate(configuration) => self.reinstate(log_index, configuration),
             Event::Doubt { site } => self.erasures.doubt_roster(*site),
             Event::Vouch { site } => self.vouch(log_index, *site),
             Event::Excuse { site } => {
@@ -412,6 +434,9 @@ impl State {
                 pairs.push(pair);
             }
             self.last_position = self.last_position.join(request.position);
+            // This entry may have replaced the request since the leader copied it to mark it as asked.
+            let adopted_ms = self.adopted_acceptance_ms(request.pseudonym);
+            request.accepted_ms = adopted_ms.unwrap_or(request.accepted_ms);
             self.erasures.accept(log_index, site, request, restored);
         }
         for pair in pairs {
@@ -523,9 +548,9 @@ impl State {
         self.governance.origin()
     }
 
-    /// The length of a lease.
-    pub fn lease_ms(&self) -> Millis {
-        self.lease_ms
+    /// The kinds of event that every hub can read.
+    pub fn vocabulary(&self) -> Vocabulary {
+        self.vocabulary
     }
 
     /// What sites train.

@@ -1,11 +1,13 @@
-//! A map for what grows with the years. Its pages are shared between clones and copied on write, so
-//! a hub can hand its whole state to another thread in a few milliseconds.
+//! A map and a list for what grows with the years. Their pages are shared between clones and copied
+//! on write, so a hub can hand its whole state to another thread in a few milliseconds.
 //!
 //! `imbl::OrdMap` does the same in one and a half times the memory or more: see
-//! `journal/libraries-or-handwork.md`.
+//! `journal/libraries-or-handwork.md`. `imbl::Vector` is slow to index: see
+//! `journal/the-leaders-thread.md`.
 
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
+use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -15,6 +17,7 @@ use serde::{Deserialize, Serialize};
 const MAP_PAGE: usize = if cfg!(test) { 4 } else { 256 };
 /// A map's page grows by this many items at a time. Doubling would waste a third of it.
 const MAP_GROWTH: usize = 16;
+const LIST_PAGE: usize = MAP_PAGE;
 
 /// An ordered map.
 #[derive(Clone, Serialize, Deserialize)]
@@ -100,9 +103,10 @@ impl<K: Ord + Copy, V: Copy> Map<K, V> {
     }
 
     fn page(&self, key: K) -> (&Option<K>, &Arc<Page<K, V>>) {
-        self.pages
-            .range(..=Some(key))
-            .next_back()
+        // Many maps are empty, and those that are keyed by an erasure's index are busy at their end.
+        let last = self.pages.last_key_value();
+        last.filter(|(least, _)| **least <= Some(key))
+            .or_else(|| self.pages.range(..=Some(key)).next_back())
             .expect("no key is below the first page")
     }
 
@@ -111,6 +115,58 @@ impl<K: Ord + Copy, V: Copy> Map<K, V> {
             .range_mut(..=Some(key))
             .next_back()
             .expect("no key is below the first page")
+    }
+}
+
+/// A list that only grows.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct List<T> {
+    /// All but the last have [`LIST_PAGE`] items.
+    pages: Vec<Arc<Vec<T>>>,
+}
+
+impl<T> Default for List<T> {
+    fn default() -> Self {
+        Self { pages: Vec::new() }
+    }
+}
+
+impl<T: Clone> List<T> {
+    /// How many items it has.
+    pub fn len(&self) -> usize {
+        let pages = self.pages.split_last();
+        pages.map_or(0, |(last, full)| full.len() * LIST_PAGE + last.len())
+    }
+
+    /// Whether it has no items.
+    pub fn is_empty(&self) -> bool {
+        self.pages.is_empty()
+    }
+
+    /// The items, oldest first.
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &T> + Clone {
+        self.pages.iter().flat_map(|page| page.iter())
+    }
+
+    pub(crate) fn push(&mut self, item: T) {
+        match self.pages.last_mut().filter(|last| last.len() < LIST_PAGE) {
+            Some(last) => Arc::make_mut(last).push(item),
+            None => self.pages.push(Arc::new(vec![item])),
+        }
+    }
+}
+
+impl<T> Index<usize> for List<T> {
+    type Output = T;
+
+    fn index(&self, index: usize) -> &T {
+        &self.pages[index / LIST_PAGE][index % LIST_PAGE]
+    }
+}
+
+impl<T: Clone> IndexMut<usize> for List<T> {
+    fn index_mut(&mut self, index: usize) -> &mut T {
+        &mut Arc::make_mut(&mut self.pages[index / LIST_PAGE])[index % LIST_PAGE]
     }
 }
 
@@ -137,6 +193,22 @@ fn upper_half<T>(items: &mut Vec<T>) -> Vec<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_list_and_all_its_clones_agree_with_a_vector() {
+        let (mut list, mut expected, mut clones) = (List::default(), Vec::new(), Vec::new());
+        for step in 0..30 {
+            clones.push((list.clone(), expected.clone()));
+            list.push(step);
+            expected.push(step);
+            list[step / 3] += 100;
+            expected[step / 3] += 100;
+        }
+        for (list, expected) in clones {
+            assert!(list.iter().eq(&expected));
+            assert!((0..list.len()).map(|index| list[index]).eq(expected));
+        }
+    }
 
     #[test]
     fn a_map_and_all_its_clones_agree_with_the_standard_one() {

@@ -443,6 +443,19 @@ impl Pair {
         first.or_else(|| self.retractions().pop())
     }
 
+    /// Whether only a hub has paired the two, to ask an officer about charts that share a number.
+    /// Nobody has then said that they are one person. A sender's word is late only if its list is.
+    pub(crate) fn is_question(&self) -> bool {
+        let mut standing = self.words.iter().filter(|word| word.holds()).peekable();
+        standing.peek().is_some()
+            && standing.all(|word| word.state == Made && word.late && !word.list.late)
+    }
+
+    /// Whether the request at `request` was found to cross this pair, or has approved its draft.
+    pub(crate) fn is_chosen_by(&self, request: Position) -> bool {
+        self.remarks().contains(&Remark::Crossed { request })
+    }
+
     /// Whether a list that stands had joined the two by `position`.
     pub(crate) fn holds_since(&self, position: Position) -> bool {
         self.standing()

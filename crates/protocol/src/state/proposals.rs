@@ -33,6 +33,9 @@ impl State {
             self.erasures.hear(log_index, site);
             self.erasures.stop_leaving_out(site);
         }
+        if let Change::Lease(lease_ms) = proposal.change {
+            self.lease.note_change(log_index, lease_ms);
+        }
         let attached = match (&proposal.change, open.map(|open| open.attachment)) {
             (_, Some(Attachment::Plan(plan))) => Some(plan),
             (Change::Invite(invitation), Some(Attachment::MaskedPseudonymKey(masked))) => {

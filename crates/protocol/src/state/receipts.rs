@@ -1,28 +1,29 @@
 //! The receipts that a site gets at once and can read: those for what it has sent, and for the
 //! erasures of its own patients. All else reaches it sealed, in [pages](super::history).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 
 use itertools::Itertools;
 
-use super::{State, ends};
+use super::{Located, State, ends};
 use crate::{ErasureRequest, Pseudonym, Remark, Subject};
 
 impl State {
     /// The requests for these identifiers and for the others of their persons, with their links.
     pub(crate) fn subjects_for(&self, erased: impl Iterator<Item = Pseudonym>) -> Vec<Subject> {
-        let (mut persons, mut seen) = (BTreeSet::new(), BTreeSet::new());
-        let requests: Vec<_> = erased
-            .filter(|&pseudonym| {
-                let person = self.erasures.person_number(pseudonym);
+        let (mut persons, mut seen) = (BTreeSet::new(), HashSet::new());
+        let members: Vec<_> = erased
+            .filter_map(|pseudonym| self.erasures.locate(pseudonym))
+            .filter(|&erased| {
+                let person = self.erasures.person_number(erased);
                 person.is_none_or(|person| persons.insert(person))
             })
-            .flat_map(|pseudonym| self.erasures.requests_with(pseudonym))
-            .filter(|request| seen.insert(request.pseudonym))
+            .flat_map(|erased| self.erasures.locate_members(erased))
+            .filter(|member| seen.insert(member.pseudonym))
             .collect();
-        let linked = requests.iter().filter(|request| request.linked);
+        let requests = self.linked_requests(&members).collect_vec();
         // A link between two of them is taken from its lesser end only.
-        let links = linked.flat_map(
+        let links = requests.iter().flat_map(
             |&ErasureRequest {
                  pseudonym: from, ..
              }| {
@@ -36,13 +37,11 @@ impl State {
         // A request that is held back needs the order of every link that it is yet to cross.
         let mut further = Vec::new();
         let (graph, mut reached) = (self.links.graph(), BTreeSet::new());
-        for &ErasureRequest { pseudonym, .. } in requests
-            .iter()
-            .filter(|request| request.linked && !request.reviewed)
+        for &ErasureRequest { pseudonym, .. } in requests.iter().filter(|request| !request.reviewed)
         {
             if self.erasures.unresolved(pseudonym).is_some() && !reached.contains(&pseudonym) {
                 let person = graph.person(pseudonym);
-                for &from in person.difference(&seen) {
+                for &from in person.iter().filter(|member| !seen.contains(member)) {
                     let others = self.links.neighbours(from);
                     let others = others.filter(|to| from < *to && !seen.contains(to));
                     further.extend(others.map(|to| ends(from, to)));
@@ -52,27 +51,31 @@ impl State {
         }
         let links = links.chain(further);
         let mut subjects: Vec<_> = links.flat_map(|ends| self.links.subjects(ends)).collect();
-        subjects.extend(requests.into_iter().map(|request| self.subject_of(request)));
+        subjects.extend(members.into_iter().map(|member| self.subject_of(member)));
         subjects
+    }
+
+    fn linked_requests(&self, erased: &[Located]) -> impl Iterator<Item = ErasureRequest> {
+        let requests = erased.iter().map(|&each| self.erasures.request_at(each));
+        requests.filter(|request| request.linked)
     }
 
     /// The earlier erasures in the persons of these `requests`. A request that comes back without
     /// them would follow its links through those identifiers, into the drafts that they have left.
-    pub(crate) fn earlier_requests(&self, requests: &[ErasureRequest]) -> Vec<Subject> {
-        let linked = requests.iter().filter(|request| request.linked);
-        let earlier = linked.flat_map(|request| {
-            let person = self.erasures.requests_with(request.pseudonym);
-            person.filter(|other| other.position != request.position)
+    pub(crate) fn earlier_requests(&self, requests: &[Located]) -> Vec<Subject> {
+        let earlier = self.linked_requests(requests).flat_map(|request| {
+            let person = self.erasures.locate_members(request.pseudonym);
+            person.filter(move |&other| self.erasures.at(other).position != request.position)
         });
-        let earlier = earlier.unique_by(|request| request.pseudonym);
-        earlier.map(|request| self.subject_of(request)).collect()
+        let earlier = earlier.unique_by(|erased| erased.pseudonym);
+        earlier.map(|erased| self.subject_of(erased)).collect()
     }
 
     /// Which links from a time of doubt precede the requests in the persons of these `requests`. A
     /// request that comes back without that would leave those links in drafts.
-    pub(crate) fn orders_of(&self, requests: &[ErasureRequest]) -> Vec<Subject> {
+    pub(crate) fn orders_of(&self, requests: &[Located]) -> Vec<Subject> {
         let (graph, mut identifiers) = (self.links.graph(), BTreeSet::new());
-        for &ErasureRequest { pseudonym, .. } in requests.iter().filter(|request| request.linked) {
+        for ErasureRequest { pseudonym, .. } in self.linked_requests(requests) {
             if identifiers.contains(&pseudonym) {
                 continue;
             } else if self.erasures.unresolved(pseudonym).is_some() {
@@ -89,9 +92,10 @@ impl State {
             .collect()
     }
 
-    /// What the receipt for `request` says.
-    pub(crate) fn subject_of(&self, request: ErasureRequest) -> Subject {
-        match self.erasures.origin(request.pseudonym) {
+    /// What the receipt for the request of an erasure says.
+    pub(crate) fn subject_of(&self, erased: Located) -> Subject {
+        let request = self.erasures.request_at(erased);
+        match self.erasures.origin(erased) {
             Some(origin) => Subject::Attributed(request, origin),
             None => Subject::Request(request),
         }

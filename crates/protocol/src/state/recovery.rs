@@ -19,6 +19,7 @@ use crate::{ConfigChange, Configuration, Event, Incarnation, LogIndex, SiteId, T
 impl State {
     pub(super) fn begin_survey(&mut self, log_index: LogIndex, survey: Survey) {
         (self.survey, self.started_at) = (Some(survey), log_index);
+        self.has_surveyed = true;
         self.leaders_before_start.clone_from(&self.leaders);
         // What was written before this start may be older than entries that are lost.
         self.fresh_retractions = Default::default();
@@ -49,6 +50,7 @@ impl State {
         for &site in unheard {
             self.erasures.miss(site);
             self.unheard_at = log_index;
+            self.incarnations.insert(Incarnation::unknown(site));
         }
         for site in Vec::from_iter(self.members().map(|(site, _)| site)) {
             self.member_mut(site).has_every_spelling |= self.knows_roster(site);
@@ -123,6 +125,10 @@ impl State {
     }
 
     pub(super) fn vouch(&mut self, log_index: LogIndex, site: SiteId) {
+        // Under release 9c4fe45, a site vouched in the same way whether or not it had lost its disk.
+        if self.epoch() > 0 && !self.has_surveyed {
+            self.unknown_losses.note(log_index, site, true);
+        }
         self.end_absence(site);
         self.excuse(site);
         self.erasures.stop_leaving_out(site);
@@ -152,12 +158,16 @@ impl State {
 
     /// Admissions, removals and declarations only add up, and the later choice of model wins, so
     /// the order in which configurations are shown does not matter.
-    pub(super) fn reinstate(&mut self, shown: &Configuration) {
+    pub(super) fn reinstate(&mut self, log_index: LogIndex, shown: &Configuration) {
         let known = self.members.len();
-        let Some(joined) = self.joined_with(shown) else {
+        let Some((governance, plans)) = self.joined_with(shown) else {
             return;
         };
-        (self.governance, self.plans) = joined;
+        // The lost history may have granted leases of any length that it approved.
+        if let Some(lease_ms) = governance.longest_lease_since(&self.governance) {
+            self.lease.note_change(log_index, lease_ms);
+        }
+        (self.governance, self.plans) = (governance, plans);
         self.guards.dismiss();
         self.mirror_membership();
         let sites: Vec<SiteId> = self.members().map(|(site, _)| site).collect();

@@ -4,14 +4,65 @@ use std::collections::BTreeMap;
 
 use itertools::Itertools;
 
-use super::State;
 use super::previews::Remainders;
-use crate::{Asker, ErasureStatus, Pseudonym, Remainder, RosterStatus, SiteId, Stage};
+use super::{Located, State};
+use crate::{
+    Asker, CompletionTimes, ErasureStatus, Finding, Pseudonym, Remainder, RosterStatus, SiteId,
+    Stage, StatusList,
+};
+
+/// What the erasures of one person must share to have the same status: the person's number, when
+/// they took their steps, what they found, and how a lost history had completed them.
+type Likeness = (u32, [u64; 4], Option<Finding>, Option<CompletionTimes>);
+
+/// Makes many statuses. It looks at a person once, however many of its identifiers are named.
+pub(super) struct Reporter<'a> {
+    state: &'a State,
+    remainders: Remainders<'a>,
+    persons: BTreeMap<Likeness, ErasureStatus>,
+}
+
+impl<'a> Reporter<'a> {
+    pub(super) fn new(state: &'a State) -> Self {
+        Self {
+            state,
+            remainders: Remainders::new(state),
+            persons: BTreeMap::new(),
+        }
+    }
+
+    /// A status without [`Asker::mark`], which takes a hash.
+    pub(super) fn unmarked_status(&mut self, erased: Located) -> ErasureStatus {
+        let (state, pseudonym) = (self.state, erased.pseudonym);
+        let person = state.erasures.covered_number(erased);
+        let Some(person) = person.filter(|_| !state.addenda.has_any(pseudonym)) else {
+            return state.status_with(erased, &mut self.remainders);
+        };
+        let own = state.erasures.at(erased);
+        let steps = [own.accepted, own.accepted_ms, own.purged, own.completed];
+        let earlier = state.earlier_completion(pseudonym);
+        let alike = self.persons.entry((person, steps, own.outcome, earlier));
+        let status = alike.or_insert_with(|| state.status_with(erased, &mut self.remainders));
+        ErasureStatus {
+            pseudonym,
+            asker: state.unmarked_asker(erased),
+            ..status.clone()
+        }
+    }
+
+    fn status(&mut self, pseudonym: Pseudonym) -> Option<ErasureStatus> {
+        let erased = self.state.erasures.locate(pseudonym)?;
+        let requester = self.state.erasures.at(erased).requester;
+        let mut status = self.unmarked_status(erased);
+        status.asker.mark = requester.map(|requester| Asker::mark(pseudonym, requester));
+        Some(status)
+    }
+}
 
 impl State {
     /// What a client is told of the erasure of `pseudonym`, and so of its whole person.
     pub fn status(&self, pseudonym: Pseudonym) -> Option<ErasureStatus> {
-        self.status_with(pseudonym, &mut Remainders::new(self))
+        Reporter::new(self).status(pseudonym)
     }
 
     /// What is left of the person whom the erasure of `pseudonym` belongs to.
@@ -24,30 +75,28 @@ impl State {
         remainder
     }
 
-    fn asker(&self, pseudonym: Pseudonym) -> Option<Asker> {
-        let erasure = self.erasures.get(pseudonym)?;
-        let origin = self.erasures.origin(pseudonym);
-        Some(Asker {
-            site: erasure.asked_at,
+    fn unmarked_asker(&self, erased: Located) -> Asker {
+        let origin = self.erasures.origin(erased);
+        Asker {
+            site: self.erasures.at(erased).asked_at,
             erased_with: origin.and_then(|origin| origin.erased_with),
-            mark: origin.map(|origin| Asker::mark(pseudonym, origin.requester)),
-        })
+            mark: None,
+            taken_in: self.erasures.taken_from_client(erased),
+        }
     }
 
-    fn status_with(
-        &self,
-        pseudonym: Pseudonym,
-        remainders: &mut Remainders,
-    ) -> Option<ErasureStatus> {
-        let erasures = &self.erasures;
-        let (erasure, stage) = (erasures.get(pseudonym)?, erasures.stage(pseudonym)?);
-        let (person, is_open) = (erasures.covered_members(pseudonym), stage < Stage::Complete);
-        let unknown = erasures.unknown_holders(pseudonym).filter(|_| is_open);
+    fn status_with(&self, erased: Located, remainders: &mut Remainders) -> ErasureStatus {
+        let (erasures, pseudonym) = (&self.erasures, erased.pseudonym);
+        let erasure = erasures.at(erased);
+        let stage = erasures.stage(erased).expect("the erasure was found");
+        let person = erasures.locate_covered_members(erased);
+        let is_open = stage < Stage::Complete;
+        let unknown = erasures.unknown_holders(erased).filter(|_| is_open);
         let unknown: Vec<SiteId> = unknown.collect();
         let addenda = self.addenda_of(pseudonym);
         let is_late = |site: &SiteId| addenda.iter().any(|addendum| addendum.site == *site);
-        let holders = person.clone().flat_map(|&(member, _)| {
-            let holders = erasures.waiting_for(member);
+        let holders = person.clone().flat_map(|member| {
+            let (holders, member) = (erasures.waiting_for(member), member.pseudonym);
             holders.filter(move |&site| {
                 is_open || !self.had_attested_in_lost_entries(pseudonym, member, site)
             })
@@ -61,23 +110,18 @@ impl State {
 
         // Wall clocks jump, but an erasure's times should still read in order.
         let time_ms = |log_index| Some(self.time_ms(log_index)?.max(erasure.accepted_ms));
-        let fenced = person.clone().map(|(_, member)| member.first_fenced).max();
+        let first_fenced = |member| erasures.at(member).first_fenced;
+        let fenced = person.clone().map(first_fenced).max();
         let fenced_ms = fenced.filter(|_| stage >= Stage::Fenced).and_then(time_ms);
-        let purges =
-            (person.clone()).flat_map(|&(member, _)| erasures.purges(member, erasure.completed));
-        let purges: Option<Vec<_>> = purges.collect();
-        let are_all_known = !is_open || (unknown.is_empty() && erasures.is_resolved(pseudonym));
-        let purges = purges.filter(|_| are_all_known);
-        let last_purge = purges.map(|purges| purges.into_iter().max());
-        let purged_ms = last_purge.and_then(|last| time_ms(last.unwrap_or(erasure.accepted)));
+        let purged_ms = time_ms(erasure.purged);
         let completed_ms =
             time_ms(erasure.completed).and_then(|ms| fenced_ms.max(purged_ms).max(Some(ms)));
-        let remainder = remainders.of(person.clone().map(|&(member, _)| member));
+        let remainder = remainders.of(person.clone().map(|member| member.pseudonym));
         let earlier = self.earlier_completion(pseudonym);
         let removed = waiting_for.iter().filter(|&&site| !self.belongs(site));
-        Some(ErasureStatus {
+        ErasureStatus {
             pseudonym,
-            asker: self.asker(pseudonym)?,
+            asker: self.unmarked_asker(erased),
             stage,
             outcome: erasure.outcome,
             unsure: self.unsure_sites(pseudonym, erasure.completed),
@@ -88,43 +132,32 @@ impl State {
             removed: removed.copied().collect(),
             unknown,
             waiting_for,
-            accepted_ms: self
-                .earlier_outcome(pseudonym)
-                .map_or(erasure.accepted_ms, |(_, accepted_ms)| accepted_ms),
+            accepted_ms: erasure.accepted_ms,
             fenced_ms: fenced_ms.map(|ms| earlier.map_or(ms, |times| times.fenced_ms)),
             purged_ms: purged_ms.map(|ms| earlier.map_or(ms, |times| times.purged_ms)),
             completed_ms: completed_ms.map(|ms| earlier.map_or(ms, |times| times.completed_ms)),
             earlier_completion: earlier
                 .filter(|_| is_open)
-                .map(|times| (times, self.find_outcome(pseudonym, remainders))),
-        })
+                .map(|times| (times, self.find_outcome(erased, remainders))),
+        }
     }
 
-    /// The same for many. A person is looked at once, however many of its identifiers are named.
+    /// The [status](Self::status) of each of these, in order.
     pub fn statuses(&self, pseudonyms: &[Pseudonym]) -> Vec<Option<ErasureStatus>> {
-        let (mut found, mut remainders) = (BTreeMap::new(), Remainders::new(self));
-        let status = |&pseudonym| {
-            let person = self.erasures.covered_number(pseudonym);
-            let Some(person) = person.filter(|_| !self.addenda.has_any(pseudonym)) else {
-                return self.status_with(pseudonym, &mut remainders);
-            };
-            let own = self.erasures.get(pseudonym)?;
-            let steps = (own.accepted, own.accepted_ms, own.completed);
-            let alike = found.entry((
-                person,
-                steps,
-                own.outcome,
-                self.earlier_completion(pseudonym),
-            ));
-            let status = alike.or_insert_with(|| self.status_with(pseudonym, &mut remainders));
-            let status = status.clone()?;
-            Some(ErasureStatus {
-                pseudonym,
-                asker: self.asker(pseudonym)?,
-                ..status
-            })
-        };
+        let mut reporter = Reporter::new(self);
+        let status = |&pseudonym| reporter.status(pseudonym);
         pseudonyms.iter().map(status).collect()
+    }
+
+    /// The same, as they are sent to the site `reader`.
+    pub fn status_list(&self, reader: SiteId, pseudonyms: &[Pseudonym]) -> StatusList {
+        let mut reporter = Reporter::new(self);
+        StatusList::new(pseudonyms.iter().map(|&pseudonym| {
+            let erased = self.erasures.locate(pseudonym)?;
+            let erasure = self.erasures.at(erased);
+            let requester = erasure.requester.filter(|_| erasure.asked_at == reader);
+            Some((reporter.unmarked_status(erased), requester))
+        }))
     }
 
     /// Where each pseudonym of a site's roster stands.

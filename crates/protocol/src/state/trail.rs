@@ -5,7 +5,7 @@ use super::{Erasure, State};
 use crate::trail::{DamagedDeposit, TrailItem, TrailPage, TrailPlace};
 use crate::{LogIndex, Pseudonym, SiteId};
 
-/// One page looks at this many erasures, on the thread that also accepts new ones.
+/// One page covers this many erasures, all of which may concern the site.
 const SEARCHED_MAX: usize = 5000;
 
 impl State {
@@ -33,15 +33,13 @@ impl State {
         let after = after.filter(|place| place.epoch == epoch && place.searched <= all.len());
         let start = after.map_or(0, |place| place.searched);
         // During a halt, the rosters are not all back yet.
-        let total = if self.is_halted() { start } else { all.len() };
+        let assigned = start.max(all.len() - self.erasures.unassigned());
+        let total = if self.is_halted() { start } else { assigned };
         let searched = total.min(start + SEARCHED_MAX);
-        let item = |index| {
+        let item = |(index, is_held)| {
             let (pseudonym, erasure): (Pseudonym, Erasure) = all[index];
-            let (is_held, is_own) = (
-                member.roster.contains(&pseudonym.0),
-                erasure.asked_at == site,
-            );
-            (is_held || is_own).then(|| TrailItem {
+            let is_own = erasure.asked_at == site;
+            TrailItem {
                 pseudonym,
                 asked_at: erasure.asked_at,
                 accepted_ms: erasure.accepted_ms,
@@ -49,11 +47,12 @@ impl State {
                 is_asked: erasure.asked,
                 erased_with: is_own.then(|| self.erasures().erased_with(index)).flatten(),
                 requester: erasure.requester.filter(|_| is_own),
-            })
+            }
         };
+        let concerning = self.erasures.concerning(site, start..searched);
         Some(TrailPage {
             mark: member.trail,
-            items: (start..searched).filter_map(item).collect(),
+            items: concerning.map(item).collect(),
             reached: TrailPlace { epoch, searched },
             has_more: searched < total,
         })

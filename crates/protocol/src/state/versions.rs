@@ -83,7 +83,7 @@ mod tests {
     fn a_stopgaps_name_leads_to_its_version_and_a_mistyped_name_to_none() {
         let (mut versions, mut name) = (Versions::default(), Digest::of("test", &[]));
         versions.insert(name, 7);
-        let some = Version::name_of_some(name, [Digest([1; 32])].into_iter());
+        let some = Version::name_of_some(name, &[Digest([1; 32])]);
         for served in [name, Version::name_of_base(name), some] {
             assert_eq!(versions.get(served), Some(7));
         }

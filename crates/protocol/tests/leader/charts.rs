@@ -2,7 +2,7 @@
 
 use tamsin_protocol::*;
 
-use crate::links::{add, linked, withdraw};
+use crate::links::{add, by_somebody, linked, withdraw};
 use crate::script::*;
 
 /// Numbers below 10 name a person, and [`POLICY`] does not. A chart's tens are its hospital.
@@ -18,7 +18,7 @@ fn assertion(chart: u8, born: u8, numbers: &[u8], relation: Relation) -> Asserti
     let asserted = |number, relation| Asserted {
         identifier: Identifier {
             pseudonym: id(number),
-            system: Tag::default(),
+            system: Tag([number / 10; 6]),
         },
         relation,
         traits: Traits([
@@ -72,6 +72,30 @@ impl Script {
         ]
     }
 
+    fn draft_of(&self, waiting: u8) -> PatientLink {
+        let mut drafts = self.hub.state().waiting_links(SiteId(1)).into_iter();
+        drafts
+            .find(|each| each.waiting().pseudonym == id(waiting))
+            .unwrap()
+            .link
+    }
+
+    fn cancel_draft_of(&mut self, waiting: u8) {
+        let links = self
+            .hub
+            .state()
+            .links_of_draft(self.draft_of(waiting).position);
+        linked(self.call(1, by_somebody(LinkAction::Cancel(links))));
+    }
+
+    fn approve_draft_of(&mut self, waiting: u8) {
+        let order = ErasureOrder {
+            approves: Some(Box::new(self.draft_of(waiting))),
+            ..id(waiting).into()
+        };
+        self.call(1, Call::Erase(vec![order]));
+    }
+
     #[track_caller]
     fn check_erasing(&mut self, asked: u8, erased: &[u8], drafts: &[u8]) {
         self.call(1, Call::erase([id(asked)]));
@@ -100,7 +124,7 @@ fn an_erasure_crosses_to_the_matching_chart_and_leaves_a_draft_for_the_other() {
 #[test]
 fn two_charts_of_one_hospital_need_a_merge_or_a_link() {
     let charts = [(10, 50, &[1][..]), (11, 50, &[1])];
-    with_charts(&charts).check_erasing(10, &[10], &[11]);
+    with_charts(&charts).check_erasing(10, &[10], &[1, 11]);
     let mut merged = with_charts(&charts);
     merged.send_chart(assertion(11, 50, &[10], Relation::Merged), false);
     merged.check_erasing(1, &[10, 11], &[]);
@@ -121,16 +145,61 @@ fn a_number_that_names_no_person_finds_only_a_chart_that_has_it_alone() {
 fn a_chart_without_traits_matches_anybody_but_joins_no_two_who_may_differ() {
     let charts = [(10, 50, &[1][..]), (20, UNSTATED, &[1, 2]), (30, 90, &[2])];
     with_charts(&charts[..2]).check_erasing(20, &[10, 20], &[]);
-    with_charts(&charts).check_erasing(10, &[10, 20], &[30]);
-    with_charts(&charts).check_erasing(20, &[20], &[10, 30]);
+    with_charts(&charts).check_erasing(10, &[10, 20], &[2, 30]);
+    with_charts(&charts).check_erasing(20, &[20], &[1, 2, 10, 30]);
+}
+
+#[test]
+fn her_second_chart_without_traits_leads_to_no_stranger_whom_her_first_contradicts() {
+    let charts = [(10, 50, &[1][..]), (11, UNSTATED, &[1]), (20, 90, &[1])];
+    with_charts(&charts).check_erasing(11, &[11], &[1, 10, 20]);
+    let mut script = with_charts(&charts);
+    script.check_erasing(10, &[10], &[1, 11, 20]);
+    script.cancel_draft_of(20);
+    assert_eq!(script.hub.state().set_aside_at(SiteId(2)), []);
+    script.approve_draft_of(11);
+    assert_eq!(script.fates(), [vec![10, 11], vec![1]]);
+}
+
+#[test]
+fn an_approved_chart_without_traits_joins_no_two_who_may_differ() {
+    let mut script = with_charts(&[(10, 50, &[1]), (11, UNSTATED, &[1, 2]), (20, 90, &[2])]);
+    script.check_erasing(10, &[10], &[1, 11]);
+    script.approve_draft_of(11);
+    assert_eq!(script.fates(), [[10, 11], [2, 20]]);
+}
+
+#[test]
+fn a_carrier_whose_link_was_withdrawn_gets_its_draft_once_the_number_is_approved() {
+    for is_limited in [false, true] {
+        let mut script = with_charts(&[(10, 50, &[1]), (20, 50, &[1])]);
+        let both = [id(10), id(20)];
+        for call in [add(&[&both]), withdraw(&both)] {
+            let Call::Link(change) = call else {
+                unreachable!();
+            };
+            linked(script.call(
+                3,
+                Call::Link(LinkChange {
+                    is_limited,
+                    ..change
+                }),
+            ));
+        }
+        script.check_erasing(10, &[10], &[1]);
+        assert_eq!(script.hub.state().set_aside_at(SiteId(2)), [id(20)]);
+        script.approve_draft_of(1);
+        assert_eq!(script.fates(), [[10], [20]]);
+        assert_eq!(script.status(id(10)).unwrap().drafts.len(), 1);
+    }
 }
 
 #[test]
 fn a_merge_by_a_mistyped_number_erases_no_stranger() {
-    for (asked, draft) in [(10, 20), (20, 1)] {
+    for (asked, other) in [(10, 20), (20, 10)] {
         let mut script = with_charts(&MISTYPED[..1]);
         script.send_chart(assertion(20, 90, &[1], Relation::Merged), false);
-        script.check_erasing(asked, &[asked], &[draft]);
+        script.check_erasing(asked, &[asked], &[1, other]);
     }
 }
 
@@ -138,9 +207,9 @@ fn a_merge_by_a_mistyped_number_erases_no_stranger() {
 fn records_under_a_contested_number_wait_with_the_charts_behind_it() {
     let mut script = with_charts(&MISTYPED);
     script.enrol(1, id(1));
-    script.check_erasing(10, &[10], &[1]);
+    script.check_erasing(10, &[10], &[1, 20, 30]);
     let aside = [1, 2, 3].map(|site| script.hub.state().set_aside_at(SiteId(site)));
-    assert_eq!(aside, [vec![id(1)], vec![], vec![id(30)]]);
+    assert_eq!(aside, [vec![id(1)], vec![id(20)], vec![id(30)]]);
 }
 
 #[test]
@@ -172,7 +241,7 @@ fn a_withdrawn_number_stays_withdrawn() {
 fn a_feeds_chart_does_not_join_two_other_hospitals_charts() {
     let mut script = with_charts(&[(10, UNSTATED, &[1]), (30, UNSTATED, &[2])]);
     script.send_chart(assertion(20, UNSTATED, &[1, 2], Relation::Number), true);
-    script.check_erasing(10, &[10, 20], &[2]);
+    script.check_erasing(10, &[10, 20], &[2, 30]);
 }
 
 #[test]
@@ -225,4 +294,66 @@ fn an_erasure_crosses_between_matching_charts_that_feeds_have_sent() {
         script.enrol((chart / 10).into(), id(chart));
     }
     script.check_erasing(10, &[10, 20, 30], &[]);
+}
+
+#[test]
+fn an_officer_decides_once_about_a_contested_number_and_once_about_each_carrier() {
+    let mut script = with_charts(&MISTYPED);
+    script.check_erasing(20, &[20], &[1, 10, 30]);
+    script.cancel_draft_of(10);
+    script.approve_draft_of(1);
+    assert!(script.status(id(1)).is_some());
+    assert_eq!(script.fates(), [[20], [30]]);
+    script.cancel_draft_of(30);
+    script.check_erasing(10, &[10, 20], &[30]);
+}
+
+#[test]
+fn a_drafted_chart_that_is_asked_for_is_not_made_one_person_with_the_erased_chart() {
+    let mut script = with_charts(&MISTYPED[..2]);
+    script.check_erasing(10, &[10], &[1, 20]);
+    script.call(1, Call::erase([id(20)]));
+    let state = script.hub.state();
+    let person = Vec::from_iter(state.erasures().members(id(20)).map(|(member, _)| *member));
+    assert!(
+        person.contains(&id(2)) && !person.contains(&id(10)),
+        "{person:?}"
+    );
+}
+
+#[test]
+fn approving_a_charts_draft_gives_an_addendum_to_an_erasure_that_found_nobody() {
+    // The first request leaves a draft between two charts, and the second one of a chart and a number.
+    for asked in [10, 1] {
+        let mut script = with_charts(&MISTYPED[1..2]);
+        script.chart(10, 50, &[1]);
+        script.call(1, Call::erase([id(asked)]));
+        script.pass(3 * LEASE_MS, &[1, 2, 3]);
+        let outcome = script.status(id(asked)).unwrap().outcome;
+        assert_eq!(outcome, Some(Finding::NotFound));
+        script.approve_draft_of(20);
+        let addenda = script.status(id(asked)).unwrap().addenda;
+        let sites = Vec::from_iter(addenda.iter().map(|addendum| addendum.site));
+        assert_eq!(sites, [SiteId(2)]);
+    }
+}
+
+#[test]
+fn a_number_stays_contested_when_its_draft_is_cancelled() {
+    let mut script = with_charts(&MISTYPED);
+    script.check_erasing(20, &[20], &[1, 10, 30]);
+    for waiting in [1, 10, 30] {
+        script.cancel_draft_of(waiting);
+    }
+    script.check_erasing(1, &[20], &[10, 30]);
+}
+
+#[test]
+fn the_drafts_of_a_spared_number_survive_a_lost_ledger() {
+    let mut lost = with_charts(&MISTYPED[..2]);
+    lost.check_erasing(10, &[10], &[1, 20]);
+    let mut script = Script::founded(3);
+    script.pass(1_000, &[1, 2, 3]);
+    script.call(1, Call::RestoreRequests(lost.receipts(1)));
+    assert_eq!(script.fates(), [vec![10], vec![1, 20]]);
 }

@@ -6,10 +6,10 @@ use tamsin_protocol::*;
 use crate::links::{UNHELD, add};
 use crate::script::*;
 
-const BOTH: [u16; 2] = [HOLDER, BYSTANDER];
+pub const BOTH: [u16; 2] = [HOLDER, BYSTANDER];
 
 /// A history in which the patient's erasure was complete on time.
-fn completed() -> Script {
+pub fn completed() -> Script {
     let mut script = Script::new();
     let erased_at = script.erase();
     script.offer(HOLDER, erased_at, "without the patient");
@@ -17,14 +17,14 @@ fn completed() -> Script {
     script
 }
 
-fn finish(script: &mut Script, holders: &[u16]) {
+pub fn finish(script: &mut Script, holders: &[u16]) {
     holders.iter().for_each(|&holder| script.attest(holder));
     script.pass(3 * LEASE_MS, &BOTH);
     assert_eq!(script.stage(), Stage::Complete);
 }
 
 /// An empty ledger, which has been given these receipts and holders.
-fn recovered(lost: &Script, receipts: Vec<Receipt>, holders: &[u16]) -> Script {
+pub fn recovered(lost: &Script, receipts: Vec<Receipt>, holders: &[u16]) -> Script {
     let mut script = Script::started(2, &[], false);
     BOTH.into_iter()
         .for_each(|site| script.show(lost.memory(site)));
@@ -46,7 +46,7 @@ fn recovered(lost: &Script, receipts: Vec<Receipt>, holders: &[u16]) -> Script {
     script
 }
 
-fn times(script: &Script) -> [Option<u64>; 3] {
+pub fn times(script: &Script) -> [Option<u64>; 3] {
     let status = script.hub.state().status(PATIENT).unwrap();
     [status.fenced_ms, status.purged_ms, status.completed_ms]
 }
@@ -215,21 +215,4 @@ fn a_backup_from_after_the_purge_opens_no_addendum() {
     );
     assert_eq!(times(&script), times(&lost));
     assert_eq!(script.hub.state().returned_holders(PATIENT), None);
-}
-
-/// A known issue: see `journal/a-completion-never-changes.md`.
-#[test]
-#[should_panic(expected = "an open erasure was given earlier times")]
-fn an_unreported_completion_that_returns_does_not_backdate_an_open_erasure() {
-    let unreported = completed();
-    let mut script = Script::new();
-    script.pass(10 * LEASE_MS, &BOTH);
-    script.erase();
-    let reported = script.status(PATIENT).unwrap();
-    script.call(HOLDER, Call::RestoreRequests(unreported.receipts(HOLDER)));
-    let status = script.status(PATIENT).unwrap();
-    assert_eq!(
-        status.accepted_ms, reported.accepted_ms,
-        "an open erasure was given earlier times"
-    );
 }

@@ -425,6 +425,11 @@ fn neither_a_welcome_nor_a_removal_makes_the_leader_go_through_the_history_at_on
         "two stretches at most"
     );
     assert_eq!(sealed(&script, 2), 4 * EACH as usize);
+    let copies = script.copies(2);
+    let receipts = copies
+        .iter()
+        .flat_map(|copy| RECEIPT_KEY.unseal(copy).unwrap());
+    assert!(receipts.map(|receipt| format!("{receipt:?}")).all_unique());
 }
 
 #[test]

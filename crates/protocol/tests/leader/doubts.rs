@@ -2,6 +2,8 @@
 
 use tamsin_protocol::*;
 
+use crate::copies::with_two_away;
+use crate::links::{UNHELD, add};
 use crate::script::*;
 
 const ABSENT: u16 = 3;
@@ -235,6 +237,7 @@ fn a_hub_that_saw_heartbeats_while_it_replayed_finishes_the_survey_of_the_last_l
     let mut script = Script {
         wall_ahead_ms: 0,
         bookmarks: Default::default(),
+        unanswered: Default::default(),
         stalled: Default::default(),
         hub: hub(2, 3, 3, false),
         now: 0,
@@ -431,4 +434,26 @@ fn a_site_hears_that_the_ledger_is_whole_before_its_first_load() {
     let said = script.said.iter().filter(|(to, _)| *to == HOLDER);
     let mut before = said.take_while(|(_, said)| !matches!(said, ToSite::Reply(..)));
     assert!(before.any(|(_, said)| matches!(said, ToSite::Whole)));
+}
+
+/// A request returns without the earlier request for its linked identifier, and their link was made in
+/// a time of doubt. That link then becomes a draft. See "What is open" in `journal/keepers.md`.
+#[test]
+#[should_panic(expected = "the linked identifier is not erased")]
+fn a_request_that_returns_alone_follows_its_link_to_an_earlier_erasure() {
+    let mut lost = with_two_away(&Script::founded(5));
+    lost.call(BYSTANDER, add(&[&[PATIENT, UNHELD]]));
+    lost.call(HOLDER, Call::erase([UNHELD]));
+    lost.erase();
+
+    let mut script = Script::started(5, &[], false);
+    (1..=5).for_each(|site| script.show(lost.memory(site)));
+    script.call(BYSTANDER, Call::RestoreRequests(lost.readable(BYSTANDER)));
+    (2..=5).for_each(|site| vouch(&mut script, site, &[HOLDER]));
+    script.pass(LEASE_MS + 500, &[]);
+    assert!(script.hub.state().erasures().is_resolved(PATIENT));
+    assert!(
+        script.status(UNHELD).is_some(),
+        "the linked identifier is not erased"
+    );
 }

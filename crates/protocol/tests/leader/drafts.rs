@@ -412,12 +412,12 @@ fn a_request_that_returns_follows_no_link_that_was_made_after_it() {
 }
 
 #[test]
-fn a_request_that_returns_keeps_its_deadline_though_somebody_has_asked_again() {
+fn a_request_that_returns_does_not_move_the_deadline_that_was_reported_meanwhile() {
     let mut script = later_history();
     script.erase();
     let asked_again_ms = script.status(PATIENT).unwrap().accepted_ms;
     script.call(HOLDER, lost(Call::erase([PATIENT])));
-    assert!(script.status(PATIENT).unwrap().accepted_ms < asked_again_ms);
+    assert_eq!(script.status(PATIENT).unwrap().accepted_ms, asked_again_ms);
 }
 
 #[test]

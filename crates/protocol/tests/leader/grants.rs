@@ -41,6 +41,7 @@ fn a_site_takes_no_lease_that_it_has_not_asked_for() {
         site.advance(100, &Empty);
         let grant = ToSite::Grant {
             asked_at,
+            lease_ms: LEASE_MS,
             watermark: 0,
             hubs_voting: 1,
         };
@@ -53,6 +54,28 @@ fn a_site_takes_no_lease_that_it_has_not_asked_for() {
 }
 
 #[test]
+fn a_site_takes_no_longer_lease_than_the_hub_gives_or_the_hospitals_have_approved() {
+    let leased_until = |lease_ms| {
+        let mut site = welcomed_site();
+        site.purged(0, Vec::new());
+        site.advance(0, &Empty);
+        let grant = ToSite::Grant {
+            asked_at: 0,
+            lease_ms,
+            watermark: 0,
+            hubs_voting: 1,
+        };
+        site.receive(50, grant, &Empty);
+        site.take_outputs().iter().find_map(|output| match output {
+            Output::Extend { until, .. } => Some(*until),
+            _ => None,
+        })
+    };
+    assert_eq!(leased_until(1_000), Some(950));
+    assert_eq!(leased_until(10 * LEASE_MS), leased_until(LEASE_MS));
+}
+
+#[test]
 fn a_renewal_prolongs_a_running_lease_and_revives_none() {
     let renewed = |arrives_at, watermark| {
         let mut site = welcomed_site();
@@ -60,6 +83,7 @@ fn a_renewal_prolongs_a_running_lease_and_revives_none() {
         site.advance(100, &Empty);
         let grant = ToSite::Grant {
             asked_at: 100,
+            lease_ms: LEASE_MS,
             watermark: 7,
             hubs_voting: 1,
         };
@@ -71,6 +95,7 @@ fn a_renewal_prolongs_a_running_lease_and_revives_none() {
             arrives_at,
             ToSite::Renewal {
                 asked_at,
+                lease_ms: LEASE_MS,
                 watermark,
             },
             &Empty,
@@ -107,13 +132,19 @@ fn a_version_that_the_lease_covers_is_installed_though_the_next_watermark_comes_
 }
 
 #[test]
+fn a_site_signs_for_the_watermark_that_it_has_left_though_it_has_heard_of_the_next() {
+    assert!(assert_is_installed_before(|head| head));
+}
+
+#[test]
 fn a_version_that_the_lease_covers_is_installed_though_the_next_keys_come_with_it() {
     assert_is_installed_before(|_| ToSite::Keys(Vec::new()));
 }
 
 /// On a link that is a little behind, the first news of the next version follows the last version at
-/// once. `news` makes that of the head with the next watermark.
-fn assert_is_installed_before(news: impl Fn(ToSite) -> ToSite) {
+/// once. `news` makes that of the head with the next watermark. Returns whether the site has signed for
+/// the first watermark, and for no later one.
+fn assert_is_installed_before(news: impl Fn(ToSite) -> ToSite) -> bool {
     let mut script = Script::founded(2);
     let patients = [PATIENT, Pseudonym([8; 16])];
     for patient in patients {
@@ -147,14 +178,16 @@ fn assert_is_installed_before(news: impl Fn(ToSite) -> ToSite) {
     }
     site.rules.advance(10 * LEASE_MS, &Empty);
 
-    let (mut installed, mut leased_from) = (None, 0);
+    let (mut installed, mut leased_from, mut signed) = (None, 0, None);
     for output in site.rules.take_outputs() {
         match output {
             Output::Install { version, .. } => installed = Some(version.log_index),
+            Output::Send(ToHub::Cosign(cosigned)) => signed = Some(cosigned.head.watermark),
             Output::Extend { watermark, .. } => leased_from = watermark,
             _ => {}
         }
     }
     assert!(site.rules.is_connected() && leased_from == watermarks[0]);
     assert!(installed >= Some(leased_from), "the lease covers nothing");
+    signed == Some(watermarks[0])
 }

@@ -86,7 +86,7 @@ fn a_request_that_too_few_keepers_can_save_is_carried_out_and_refused() {
     kill(&mut script, 2..=3);
     script.said.clear();
     script.call(1, Call::erase([PATIENT]));
-    let statuses = Answer::Erasures(script.hub.state().statuses(&[PATIENT]));
+    let statuses = Answer::Erasures(script.hub.state().status_list(SiteId(1), &[PATIENT]));
     script.hub.answer(script.now, 1, 1, Reply::Answer(statuses));
     script.pass(6_000, &[1]);
     assert_eq!(replies(&mut script, 1), [Reply::Unkept, Reply::Unkept]);
@@ -101,7 +101,9 @@ fn one_of_two_hospitals_hears_of_a_completion_only_once_a_copy_of_it_is_saved() 
     script.stalled.extend([1, 2]);
     script.call(1, Call::erase([UNHELD]));
     assert_eq!(script.status(UNHELD).unwrap().stage, Stage::Complete);
-    let statuses = Reply::Answer(Answer::Erasures(script.hub.state().statuses(&[UNHELD])));
+    let statuses = Reply::Answer(Answer::Erasures(
+        script.hub.state().status_list(SiteId(1), &[UNHELD]),
+    ));
     script.hub.answer(script.now, 1, 1, statuses.clone());
     script.pass(100, &[1, 2]);
     assert!(!replies(&mut script, 1).contains(&statuses));
@@ -144,6 +146,7 @@ fn a_storm_costs_each_keeper_about_forty_bytes_a_request_and_the_others_nothing(
     let mut script = founded();
     script.said.clear();
     script.call(SITES, Call::erase((0..STORM).map(random)));
+    script.pass(2_050, &sites(1..=SITES));
     for site in 1..=SITES {
         let bytes = encoded_bytes(&script.copies(site)) / STORM;
         let expected = if site <= 7 { 32..=42 } else { 0..=0 };
@@ -226,6 +229,30 @@ fn removing_keepers_that_are_down_does_not_lower_the_quorum() {
     }
     assert!(!script.hub.state().belongs(SiteId(7)));
     assert_eq!(script.call(1, Call::erase([PATIENT])), None);
+}
+
+/// Three of the five that remain could have recovered a lost history, and one of those may have gone back with it.
+#[test]
+fn a_survey_just_after_a_removal_hears_enough_of_the_remaining_members() {
+    let mut past = Script::founded(6);
+    let (proposal, _) = past.propose(1, removal(6));
+    (2..=5).for_each(|site| _ = past.approve(site, proposal));
+    let removes = |entry: &Entry| {
+        entry
+            .events
+            .iter()
+            .any(|event| matches!(event, Event::Enact(_)))
+    };
+    let length = past.entries.iter().position(removes).unwrap() + 1;
+    let mut script = Script::of(unvouched_hub(1, 1, 6, false), &past.entries[..length]);
+    assert_eq!(keepers(&script), sites(1..=6));
+
+    let founded = Script::founded(6);
+    (3..=6).for_each(|site| script.show(hello_of(&founded, site)));
+    script.pass(3 * LEASE_MS, &[]);
+    assert!(!is_welcomed(&script, 3));
+    script.show(hello_of(&founded, 2));
+    assert!(is_welcomed(&script, 3));
 }
 
 /// A backup of the lost ledger could be surveyed without any of them.
@@ -427,4 +454,31 @@ fn hospitals_that_are_gone_for_good_can_be_removed_if_the_hubs_wait_for_all_site
         let reply = script.call(1, Call::erase([PATIENT]));
         assert_eq!(reply.is_some(), waits_for_all_sites, "{reply:?}");
     }
+}
+
+#[test]
+fn a_storms_copies_go_to_five_keepers_first_and_to_a_sixth_as_soon_as_one_is_slow() {
+    let mut script = founded();
+    let served = |script: &Script| {
+        let has_copies = |&site: &u16| !script.copies(site).is_empty();
+        Vec::from_iter((1..=7).filter(has_copies))
+    };
+    script.stalled.extend([1, 2]);
+    assert_eq!(
+        script.call(SITES, Call::erase((0..1_000).map(numbered))),
+        None
+    );
+    assert_eq!(served(&script), sites(1..=5));
+    script.pass(550, &sites(1..=SITES));
+    assert!(matches!(
+        replies(&mut script, SITES)[..],
+        [.., Reply::Accepted(_)]
+    ));
+
+    let mut script = founded();
+    let reply = script.call(SITES, Call::erase((0..1_000).map(numbered)));
+    assert!(matches!(reply, Some(Reply::Accepted(_))));
+    assert_eq!(served(&script), sites(1..=5));
+    script.pass(2_050, &sites(1..=SITES));
+    assert_eq!(served(&script), sites(1..=7));
 }

@@ -62,6 +62,8 @@ fn one_entry_answers_only_so_many_calls_that_bring_back_thousands_of_receipts() 
 #[test]
 fn the_links_of_one_entry_reach_another_site_in_one_message() {
     let mut script = Script::new();
+    // A write answers the last askings for a lease.
+    script.pass(200, &[]);
     let withdraw = |number| withdraw(&person(number, 2));
     at_once(&mut script, (0..1_000).map(withdraw));
     let messages = script.said.iter().filter(|&&(to, _)| to == BYSTANDER);

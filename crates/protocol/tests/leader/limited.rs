@@ -3,6 +3,7 @@
 use itertools::Itertools;
 use tamsin_protocol::*;
 
+use crate::doubts::started_without_a_site;
 use crate::links::*;
 use crate::script::*;
 
@@ -23,9 +24,13 @@ fn hospitals() -> Script {
 }
 
 fn by_feed(action: fn(Vec<Vec<Identifier>>) -> LinkAction, person: &[Pseudonym]) -> Call {
-    let Call::Link(change) = change(action, &[person]) else {
-        unreachable!();
+    // Each of these identifiers is in a system of its own.
+    let identifier = |&pseudonym: &Pseudonym| Identifier {
+        pseudonym,
+        system: Tag([pseudonym.0[0]; 6]),
     };
+    let lists = vec![person.iter().map(identifier).collect()];
+    let change = LinkChange::new(Tag::default(), action(lists));
     let author = Tag(change.author.0.map(|byte| !byte));
     Call::Link(LinkChange {
         author,
@@ -143,4 +148,51 @@ fn the_limit_of_identifiers_is_counted_for_each_hospital_and_no_erasure_exceeds_
     script.call(3, Call::erase([NUMBERS[0]]));
     let status = script.status(NUMBERS[0]).unwrap();
     assert_eq!((status.identifiers, status.drafts.len()), (2, 2));
+}
+
+#[test]
+fn a_feeds_withdrawal_bars_no_other_hospital_while_a_third_is_unheard() {
+    let mut before = hospitals();
+    feed(&mut before, 1, &NUMBERS);
+    linked(before.call(1, by_feed(LinkAction::Withdraw, &NUMBERS)));
+    let mut script = started_without_a_site(&before.entries, false);
+    assert!(script.hub.state().is_in_doubt());
+    script.call(2, by_feed(LinkAction::Add, &NUMBERS));
+    assert_eq!(script.hub.state().lists_joining(NUMBERS).len(), 1);
+    script.call(2, by_feed(LinkAction::Withdraw, &NUMBERS));
+    script.call(2, by_feed(LinkAction::Add, &NUMBERS));
+    assert_eq!(script.hub.state().lists_joining(NUMBERS), []);
+}
+
+#[test]
+fn a_feed_merges_two_shared_ids_unless_the_second_is_another_hospitals_too() {
+    // The hospitals that hold the first id and the second, and whether both are erased.
+    let cases: [([&[u16]; 2], bool); 5] = [
+        ([&[1], &[1]], true),
+        ([&[1, 2], &[1]], true),
+        ([&[1], &[1, 2]], false),
+        ([&[1], &[2]], false),
+        ([&[2], &[1]], false),
+    ];
+    for (holders, is_followed) in cases {
+        let mut script = hospitals();
+        for (number, sites) in std::iter::zip(NUMBERS, holders) {
+            for &site in sites {
+                script.enrol(site, number);
+            }
+        }
+        let Call::Link(mut merge) = add(&[&NUMBERS]) else {
+            unreachable!();
+        };
+        merge.is_limited = true;
+        script.call(1, Call::Link(merge));
+        let shown = script.hub.state().previews(&NUMBERS[..1]).remove(0).linked;
+        assert_eq!(!shown.is_empty(), is_followed, "{holders:?}");
+        script.call(1, Call::erase([NUMBERS[0]]));
+        assert_eq!(script.status(NUMBERS[1]).is_some(), is_followed);
+        assert_eq!(
+            script.status(NUMBERS[0]).unwrap().drafts.is_empty(),
+            is_followed
+        );
+    }
 }

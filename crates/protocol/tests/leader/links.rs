@@ -274,7 +274,26 @@ fn every_member_keeps_what_a_removed_hospital_gives_back() {
     script.hello(HOLDER, 0, None);
     script.call(HOLDER, Call::RestoreRequests(lost.receipts(HOLDER)));
     let (given, kept) = (lost.receipts(HOLDER), script.receipts(BYSTANDER));
-    assert!(given.iter().all(|receipt| kept.contains(receipt)));
+    // An account includes its request, and one with an ending includes one without.
+    let includes = |kept: Subject, given: Subject| match (kept, given) {
+        (Subject::Account(kept), Subject::Attributed(request, origin)) => {
+            (kept.request, kept.origin) == (request, Some(origin))
+        }
+        (Subject::Account(kept), Subject::Account(given)) if given.ending.is_none() => {
+            given
+                == Account {
+                    ending: None,
+                    ..kept
+                }
+        }
+        _ => kept == given,
+    };
+    for receipt in given {
+        assert!(
+            kept.iter()
+                .any(|kept| includes(kept.subject, receipt.subject))
+        );
+    }
 }
 
 #[test]

@@ -74,12 +74,12 @@ fn welcome(script: &Script, shown: Configuration) -> Welcome {
         halted: false,
         vouched: true,
         unheard: false,
-        lease_ms: LEASE_MS,
-        configuration: signed(shown),
+        configuration: Some(signed(shown)),
         last_erasure: 0,
         set_aside: Vec::new(),
         roster: Vec::new(),
         endorsement: None,
+        omitted: Default::default(),
     }
 }
 

@@ -5,8 +5,11 @@ use tamsin_protocol::*;
 use crate::script::*;
 
 /// One hub of three, which has watched a leader and then taken over, and which all sites reach.
-fn leader_of(sites: u16) -> Script {
-    let mut script = Script::founded(sites);
+pub fn leader_of(sites: u16) -> Script {
+    successor_in(Script::founded(sites), sites)
+}
+
+fn successor_in(mut script: Script, sites: u16) -> Script {
     script.hub = hub(1, 3, sites, false);
     script.hub.observe(0, &script.entries, 0);
     (1..20).for_each(|heartbeat| script.hub.observe(0, &[], heartbeat));
@@ -116,8 +119,20 @@ fn a_leader_whose_sites_are_all_sending_long_messages_keeps_office() {
 }
 
 #[test]
+fn a_long_lease_keeps_no_leader_in_office_that_owes_no_fence() {
+    let mut script = successor_in(Script::founded_with_lease(4, 600_000), 4);
+    script.pass(500, &[1, 2, 3, 4]);
+    (3..=4).for_each(|link| script.hub.disconnect(link));
+    assert!(!keeps_office(&mut script, &[1, 2], 4));
+}
+
+#[test]
 fn two_sites_that_shun_every_leader_hold_up_no_fence() {
-    let mut script = leader_of(4);
+    assert_is_fenced_though_shunned(leader_of(4));
+    assert_is_fenced_though_shunned(successor_in(Script::founded_with_lease(4, 30_000), 4));
+}
+
+fn assert_is_fenced_though_shunned(mut script: Script) {
     script.enrol(HOLDER, PATIENT);
     (1..=4).for_each(|site| script.offer(site, 0, "before"));
     script.pass(500, &[1, 2, 3, 4]);

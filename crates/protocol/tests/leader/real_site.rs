@@ -9,6 +9,8 @@ pub struct RealSite {
     number: u16,
     receipts: Vec<Receipt>,
     copies: Vec<SealedCopies>,
+    /// How many bytes of copies it has given back.
+    pub given: usize,
     pub outcomes: Vec<(CallId, site::Outcome)>,
 }
 
@@ -36,6 +38,7 @@ impl RealSite {
             number,
             receipts: past.readable(number),
             copies: past.copies(number),
+            given: 0,
             outcomes: Vec::new(),
         }
     }
@@ -70,7 +73,12 @@ impl RealSite {
 
     fn carry_out(&mut self, script: &mut Script, output: site::Output) {
         match output {
-            site::Output::Send(message) => script.say(self.number, message),
+            site::Output::Send(message) => {
+                if let ToHub::Call(_, Call::RestoreCopies(copies)) = &message {
+                    self.given += SealedCopies::bytes_of(copies);
+                }
+                script.say(self.number, message);
+            }
             site::Output::Recall => {
                 let receipts = site::Recalled::Receipts(self.receipts.clone());
                 self.rules.recalled(receipts);

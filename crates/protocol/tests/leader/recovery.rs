@@ -228,7 +228,9 @@ fn the_requests_of_a_removed_hospital_pass_to_the_members() {
 fn requests_kept(script: &Script, site: u16) -> Vec<Pseudonym> {
     let copies = script.copies(site).into_iter();
     let receipts = copies.flat_map(|copy| RECEIPT_KEY.unseal(&copy).unwrap());
-    let requests = receipts.filter_map(|receipt| receipt.request());
+    let is_completion = |receipt: &Receipt| matches!(receipt.subject, Subject::Account(account) if account.ending.is_some());
+    let requests =
+        receipts.filter_map(|receipt| receipt.request().filter(|_| !is_completion(&receipt)));
     requests.map(|request| request.pseudonym).collect()
 }
 

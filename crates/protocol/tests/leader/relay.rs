@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
-use tamsin_protocol::sealing::SealedContribution;
-use tamsin_protocol::{Budget, Digest, Part, SiteId, ToHub, ToSite};
+use bytes::Bytes;
+use tamsin_protocol::sealing::{Body, SealedContribution};
+use tamsin_protocol::{Budget, Digest, Parcel, SiteId, ToHub, ToSite};
 
+use crate::members::{offer_parts, set_parts};
 use crate::script::*;
 
 fn is_included(script: &Script, site: u16) -> bool {
@@ -27,20 +29,17 @@ fn an_offer_that_a_hospital_could_not_open_is_not_relayed() {
 #[test]
 fn no_more_is_relayed_than_the_training_plan_allows() {
     let bound = (plan(0).budget.relay_bytes + Budget::BASE_BYTES) as usize;
-    // Parts without bytes still cost every hospital a digest each.
+    // Parts of one byte still cost every hospital a key and a digest each.
     for (count, bytes, is_relayed) in [
         (1, bound / 2, true),
         (1, bound, false),
-        (bound / 16, 0, false),
+        (16_000, 1, true),
+        (16_384, 1, false),
     ] {
         let mut script = Script::new();
         script.pass(3_000, &[HOLDER, BYSTANDER]);
-        for mut message in offer(&[BYSTANDER], 0, "large", 1) {
-            if let ToHub::Offer { contribution, .. } = &mut message {
-                Arc::make_mut(contribution).members = vec![Part::new(vec![0; bytes]); count];
-            }
-            script.say(HOLDER, message);
-        }
+        let members = vec![Bytes::from(vec![0; bytes]); count];
+        offer_parts(&mut script, HOLDER, 0, "large", &members);
         script.pass(500, &[HOLDER, BYSTANDER]);
         assert_eq!(
             is_included(&script, HOLDER),
@@ -121,6 +120,19 @@ fn an_offer_of_another_model_or_with_impossible_counts_is_not_relayed() {
     assert!(!is_relayed(|it| it.manifest.spec = Digest::default()));
     assert!(!is_relayed(|it| it.manifest.slices = u32::MAX));
     assert!(!is_relayed(|it| it.manifest.shards[0].slices = u32::MAX));
+}
+
+/// Sites would blame the hub for some of these, and the others would make every version large.
+#[test]
+fn an_offer_whose_parts_no_site_would_list_is_not_relayed() {
+    let apart = |site| Body::Apart(Parcel::of(SiteId(site), &"a member".into()));
+    let enclosed = |bytes| Body::Enclosed(vec![0; bytes].into());
+    let has = |bodies: &[Body]| is_relayed(|offer| set_parts(offer, bodies.to_vec()));
+    assert!(has(&[enclosed(1_000), apart(HOLDER)]));
+    assert!(!has(&[enclosed(Budget::BASE_BYTES as usize)]));
+    assert!(!has(&[apart(BYSTANDER)]));
+    assert!(!has(&[apart(HOLDER), apart(HOLDER)]), "it has one shard");
+    assert!(!is_relayed(|offer| offer.manifest.shared.0[0] ^= 1));
 }
 
 /// A real signature would tell the two offers apart, but hubs do not check those.

@@ -102,12 +102,12 @@ pub fn offer(readers: &[u16], applied: LogIndex, content: &str, shards: usize) -
             spec: spec().name(),
             slices: 1,
             shards: vec![head; shards],
+            shared: digest_of_names([].into_iter()),
             ..Manifest::default()
         },
         keyring: keyring.root(),
-        member_keys: keyring.root().0.into(),
+        parts: Vec::new(),
         signature: [0; 64].into(),
-        members: Vec::new(),
     });
     let offer = ToHub::Offer {
         applied,
@@ -140,6 +140,8 @@ pub struct Script {
     /// Sites save each page of copies as it comes, unless they are among the `stalled`.
     pub bookmarks: BTreeMap<u16, Bookmark>,
     pub stalled: BTreeSet<u16>,
+    /// For each site, the last version that it will say it has received, when it next speaks.
+    pub unanswered: BTreeMap<u16, LogIndex>,
 }
 
 impl Script {
@@ -149,6 +151,18 @@ impl Script {
         script.offer(HOLDER, 0, "with the patient");
         script.offer(BYSTANDER, 0, "without");
         script.pass(1_000, &[HOLDER, BYSTANDER]);
+        script
+    }
+
+    /// As [`Script::founded`], with leases of this length.
+    pub fn founded_with_lease(sites: u16, lease_ms: Millis) -> Self {
+        let mut entries = Self::founded(sites).entries;
+        let Event::Genesis(genesis) = &mut entries[0].events[0] else {
+            panic!("a ledger begins with its genesis");
+        };
+        genesis.lease_ms = lease_ms;
+        let mut script = Self::started(sites, &entries, false);
+        (1..=sites).for_each(|site| script.hello(site, 0, None));
         script
     }
 
@@ -166,6 +180,7 @@ impl Script {
             entries: entries.to_vec(),
             bookmarks: BTreeMap::new(),
             stalled: BTreeSet::new(),
+            unanswered: BTreeMap::new(),
         };
         script.hub.observe(0, entries, 0);
         script.write_all();
@@ -206,6 +221,9 @@ impl Script {
             match output {
                 Output::Send(link, message) => {
                     self.keep(link as u16, &message);
+                    if let ToSite::Version { version, .. } = &message {
+                        self.unanswered.insert(link as u16, version.log_index);
+                    }
                     self.said.push((link as u16, message));
                 }
                 Output::Close(link) => self.hub.disconnect(link),
@@ -257,18 +275,27 @@ impl Script {
     }
 
     pub fn say(&mut self, site: u16, message: ToHub) {
-        self.hub.receive(self.now, site.into(), message);
+        self.send(site, message);
         self.write_all();
+    }
+
+    fn send(&mut self, site: u16, message: ToHub) {
+        if let Some(log_index) = self.unanswered.remove(&site)
+            && !matches!(message, ToHub::Hello(_))
+        {
+            let received = ToHub::Received(log_index);
+            self.hub.receive(self.now, site.into(), received);
+        }
+        self.hub.receive(self.now, site.into(), message);
     }
 
     /// Time passes, in which `awake` keep asking for leases.
     pub fn pass(&mut self, duration_ms: Millis, awake: &[u16]) {
         for _ in 0..duration_ms / 50 {
             self.now += 50;
-            awake.iter().for_each(|&site| {
-                self.hub
-                    .receive(self.now, site.into(), ToHub::Ask { asked_at: self.now })
-            });
+            for &site in awake {
+                self.send(site, ToHub::Ask { asked_at: self.now });
+            }
             self.write_all();
         }
     }
@@ -286,6 +313,7 @@ impl Script {
             has_unnoted_records: false,
             witnessed: None,
             may_have_forgotten: false,
+            roster: Default::default(),
         });
     }
 
@@ -314,6 +342,7 @@ impl Script {
             has_unnoted_records: false,
             witnessed: None,
             may_have_forgotten: false,
+            roster: Default::default(),
         }
     }
 

@@ -59,6 +59,39 @@ fn a_history_that_every_keeper_gives_back_is_written_once() {
 }
 
 #[test]
+fn only_keepers_give_the_history_back_when_all_members_recover_at_the_same_moment() {
+    const MEMBERS: u16 = 12;
+    let mut lost = Script::founded(MEMBERS);
+    lost.call(MEMBERS, Call::erase(erased()));
+    lost.pass(1_000, &Vec::from_iter(1..=MEMBERS));
+    let mut script = Script::started(MEMBERS, &[], true);
+    (1..=MEMBERS).for_each(|site| script.show(lost.memory(site)));
+    script.pass(LEASE_MS + 500, &[]);
+
+    let mut sites = Vec::from_iter((1..=MEMBERS).map(|site| recovering(&mut script, &lost, site)));
+    while sites.iter().any(|site| site.rules.is_recovering()) {
+        let busy = sites.iter_mut().map(|site| site.step(&mut script));
+        assert!(busy.filter(|&was_busy| was_busy).count() > 0);
+    }
+    assert!(is_all_back(&script));
+    let keepers = lost.hub.state().keepers();
+    assert_eq!(keepers.len(), 7);
+    let history = SealedCopies::bytes_of(&lost.copies(keepers[0].0));
+    for (number, site) in (1..).zip(&sites) {
+        let most = if keepers.contains(&SiteId(number)) {
+            history
+        } else {
+            0
+        };
+        assert!(
+            site.given <= most,
+            "site-{number} gave {} bytes",
+            site.given
+        );
+    }
+}
+
+#[test]
 fn a_copy_that_only_the_last_member_has_is_taken() {
     let (mut lost, rare) = (lost(), Pseudonym([200; 16]));
     for link in [1, 3, 4, 5] {

@@ -37,7 +37,8 @@ impl Chart {
     pub fn take_rows(&mut self, encounter: u128, sent: &[Row], as_of: AsOf) -> Taken {
         let guard = self.guard(encounter);
         let (mut times, stored) = (guard.times.clone(), self.stay(encounter));
-        let (mut changes, mut rows_left_out, mut is_relabelled) = (Vec::new(), 0, false);
+        let (mut rows_left_out, mut is_relabelled) = (0, false);
+        let mut changes = Vec::with_capacity(sent.len());
         let mut taken = Vec::with_capacity(sent.len());
         let (arrival_ms, mut kept_absent) = (times.of_arrival(as_of.received_ms), Vec::new());
         for row in sent {
@@ -90,6 +91,7 @@ impl Chart {
         as_of: AsOf,
         is_vouched_for: bool,
     ) -> Result<Taken, StayRefusal> {
+        let (sent, retractions) = split_retractions(sent, self.stay(encounter));
         let mut revision = self.revise(encounter, sent);
         let (stored, mut times) = (self.stay(encounter), self.times(encounter));
         let changes = Changes::between(stored, &revision.rows);
@@ -101,7 +103,12 @@ impl Chart {
         let ignores_removal = !revision.rows.is_empty()
             && !is_later(as_of.values_ms, times.latest())
             && self.is_removed_unknown_to(encounter, sent);
-        if !is_vouched_for && (revision.is_blind || ignores_removal) {
+        let is_ignored = |(&number, &time_ms): (&u32, &u64)| {
+            of_hour(retractions, number).is_empty() && as_of.values_ms <= Some(time_ms)
+        };
+        let ignores_retraction =
+            times.retractions.iter().any(is_ignored) && adds_a_value(stored, &revision.rows);
+        if !is_vouched_for && (revision.is_blind || ignores_removal || ignores_retraction) {
             return Err(StayRefusal::Blind);
         }
 
@@ -117,6 +124,17 @@ impl Chart {
         let is_relabelled = !changes.of_labels.is_empty();
         let arrival_ms = times.of_arrival(as_of.received_ms);
         let received_if = |applies: bool| applies.then_some(arrival_ms);
+        if is_vouched_for {
+            // The exports start afresh, from a server that may have forgotten its retractions.
+            let is_newer = |time_ms: u64| is_later(Some(time_ms), as_of.values_ms);
+            times.retractions.retain(|_, time_ms| is_newer(*time_ms));
+        }
+        for row in retractions {
+            if row.values.contains(&Row::WITHDRAWN) {
+                let time_ms = as_of.values_ms.unwrap_or(arrival_ms);
+                times.retractions.entry(row.hour).or_insert(time_ms);
+            }
+        }
         times.is_relabelled |= is_relabelled;
         times.note_whole(
             as_of.values_ms.or(received_if(is_vouched_for)),
@@ -279,6 +297,26 @@ impl Changes {
             None => was_replaced || is_later(times.of_values(hour), as_of.values_ms),
         })
     }
+}
+
+/// A whole stay's hours, and the rows at its end that stand for retractions.
+fn split_retractions<'a>(sent: &'a [Row], stored: &[Row]) -> (&'a [Row], &'a [Row]) {
+    let is_hour = |row: &Row| {
+        let mut versions = of_hour(sent, row.hour).iter();
+        !versions.all(Row::is_retraction) || !of_hour(stored, row.hour).is_empty()
+    };
+    sent.split_at(sent.iter().rposition(is_hour).map_or(0, |last| last + 1))
+}
+
+/// Whether `new` has a value that `stored` lacks.
+fn adds_a_value(stored: &[Row], new: &[Row]) -> bool {
+    new.iter().any(|row| {
+        let held = of_hour(stored, row.hour).first();
+        (0..MEASUREMENT_COUNT).any(|column| {
+            let value = cell(Some(row), column);
+            value.is_some() && value != cell(held, column)
+        })
+    })
 }
 
 /// Whether both times are known, and the first is the later.

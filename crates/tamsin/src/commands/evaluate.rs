@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
+use tamsin_client::shapes::STANDBY_WARNING;
 use tamsin_client::{Client, retry};
 use tamsin_evaluation::{Scored, Settings, evaluate, train_pooled, train_whole};
 use tamsin_learn::{Learner, Members, Model};
@@ -19,7 +20,7 @@ use crate::held_out::read_cohort;
 use crate::progress;
 use crate::target::{PATIENCE, Target};
 
-const STAYS_A_REQUEST: usize = 200;
+pub const STAYS_A_REQUEST: usize = 200;
 
 /// Judge the served model on patients that it was not trained on
 ///
@@ -133,7 +134,7 @@ pub async fn run(args: Args) -> Result<()> {
 type Judge<'a> = (&'a Client, &'a [Stay]);
 
 /// The risks as a site would give them, which leaves impossible values out.
-fn score(model: &dyn Model, stays: &[Stay]) -> Vec<f64> {
+pub fn score(model: &dyn Model, stays: &[Stay]) -> Vec<f64> {
     let risks = stays.par_iter().flat_map_iter(|stay| {
         let mut rows = stay.rows.clone();
         screen(&mut rows);
@@ -154,6 +155,17 @@ pub async fn ask(judges: &[Judge<'_>]) -> Result<(Digest, Vec<f64>)> {
     });
     for (site, stays) in requests {
         let answer = retry(PATIENCE, || site.predict_stays(stays)).await?;
+        if answer
+            .warnings
+            .iter()
+            .any(|warning| warning.code == STANDBY_WARNING)
+        {
+            let reason = format!(
+                "{} answers from its standby, so the federation's model cannot be judged now",
+                site.name()
+            );
+            return Err(Exit::TryAgain(reason).into());
+        }
         if *version.get_or_insert(answer.model_version) != answer.model_version {
             return Err(Exit::TryAgain(
                 "the model changed meanwhile; wait for loads and erasures to settle".into(),

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
@@ -29,9 +28,10 @@ pub struct Args {
     /// One hub keeps the ledger itself; 3 or 5 keep it in etcd, and outlive the loss of a minority
     #[arg(long, value_name = "1|3|5", default_value_t = 1)]
     hubs: u8,
-    /// How long a site may serve without hearing from a hub
-    #[arg(long, default_value = "5s", value_parser = humantime::parse_duration)]
-    lease: Duration,
+    /// How long a site may serve without hearing from a hub, which is also how long one that is cut
+    /// off holds up erasures. `tamsin lease` changes it later
+    #[arg(long, default_value_t = tamsin_node::LEASE_DEFAULT.into())]
+    lease: humantime::Duration,
     /// How many hospitals must agree to invite, remove or change the model. It cannot be changed
     /// later [default: a majority of the members at the time]
     #[arg(long, value_name = "N")]
@@ -110,7 +110,7 @@ pub fn run(args: Args) -> Result<()> {
         columns: Features::parse(&spec.features)?.further_columns(),
         spec,
         ids,
-        lease,
+        lease: lease.into(),
         approvals: args.approvals,
         base_port,
         hosts,
@@ -140,6 +140,9 @@ pub fn run(args: Args) -> Result<()> {
     println!("  hubs     {hubs}");
     let over = options.spec.base.as_ref().map_or("", |_| ", over the base");
     println!("  learner  {}{over}", options.spec.learner);
+    if let Some(weight) = options.spec.weight() {
+        println!("  weight   {weight}");
+    }
     match ids {
         IdScope::Shared => println!("  ids      shared: an id is one person at every hospital"),
         IdScope::Local => println!("  ids      local: each hospital numbers its own patients"),

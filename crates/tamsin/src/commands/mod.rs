@@ -15,6 +15,7 @@ mod init;
 mod invite;
 mod join;
 mod learner;
+mod lease;
 mod link;
 mod load;
 mod missing;
@@ -27,6 +28,7 @@ mod recover;
 mod remove;
 mod run;
 mod score;
+mod standby;
 mod status;
 mod synth;
 mod systems;
@@ -73,6 +75,7 @@ commands! {
     Audit => audit,
     Evaluate => evaluate,
     Model => model,
+    Standby => standby,
     Export => export,
     Trail => trail,
     Learner => learner,
@@ -80,6 +83,7 @@ commands! {
     Invite => invite,
     Join => join,
     Remove => remove,
+    Lease => lease,
     Proposals => proposals,
     Approve => approve,
     Recover => recover,

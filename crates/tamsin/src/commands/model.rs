@@ -1,9 +1,10 @@
 //! `tamsin model`.
 
+use std::io::{self, IsTerminal};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use tamsin_client::shapes::{Decision, Model, NamedPlan, Network, Presence, Switch};
+use anyhow::{Context, Result, ensure};
+use tamsin_client::shapes::{Decision, Model, NamedPlan, Network, Presence, Straggler, Switch};
 use tamsin_client::{Client, retry};
 use tamsin_protocol::TrainingPlan;
 use tamsin_worker::Identity;
@@ -17,7 +18,7 @@ use crate::target::{PATIENCE, Target};
 
 const POLL_EVERY: Duration = Duration::from_millis(500);
 
-/// Change the learner, features or seed of a live federation
+/// Change the learner, features, seed or members' weight of a live federation
 ///
 /// A candidate trains beside the model that serves, every erasure applies to both, and nothing
 /// changes for patients until you switch.
@@ -41,6 +42,8 @@ enum Action {
     /// Show what serves, and which sites have yet to train the candidate
     Status(Target),
     /// Start to train a candidate. What you do not name stays as it is in the model that serves
+    ///
+    /// If there is a candidate already, --weight changes that candidate's weight.
     Propose {
         #[command(flatten)]
         target: Target,
@@ -50,7 +53,11 @@ enum Action {
     /// Judge the candidate beside the model that serves, on this hospital's held-out patients
     ///
     /// The candidate is the whole federation's, as this hospital would serve it. Reports AUROC,
-    /// calibration and alerts for both. Nothing is stored.
+    /// calibration and alerts for both. The site keeps only the two AUROCs, to warn of a worse
+    /// candidate before a switch.
+    ///
+    /// If there are members over a base, it also compares several weights with the base alone, and
+    /// suggests one. That works without a candidate too.
     Score {
         #[command(flatten)]
         target: Target,
@@ -58,6 +65,9 @@ enum Action {
         score: ScoreArgs,
     },
     /// Serve the candidate and delete the old model's checkpoints
+    ///
+    /// If the candidate scored worse at this hospital, it says so first, and on a terminal asks
+    /// whether to go on.
     Switch {
         #[command(flatten)]
         target: Target,
@@ -71,6 +81,9 @@ enum Action {
         // journal/changing-the-model.md.
         #[arg(long, conflicts_with = "wait")]
         force: bool,
+        /// Do not ask, even if the candidate scored worse
+        #[arg(long)]
+        yes: bool,
     },
     /// Drop the candidate and delete its checkpoints
     Abandon(Target),
@@ -90,15 +103,20 @@ pub async fn run(args: Args) -> Result<()> {
     let now = retry(PATIENCE, || site.model()).await?;
     let model = match args.action {
         Action::Status(_) => now,
-        Action::Score { score, .. } => return score::run(&site, &score, args.json).await,
+        Action::Score { score, .. } => return score::run(&site, &now, &score, args.json).await,
         Action::Propose { plan, .. } => {
             let network: Network = retry(PATIENCE, || site.get("/v1/network")).await?;
             let sites = network.sites.iter();
             let hospitals = sites.filter(|site| site.state != Presence::Removed).count();
-            let plan = plan.plan(Some(now.serving.plan.into()), hospitals)?.into();
+            let reweighted = now.candidate.filter(|_| plan.has_weight());
+            let present = reweighted.unwrap_or(now.serving).plan;
+            let plan = plan.plan(Some(present.into()), hospitals)?.into();
             made(retry(PATIENCE, || site.propose(&plan)).await?, args.json)?
         }
-        Action::Switch { wait, force, .. } => {
+        Action::Switch {
+            wait, force, yes, ..
+        } => {
+            remind_of_score(&now, yes)?;
             made(switch(&site, now, wait, force).await?, args.json)?
         }
         Action::Abandon(_) => retry(PATIENCE, || site.abandon()).await?,
@@ -111,15 +129,60 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
+/// Says if the candidate scored worse or was not scored. Fails if a person then declines to switch.
+fn remind_of_score(model: &Model, is_confirmed: bool) -> Result<()> {
+    if model.candidate.is_some() && model.score.is_none() {
+        eprintln!("note: this hospital has not scored the candidate; see `tamsin model score`");
+    }
+    let Some(warning) = model.score.and_then(|score| score.warning()) else {
+        return Ok(());
+    };
+    eprintln!("warning: {warning}.");
+    if !is_confirmed && io::stdin().is_terminal() && io::stderr().is_terminal() {
+        eprint!("Switch all the same? [y/N] ");
+        let mut answer = String::new();
+        io::stdin().read_line(&mut answer)?;
+        let agrees = ["y", "yes"].contains(&answer.trim().to_lowercase().as_str());
+        ensure!(agrees, "nothing was switched");
+    }
+    Ok(())
+}
+
+/// Why a site is not ready, and how far it has come.
+fn holdup_of(straggler: &Straggler) -> String {
+    match straggler.percent_trained {
+        Some(percent) => format!(
+            "{} ({percent}% of its records are trained)",
+            straggler.reason
+        ),
+        None => straggler.reason.clone(),
+    }
+}
+
 async fn switch(site: &Client, mut now: Model, wait: bool, force: bool) -> Result<Decision<Model>> {
     let spec = now
         .candidate
         .as_ref()
         .context("there is no candidate; see `tamsin model propose`")?
         .spec;
+    loop {
+        if !force {
+            until_ready(site, now, wait).await?;
+        }
+        match retry(PATIENCE, || site.switch(Switch { spec, force })).await {
+            Err(error) if wait && error.to_string().contains(Switch::NOT_READY) => {
+                now = retry(PATIENCE, || site.model()).await?;
+            }
+            outcome => return Ok(outcome?),
+        }
+    }
+}
+
+/// Returns once every site is ready with the candidate. Without `wait`, it fails if one is not.
+async fn until_ready(site: &Client, mut now: Model, wait: bool) -> Result<()> {
     let bar = progress::bar("sites ready", Some(now.waiting_for.len() as u64));
-    while let Some(first) = now.waiting_for.first().filter(|_| !force) {
-        let holdup = format!("{}: {}", first.site, first.reason);
+    while let Some(first) = now.waiting_for.first() {
+        let holdup = format!("{}: {}", first.site, holdup_of(first));
         if !wait {
             let count = now.waiting_for.len();
             return Err(Exit::TryAgain(format!(
@@ -137,7 +200,7 @@ async fn switch(site: &Client, mut now: Model, wait: bool, force: bool) -> Resul
         );
     }
     bar.finish_and_clear();
-    Ok(retry(PATIENCE, || site.switch(Switch { spec, force })).await?)
+    Ok(())
 }
 
 fn print(model: &Model) {
@@ -147,7 +210,10 @@ fn print(model: &Model) {
     };
     println!("candidate  {}", describe(candidate));
     for straggler in &model.waiting_for {
-        println!("  {:9}{}", straggler.site, straggler.reason);
+        println!("  {:9}{}", straggler.site, holdup_of(straggler));
+    }
+    if let Some(warning) = model.score.and_then(|score| score.warning()) {
+        println!("{warning}.");
     }
     if model.waiting_for.is_empty() {
         println!(
@@ -158,8 +224,12 @@ fn print(model: &Model) {
 
 fn describe(named: &NamedPlan) -> String {
     let TrainingPlan { spec, layout, .. } = named.plan.clone().into();
+    let over = match (&spec.base, spec.weight()) {
+        (_, Some(weight)) => format!(" over the base at a weight of {weight}"),
+        (Some(_), None) => " over the base".into(),
+        (None, None) => String::new(),
+    };
     let learner = Identity::in_spec(&spec).map_or(spec.learner, |identity| identity.label());
-    let over = spec.base.map_or("", |_| " over the base");
     format!(
         "{:?}  {learner}{over}, seed {}, {} x {}",
         named.spec, spec.seed, layout.shards, layout.slices

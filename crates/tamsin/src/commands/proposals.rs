@@ -10,8 +10,8 @@ use crate::target::{PATIENCE, Target};
 
 /// List, read or withdraw the changes that wait for other hospitals' approval
 ///
-/// Inviting, removing and changing the model each begin as a proposal. Agree to one with `tamsin
-/// approve`.
+/// Inviting, removing, and changing the model or the lease each begin as a proposal. Agree to one
+/// with `tamsin approve`.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]

@@ -1,6 +1,7 @@
 //! `tamsin run`.
 
 use std::path::PathBuf;
+use std::pin::pin;
 use std::thread::available_parallelism;
 
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
@@ -16,6 +17,8 @@ const HUB_THREADS_MAX: usize = 16;
 /// Run one node in the foreground
 ///
 /// A node may be stopped or killed at any moment: all that it has confirmed is already durable.
+/// On SIGTERM or Ctrl-C it first hands over, within three seconds: a site gives up its lease and a
+/// leading hub its office, so that no erasure waits for either.
 #[derive(clap::Args)]
 pub struct Args {
     /// The node's folder, such as DIR/site-1
@@ -53,36 +56,48 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             signal(SignalKind::terminate())?,
             signal(SignalKind::interrupt())?,
         );
-        tokio::select! {
-            failure = serve(node) => failure,
-            _ = terminate.recv() => Ok(()),
-            _ = interrupt.recv() => Ok(()),
-        }
+        let stop = async {
+            tokio::select! {
+                _ = terminate.recv() => {}
+                _ = interrupt.recv() => {}
+            }
+        };
+        serve(node, stop).await
     });
     // The node's own threads still use the runtime, and end with the process.
     std::mem::forget(runtime);
     outcome
 }
 
-async fn serve(node: Node) -> anyhow::Result<()> {
+async fn serve(node: Node, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
+    let mut stop = pin!(stop);
     match node {
         Node::Site(config) => {
             let listener = tamsin_api::listen(config.listen)?;
             config.claim_data()?;
             #[cfg(target_os = "linux")]
             end_earlier_workers(&config)?;
-            Ok(tamsin_api::serve(listener, Site::start(config)?).await?)
+            let site = Site::start(config)?;
+            tokio::select! {
+                failure = tamsin_api::serve(listener, site.clone()) => failure?,
+                () = stop => site.stop().await,
+            }
         }
         Node::Hub(config) => {
             let listener = tamsin_api::listen(config.https_listen)?;
             config.claim_data()?;
-            let (hub, failure) = Hub::start(&config).await?;
+            let (hub, failure) = tokio::select! {
+                started = Hub::start(&config) => started?,
+                () = &mut stop => return Ok(()),
+            };
             tokio::select! {
-                error = failure => Err(error.into()),
-                never = tamsin_api::serve_hub(listener, hub, &config) => never,
+                error = failure => return Err(error.into()),
+                never = tamsin_api::serve_hub(listener, hub.clone(), &config) => never,
+                () = stop => hub.stop().await,
             }
         }
     }
+    Ok(())
 }
 
 /// Comes before the site starts, so that it attests no erasure while an old worker has the patient.

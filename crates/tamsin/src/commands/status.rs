@@ -196,8 +196,12 @@ fn site_concerns(status: &Status) -> Vec<String> {
         .refusal
         .as_ref()
         .filter(|_| status.records > 0 || status.hubs_voting == 0);
+    let consequence = match &status.standby {
+        Some(standby) if standby.serving => "answers from its standby model",
+        _ => "refuses predictions",
+    };
     let concerns = [
-        refusal.map(|reason| format!("{site} refuses predictions: {reason}.")),
+        refusal.map(|reason| format!("{site} {consequence}: {reason}.")),
         status.trouble.as_ref().map(|trouble| format!("{site} is in trouble: {trouble}.")),
         (status.drafts > 0).then(|| {
             let count = match status.drafts_overdue {
@@ -239,14 +243,16 @@ fn print(concerns: &[String], network: Option<&Network>, statuses: &[Status]) {
             concerns.join("\n")
         }
     );
-    let Some(Network {
-        backlog,
-        sites,
-        hubs,
-        hubs_voting,
-        keepers,
-        ..
-    }) = network
+    let Some(
+        network @ Network {
+            backlog,
+            sites,
+            hubs,
+            hubs_voting,
+            keepers,
+            ..
+        },
+    ) = network
     else {
         return;
     };
@@ -255,6 +261,7 @@ fn print(concerns: &[String], network: Option<&Network>, statuses: &[Status]) {
         backlog.open, backlog.complete
     );
     println!("hubs      {hubs_voting} of {hubs} voting");
+    println!("lease     {}", super::lease::describe(network));
     let (saving, named) = (keepers.saving(), keepers.sites.len());
     println!(
         "keepers   {saving} of {named} saving: {}",
@@ -262,6 +269,11 @@ fn print(concerns: &[String], network: Option<&Network>, statuses: &[Status]) {
     );
     if let Some(version) = statuses.iter().find_map(|status| status.model_version) {
         println!("version   {version}");
+    }
+    let with_standby = statuses.iter().filter(|status| status.standby.is_some());
+    let with_standby = Vec::from_iter(with_standby.map(|status| status.site.as_str()));
+    if !with_standby.is_empty() {
+        println!("standby   installed at {}", with_standby.join(", "));
     }
     let labels: Vec<_> = (sites.iter())
         .map(|site| hospital_label(&site.site, site.name.as_ref()))
@@ -373,6 +385,8 @@ mod tests {
                 as_of,
                 hubs: 1,
                 hubs_voting: 1,
+                lease_ms: 30_000,
+                longest_lease_ms: 30_000,
                 keepers: Default::default(),
                 backlog,
                 sites,

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use tamsin_client::shapes;
 use tamsin_learn::features::Features;
 use tamsin_learn::{budget, ridge};
-use tamsin_protocol::{Budget, Layout, ModelSpec, TrainingPlan};
+use tamsin_protocol::{Budget, Layout, ModelSpec, TrainingPlan, Weight};
 use tamsin_worker::Launch;
 
 use super::learner;
@@ -30,6 +30,11 @@ pub struct PlanArgs {
     // journal/a-base-that-always-serves.md.
     #[arg(long)]
     no_base: bool,
+    /// The members' share of the model, from 0 for the base alone to 1 for the members alone.
+    /// `tamsin model score` suggests one, and changing it trains nothing. With `auto`, the share
+    /// grows with the records in a shard, to 0.5 at most [default: auto]
+    #[arg(long, value_name = "SHARE", value_parser = weight_choice, conflicts_with = "no_base")]
+    weight: Option<WeightChoice>,
     /// The root of all randomness in training [default: 1]
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
@@ -62,7 +67,22 @@ pub struct PlanArgs {
     operations: Option<u64>,
 }
 
+/// A weight, or none for `auto`.
+#[derive(Clone, Copy)]
+struct WeightChoice(Option<Weight>);
+
+fn weight_choice(text: &str) -> Result<WeightChoice, &'static str> {
+    match text {
+        "auto" => Ok(WeightChoice(None)),
+        number => Ok(WeightChoice(Some(number.parse()?))),
+    }
+}
+
 impl PlanArgs {
+    pub fn has_weight(&self) -> bool {
+        self.weight.is_some()
+    }
+
     /// These changes to `present`, or to the defaults. Another learner brings its own settings and
     /// layout, suited to this many `hospitals`.
     pub fn plan(&self, present: Option<TrainingPlan>, hospitals: usize) -> Result<TrainingPlan> {
@@ -95,6 +115,7 @@ impl PlanArgs {
         (spec.seed, spec.features) = (seed, features);
         self.settle_base(&mut spec, present.as_ref().map(|it| &it.spec), hospitals)?;
         amend(&mut spec.settings, &self.settings)?;
+        let spec = self.weighted(&spec, present.as_ref().map(|plan| &plan.spec))?;
         let alike = present
             .as_ref()
             .filter(|it| it.spec.learner == spec.learner);
@@ -127,6 +148,22 @@ impl PlanArgs {
         })
     }
 
+    /// The present weight stays, unless the members are of another learner than it was chosen for.
+    fn weighted(&self, spec: &ModelSpec, present: Option<&ModelSpec>) -> Result<ModelSpec> {
+        let alike = present.filter(|present| {
+            let has_other_code = self.worker.is_some() && present.settings != spec.settings;
+            present.learner == spec.learner && !has_other_code
+        });
+        let Some(WeightChoice(weight)) = self.weight else {
+            return Ok(spec.with_weight(alike.and_then(ModelSpec::weight)));
+        };
+        anyhow::ensure!(
+            spec.base.is_some() || weight.is_none(),
+            "this model has no members over a base, so --weight has nothing to weigh; add members with --learner mlp or --worker"
+        );
+        Ok(spec.with_weight(weight))
+    }
+
     /// A learner that is named gets a base. Whatever the present model has of one is kept as it is,
     /// so that it need not be trained again.
     fn settle_base(
@@ -138,7 +175,7 @@ impl PlanArgs {
         let is_base = |spec: &ModelSpec| spec.learner == ModelSpec::BASE_LEARNER;
         let settings = match present {
             Some(present) if is_base(present) => Some(present.settings.clone()),
-            _ => present.and_then(|present| present.base.clone()),
+            _ => present.and_then(ModelSpec::base_settings).map(String::from),
         };
         if is_base(spec) {
             anyhow::ensure!(

@@ -4,8 +4,13 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use rayon::prelude::*;
 use serde_json::json;
 use tamsin_node::Trust;
+use tamsin_proof::{Explanation, Invalid};
+
+/// So many files are checked side by side, and then reported in the order given.
+const FILES_AT_ONCE: usize = 1024;
 
 /// Check erasure certificates or audit reports, offline
 ///
@@ -37,14 +42,18 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let trust = Trust::read(&args.trust)?;
     if let [file] = &args.files[..] {
-        return verify(file, &trust, &args);
+        return report(file, check(file, &trust), &args);
     }
     let mut failures = 0;
-    for file in &args.files {
+    let outcomes = args.files.chunks(FILES_AT_ONCE).flat_map(|files| {
+        let outcomes = files.par_iter().map(|file| check(file, &trust));
+        outcomes.collect::<Vec<_>>()
+    });
+    for (file, outcome) in args.files.iter().zip(outcomes) {
         if !args.json {
             println!("{}:", file.display());
         }
-        if let Err(error) = verify(file, &trust, &args) {
+        if let Err(error) = report(file, outcome, &args) {
             eprintln!("{}: {error:#}", file.display());
             failures += 1;
         }
@@ -60,9 +69,17 @@ pub fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-fn verify(file: &Path, trust: &Trust, &Args { strict, json, .. }: &Args) -> Result<()> {
+/// The verdict on a file, or why the file cannot be read.
+type Outcome = Result<Result<Explanation, Invalid>>;
+
+fn check(file: &Path, trust: &Trust) -> Outcome {
     let bytes = fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
-    let outcome = tamsin_proof::verify(&bytes, trust);
+    Ok(tamsin_proof::verify(&bytes, trust))
+}
+
+/// Prints what a file proves, and fails unless it passes.
+fn report(file: &Path, outcome: Outcome, &Args { strict, json, .. }: &Args) -> Result<()> {
+    let outcome = outcome?;
     let name = file.to_string_lossy();
     match &outcome {
         Ok(explanation) if json => {
@@ -71,7 +88,11 @@ fn verify(file: &Path, trust: &Trust, &Args { strict, json, .. }: &Args) -> Resu
                 json!({"file": name, "valid": true, "explanation": explanation})
             )
         }
-        Ok(explanation) => println!("{explanation}"),
+        Ok(explanation) => {
+            // As one piece, since each line that is printed by itself costs a system call.
+            let text = format!("{explanation}\n");
+            print!("{text}");
+        }
         Err(reason) if json => {
             println!(
                 "{}",

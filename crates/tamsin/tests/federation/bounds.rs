@@ -225,9 +225,12 @@ async fn loads_whose_senders_have_hung_up_keep_their_places() -> Result<()> {
         let reply = request.timeout(Duration::from_millis(500)).send().await;
         reply.ok()?.text().await.ok()
     };
+    let tries = std::sync::atomic::AtomicU32::new(0);
     // The lane has 256 places, and no more than 64 senders are ever waiting.
     eventually("a full lane", PATIENCE, || async {
-        let pause = json!({"nonce": "0".repeat(64), "pause_loads": true});
+        // Under an earlier try's nonce, this pause would end when that one's time is over.
+        let nonce = tries.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
+        let pause = json!({"nonce": format!("{nonce:064x}"), "pause_loads": true});
         post(site, "/v1/audit", JSON, &pause.to_string()).await?;
         for _ in 0..6 {
             let replies = join_all((0..64).map(|_| impatient_load())).await;

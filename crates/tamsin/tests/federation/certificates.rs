@@ -5,6 +5,7 @@ use std::process::Output;
 
 use anyhow::Result;
 use serde_json::{Value, json};
+use tamsin_client::shapes::CERTIFICATES_MAX;
 use tamsin_client::{Client, retry};
 use tamsin_protocol::Pseudonym;
 use tamsin_records::{PatientId, Stay};
@@ -238,5 +239,64 @@ async fn verify_takes_several_files_and_fails_if_any_of_them_does() -> Result<()
     let mixed = run("a.json bad.json b.json");
     assert_eq!(mixed.out.matches("Valid:").count(), 2);
     mixed.fails(1, "bad.json");
+    Ok(())
+}
+
+#[tokio::test]
+async fn many_certificates_are_fetched_together_and_each_is_judged_alone() -> Result<()> {
+    let (cluster, stays) = federation(Spec::new(3)).await?;
+    let patients = Vec::from_iter(stays[..70].iter().map(|stay| stay.patient.clone()));
+    let ids = erase(cluster.site(1), &patients).await?;
+    let names = Vec::from_iter(patients.iter().map(PatientId::expose)).join(" ");
+    cluster
+        .operate(&format!("erase site-1 {names} --certificates proofs"))
+        .await?;
+
+    let site = cluster.site(2);
+    let fetched = retry(PATIENCE, || site.certificates(&ids[..CERTIFICATES_MAX])).await?;
+    let files = Vec::from_iter(
+        ids.iter()
+            .map(|id| cluster.dir().join(format!("proofs/{id}.json"))),
+    );
+    let subject = |file: &[u8]| -> Result<Value> {
+        Ok(serde_json::from_slice::<Value>(file)?["content"]["summary"]["id"].take())
+    };
+    for (id, certificate) in ids.iter().zip(&fetched) {
+        assert_eq!(subject(certificate)?, json!(id));
+    }
+    for (id, file) in ids.iter().zip(&files) {
+        assert_eq!(subject(&fs::read(file)?)?, json!(id));
+    }
+    let with_stranger = [ids[0], Pseudonym([7; 16])];
+    for (ids, status) in [(&ids[..=CERTIFICATES_MAX], 422), (&with_stranger, 404)] {
+        let refusal = retry(PATIENCE, || site.certificates(ids))
+            .await
+            .unwrap_err();
+        assert_eq!(refusal.status(), Some(status));
+    }
+
+    // Both forgeries keep the layout in which a site writes.
+    let forgeries = [
+        (20, r#""outcome": "erased""#, r#""outcome": "not_found""#),
+        (50, r#""summary": {"#, "\"summary\": {\n      \"note\": 1,"),
+    ];
+    for (place, genuine, forged) in forgeries {
+        let text = fs::read_to_string(&files[place])?;
+        fs::write(&files[place], text.replace(genuine, forged))?;
+    }
+    let mut command = cluster.command();
+    command.args(["verify", "--json", "--trust"]);
+    let output = command
+        .arg(cluster.dir().join("trust.json"))
+        .args(&files)
+        .output()?;
+    let verdicts = serde_json::Deserializer::from_slice(&output.stdout).into_iter();
+    let verdicts: Vec<Value> = verdicts.collect::<Result<_, _>>()?;
+    assert!(!output.status.success());
+    assert_eq!(verdicts.len(), files.len());
+    for (place, verdict) in verdicts.iter().enumerate() {
+        assert_eq!(verdict["file"], json!(files[place]));
+        assert_eq!(verdict["valid"], ![20, 50].contains(&place), "{verdict}");
+    }
     Ok(())
 }

@@ -52,9 +52,21 @@ async fn after_his_erasure() -> Result<Cluster> {
     Ok(cluster)
 }
 
+/// The same, but her charts come only afterwards, so that the number was erased with him.
+async fn after_his_uncontested_erasure() -> Result<Cluster> {
+    let cluster = three_hospitals().await?;
+    send(cluster.site(2), chart("A", HIS, &["national|1"])).await?;
+    forget(&cluster, "site-2|A").await?;
+    for site in [1, 3] {
+        let reply = send(cluster.site(site), chart("A", HERS, &["national|1"])).await?;
+        cluster.site(site).cancel_draft(&reply.drafts[0]).await?;
+    }
+    Ok(cluster)
+}
+
 #[tokio::test]
 async fn her_own_erasure_names_the_chart_that_was_spared_from_his() -> Result<()> {
-    let cluster = after_his_erasure().await?;
+    let cluster = after_his_uncontested_erasure().await?;
     assert_eq!(drafts_left_by(&cluster, "A").await?.len(), 1);
     assert_eq!(held(cluster.site(3)).await?, "ABCD");
     Ok(())
@@ -62,7 +74,7 @@ async fn her_own_erasure_names_the_chart_that_was_spared_from_his() -> Result<()
 
 #[tokio::test]
 async fn a_late_link_or_chart_with_a_contested_number_waits_for_an_officer() -> Result<()> {
-    let cluster = after_his_erasure().await?;
+    let cluster = after_his_uncontested_erasure().await?;
     let linked = link(cluster.site(2), &["B", "national|1"]).await?;
     assert_eq!((linked.erasures.len(), linked.drafts.len()), (0, 1));
     let sent = send(cluster.site(1), chart("C", None, &["national|1"])).await?;
@@ -70,17 +82,33 @@ async fn a_late_link_or_chart_with_a_contested_number_waits_for_an_officer() -> 
     Ok(())
 }
 
-/// A known issue: see `journal/attack-on-who-is-one-person.md`.
-#[tokio::test]
-#[should_panic(expected = "her records were suppressed")]
-async fn her_records_can_still_be_loaded_under_her_number() {
-    let cluster = after_his_erasure().await.unwrap();
+/// Loads a stay under the number itself, and returns whether that was suppressed.
+async fn is_the_number_suppressed(cluster: &Cluster) -> Result<bool> {
     let stay = Stay {
         patient: ids(&["national|1"]).remove(0),
         ..stays(1).remove(0)
     };
-    let loaded = cluster.site(1).load_stays(&[stay]).await.unwrap();
-    assert_eq!(loaded.suppressed, 0, "her records were suppressed");
+    Ok(cluster.site(1).load_stays(&[stay]).await?.suppressed > 0)
+}
+
+#[tokio::test]
+async fn her_records_can_still_be_loaded_under_her_number() -> Result<()> {
+    let cluster = after_his_erasure().await?;
+    assert!(!is_the_number_suppressed(&cluster).await?);
+    forget(&cluster, "national|1").await?;
+    assert!(is_the_number_suppressed(&cluster).await?);
+    Ok(())
+}
+
+#[tokio::test]
+async fn every_carrier_of_a_number_that_waits_has_a_draft_too() -> Result<()> {
+    let cluster = three_hospitals().await?;
+    assert!(!is_the_number_suppressed(&cluster).await?);
+    for (site, born) in [(1, HERS), (2, HIS), (3, HERS)] {
+        send(cluster.site(site), chart("A", born, &["national|1"])).await?;
+    }
+    assert_eq!(drafts_left_by(&cluster, "A").await?.len(), 3);
+    Ok(())
 }
 
 #[tokio::test]
@@ -91,7 +119,8 @@ async fn a_late_chart_without_a_birth_date_leads_no_further_than_an_early_one() 
     forget(&cluster, "A").await?;
     let late = chart("A", None, &["national|1", "national|2"]);
     assert_eq!(send(cluster.site(2), late).await?.erasures.len(), 1);
-    assert_eq!(drafts_left_by(&cluster, "site-2|A").await?.len(), 1);
+    // One draft is for his chart, and one for the number that it contests.
+    assert_eq!(drafts_left_by(&cluster, "site-2|A").await?.len(), 2);
     assert_eq!(held(cluster.site(3)).await?, "ABCD");
     Ok(())
 }

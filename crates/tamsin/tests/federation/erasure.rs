@@ -75,6 +75,22 @@ async fn a_paused_bystander_never_answers_from_a_fenced_version() -> Result<()> 
 }
 
 #[tokio::test]
+async fn a_lookup_at_any_site_waits_for_the_state_that_it_names() -> Result<()> {
+    let region = Region::launch(Spec::new(3)).await?;
+    region.kill("site-3");
+    let ids = erase(region.site(1), &region.held_by(&[2, 3])[..1]).await?;
+    let state_after = async |wait| -> Result<_> {
+        let mut erasures = retry(PATIENCE, || region.site(2).lookup_after(&ids, wait)).await?;
+        Ok(erasures.remove(0).map(|erasure| erasure.state))
+    };
+    // The fence waits for the dead site's lease, and the completion for the site itself.
+    assert_eq!(state_after(State::Fenced).await?, Some(State::Fenced));
+    region.start("site-3")?;
+    assert_eq!(state_after(State::Complete).await?, Some(State::Complete));
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_holder_that_is_down_delays_only_its_own_patients_and_is_named() -> Result<()> {
     let region = Region::launch(Spec::new(3)).await?;
     let (office, hours) = (region.site(1), region.population.held_out(0).rows);

@@ -569,7 +569,8 @@ async fn two_loads_that_share_record_numbers_leave_a_draft() -> Result<()> {
         )
         .succeeds();
     }
-    assert_eq!(drafts_after(&cluster, "a").await?, 1);
+    // One draft is for the other chart, and one for the numbers that it contests.
+    assert_eq!(drafts_after(&cluster, "a").await?, 2);
     assert_eq!(holds(cluster.site(1), &["a", "b"]).await?, [false, true]);
     Ok(())
 }
@@ -604,7 +605,7 @@ async fn a_system_joins_matching_charts_once_it_is_declared_to_name_a_person() -
     assert_eq!(drafts_after(&cluster, "early").await?, 1);
     declare("site-2 national").succeeds();
     assert_eq!(drafts_after(&cluster, "year").await?, 0);
-    assert_eq!(drafts_after(&cluster, "other").await?, 1);
+    assert_eq!(drafts_after(&cluster, "other").await?, 2);
     assert_eq!(holds(cluster.site(2), &ids).await?, [true, false, true]);
 
     let stranger = born(patient("late", &[(NATIONAL, "N-year")]), "1990-01-01");

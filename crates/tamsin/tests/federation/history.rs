@@ -146,14 +146,14 @@ impl Liar {
             head,
             proof,
             halted: false,
-            lease_ms: 3_000,
             vouched: true,
             unheard: false,
-            configuration,
+            configuration: Some(configuration),
             last_erasure: 0,
             set_aside: Vec::new(),
             roster: Vec::new(),
             endorsement: None,
+            omitted: Default::default(),
         };
         outbox.send(ToSite::Welcome(Box::new(welcome))).await?;
         Ok(Session {

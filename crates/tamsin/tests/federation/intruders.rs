@@ -56,6 +56,7 @@ impl Rogue {
                 has_unnoted_records: false,
                 witnessed: None,
                 may_have_forgotten: false,
+                roster: Default::default(),
             }))
             .await?;
         Ok(rogue)
@@ -295,8 +296,10 @@ async fn bad_contributions_are_rejected_and_reported(name: &str) -> Result<()> {
             checkpoint: Digest::default(),
         };
         let (spec, parts) = (hub.plan.spec.name(), Parts { shared, home });
-        let plain = Contribution::new(&config.secret, spec, 2, vec![head], Vec::new(), parts);
-        let contribution = Arc::new(sealer.seal(settings.credentials(), &plain));
+        let mut plain = Contribution::new(&config.secret, spec, 2, vec![head], Vec::new(), parts);
+        // Its one part travels inside the offer, since this site answers no fetch.
+        plain.base_parts = 1;
+        let contribution = Arc::new(sealer.seal(settings.credentials(), &plain).0);
         outbox
             .send(ToHub::Offer {
                 applied: 0,

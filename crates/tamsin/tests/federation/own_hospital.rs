@@ -159,3 +159,54 @@ async fn a_load_token_that_fills_a_pair_has_no_other_hospitals_chart_refused() -
     assert_eq!(held(cluster.site(2)).await?, "BCD");
     Ok(())
 }
+
+#[tokio::test]
+async fn a_load_token_that_fills_a_pair_blocks_no_link_between_the_two() -> Result<()> {
+    let cluster = hospitals(2, None).await?;
+    tamsin(cluster.dir(), "systems declare site-2 national").succeeds();
+    let feed = caller(&cluster, 1, "feed", Role::Load)?;
+    let numbers = ["national|1", "national|2", "national|3"];
+    let row = |number: usize| {
+        let (tens, ones) = (format!("t{}", number / 10), format!("o{}", number % 10));
+        [ids(&numbers), ids(&[&tens, &ones])].concat()
+    };
+    feed.link(&Vec::from_iter((0..96).map(row))).await?;
+    link(&caller(&cluster, 2, "feed", Role::Load)?, &numbers[..2]).await?;
+    link(cluster.site(1), &numbers).await?;
+    link(cluster.site(2), &["A", numbers[2]]).await?;
+    forget(&cluster, numbers[0]).await?;
+    assert_eq!(held(cluster.site(2)).await?, "BCD");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_load_tokens_link_between_two_numbers_erases_nobody_elsewhere() -> Result<()> {
+    let cluster = hospitals(2, None).await?;
+    for system in ["national", "insurance"] {
+        tamsin(cluster.dir(), &format!("systems declare site-2 {system}")).succeeds();
+    }
+    let feed = caller(&cluster, 1, "feed", Role::Load)?;
+    let mut drafts = Vec::new();
+    for (stranger, list, asked) in [
+        ("A", &["national|1", "national|2"][..], "national|2"),
+        ("B", &["national|3", "national|4", "B"], "B"),
+        ("C", &["national|5", "insurance|6", "C"], "insurance|6"),
+    ] {
+        link(cluster.site(2), &[stranger, list[0]]).await?;
+        link(&feed, list).await?;
+        let id = forget(&cluster, asked).await?;
+        drafts.push(cluster.site(1).erasure(id).await?.drafts.len());
+    }
+    assert_eq!(held(cluster.site(2)).await?, "ABCD");
+    assert_eq!(held(cluster.site(1)).await?, "AD");
+    assert_eq!(drafts, [1; 3]);
+
+    // What it says of its own chart still counts, even if no records lie under that chart.
+    link(cluster.site(2), &["D", "national|7"]).await?;
+    link(&feed, &["new", "national|7", "insurance|8"]).await?;
+    link(&feed, &["old", "new"]).await?;
+    let id = forget(&cluster, "old").await?;
+    assert!(cluster.site(1).erasure(id).await?.drafts.is_empty());
+    assert_eq!(held(cluster.site(2)).await?, "ABC");
+    Ok(())
+}

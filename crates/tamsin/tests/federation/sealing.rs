@@ -9,8 +9,8 @@ use tamsin_learn::Learner;
 use tamsin_node::link::{self, FrameReader, FrameWriter, Listener};
 use tamsin_node::wire::{self, Inbox, Message};
 use tamsin_node::{Node, SiteConfig};
-use tamsin_protocol::sealing::Sealer;
-use tamsin_protocol::{Contribution, Digest, Part, ShardHead, SiteId, ToHub, ToSite};
+use tamsin_protocol::sealing::{CoverChange, Sealer};
+use tamsin_protocol::{Contribution, Digest, ShardHead, SiteId, SlotUpdate, ToHub, ToSite};
 use tamsin_records::Row;
 use tamsin_testbed::{Cluster, PATIENCE, Spec, complete, erase, eventually, load, settle};
 use tokio::sync::mpsc;
@@ -19,7 +19,7 @@ use crate::TAMSIN;
 use crate::support::stays;
 
 /// Stands between a site and the hub with the keys of both, and is handed every message.
-async fn intercept(
+pub async fn intercept(
     cluster: &Cluster,
     name: &str,
     to_hub: impl Fn(&mut ToHub) + Send + Sync + 'static,
@@ -107,30 +107,56 @@ async fn a_removal_changes_the_key_with_no_gap_and_no_wait_for_a_site_that_is_do
 
 #[tokio::test]
 async fn a_site_serves_no_version_that_a_hub_has_tampered_with() -> Result<()> {
-    type Forgery = fn(&mut tamsin_protocol::Version);
-    let forgeries: [(Forgery, &str); 3] = [
-        (|it| it.name.0[0] ^= 1, "the ledger does not have it"),
-        (|it| it.parts = [].into(), "of other contributions"),
+    type Forgery = fn(&mut ToSite);
+    fn forge_covers(message: &mut ToSite, forge: fn(&mut CoverChange)) {
+        if let ToSite::Version { version, .. } = message {
+            for slot in Arc::make_mut(&mut version.slots) {
+                if let SlotUpdate::Changed(_, cover) = slot {
+                    forge(cover);
+                }
+            }
+        }
+    }
+    let forgeries: [(Forgery, &str); 4] = [
         (
-            |it| {
-                let last = Arc::make_mut(&mut it.parts).last_mut();
-                last.into_iter().for_each(|it| *it = Part::new("a model"));
+            |message| {
+                if let ToSite::Version { version, .. } = message {
+                    version.name.0[0] ^= 1;
+                }
             },
-            "did not sign",
+            "the ledger does not have it",
+        ),
+        (
+            |message| forge_covers(message, |cover| cover.remainder.0[0] ^= 1),
+            "of other contributions",
+        ),
+        (
+            |message| forge_covers(message, |cover| cover.signature = [0; 64].into()),
+            "did not sign a contribution",
+        ),
+        (
+            |message| {
+                if let ToSite::Pieces(pieces) = message {
+                    for piece in pieces {
+                        piece.bytes = vec![0; piece.bytes.len()].into();
+                    }
+                }
+            },
+            "did not sign a member",
         ),
     ];
     let cluster = Cluster::init(TAMSIN, Spec::new(2).with(["--learner=mlp", "--shards=2"]))?;
     let forgery = Arc::new(Mutex::new(None::<Forgery>));
     let chosen = Arc::clone(&forgery);
     let forge = move |message: &mut ToSite| {
-        if let (ToSite::Version { version, .. }, Some(forge)) = (message, *chosen.lock().unwrap()) {
-            forge(version);
+        if let Some(forge) = *chosen.lock().unwrap() {
+            forge(message);
         }
     };
     intercept(&cluster, "site-1", |_| (), forge).await?;
     cluster.start_all().await?;
-    let stays = stays(23);
-    load(cluster.site(2), &stays[3..]).await?;
+    let stays = stays(24);
+    load(cluster.site(2), &stays[4..]).await?;
     for ((forge, complaint), news) in forgeries.into_iter().zip(stays.chunks(1)) {
         cluster.settle().await?;
         *forgery.lock().unwrap() = Some(forge);
@@ -166,15 +192,7 @@ fn offered(
     let plain = Contribution::new(&secret.0, Digest::default(), 1, heads, Vec::new(), parts);
     let readers = [(SiteId(2), config.trust.sites[1])].into();
     let sealed = Sealer::new(settings.credentials(), readers).seal(settings.credentials(), &plain);
-    let members = sealed
-        .members
-        .iter()
-        .flat_map(|member| member.bytes().to_vec());
-    postcard::to_stdvec(&sealed)
-        .unwrap()
-        .into_iter()
-        .chain(members)
-        .collect()
+    postcard::to_stdvec(&sealed).unwrap()
 }
 
 /// The hub is given every record of the site and of a hundred suspects, one of whom is erased. It

@@ -229,7 +229,7 @@ impl CheckpointStore {
             checkpoint: digest_of(&self.secret, &state),
         };
         let label = Arc::new(Label {
-            spec: plan.spec.name(),
+            spec: plan.spec.trained(),
             layout: plan.layout,
             shard,
             head,
@@ -357,7 +357,8 @@ impl CheckpointStore {
             }
             let removed = self.folder.remove(&file.path);
             let mut inventory = self.inventory.lock();
-            inventory.unsynced = true;
+            // The files of `ContributedLabels` lie elsewhere, and no purge depends on their deletion.
+            inventory.unsynced |= file.path.starts_with(&self.folder.path);
             removed.inspect_err(|_| inventory.trash.extend_from_slice(&files))?;
             inventory.files -= 1;
             inventory.bytes -= file.length_bytes;

@@ -1,7 +1,7 @@
-//! A sample of the present records, for judging them as a whole at a cost that does not grow with them.
+//! Looks at the present records as a whole: at a sample, whose cost does not grow with them, or at all.
 
 use tamsin_protocol::Pseudonym;
-use tamsin_records::Census;
+use tamsin_records::{Census, Row};
 
 use super::Engine;
 use crate::error::Error;
@@ -10,31 +10,46 @@ use crate::error::Error;
 const SAMPLE_PATIENTS: usize = 5_000;
 
 impl Engine {
-    /// A number that changes whenever the records in [`Self::sample_census`] do.
-    pub fn sample_fingerprint(&self) -> u128 {
-        let fingerprints = self
-            .sample()
-            .into_iter()
-            .map(|(_, fingerprint)| fingerprint);
-        fingerprints.fold(0, u128::wrapping_add)
+    /// For each patient in [`Self::sample_census`], a number that changes whenever their records do.
+    pub fn sample_fingerprints(&self) -> Vec<u128> {
+        let sample = self.sample().into_iter();
+        sample.map(|(_, fingerprint)| fingerprint).collect()
     }
 
     /// Reads and counts the records of a fair sample of the patients, or of all if they are few.
     /// It holds one patient's records at a time, and no lock while it reads.
     pub fn sample_census(&self) -> Result<Census, Error> {
-        let store = &self.resources.store;
         let mut census = Census::default();
-        let read = self.sample().into_iter().try_for_each(|(pseudonym, _)| {
+        let patients = self.sample().into_iter().map(|(pseudonym, _)| pseudonym);
+        self.each_stay(patients.collect(), |rows| census.add_stay(rows))?;
+        Ok(census)
+    }
+
+    /// Reads every patient's records in the same way, and counts the stays that are wanted.
+    pub fn count_stays(&self, is_wanted: impl Fn(&[Row]) -> bool) -> Result<u64, Error> {
+        let everyone = Vec::from_iter(self.resources.store.index.read().entries.keys().copied());
+        let mut count = 0;
+        self.each_stay(everyone, |rows| count += u64::from(is_wanted(rows)))?;
+        Ok(count)
+    }
+
+    fn each_stay(
+        &self,
+        patients: Vec<Pseudonym>,
+        mut visit: impl FnMut(&[Row]),
+    ) -> Result<(), Error> {
+        let store = &self.resources.store;
+        let read = patients.into_iter().try_for_each(|pseudonym| {
             let chart = store.read(pseudonym)?.map(|frame| frame.chart());
             for rows in chart.unwrap_or_default().stays.values() {
-                census.add_stay(rows);
+                visit(rows);
             }
             Ok(())
         });
         if store.has_damage() {
             self.inbox.recheck();
         }
-        read.map(|()| census)
+        read
     }
 
     /// Pseudonyms are keyed hashes, so the first few in their order are a random sample.

@@ -292,6 +292,7 @@ impl Scheduler {
             learner: Some(contributing.plan.learner.identity()),
             candidate: lineages.candidate().map(|plan| plan.spec.name()),
             too_small_to_hide: lineages.contributing().iter().any(|it| it.shares_too_few()),
+            candidate_rows: lineages.candidate_rows(),
             candidate_ready: lineages.is_candidate_ready(),
             trouble: self.purger.trouble().or_else(|| lineages.trouble()),
             places_for_erasures: cluster::places_for_erasures(lineages) as u32,

@@ -9,6 +9,7 @@ mod changeover;
 mod churn;
 mod cluster;
 mod damage;
+mod disk_work;
 mod exactness;
 mod faults;
 mod forecast;

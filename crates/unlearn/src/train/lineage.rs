@@ -129,7 +129,7 @@ impl Lineage {
         let (layout, shard) = (self.plan.layout, self.shard_of(changes[0].pseudonym));
         let (retired, replacements) = Default::default();
         let mut work = Retirement {
-            spec: self.plan.spec.name(),
+            spec: self.plan.spec.trained(),
             layout,
             shard,
             retired,

@@ -124,9 +124,11 @@ impl Lineages {
         let rest = self.contributing().len()..;
         (self.leaving).extend(self.active.extract_if(rest, |it| !is_wanted(it)));
         self.leaving.iter_mut().for_each(Lineage::stop);
-        // The budget is no part of any checkpoint, so a lineage outlives a change of it.
-        let (leading, budget) = (&mut self.active[0], self.plans.serving.budget);
-        if std::mem::replace(&mut leading.plan.budget, budget) != budget {
+        // Neither the budget nor the members' weight is part of any checkpoint, so a lineage outlives
+        // a change of them. The weight is all that the two model specs can differ in here.
+        let (leading, serving) = (&mut self.active[0], &self.plans.serving);
+        if (&leading.plan.spec, leading.plan.budget) != (&serving.spec, serving.budget) {
+            (leading.plan.spec, leading.plan.budget) = (serving.spec.clone(), serving.budget);
             leading.contribute_afresh();
         }
         self.add_missing(&mut Recovered::default());
@@ -203,7 +205,7 @@ impl Lineages {
             .zip([admit, Admit::All])
             .map(|(lineage, admit)| lineage.contribute(admit, now))
             .unzip();
-        let subject = |lineage: &Lineage| (lineage.plan.spec.name(), lineage.plan.layout);
+        let subject = |lineage: &Lineage| (lineage.plan.spec.trained(), lineage.plan.layout);
         let subjects: Vec<_> = self.contributing().iter().map(subject).collect();
         tracker.contributed(&subjects, labels.concat());
         let mut portions = portions.into_iter();
@@ -229,6 +231,14 @@ impl Lineages {
 
     pub fn candidate(&self) -> Option<&TrainingPlan> {
         self.plans.candidate.as_ref()
+    }
+
+    /// How many records the newest checkpoints of the candidate's shards have learned from.
+    pub fn candidate_rows(&self) -> u64 {
+        let position = self
+            .candidate()
+            .and_then(|plan| self.position(plan, self.keep));
+        position.map_or(0, |position| self.active[position].rows_serving())
     }
 
     pub fn is_candidate_ready(&self) -> bool {

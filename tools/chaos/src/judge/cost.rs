@@ -55,13 +55,16 @@ pub(super) fn by_fault(history: &History) -> BTreeMap<String, Cost> {
         .iter()
         .for_each(|outage| costs.entry(&outage.kind).or_default().0.times += 1);
     for (site, span, exchange) in &history.calls {
-        let (Exchange::Predict(_, reply), (kind, down)) = (exchange, blame(span.0)) else {
-            continue;
+        let has_failed = match exchange {
+            Exchange::Predict(_, reply) => !matches!(reply, Reply::Ok(_)),
+            Exchange::Standby(..) => false,
+            _ => continue,
         };
+        let (kind, down) = blame(span.0);
         if !down.contains(site) && !history.is_removed(*site, span.1) {
             let (cost, _) = costs.entry(kind).or_default();
             cost.predictions += 1;
-            cost.predictions_failed += u64::from(!matches!(reply, Reply::Ok(_)));
+            cost.predictions_failed += u64::from(has_failed);
         }
     }
     for (&patient, &sent) in &history.requested {

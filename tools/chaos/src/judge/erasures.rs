@@ -96,15 +96,24 @@ fn nothing_completes_without_a_holder(history: &History, verdict: &mut Verdict) 
 /// Nobody knows whom it holds, so whatever was not complete before the ledger was lost must wait for
 /// it.
 fn a_site_left_out_holds_everyone(history: &History, verdict: &mut Verdict) {
+    // A completion's date is believed only if no later request found the erasure open.
+    let mut last_seen_open = HashMap::new();
+    for sighting in &history.sightings {
+        if sighting.state < Some(State::Complete) {
+            let last = last_seen_open.entry(sighting.id).or_insert(0);
+            *last = sighting.span.0.max(*last);
+        }
+    }
     for rollback in &history.knowledge.rollbacks {
         let Some((absent, back)) = rollback.without else {
             continue;
         };
         // No client need have looked in time. Only a run on one machine, with one clock, has rollbacks.
-        let dated_earlier = history.standings.iter().filter(|(.., standing)| {
+        let dated_earlier = history.standings.iter().filter(|(_, _, id, standing)| {
+            let open_ms = last_seen_open.get(id).map_or(0, |at| at / 1_000);
             standing
                 .completed_at
-                .is_some_and(|ms| ms * 1_000 < rollback.at)
+                .is_some_and(|ms| open_ms <= ms && ms * 1_000 < rollback.at)
         });
         let dated_earlier: HashSet<_> = dated_earlier.map(|(_, _, id, _)| id).collect();
         let lost = history.ids.iter().filter(|&(&patient, id)| {
@@ -193,13 +202,20 @@ fn certificates_hold(history: &History, verdict: &mut Verdict) {
                     |site: &Site| history.possible_holders(patient).any(|it| it == *site);
                 let may_be_forgotten =
                     |site| certified.recovered && history.may_have_forgotten(site, span.1);
-                let omits_none = history
-                    .holders_of_person(patient)
-                    .all(|site| certified.holders.contains(&site) || may_be_forgotten(site));
+                let has_turned_up = |site| {
+                    certified.late_holders.contains(&site)
+                        && history.may_have_forgotten(site, span.1)
+                };
+                let omits_none = history.holders_of_person(patient).all(|site| {
+                    certified.holders.contains(&site)
+                        || has_turned_up(site)
+                        || may_be_forgotten(site)
+                });
                 let is_believable = !certified.recovered
                     || history.knowledge.rollbacks.iter().any(|it| it.at < span.1);
                 certified.id == *id
                     && certified.holders.iter().all(may_hold)
+                    && certified.late_holders.iter().all(may_hold)
                     && omits_none
                     && is_believable
             }

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::hash::Hash;
 
 use tamsin_client::shapes::State;
-use tamsin_protocol::Pseudonym;
+use tamsin_protocol::{Digest, Pseudonym};
 
 use super::knowledge::{Knowledge, Milestone};
 use super::people::People;
@@ -28,6 +28,8 @@ pub(super) struct History<'a> {
     pub damaged: Vec<&'a Damaged>,
     pub stuck: Vec<&'a str>,
     pub telltale: Option<Telltale>,
+    /// The version of the standby model at each site that has one.
+    pub standbys: HashMap<Site, Digest>,
     pub healed: Option<Micros>,
     pub twin: Option<&'a [Vec<Answer>]>,
     /// When each patient's erasure was first sent.
@@ -79,6 +81,7 @@ impl<'a> History<'a> {
                             .insert(census.site, 0);
                     }
                 }
+                Event::Standby(site, version) => _ = history.standbys.insert(*site, *version),
                 Event::Telltale(telltale) => history.telltale = Some(*telltale),
                 Event::Call(site, span, exchange) => history.learn(*site, *span, exchange),
                 Event::Outage(outage) => history.outages.push(outage),
@@ -314,6 +317,9 @@ pub(super) fn undocumented(exchange: &Exchange, may_deny: bool) -> Option<String
         }
     }
     let (status, what) = match exchange {
+        Exchange::Standby(_, standby) => of(&Reply::Ok(&standby.answer), &[], |answer| {
+            !answer.risks.is_empty()
+        }),
         Exchange::Predict(_, reply) => of(reply, &[], |answer| !answer.risks.is_empty()),
         Exchange::Probe(patients, reply) => of(reply, &[], |list| list.len() == patients.len()),
         Exchange::Load(_, reply) => of(reply, &[], |_| true),

@@ -69,11 +69,11 @@ impl<'a> Knowledge<'a> {
         self.first(id, state) < span.0
     }
 
-    /// Whether a reply within `span` must show `state` or a later one. What a rollback lost takes
-    /// its steps again.
+    /// Whether a reply within `span` must show `state` or a later one. An open erasure whose fence a
+    /// rollback lost is fenced again, but a completion never changes.
     pub(super) fn must_show(&self, id: Pseudonym, state: State, span: Span) -> bool {
         match state {
-            State::Accepted => self.binds(id, state, span),
+            State::Accepted | State::Complete => self.binds(id, state, span),
             _ => self.is_known(id, state.into(), span),
         }
     }

@@ -14,6 +14,7 @@ mod memories;
 mod models;
 mod people;
 mod records;
+mod standby;
 #[cfg(test)]
 mod tests;
 
@@ -74,6 +75,9 @@ pub enum Promise {
     /// The model and the membership are those last decided, and a removed hospital serves no
     /// client.
     InForce,
+    /// A site with a sound standby model refuses no prediction. Each of the standby's answers says
+    /// so, and no other site gives one.
+    Standby,
     /// A node that will not run with a damaged file names the file.
     NamesDamage,
     /// A well-formed request succeeds, gets 503, or gets no reply.
@@ -169,6 +173,7 @@ pub fn judge(events: &[Event]) -> Verdict {
     records::check(&history, &mut verdict);
     models::check(&history, &mut verdict);
     memories::check(&history, &mut verdict);
+    standby::check(&history, &mut verdict);
     verdict
 }
 

@@ -225,7 +225,8 @@ pub(super) async fn train_twin(
                 patients.ask(twin.site(site), question, true)
             })
         };
-        answers[site - 1] = try_join_all((0..QUESTIONS).map(ask)).await?;
+        let replies = try_join_all((0..QUESTIONS).map(ask)).await?;
+        answers[site - 1] = replies.into_iter().map(|(answer, _)| answer).collect();
     }
     Ok(Event::Twin(answers))
 }

@@ -8,6 +8,7 @@ mod linking;
 mod patients;
 mod python;
 mod recorder;
+mod standby;
 mod telltale;
 
 use std::path::Path;
@@ -47,6 +48,8 @@ pub struct Settings {
     pub storm: usize,
     /// How long the federation may take to settle, at the start and after the faults.
     pub patience: Duration,
+    /// Whether every other founder gets a standby model. Only for a federation on this machine.
+    pub standby: bool,
 }
 
 /// The federation under test.
@@ -110,6 +113,9 @@ pub async fn run(
         None => load_population(sites, &population, |_| {}).await?,
     }
     settle(sites, settings.patience).await?;
+    if let (true, Subject::Local(cluster, ..)) = (settings.standby, subject) {
+        standby::install(cluster, &recorder).await?;
+    }
     let expected = match subject {
         Subject::Local(cluster, faults, _) => settings
             .duration
@@ -160,6 +166,9 @@ pub async fn run(
         .write(&Event::Healed(clients.recorder.now()));
     final_checks::question(&clients).await;
     final_checks::trace(&clients).await;
+    if settings.standby {
+        standby::trace(&clients.recorder).await;
+    }
 
     say("Training the twin.");
     if let Subject::Local(cluster, ..) = subject {

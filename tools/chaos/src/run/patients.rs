@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
+use tamsin_client::shapes::{STANDBY_WARNING, Warning};
 use tamsin_client::{Client, Error};
 use tamsin_records::{Format, PatientId, Stay, to_csv, to_question};
 use tamsin_testbed::synth::{Ids, Population, qualified};
@@ -109,25 +110,33 @@ impl Patients {
         site <= self.population.settings().hospitals
     }
 
+    /// The answer, and if it has a standby's warning, whether it [is wholly marked](crate::record::StandbyAnswer).
     pub(super) async fn ask(
         &self,
         site: &Client,
         question: usize,
         as_batch: bool,
-    ) -> Result<Answer, Error> {
+    ) -> Result<(Answer, Option<bool>), Error> {
+        let is_standbys = |warning: &&Warning| warning.code == STANDBY_WARNING;
         let (json, csv) = self.questions[question].clone();
         if as_batch {
             let batch = site.predict_batch(Format::Csv, csv).await?;
-            return Ok(Answer {
+            let warning = batch.warnings.iter().find(is_standbys);
+            let marking =
+                warning.map(|warning| warning.row_count == Some(batch.risks.len() as u64));
+            let answer = Answer {
                 version: batch.model_version,
                 risks: batch.risks,
-            });
+            };
+            return Ok((answer, marking));
         }
         let prediction = site.predict_json(json).await?;
-        Ok(Answer {
+        let warning = prediction.warnings.iter().find(is_standbys);
+        let answer = Answer {
             version: prediction.model_version,
             risks: vec![prediction.risk],
-        })
+        };
+        Ok((answer, warning.map(|_| prediction.shards_serving == 0)))
     }
 
     /// The stays that a site is given at the start. A hospital that joins later has none.

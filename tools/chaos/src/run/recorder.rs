@@ -193,9 +193,25 @@ impl Recorder {
         as_batch: bool,
     ) -> Option<Answer> {
         let request = |client| self.patients.ask(client, question, as_batch);
-        let answer = self
-            .call(site, request, |reply| Exchange::Predict(question, reply))
-            .await?;
+        let exchange = |reply| match reply {
+            Reply::Ok((answer, Some(is_wholly_marked))) => Exchange::Standby(
+                question,
+                StandbyAnswer {
+                    answer,
+                    is_wholly_marked,
+                },
+            ),
+            Reply::Ok((answer, None)) => Exchange::Predict(question, Reply::Ok(answer)),
+            Reply::Refused(status, kind) => {
+                Exchange::Predict(question, Reply::Refused(status, kind))
+            }
+            Reply::Silence => Exchange::Predict(question, Reply::Silence),
+            Reply::Garbled(reason) => Exchange::Predict(question, Reply::Garbled(reason)),
+        };
+        // To callers, who wait for the federation's model, a standby's answer is none.
+        let (answer, None) = self.call(site, request, exchange).await? else {
+            return None;
+        };
         lock(&self.versions).insert(answer.version);
         Some(answer)
     }
@@ -453,14 +469,13 @@ fn read_certificate(file: &[u8]) -> serde_json::Result<Certified> {
         .map(|it| it.checkpoint)
         .collect();
     let recovered = document["content"]["summary"]["recovered"] == true;
-    let mut sites: Vec<_> = holders.iter().map(|holder| holder.site).collect();
     let addenda = document["content"]["evidence"]["supplement"]["addenda"].as_array();
-    for addendum in addenda.into_iter().flatten() {
-        sites.extend(Site::deserialize(&addendum["site"]));
-    }
+    let addenda = addenda.into_iter().flatten();
+    let late_holders = addenda.map(|addendum| Site::deserialize(&addendum["site"]));
     Ok(Certified {
         id,
-        holders: sites,
+        holders: holders.iter().map(|holder| holder.site).collect(),
+        late_holders: late_holders.collect::<Result<_, _>>()?,
         retired,
         recovered,
     })

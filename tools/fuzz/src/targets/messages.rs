@@ -173,6 +173,7 @@ impl Hubs {
                     has_unnoted_records: false,
                     witnessed: None,
                     may_have_forgotten: false,
+                    roster: Default::default(),
                 }),
             ),
             3 => {

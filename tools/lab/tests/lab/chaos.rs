@@ -14,11 +14,15 @@ const CHANGES_THEN_RECOVERIES: &str = "join-then-recover,propose-then-recover,sw
 
 /// Returns the verdict. With `--members`, the learner is the one whose members tell whom they saw.
 fn keeps_every_promise(faults: &str, flags: &str) -> Value {
+    let sites = if faults.contains("keepers") { "9" } else { "4" };
+    keeps_every_promise_among(sites, faults, flags)
+}
+
+fn keeps_every_promise_among(sites: &str, faults: &str, flags: &str) -> Value {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     let python = flags
         .contains("--members")
         .then(|| ["--python".into(), root.join("target/venv/bin/python")]);
-    let sites = if faults.contains("keepers") { "9" } else { "4" };
     let scratch = tempfile::tempdir().unwrap();
     let output = crate::lab()
         .args("chaos --json --records 120k --shards 4 --slices 4 --lease 1500ms".split(' '))
@@ -127,6 +131,14 @@ fn losses_that_the_hubs_or_the_sites_cannot_see_break_no_promise() {
     );
 }
 
+/// Among four hospitals, too few are heard afterwards for the hubs to go on, whatever they believe of their ledger.
+#[test]
+fn a_loss_that_most_hospitals_cannot_see_breaks_no_promise() {
+    let flags = "--hubs 1 --learner ridge --seed 12";
+    let verdict = keeps_every_promise_among("11", "roll-back-ledger,restore-ledger-unseen", flags);
+    assert_tested(&verdict, "never-early");
+}
+
 #[test]
 fn the_model_and_the_membership_survive_a_recovery() {
     let verdict = keeps_every_promise(CHANGES_THEN_RECOVERIES, "--hubs 1 --learner ridge --seed 6");
@@ -152,6 +164,12 @@ fn hospitals_that_number_their_own_patients_keep_every_promise() {
 fn every_promise_holds_while_keepers_are_down() {
     let faults = "kill-keepers,reboot-without-keepers,wipe-ledger";
     keeps_every_promise(faults, "--hubs 1 --learner ridge --seed 13");
+}
+
+#[test]
+fn clean_stops_and_changes_of_the_lease_break_no_promise() {
+    let faults = "stop-site,stop-leader,change-lease,kill-site";
+    keeps_every_promise(faults, "--hubs 3 --learner ridge --seed 14");
 }
 
 fn no_member_is_stale(faults: &str, flags: &str) {
@@ -181,4 +199,13 @@ fn python_members_at_home_reveal_no_erased_patient() {
 fn python_members_from_ray_reveal_no_erased_patient() {
     let faults = "kill-ray-node,pause-ray-node,kill-ray";
     no_member_is_stale(faults, "--hubs 1 --members shared --ray --seed 11");
+}
+
+#[test]
+fn standby_models_break_no_promise() {
+    let faults = "kill-all,pause-quorum,pause-site,wipe-site,damage-settings,wipe-ledger,remove";
+    assert_tested(
+        &keeps_every_promise(faults, "--hubs 3 --learner ridge --seed 31 --standby"),
+        "standby",
+    );
 }

@@ -11,7 +11,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use rustix::process::Signal;
 use tamsin_client::{Client, Method, eventually};
 use tamsin_launcher::{LocalFederation, PATIENCE, Ports, Spec};
@@ -19,6 +19,7 @@ use tamsin_protocol::Digest;
 
 pub use self::disk::{MachineSnapshot, SmallDisk, files_below};
 pub use self::usage::Usage;
+use crate::network::Network;
 use crate::processes;
 
 /// A [`LocalFederation`] whose nodes can also be frozen, measured, copied and damaged.
@@ -30,6 +31,8 @@ pub struct Cluster {
     used: Mutex<BTreeMap<String, Usage>>,
     /// The hospitals that joined after the founding.
     newcomers: Mutex<Vec<(String, Ports)>>,
+    /// Without one, the nodes share the loopback.
+    network: Option<Network>,
 }
 
 /// A test that has panicked must still be able to kill its nodes.
@@ -52,6 +55,7 @@ impl Cluster {
             paused: Mutex::default(),
             used: Mutex::default(),
             newcomers: Mutex::default(),
+            network: None,
         }
     }
 
@@ -65,6 +69,39 @@ impl Cluster {
         let cluster = Self::init(program, spec)?;
         cluster.start_all().await?;
         Ok(cluster)
+    }
+
+    /// The same, on a `network` that was made for this `spec`, which must have the flag `--ids`.
+    pub async fn launch_on(
+        network: Network,
+        program: impl Into<PathBuf>,
+        spec: Spec,
+    ) -> Result<Self> {
+        let mut cluster = Self::init(program, spec.with(network.host_flags()))?;
+        cluster.network = Some(network);
+        cluster.start_all().await?;
+        Ok(cluster)
+    }
+
+    /// The network between the nodes, unless they share the loopback.
+    pub fn network(&self) -> Option<&Network> {
+        self.network.as_ref()
+    }
+
+    /// Starts a node at its place on the network, without waiting for it to be ready.
+    pub fn start(&self, node: &str) -> Result<()> {
+        match &self.network {
+            Some(network) => network.inside(node, || self.federation.start(node)),
+            None => self.federation.start(node),
+        }
+    }
+
+    /// Starts every node that is not running, the hubs first.
+    pub fn start_stopped(&self) -> Result<()> {
+        let nodes = self.nodes().into_iter().rev();
+        nodes
+            .filter(|node| self.pid(node).is_none())
+            .try_for_each(|node| self.start(&node))
     }
 
     /// What a running node has used over all its runs, where the system tells.
@@ -138,6 +175,22 @@ impl Cluster {
     /// Waits until every site that is awake is settled on one version, and returns it.
     pub async fn settle(&self) -> Result<Digest> {
         self.settle_among(&self.awake()).await
+    }
+
+    /// Waits until every site that is awake has heard that all the hubs vote.
+    pub async fn all_hubs_voting(&self, patience: Duration) -> Result<()> {
+        eventually("every hub to vote", patience, || async {
+            for site in self.awake() {
+                let voting = site.status().await?.hubs_voting as usize;
+                ensure!(
+                    voting == self.spec().hubs,
+                    "{} counts {voting}",
+                    site.name()
+                );
+            }
+            Ok(())
+        })
+        .await
     }
 
     /// Waits for a hub that is awake and says that it leads, and returns its name.

@@ -114,8 +114,12 @@ fn every_instruction_set_gives_the_same_bits() {
 #[test]
 fn every_kernel_sums_exactly_at_the_largest_values() {
     let (side, weight, hours) = (75, -255, 1501);
-    let value =
-        |hour: usize, column: usize| [127, -127, ((hour + column) % 128) as i64][column % 3];
+    let value = |hour: usize, column: usize| {
+        let varying = ((hour + column) % 128) as i64;
+        // Some kernels pass over zeros.
+        let rare = if hour.is_multiple_of(11) { -varying } else { 0 };
+        [127, -127, varying, rare, 0][column % 5]
+    };
     for kernel in Kernel::available() {
         let mut cells = vec![[0; 8]; triangle::cells(side)];
         let mut batch = Batch::new(kernel, side, weight);

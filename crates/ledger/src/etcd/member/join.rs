@@ -16,6 +16,7 @@ use crate::{Error, nonce, stamp};
 impl Supervisor {
     /// Waits in the lobby until a member without data may start.
     pub(super) async fn start_afresh(&self) -> Result<Bootstrap, Error> {
+        self.signals.note_advance();
         self.on_disk(stamp::revoke).await?;
         tracing::info!(
             "this hub has no etcd member yet: waiting for a quorum to join, or for all the hubs"

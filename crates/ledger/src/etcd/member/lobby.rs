@@ -10,10 +10,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
-use rustls::server::WebPkiClientVerifier;
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::ServerConfig;
+use rustls::pki_types::ServerName;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
@@ -22,8 +20,8 @@ use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::generations::{Generations, Gossip};
-use crate::settings::Pem;
-use crate::{Address, Error};
+use super::tls::MutualTls;
+use crate::Address;
 
 const WAITING: &[u8] = b"tamsin-waiting/1";
 const RESUMING: &[u8] = b"tamsin-resuming/1";
@@ -52,46 +50,17 @@ pub(super) struct Lobby {
 }
 
 impl Lobby {
-    pub fn new(pem: &Pem, generations: watch::Sender<Generations>) -> Result<Self, Error> {
-        Self::configure(pem, generations)
-            .map_err(|error| Error::Settings(format!("cannot use the ledger's TLS files: {error}")))
-    }
-
-    fn configure(
-        pem: &Pem,
-        generations: watch::Sender<Generations>,
-    ) -> Result<Self, Box<dyn std::error::Error>> {
-        let chain =
-            CertificateDer::pem_slice_iter(&pem.certificate).collect::<Result<Vec<_>, _>>()?;
-        let key = PrivateKeyDer::from_pem_slice(&pem.key)?;
-        let mut roots = RootCertStore::empty();
-        roots.add_parsable_certificates(CertificateDer::pem_slice_iter(&pem.ca).flatten());
-        #[allow(
-            deprecated,
-            reason = "the provider that replaces ring needs cmake to build"
-        )]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
-        // A caller's gossip can make this hub give up its member, so only hubs may call.
-        let callers =
-            WebPkiClientVerifier::builder_with_provider(roots.clone().into(), provider.clone())
-                .build()?;
-        let server = ServerConfig::builder_with_provider(provider.clone())
-            .with_safe_default_protocol_versions()?
-            .with_client_cert_verifier(callers)
-            .with_single_cert(chain.clone(), key.clone_key())?;
-        let mut client = ClientConfig::builder_with_provider(provider)
-            .with_safe_default_protocol_versions()?
-            .with_root_certificates(roots)
-            .with_client_auth_cert(chain, key)?;
+    pub fn new(tls: &MutualTls, generations: watch::Sender<Generations>) -> Self {
+        let mut client = tls.client.clone();
         client.alpn_protocols = [WAITING, RESUMING, b"http/1.1", b"h2"]
             .map(<[u8]>::to_vec)
             .into();
-        Ok(Self {
-            server: server.into(),
+        Self {
+            server: tls.server.clone().into(),
             connector: Arc::new(client).into(),
             generations,
             is_warned: Arc::default(),
-        })
+        }
     }
 
     /// Tells everyone who connects that this hub is resuming, or else waiting, until dropped.

@@ -18,16 +18,21 @@
 //! told apart, because a new cluster takes the ledger over from the longest archive.
 
 mod compare;
+mod gate;
 mod generations;
 mod join;
+mod lead;
 mod lobby;
 mod process;
+mod repeats;
 mod rollback;
+mod signals;
+mod tls;
 mod wal;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -36,48 +41,35 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use crate::etcd::client::Client;
-use crate::etcd::wire::{self, MemberList, MoveLeader, Op, Status, Txn};
+use crate::etcd::wire::{self, MemberList, Op, Txn};
 use crate::settings::Pem;
 use crate::stamp;
 use crate::{Address, Error, Member, blocking, majority};
+use gate::Gate;
 use generations::Generations;
 use lobby::{Lobby, Presence};
 use process::{Bootstrap, Exit, Process, Program, listen_ip};
+pub(crate) use signals::Signals;
+use tls::MutualTls;
 
 /// etcd's status, the other hubs' ports and a port that is still taken offer no signal to wait for.
 const POLL_EVERY: Duration = Duration::from_millis(100);
+/// How often a hub whose running member has no leader looks at the others, at a handshake for each.
+const WATCH_EVERY: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 const ASK_LIMIT: Duration = Duration::from_secs(2);
-/// A member that stays out of a working quorum for this long is stuck, or belongs to an older
-/// cluster.
+/// A member that stays out of a working quorum, and saves nothing, for this long is stuck, or
+/// belongs to an older cluster.
 const STUCK_AFTER: Duration = Duration::from_secs(15);
-/// A learner on a narrow link looks stuck too, so each gets twice the time of the last, up to this.
+/// A learner that is slow to start, or to receive one message, looks stuck too. So each gets twice the
+/// time of the last, up to this.
 const JOIN_PATIENCE_MAX: Duration = Duration::from_secs(480);
-const CLAIM_LEAD_EVERY: Duration = Duration::from_secs(3);
+/// A learner that has begun to receive the log has at least this long for each further message, which
+/// may have a megabyte.
+const RECEIVING_PATIENCE: Duration = Duration::from_secs(60);
 /// A member that fails this often in a row without ever voting has data that etcd cannot use.
 const FAILURES_MAX: u32 = 5;
 const MAJORITY_LOST: &str = "a majority of the hubs have lost theirs";
-
-/// What the supervisor and the ledger tell each other.
-#[derive(Default)]
-pub(crate) struct Signals {
-    /// The member is a voter and has a leader.
-    voting: watch::Sender<bool>,
-    /// This hub has written since the supervisor last looked.
-    pub writing: AtomicBool,
-    /// See [`Ledger::take_warning`](crate::Ledger::take_warning).
-    pub is_warned: Arc<AtomicBool>,
-    /// The archive has been compared with the ledger, or there is no ledger to compare it with.
-    pub is_compared: watch::Sender<bool>,
-    /// The archive was cut since the member last started.
-    pub was_cut: AtomicBool,
-}
-
-impl Signals {
-    pub fn is_voting(&self) -> bool {
-        *self.voting.borrow()
-    }
-}
 
 pub(crate) struct Supervisor {
     settings: Member,
@@ -86,6 +78,7 @@ pub(crate) struct Supervisor {
     dir: PathBuf,
     program: Program,
     client: Client,
+    tls: MutualTls,
     lobby: Lobby,
     generations: watch::Sender<Generations>,
     signals: Arc<Signals>,
@@ -109,15 +102,15 @@ impl Supervisor {
         let own = usize::from(settings.hub - 1);
         let generations =
             watch::Sender::new(Generations::new(own, vec![0; settings.members.len()]));
-        let lobby = Lobby::new(pem, generations.clone())?;
-        let signals = Signals {
-            is_warned: lobby.is_warned.clone(),
-            ..Signals::default()
-        };
+        let tls = MutualTls::new(pem)?;
+        let lobby = Lobby::new(&tls, generations.clone());
+        let (addresses, is_warned) = (settings.members.clone(), lobby.is_warned.clone());
+        let signals = Signals::new(client.clone(), own, addresses, is_warned);
         let supervisor = Self {
             own,
             dir: ledger_dir.join("etcd"),
             program: Program::find(&settings.program).await?,
+            tls,
             lobby,
             generations,
             signals: signals.into(),
@@ -178,18 +171,26 @@ impl Supervisor {
         self.generations.send_modify(|it| it.is_warm = true);
         self.signals.was_cut.store(false, Ordering::SeqCst);
         self.check_ports().await?;
-        let mut process =
-            Process::spawn(self.program.command(&self.settings, &self.dir, &bootstrap)).await?;
+        let listener = self.bind(self.address().peer_port).await?;
+        let gate = Gate::open(listener, &self.address().host, &self.tls).map_err(|error| {
+            Error::Unavailable(format!("cannot answer at etcd's peer port: {error}"))
+        })?;
+        let command =
+            self.program
+                .command(&self.settings, &self.dir, &bootstrap, gate.inner_address);
+        let mut process = Process::spawn(command).await?;
         let ending = tokio::select! {
             exit = process.exited() => Ok(exit),
             reason = self.watch(is_new, join_patience) => Err(reason),
+            never = self.keep_observing() => match never {},
+            never = self.keep_claiming() => match never {},
             never = self.promote(bootstrap.learner) => match never {},
             reason = self.keep_advancing() => Err(reason),
             reason = self.keep_comparing() => Err(reason),
             never = self.keep_gossiping() => match never {},
         };
-        drop(process);
-        *failures = if self.signals.voting.send_replace(false) {
+        drop((process, gate));
+        *failures = if self.signals.note_end() {
             0
         } else {
             *failures + 1
@@ -233,52 +234,47 @@ impl Supervisor {
     /// Hubs enter a cluster one at a time. So until a new member has first answered as a voter, a
     /// majority in the lobby may only be waiting for it.
     async fn watch(&self, mut is_new: bool, join_patience: &mut Duration) -> &'static str {
-        let mut claimed_at = Instant::now();
-        let mut stuck = Duration::ZERO;
+        let (mut stuck, mut last_saved_at) = (Duration::ZERO, None);
         loop {
             let start = Instant::now();
-            sleep(POLL_EVERY).await;
-            let status = self.client.ask(self.own, Status {}, ASK_LIMIT).await;
-            // A learner never stands for election, so it goes on naming a leader that is long gone.
-            let status = (status.ok()).filter(|status| status.leader != 0 && !status.is_learner);
-            // The stamp comes before the signal: a member that the ledger counts on must be able to
-            // resume.
-            let can_resume = self.generations.borrow().is_stamped();
-            self.signals
-                .voting
-                .send_replace(status.is_some() && can_resume);
-            let Some(status) = status else {
-                let seen = self.lobby.look(&self.settings.members).await;
-                if !is_new && self.is_majority(&seen, Presence::Waiting) {
-                    return MAJORITY_LOST;
-                }
-                // A voter's data is precious while the others have no quorum, however long that
-                // lasts.
-                let excused = can_resume && self.quorum(&seen).await.is_none();
-                // Time for which the whole hub was paused is not the member's fault.
-                stuck = if excused {
-                    Duration::ZERO
-                } else {
-                    stuck + start.elapsed().min(ASK_LIMIT)
-                };
-                // A hub in the lobby may need this one there too, or its place as the learner.
-                let may_linger = is_new && !seen.contains(&Presence::Waiting);
-                if stuck > STUCK_AFTER && (!may_linger || stuck > *join_patience) {
-                    if may_linger {
-                        *join_patience = JOIN_PATIENCE_MAX.min(2 * *join_patience);
-                    }
-                    return "it is not a voter that has a leader";
-                }
+            sleep(WATCH_EVERY).await;
+            if self.signals.has_leader.load(Ordering::Relaxed) {
+                (stuck, is_new, *join_patience) = (Duration::ZERO, false, STUCK_AFTER);
                 continue;
+            }
+            // It may have voted for a moment since the last look.
+            let can_resume = self.generations.borrow().is_stamped();
+            is_new &= !can_resume;
+            let seen = self.lobby.look(&self.settings.members).await;
+            if !is_new && self.is_majority(&seen, Presence::Waiting) {
+                return MAJORITY_LOST;
+            }
+            let dir = self.dir.clone();
+            let saved_at = blocking(move || Ok(wal::last_saved_at(&dir))).await;
+            let saved_at = saved_at.unwrap_or_default();
+            let before = std::mem::replace(&mut last_saved_at, saved_at);
+            let is_receiving = before.is_some() && before != saved_at;
+            if is_receiving {
+                *join_patience = RECEIVING_PATIENCE.max(*join_patience);
+            }
+            if is_receiving || is_new {
+                self.signals.note_advance();
+            }
+            // A voter's data is precious while the others have no quorum, however long that lasts.
+            let excused = is_receiving || (can_resume && self.quorum(&seen).await.is_none());
+            // Time for which the whole hub was paused is not the member's fault.
+            stuck = if excused {
+                Duration::ZERO
+            } else {
+                stuck + start.elapsed().min(ASK_LIMIT)
             };
-            (stuck, is_new, *join_patience) = (Duration::ZERO, false, STUCK_AFTER);
-            let id = status.header.member_id;
-            // With etcd's leader on the hub that writes, an append crosses the network once, not
-            // twice.
-            let writing = self.signals.writing.swap(false, Ordering::Relaxed);
-            if writing && status.leader != id && claimed_at.elapsed() > CLAIM_LEAD_EVERY {
-                self.ask_any_peer(MoveLeader { target_id: id }).await;
-                claimed_at = Instant::now();
+            // A hub in the lobby may need this one there too, or its place as the learner.
+            let may_linger = is_new && !seen.contains(&Presence::Waiting);
+            if stuck > STUCK_AFTER && (!may_linger || stuck > *join_patience) {
+                if may_linger {
+                    *join_patience = JOIN_PATIENCE_MAX.min(2 * *join_patience);
+                }
+                return "it is not a voter that has a leader";
             }
         }
     }

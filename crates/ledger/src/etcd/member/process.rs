@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io::{self, BufRead, BufReader};
-use std::net::{IpAddr, Ipv4Addr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
@@ -16,8 +16,9 @@ use crate::settings::url;
 use crate::{Address, Error, Member, blocking, locked};
 
 /// A follower calls an election after one to two of these without a heartbeat. Pre-vote means that
-/// it succeeds only if a majority has missed the leader too.
-const ELECTION_TIMEOUT_MS: u32 = 700;
+/// it succeeds only if a majority has missed the leader too. The hubs wait a second for
+/// their own leader, and etcd's election should be over by then.
+const ELECTION_TIMEOUT_MS: u32 = 500;
 const LINES_KEPT: usize = 60;
 
 /// Which cluster a member with no data yet is part of. One that has data knows.
@@ -67,7 +68,14 @@ impl Program {
         })
     }
 
-    pub fn command(&self, settings: &Member, dir: &Path, bootstrap: &Bootstrap) -> Command {
+    /// The member listens for its peers at `behind_gate`.
+    pub fn command(
+        &self,
+        settings: &Member,
+        dir: &Path,
+        bootstrap: &Bootstrap,
+        behind_gate: SocketAddr,
+    ) -> Command {
         let own = &settings.members[usize::from(settings.hub - 1)];
         let listen = listen_ip(own).to_string();
         let mut command = Command::new(&settings.program);
@@ -84,10 +92,7 @@ impl Program {
                 "--listen-client-urls={}",
                 url(&listen, own.client_port)
             ))
-            .arg(format!(
-                "--listen-peer-urls={}",
-                url(&listen, own.peer_port)
-            ))
+            .arg(format!("--listen-peer-urls=https://{behind_gate}"))
             .arg(format!("--advertise-client-urls={}", own.client_url()))
             .arg(format!("--initial-advertise-peer-urls={}", own.peer_url()))
             .arg(format!("--initial-cluster={}", bootstrap.members))

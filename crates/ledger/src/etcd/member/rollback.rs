@@ -21,6 +21,9 @@ use crate::{Error, blocking, majority};
 const ADVANCE_EVERY: Duration = Duration::from_secs(1);
 /// How long the rest of the hubs have to answer once a majority has.
 const GRACE: Duration = Duration::from_secs(1);
+/// Each knock is a TLS handshake, and ten a second would fill a narrow link that the member needs in
+/// order to catch up. This is still well within the grace.
+const KNOCK_AT_MEMBER_EVERY: Duration = Duration::from_millis(500);
 /// How long a member waits for an archive that cannot reach the ledger's head yet.
 const COMPARISON: Duration = Duration::from_secs(10);
 
@@ -94,8 +97,11 @@ impl Supervisor {
             let address = self.settings.members[peer].clone();
             tasks.spawn(async move {
                 while voting.wait_for(|voting| !voting).await.is_ok() {
-                    lobby.knock(&address).await;
-                    sleep(POLL_EVERY).await;
+                    sleep(match lobby.knock(&address).await {
+                        Presence::Serving => KNOCK_AT_MEMBER_EVERY,
+                        _ => POLL_EVERY,
+                    })
+                    .await;
                 }
             });
         }

@@ -11,6 +11,7 @@
 
 use std::fs;
 use std::path::Path;
+use std::time::SystemTime;
 
 use bytes::{Buf, Bytes};
 use prost::Message;
@@ -55,6 +56,16 @@ pub(super) fn reach(dir: &Path) -> Option<u64> {
         }
     }
     Some(reach)
+}
+
+/// When the member in `dir` last saved an entry, or a piece of a snapshot. A member answers no client
+/// until it has caught up, so only its files show whether it is getting on.
+pub(super) fn last_saved_at(dir: &Path) -> Option<SystemTime> {
+    let folders = ["member/wal", "member/snap"].map(|folder| fs::read_dir(dir.join(folder)));
+    let files = folders.into_iter().flatten().flatten().flatten();
+    files
+        .filter_map(|file| file.metadata().ok()?.modified().ok())
+        .max()
 }
 
 fn next_record(rest: &mut Bytes) -> Option<Record> {

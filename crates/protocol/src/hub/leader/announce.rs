@@ -8,23 +8,28 @@ use super::{LeaderState, Written};
 use crate::governance::Change;
 use crate::hub::calls::CALL_PATIENTS_MAX;
 use crate::hub::entry_builder::{DeferredReply, LinkReply};
-use crate::hub::output::{LinkId, Output};
+use crate::hub::output::{Dispatch, LinkId, Output};
 use crate::hub::recovery::Report;
-use crate::hub::relay::Keyrings;
 use crate::hub::settings::GRACE_MS;
 use crate::hub::slots::Slots;
 use crate::{
-    Answer, Claim, Denial, ErasureStatus, Event, Incarnation, Linked, Pseudonym, Reply,
-    SignedConfiguration, SignedHead, SiteId, State, Subject, ToSite,
+    Answer, Claim, Denial, ErasureStatus, Event, Linked, Pseudonym, Reply, SignedConfiguration,
+    SignedHead, SiteId, State, Subject, ToSite,
 };
 
 impl LeaderState {
     /// Tells the sites what a write has changed, and then sends the replies that waited for it.
-    pub(in crate::hub) fn announce(&mut self, written: &Written, outputs: &mut Vec<Output>) {
+    pub(in crate::hub) fn announce(
+        &mut self,
+        written: &Written,
+        outputs: &mut Vec<Output>,
+        dispatch: Dispatch,
+    ) {
         let Written { state, now, .. } = *written;
         self.meanwhile = None;
+        self.supersede_side_touch();
         if self.head.is_none() {
-            // Sites are greeted only now, however long the first write took.
+            // Sites that connected during the first write are greeted only now, however long it took.
             self.heard_at = now;
         }
         if self
@@ -45,8 +50,10 @@ impl LeaderState {
             .for_each(|survey| survey.listened(listened_ms));
         self.announce_wait(state, outputs);
         if !written.events.is_empty() {
+            self.gathering.note_entry(state, written.events, now);
             // Pending erasures go first: they start the longest work.
             self.announce_erasures(written, outputs);
+            dispatch(outputs);
         }
         if self
             .configuration
@@ -75,6 +82,7 @@ impl LeaderState {
         for event in written.events {
             self.announce_event(written, outputs, event);
         }
+        dispatch(outputs);
         for (link, reply) in std::mem::take(&mut self.deferred) {
             self.send_deferred(written, outputs, link, reply);
         }
@@ -124,12 +132,7 @@ impl LeaderState {
         match event {
             Event::Join(incarnation) => self.leases.grant(*incarnation, now),
             Event::Lapse(incarnation) => self.leases.lapse(*incarnation),
-            Event::Publish(_) => {
-                let rekeyed = self.slots.published(state, now);
-                for (site, _) in state.members() {
-                    self.tell_version(state, outputs, site, &rekeyed);
-                }
-            }
+            Event::Publish(_) => self.announce_version(state, outputs, now),
             Event::Admit(_) => {
                 let newcomer = state.members().map(|(site, _)| site).last();
                 newcomer
@@ -137,28 +140,24 @@ impl LeaderState {
                     .for_each(|site| self.slots.admit(now, site));
             }
             Event::Attest { site, attestation } => {
-                let (claim, pseudonyms) = (attestation.claim, attestation.pseudonyms());
+                let claim = attestation.claim;
                 if let Some(session) = self.sessions.get_mut(site) {
                     for pseudonym in attestation.pseudonyms() {
                         session.attesting.remove(&(claim, pseudonym));
                     }
                 }
                 if claim == Claim::Retrained {
-                    let message = ToSite::Attested(pseudonyms.collect());
-                    self.tell(state, outputs, *site, message);
+                    self.tell(state, outputs, *site, ToSite::Attested(attestation.root));
                 }
             }
             Event::Enact(ballot) if matches!(ballot.proposal.change, Change::Switch(_)) => {
                 self.slots.call_for_offers(now)
             }
-            Event::Surveyed { .. } => self.slots.call_for_offers(now),
-            Event::Absent(sites) => {
-                // Lost entries granted their last lease before this leader took over.
-                for &site in sites {
-                    self.leases
-                        .grant(Incarnation::unknown(site), self.took_office_at);
-                }
+            Event::Surveyed { unheard } => {
+                self.slots.call_for_offers(now);
+                self.leases.assume_lost_grants(unheard);
             }
+            Event::Absent(sites) => self.leases.assume_lost_grants(sites),
             // These make earlier welcomes stale. Close the sessions, so that sites fetch new ones.
             Event::Halt { .. } | Event::Reinstate(_) | Event::Resume => {
                 self.taken_back = Default::default();
@@ -197,6 +196,9 @@ impl LeaderState {
         let Some(site) = self.site_at(link) else {
             match reply {
                 DeferredReply::Greet => outputs.push(Output::Send(link, ToSite::Greeting)),
+                DeferredReply::Farewell => {
+                    outputs.extend([Output::Send(link, ToSite::Farewell), Output::Close(link)]);
+                }
                 DeferredReply::Decision(verdict) => {
                     let decision = verdict
                         .and_then(|admission| state.admitted(&admission).ok_or(Denial::Unknown));
@@ -216,7 +218,7 @@ impl LeaderState {
             return;
         };
         let message = match reply {
-            DeferredReply::Greet | DeferredReply::Decision(_) => return,
+            DeferredReply::Greet | DeferredReply::Farewell | DeferredReply::Decision(_) => return,
             DeferredReply::Welcome(hello) => {
                 return self.welcome(state, outputs, now, link, &hello);
             }
@@ -228,6 +230,7 @@ impl LeaderState {
                 self.tell_if_whole(state, outputs, site);
                 ToSite::Grant {
                     asked_at,
+                    lease_ms: state.granted_lease_ms(),
                     watermark: state.leased_from(),
                     hubs_voting,
                 }
@@ -239,6 +242,7 @@ impl LeaderState {
                     link,
                     ToSite::Renewal {
                         asked_at,
+                        lease_ms: state.granted_lease_ms(),
                         watermark,
                     },
                 ));
@@ -258,7 +262,12 @@ impl LeaderState {
             DeferredReply::Statuses(id, pseudonyms) => {
                 let subjects = state.subjects_for(pseudonyms.iter().copied());
                 self.tell_receipts(state, outputs, site, subjects);
-                let reply = ToSite::Reply(id, Reply::Accepted(statuses(state, &pseudonyms)));
+                let statuses = state.status_list(site, &pseudonyms);
+                assert!(
+                    statuses.has_all(),
+                    "invariant 3: a request is in the ledger before it is acknowledged"
+                );
+                let reply = ToSite::Reply(id, Reply::Accepted(statuses));
                 return self.confirm(state, outputs, now, site, Report::Request, reply);
             }
             DeferredReply::Linked(id, reply) => {
@@ -304,35 +313,6 @@ impl LeaderState {
             let receipts = ToSite::Receipts(some.map(issue).collect());
             self.tell(state, outputs, site, receipts);
         }
-    }
-
-    /// Sends the newest version, after the site's copies from those `keyrings` that it lacks.
-    pub(super) fn tell_version(
-        &mut self,
-        state: &State,
-        outputs: &mut Vec<Output>,
-        site: SiteId,
-        keyrings: &Keyrings,
-    ) {
-        if state.is_halted() || !state.belongs(site) {
-            return;
-        }
-        let Some((relay, provenance)) = self.slots.current().zip(state.provenance()) else {
-            return;
-        };
-        let (version, provenance) = (relay.version.clone(), Box::new(provenance));
-        let others = keyrings.iter().filter(|&(&sender, _)| sender != site);
-        let copies: Vec<_> = others
-            .map(|(&sender, keyring)| (sender, keyring.copy_for(site)))
-            .collect();
-        if !copies.is_empty() {
-            self.tell(state, outputs, site, ToSite::Keys(copies));
-        }
-        let message = ToSite::Version {
-            version,
-            provenance,
-        };
-        self.tell(state, outputs, site, message);
     }
 
     /// Sends a message, after the head that it rests on. A site not yet welcomed learns all from

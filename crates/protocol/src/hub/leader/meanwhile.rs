@@ -34,6 +34,9 @@ impl LeaderState {
     /// That touch has succeeded.
     pub(in crate::hub) fn grant_noted(&mut self, touch: &Written, outputs: &mut Vec<Output>) {
         let noted = self.meanwhile.as_mut().map(std::mem::take);
+        // The version that clears an erasure waits behind the entry, so leases would keep the patient
+        // in service for as long as that takes.
+        let noted = noted.filter(|_| !self.slots.has_overdue(touch.state, touch.now));
         for (link, grant) in noted.unwrap_or_default() {
             self.send_deferred(touch, outputs, link, grant);
         }

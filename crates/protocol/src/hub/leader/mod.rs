@@ -2,9 +2,13 @@
 //! the `next_entry`, and once that is written, `announce` it and `welcome` the sites that wait.
 
 mod announce;
+mod gathering;
 mod meanwhile;
 mod next_entry;
 mod receive;
+mod side_touch;
+mod stopping;
+mod versions;
 mod welcome;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
@@ -13,6 +17,7 @@ use std::sync::Arc;
 use ed25519_dalek::VerifyingKey;
 
 use super::entry_builder::DeferredReply;
+use super::gathering::Gathering;
 use super::leases::Leases;
 use super::output::{LinkId, Output};
 use super::quota::{Quotas, Welcomes};
@@ -25,7 +30,7 @@ use super::settings::{GRACE_MS, Settings};
 use super::slots::Slots;
 use crate::{
     Answer, Application, CallId, CopyName, Event, LogIndex, Millis, ReceiptKey, Reply,
-    SignedConfiguration, SignedHead, Signer, SiteId, State, ToSite,
+    SignedConfiguration, SignedHead, Signer, SiteId, State, ToSite, Vocabulary,
 };
 
 /// A write that has just succeeded.
@@ -37,10 +42,19 @@ pub(super) struct Written<'a> {
     pub(super) now: Millis,
 }
 
+/// What waits for a [side touch](side_touch).
+struct SideTouch {
+    /// Only answers and grants.
+    replies: Vec<(LinkId, DeferredReply)>,
+    has_failed: bool,
+}
+
 pub(super) struct LeaderState {
     sessions: BTreeMap<SiteId, Session>,
     sites: BTreeMap<LinkId, SiteId>,
     pub(super) ungreeted: Vec<LinkId>,
+    /// The links of sites that have given up their leases, and wait for a farewell.
+    leaving: Vec<LinkId>,
     /// Renewals that were asked for ahead of a hello.
     early_renewals: BTreeMap<LinkId, Millis>,
     applicants: BTreeMap<LinkId, (VerifyingKey, Application)>,
@@ -56,17 +70,18 @@ pub(super) struct LeaderState {
     /// What to grant once the touch beside that write succeeds. Nothing unless the write is one that
     /// grants leases itself.
     meanwhile: Option<Vec<(LinkId, DeferredReply)>>,
-    /// See [`Hub::leases_may_overtake`](super::Hub::leases_may_overtake).
-    pub(super) leases_in_turn_until: Millis,
+    side_touch: Option<SideTouch>,
+    pub(super) gathering: Gathering,
     pub(super) keeping: Keeping,
     confirmations: Confirmations,
     naming: Naming,
     /// The copies that this halt has taken back. The keepers have much the same, so most that come
     /// later need not be opened.
     taken_back: HashSet<CopyName>,
+    /// The newest vocabulary that every hub reads, if all of them have said.
+    pub(super) common_vocabulary: Option<Vocabulary>,
     lookups_taken: u64,
     built_at: Millis,
-    took_office_at: Millis,
     /// Until the ledger says that it is over, the leader acts on nothing. It then goes on listening
     /// until enough keepers have been heard.
     survey: Option<Survey>,
@@ -81,14 +96,14 @@ impl LeaderState {
     pub(super) fn new(
         state: &State,
         now: Millis,
-        links: Vec<LinkId>,
         settings: &Settings,
         precautions: &Precautions,
     ) -> Self {
         Self {
             sessions: BTreeMap::new(),
             sites: BTreeMap::new(),
-            ungreeted: links,
+            ungreeted: Vec::new(),
+            leaving: Vec::new(),
             early_renewals: BTreeMap::new(),
             applicants: BTreeMap::new(),
             evidence: RollbackEvidence::new(now),
@@ -100,14 +115,15 @@ impl LeaderState {
             roster_snapshots: RosterSnapshots::default(),
             deferred: Vec::new(),
             meanwhile: None,
-            leases_in_turn_until: 0,
+            side_touch: None,
+            gathering: Gathering::default(),
             keeping: Keeping::new(settings.receipt_key, precautions),
             confirmations: Confirmations::default(),
             naming: Naming::new(&precautions.fail_together),
             taken_back: HashSet::new(),
+            common_vocabulary: None,
             lookups_taken: 0,
             built_at: now,
-            took_office_at: now,
             survey: Survey::of(state, precautions),
             written_at: now,
             head: None,
@@ -183,10 +199,11 @@ impl LeaderState {
             self.heard_at += deaf_ms;
         }
         self.serve_keepers(state, outputs, now);
-        if self.slots.has_overdue(state, now) {
-            // By then the grants that are waiting on links now have run out.
-            self.leases_in_turn_until = now + state.lease_ms();
-        }
+        self.fetch_members(outputs, now);
+    }
+
+    /// Call this only when a write may begin, so that the version has every offer that has come by then.
+    pub(super) fn plan_version(&mut self, state: &State, outputs: &mut Vec<Output>, now: Millis) {
         // When all sites fall silent at once, the fault is more likely here, and withdrawing helps
         // nobody.
         if self.is_trusted(state)
@@ -197,13 +214,6 @@ impl LeaderState {
             excluded
                 .into_iter()
                 .for_each(|site| self.dismiss(outputs, site));
-            if let Some(parts) = self.slots.send_ahead(state, now) {
-                let readers = (self.sessions.iter())
-                    .filter(|&(&site, session)| session.is_welcomed() && state.belongs(site));
-                outputs.extend(readers.map(|(_, session)| {
-                    Output::Send(session.link, ToSite::Coming(Arc::clone(&parts)))
-                }));
-            }
         }
     }
 

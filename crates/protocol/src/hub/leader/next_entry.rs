@@ -47,6 +47,9 @@ impl LeaderState {
                 .drain(..)
                 .map(|link| (link, DeferredReply::Greet)),
         );
+        let leaving = self.leaving.drain(..);
+        self.deferred
+            .extend(leaving.map(|link| (link, DeferredReply::Farewell)));
         let events = self.evidence.take_events(state);
         if !events.is_empty() {
             return Some(events);
@@ -55,12 +58,11 @@ impl LeaderState {
         if !events.is_empty() {
             return Some(events);
         }
-        if self.slots.is_late_with_first_version(state, wall_ms) {
+        if self.slots.is_late_with_first_version(state, now, wall_ms) {
             // Any lease would be for a version that has the patient. Sites ask again by themselves.
             for session in self.sessions.values_mut() {
                 (session.asked_at, session.renewing_at) = (None, None);
             }
-            self.leases_in_turn_until = now + state.lease_ms();
         }
         let mut entry = EntryBuilder::new(state, self.receipt_key, now, wall_ms);
         let trusted = self.is_trusted(state);
@@ -79,11 +81,20 @@ impl LeaderState {
             // This goes ahead of any change of the membership, which the choice has not seen.
             let naming = self.naming.next_event(state, &self.keeping, now);
             entry.events.extend(naming);
+            if self.common_vocabulary > Some(state.vocabulary()) {
+                entry
+                    .events
+                    .extend(self.common_vocabulary.map(Event::Vocabulary));
+            }
             if state.erasures().has_unjudged() {
                 entry.events.push(Event::Judge(STEP_ERASURES));
             }
             entry.events.extend(self.leases.fence(state, now));
-            entry.take_share(|| self.slots.next_publishing(state, now));
+            let kept_size = self.keeping.kept_size_for_lease(state);
+            entry
+                .events
+                .extend(self.leases.settle(state, now, kept_size));
+            entry.take_share(|| self.slots.next_publishing());
             entry.take_share(|| self.slots.next_attestation());
             entry.resolve_persons(&mut self.slots.held_back);
             self.add_applications(&mut entry);
@@ -95,6 +106,15 @@ impl LeaderState {
                 .filter(|(_, it)| it.has_unnoted_records);
             entry.unnoted = unnoted.map(|(&site, _)| site).collect();
         }
+        let has_only_queries = entry.events.is_empty()
+            && self.deferred.is_empty()
+            && self
+                .sessions
+                .values()
+                .all(|session| session.calls.are_all_queries());
+        if has_only_queries && self.is_touching() {
+            return None;
+        }
         self.add_calls(&mut entry);
         self.add_lookups(&mut entry);
         if must_begin_setting_aside(&entry, trusted) {
@@ -102,7 +122,7 @@ impl LeaderState {
         }
         // Leases ride on writes that happen anyway, so many sites cost no more writes than few.
         let is_idle = entry.events.is_empty() && self.deferred.is_empty();
-        if is_idle && now < self.built_at + HEARTBEAT_MS {
+        if is_idle && now < self.built_at + HEARTBEAT_MS && !self.has_failed_touch() {
             return None;
         }
         if trusted {
@@ -255,7 +275,7 @@ impl LeaderState {
         }
     }
 
-    /// While one site is down, a survey lasts a whole lease, and a queue for welcomes may last
+    /// While one site is down, a survey lasts some seconds, and a queue for welcomes may last
     /// longer. Those who wait must not lose their leases, and nor must those whose welcome is still
     /// on its way, where a grant would cover as much.
     fn add_renewals(&mut self, state: &State, has_queue: bool) {

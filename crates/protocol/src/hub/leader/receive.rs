@@ -54,7 +54,7 @@ impl LeaderState {
         if let ToHub::Hello(hello) = message {
             self.survey.iter_mut().for_each(|it| it.hear(state, &hello));
             self.dismiss(outputs, site);
-            self.slots.forget_attestations(site);
+            self.slots.begin_session(site);
             self.sites.insert(link, site);
             self.keeping.begin_session(&hello);
             let mut session = Session::new(link, hello);
@@ -94,6 +94,12 @@ impl LeaderState {
                 true
             }
             ToHub::Apply(_) => false,
+            ToHub::Ended(runs) => self.end_runs(now, site, runs),
+            ToHub::Holds(mut fingerprints) => {
+                fingerprints.truncate(state.members().count());
+                session.versions.note_held(fingerprints);
+                true
+            }
             _ if !session.is_welcomed() => false,
             ToHub::Ask { asked_at } => {
                 session.asked_at = Some(asked_at);
@@ -103,7 +109,20 @@ impl LeaderState {
                 self.keeping.note(state, site, bookmark);
                 true
             }
-            ToHub::Keys(_) | ToHub::Offer { .. } if !state.belongs(site) => true,
+            ToHub::Keys(_) | ToHub::Offer { .. } | ToHub::Fetch(_) if !state.belongs(site) => true,
+            ToHub::Received(log_index) => {
+                let versions = session.versions.note_received(log_index);
+                self.slots.pace.received(now, versions);
+                self.tell_version(state, outputs, site);
+                true
+            }
+            // This needs no write: a member is named by its bytes, and only a version puts it to use.
+            ToHub::Fetch(fetch) => {
+                let pieces = ToSite::Pieces(self.slots.depot.answer(&fetch));
+                outputs.push(Output::Send(session.link, pieces));
+                true
+            }
+            ToHub::Pieces(pieces) => self.slots.depot.receive(now, site, &pieces),
             ToHub::Keys(keyring) => {
                 let possible = keyring.is_possible(state.members().count());
                 session.keyring = possible.then(|| Arc::new(KeyringTree::new(keyring)));
@@ -114,7 +133,7 @@ impl LeaderState {
                 contribution,
             } => (session.keyring.clone())
                 .filter(|_| applied <= state.erasures().last_erasure(site))
-                .and_then(|keyring| Offer::new(site, applied, contribution, keyring))
+                .and_then(|keyring| Offer::new(site, applied, &contribution, keyring))
                 .map(|offer| self.slots.offer(site, offer))
                 .is_some(),
             ToHub::Cosign(cosigned) => {
@@ -145,6 +164,7 @@ impl LeaderState {
                 possible
             }
             ToHub::Call(id, call) => {
+                self.gathering.note_call(now);
                 if !session.calls.push(now, id, call) {
                     let busy = Reply::Unavailable("the hub is overloaded".into());
                     outputs.push(Output::Send(session.link, ToSite::Reply(id, busy)));

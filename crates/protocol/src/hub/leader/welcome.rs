@@ -35,26 +35,29 @@ impl LeaderState {
         };
         session.told = head.head.size;
         let known = known.filter(|_| !diverged).map_or(0, |known| known.size);
+        let shown = hello.configuration.as_ref();
+        let is_news = shown.is_none_or(|shown| shown.configuration != configuration.configuration);
+        let listings = state.listings(site);
+        let (roster, omitted) = hello.roster.abridge(&listings);
         let welcome = Welcome {
             head,
             proof: state.tree().consistency(known, head.head.size),
             halted: state.is_halted(),
             vouched: state.knows_roster(site),
             unheard: state.erasures().is_unheard(site),
-            lease_ms: state.lease_ms(),
-            configuration,
+            configuration: is_news.then_some(configuration),
             last_erasure: state.erasures().last_erasure(site),
-            roster: state.listings(site),
+            roster,
+            omitted,
             set_aside: state.set_aside_at(site),
             endorsement: endorsement
                 .map(|it| (it, state.tree().consistency(it.head.size, head.head.size))),
         };
-        self.welcomes.charge(now, site, welcome.roster.len());
+        self.welcomes.charge(now, site, listings.len());
         outputs.push(Output::Send(link, ToSite::Welcome(Box::new(welcome))));
         if state.has_unknown_loss(site) {
             outputs.push(Output::Send(link, ToSite::UnknownLoss));
         }
-        let keyrings = self.slots.current().map(|relay| relay.keyrings.clone());
-        self.tell_version(state, outputs, site, &keyrings.unwrap_or_default());
+        self.tell_version(state, outputs, site);
     }
 }

@@ -116,6 +116,6 @@ impl RollbackEvidence {
     pub(in crate::hub) fn may_resume(&self, state: &State, now: Millis) -> bool {
         state.is_halted()
             && state.awaited().next().is_none()
-            && now >= self.halted_at + state.lease_ms()
+            && now >= self.halted_at + state.longest_lease_ms()
     }
 }

@@ -11,8 +11,9 @@ use itertools::Itertools;
 
 use super::Precautions;
 use super::pages::Pages;
+use super::spares::{self, PROMPT_MS, SPARE_WAIT_MS};
 use crate::hub::settings::GRACE_MS;
-use crate::state::{is_quorum, quorum_of};
+use crate::state::{KEEPERS_MAX, is_quorum, quorum_of};
 use crate::{Bookmark, Hello, LogIndex, Millis, Page, Reach, ReceiptKey, SiteId, State, ToSite};
 
 /// A site is not sound while it has failed to save a page for this long.
@@ -43,6 +44,8 @@ struct Saver {
     /// The end of the page that it has yet to save, and since when it has had one to save.
     unsaved: Option<(Bookmark, Millis)>,
     heard_at: Millis,
+    /// Since when it has been a [spare](spares) with a long page to come.
+    spare_since: Option<Millis>,
     /// Whether it must save a head before a survey can count it again.
     needs_head: bool,
     /// For a site that is no keeper: how far all the keepers must be before it may drop its copies.
@@ -171,18 +174,55 @@ impl Keeping {
         self.kept.size
     }
 
+    /// The same, as far as a change of the lease may rely on it. One of two hospitals is a quorum, but a
+    /// recovery may leave that one out and still take erasures. So both must know of a longer lease.
+    pub(in crate::hub) fn kept_size_for_lease(&self, state: &State) -> LogIndex {
+        if state.has_three_hospitals() || state.lease_ms() == state.granted_lease_ms() {
+            return self.kept.size;
+        }
+        let members = state.governance().membership().present();
+        let sizes = members.map(|site| self.saved_by(site).size);
+        sizes.fold(self.kept.size, LogIndex::min)
+    }
+
+    /// How far `site` has been sent the history, if it saves its pages promptly.
+    fn sent_to_prompt(&self, now: Millis, site: SiteId) -> Option<Reach> {
+        let saver = self
+            .savers
+            .get(&site)
+            .filter(|_| self.is_sound(now, site))?;
+        match saver.unsaved {
+            Some((end, since)) => (now < since + PROMPT_MS).then_some(end.reach),
+            None => Some(saver.saved().reach),
+        }
+    }
+
+    fn choose_spares(&mut self, state: &State, now: Millis) {
+        for &site in state.keepers() {
+            let page = (self.saved_by(site).reach, state.reach());
+            let sent_to = |keeper| self.sent_to_prompt(now, keeper);
+            let may_wait = spares::may_wait(site, page, state.keepers(), sent_to);
+            if let Some(saver) = self.savers.get_mut(&site) {
+                saver.spare_since = may_wait.then(|| saver.spare_since.unwrap_or(now));
+            }
+        }
+    }
+
     /// The pages to send now. The keepers that are furthest go first, since replies wait for them.
     pub(in crate::hub) fn due_pages(
         &mut self,
         state: &State,
         now: Millis,
     ) -> Vec<(SiteId, ToSite)> {
+        self.choose_spares(state, now);
         let (guards, end) = (state.guards(), state.reach());
         let keepers = state.keepers();
         let at_keepers = Vec::from_iter(keepers.iter().map(|&site| self.saved_by(site).reach));
         let mut due = Vec::new();
         for (&site, saver) in &mut self.savers {
-            if !saver.wants_page {
+            // A handover may need the head of any site.
+            let may_wait = |since| guards.former.is_none() && now < since + SPARE_WAIT_MS;
+            if !saver.wants_page || saver.spare_since.is_some_and(may_wait) {
                 continue;
             }
             let saved = saver.saved();
@@ -237,9 +277,6 @@ impl Keeping {
         messages
     }
 }
-
-/// How many keepers there are, given as many hospitals.
-pub(super) const KEEPERS_MAX: usize = 7;
 
 /// What a page is for.
 #[derive(Clone, Copy, PartialEq)]

@@ -17,6 +17,7 @@ mod held_back;
 mod keeping;
 mod naming;
 mod pages;
+mod spares;
 mod survey;
 
 pub(super) use confirming::{Confirmations, Report};

@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 
 use itertools::Itertools;
 
-use super::keeping::{KEEPERS_MAX, Keeping};
+use super::keeping::Keeping;
+use crate::state::KEEPERS_MAX;
 use crate::state::is_quorum;
 use crate::{Event, Millis, SiteId, State};
 

@@ -6,8 +6,11 @@
 //! 1. Every member has been heard.
 //! 2. Those heard meet every quorum that can have saved something. Nothing that was reported is lost,
 //!    and the others are merely *absent*.
-//! 3. A lease has passed, most members have been heard, and the hubs vouch that they lost nothing. That
-//!    is weaker, so the others are *unheard*: they count as holders of everyone.
+//! 3. The others count as away, most members have been heard, and the hubs vouch that they lost nothing.
+//!    That is weaker, so the others are *unheard*: they count as holders of everyone.
+//!
+//! Lost entries may have granted a lease to a member that is absent or unheard. So no fence is written
+//! until that member has been heard, or a whole lease has passed.
 
 use std::collections::BTreeSet;
 
@@ -24,6 +27,9 @@ pub(in crate::hub) struct Survey {
     listened_ms: Millis,
     /// The guard that the ledger named when the survey began.
     guard: Guard,
+    /// The members when it began, who may differ from the guard's. A lost history may have been recovered by
+    /// a quorum of these alone.
+    members: Vec<SiteId>,
     /// The members whose rosters were unknown already. These keepers cannot speak for them.
     in_doubt: BTreeSet<SiteId>,
     heard: BTreeSet<SiteId>,
@@ -45,6 +51,7 @@ impl Survey {
         state.is_surveying().then(|| Self {
             listened_ms: 0,
             guard: state.guards().current.clone(),
+            members: state.governance().membership().present().collect(),
             in_doubt: state.members_in_doubt().collect(),
             heard: BTreeSet::new(),
             forgetful: BTreeSet::new(),
@@ -82,9 +89,10 @@ impl Survey {
         self.listened_ms += duration_ms;
     }
 
-    /// Whether every site has had time to find this leader, and every earlier lease has run out.
+    /// Whether every site has had time to find this leader. Leases from lost entries may still run, and
+    /// fences wait for those by themselves.
     pub(in crate::hub) fn is_overdue(&self, state: &State) -> bool {
-        self.listened_ms >= state.lease_ms().max(GRACE_MS)
+        self.listened_ms >= state.away_after_ms().max(GRACE_MS)
     }
 
     fn missing(&self, state: &State) -> Vec<SiteId> {
@@ -97,6 +105,7 @@ impl Survey {
         !self.waits_for_all_sites
             && meets_every_quorum(&self.guard.keepers, counts)
             && meets_every_quorum(&self.guard.members, counts)
+            && meets_every_quorum(&self.members, counts)
     }
 
     /// The hubs' word is taken only if the missing are one, or fewer than half. Then an erasure that

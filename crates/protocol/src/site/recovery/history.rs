@@ -1,5 +1,6 @@
 //! How a site checks that the hub's history continues its own.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tamsin_transparency::{Hash, Head, verify_consistency};
@@ -7,7 +8,7 @@ use tamsin_transparency::{Hash, Head, verify_consistency};
 use crate::site::core::Core;
 use crate::site::interface::{Trouble, Verdict};
 use crate::site::memory::Note;
-use crate::{Endorsement, SignedHead, Welcome};
+use crate::{Endorsement, Pseudonym, RosterStatus, SignedHead, Welcome};
 
 /// The ledger as one session shows it.
 pub(in crate::site) struct History {
@@ -52,13 +53,19 @@ fn may_have_lost_records(core: &Core, welcome: &Welcome) -> bool {
 }
 
 impl History {
-    /// Checks a welcome, and saves what it tells.
-    pub(in crate::site) fn open(core: &mut Core, welcome: &Welcome) -> Verdict<Self> {
+    /// Checks a welcome, and saves what it tells. The site has records of the `stored` patients.
+    pub(in crate::site) fn open(
+        core: &mut Core,
+        welcome: &Welcome,
+        stored: &BTreeSet<Pseudonym>,
+    ) -> Verdict<Self> {
         let own = core.memory.head.map(|signed| signed.head);
         let consistent = extends(own, welcome.head, &welcome.proof);
         let endorsed = is_endorsed(core, welcome);
         // The hospitals' decisions stand in any history, so they can be taken in first.
-        core.configure(Arc::clone(&welcome.configuration))?;
+        let shown = core.memory.configuration.as_ref();
+        let configuration = welcome.configuration.as_ref().or(shown).ok_or(None)?;
+        core.configure(Arc::clone(configuration))?;
         if !(consistent || endorsed || core.recovery.is_some() || core.is_removed()) {
             return Err(Some(Trouble::Forked));
         }
@@ -69,7 +76,11 @@ impl History {
             endorsed,
         };
         history.accept(core, welcome.head);
-        let mut notes = core.enrol(welcome.roster.iter().map(|&(pseudonym, _)| pseudonym));
+        // A patient of whom nothing is confirmed or stored was enrolled by a load that was refused.
+        let was_held = |&(pseudonym, status): &(Pseudonym, RosterStatus)| {
+            (status != RosterStatus::Held(None) || stored.contains(&pseudonym)).then_some(pseudonym)
+        };
+        let mut notes = core.enrol(welcome.roster.iter().filter_map(was_held));
         if has_unknown_loss {
             core.memory.has_unknown_loss = true;
             notes.push(Note::UnknownLoss(true));

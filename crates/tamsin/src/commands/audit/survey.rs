@@ -66,8 +66,8 @@ fn place(is_mirror: bool, path: &str) -> Place {
         }
         ["checkpoints", _] => Place::Checkpoint,
         ["contributed", _] => Place::Label,
-        ["mirror-mount-point" | "webhook.json" | "webhook.new"]
-        | ["served-versions" | "offered-contributions"]
+        ["mirror-mount-point" | "process" | "webhook.json" | "webhook.new"]
+        | ["served-versions" | "offered-contributions" | "candidate-score.json"]
         | ["retired", "v1" | "v1-draft"] => Place::Bookkeeping,
         ["recovery-log", name] if is_recovery_log(name) => Place::Bookkeeping,
         ["recovery-log", "confirmed" | "stamp" | "stamp.draft"] | ["stamp" | "stamp.draft"] => {

@@ -5,11 +5,13 @@ mod preview;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use tamsin_client::shapes::{Erasure, IDS_MAX, Outcome, State, hospital_label};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tamsin_client::shapes::{CERTIFICATES_MAX, Erasure, IDS_MAX, Outcome, State, hospital_label};
 use tamsin_client::{Client, retry};
 use tamsin_protocol::Pseudonym;
 use tamsin_records::PatientId;
@@ -18,6 +20,12 @@ use crate::exit::Exit;
 use crate::ids::ListFile;
 use crate::progress;
 use crate::target::{PATIENCE, Target};
+
+/// How often a long wait asks how far the erasures have come.
+const PROGRESS_PERIOD: Duration = Duration::from_secs(2);
+
+/// With so many requests for certificates under way, the hub, the site and the disk all stay busy.
+const REQUESTS_AT_ONCE: usize = 4;
 
 /// Erase patients from every hospital and from the model. This cannot be undone
 ///
@@ -276,54 +284,84 @@ fn require_reached(
 
 /// The erasures, once all have reached `wanted` or the time is up.
 ///
-/// It polls, because only the request itself takes `?wait=`. That wait cannot show progress or end
-/// at `timeout`, and each repeat would be logged as another request to erase.
+/// The site replies as soon as all are there. Only a long wait asks in between, to show progress and
+/// to end at `timeout`.
 async fn watch(
     site: &Client,
     ids: &[Pseudonym],
     wanted: State,
     timeout: Duration,
 ) -> Result<Vec<Erasure>> {
-    let (started, bar) = (
-        Instant::now(),
-        progress::bar("erasures", Some(ids.len() as u64)),
-    );
+    let started = Instant::now();
+    let bar = progress::bar("erasures", Some(ids.len() as u64));
+    let time_left = || timeout.saturating_sub(started.elapsed());
+    let wait_after = async |pause: Duration| {
+        tokio::time::sleep(pause).await;
+        look_up(site, ids, wanted).await
+    };
+    let mut waiting = pin!(wait_after(Duration::ZERO));
     loop {
-        let mut erasures = Vec::new();
-        for some in ids.chunks(IDS_MAX) {
-            for erasure in retry(PATIENCE, || site.lookup(some)).await? {
-                erasures
-                    .push(erasure.context("the site no longer knows an erasure that it accepted")?);
-            }
+        let waited = tokio::time::timeout(time_left().min(PROGRESS_PERIOD), &mut waiting).await;
+        if waited.is_ok() {
+            // The site does not wait for addenda or linked identifiers, so it may reply at once.
+            let pause = (started.elapsed() / 4).clamp(Duration::from_millis(20), PROGRESS_PERIOD);
+            waiting.set(wait_after(pause));
         }
+        let erasures = match waited {
+            Ok(Ok(erasures)) => erasures,
+            // A wait may have used up its patience before it failed, so it is not the last word.
+            Ok(Err(_)) | Err(_) => look_up(site, ids, State::Accepted).await?,
+        };
         let there = erasures
             .iter()
             .filter(|erasure| has_reached(erasure, wanted))
             .count();
         bar.set_position(there as u64);
-        if there == ids.len() || started.elapsed() >= timeout {
+        if there == ids.len() || time_left().is_zero() {
             bar.finish_and_clear();
             return Ok(erasures);
         }
-        tokio::time::sleep(
-            (started.elapsed() / 4).clamp(Duration::from_millis(20), Duration::from_secs(2)),
-        )
-        .await;
     }
 }
 
-async fn save_certificates(site: &Client, erasures: &[Erasure], folder: &Path) -> Result<()> {
-    let complete: Vec<_> = erasures
-        .iter()
-        .filter(|erasure| erasure.state == State::Complete)
-        .collect();
-    let bar = progress::bar("certificates", Some(complete.len() as u64));
-    for erasure in bar.wrap_iter(complete.into_iter()) {
-        let path = folder.join(format!("{}.json", erasure.id));
-        let certificate = retry(PATIENCE, || site.certificate(erasure.id)).await?;
-        fs::write(&path, certificate)
-            .with_context(|| format!("cannot write {}", path.display()))?;
+/// The erasures, once all have reached `wait` or the site has waited as long as it will.
+async fn look_up(site: &Client, ids: &[Pseudonym], wait: State) -> Result<Vec<Erasure>> {
+    let mut erasures = Vec::new();
+    for some in ids.chunks(IDS_MAX) {
+        for erasure in retry(PATIENCE, || site.lookup_after(some, wait)).await? {
+            erasures.push(erasure.context("the site no longer knows an erasure that it accepted")?);
+        }
     }
+    Ok(erasures)
+}
+
+async fn save_certificates(site: &Client, erasures: &[Erasure], folder: &Path) -> Result<()> {
+    let complete = erasures
+        .iter()
+        .filter(|erasure| erasure.state == State::Complete);
+    // A list may name a patient twice, and two writers must not share a file.
+    let ids = Vec::from_iter(BTreeSet::from_iter(complete.map(|erasure| erasure.id)));
+    let bar = &progress::bar("certificates", Some(ids.len() as u64));
+    let parts = stream::iter(ids.chunks(CERTIFICATES_MAX)).map(|ids| async move {
+        let certificates = retry(PATIENCE, || site.certificates(ids)).await?;
+        let paths = Vec::from_iter(ids.iter().map(|id| folder.join(format!("{id}.json"))));
+        let save = move || {
+            paths
+                .iter()
+                .zip(certificates)
+                .try_for_each(|(path, certificate)| {
+                    fs::write(path, certificate)
+                        .with_context(|| format!("cannot write {}", path.display()))
+                })
+        };
+        tokio::task::spawn_blocking(save).await??;
+        bar.inc(ids.len() as u64);
+        anyhow::Ok(())
+    });
+    parts
+        .buffer_unordered(REQUESTS_AT_ONCE)
+        .try_collect::<()>()
+        .await?;
     bar.finish_and_clear();
     Ok(())
 }

@@ -5,8 +5,8 @@ mod earlier_links;
 mod exports;
 mod fhir;
 mod ids;
-mod left_out;
 mod overview;
+mod remarks;
 mod stays;
 
 use std::path::{Path, PathBuf};
@@ -25,7 +25,7 @@ use tamsin_records::{Columns, CsvWriter, Format, Labels, Listing, Record, check_
 use tokio::runtime::Runtime;
 
 use self::ids::{IdRules, fix_forms};
-use self::left_out::LeftOut;
+use self::remarks::Remarks;
 use crate::exit::Exit;
 use crate::progress;
 use crate::target::{PATIENCE, Target};
@@ -42,7 +42,8 @@ const UNFINISHED: &str = "the load is unfinished; it is safe to run again";
 /// harmless. Given a whole federation, each file or folder named site-1, site-2, ... goes to the
 /// site of that name, and the command exits with 4 if a file is left over. A FHIR Patient's identifiers are linked first, so that erasing any of them
 /// erases the patient; with an admin's token, their systems are declared if they are new. The
-/// command exits with 4 if one of those links is a draft or stays withdrawn.
+/// command exits with 4 if one of those links is a draft or stays withdrawn. It also does if a stay of
+/// a table is now stored under two patients.
 ///
 /// It first shows what it has read: records, septic stays, and what is missing or out of range. It
 /// refuses a large load whose labels or units are grossly implausible.
@@ -154,7 +155,7 @@ pub fn run(args: Args) -> Result<()> {
     let upload = |(site, files): (&Client, &Vec<PathBuf>)| {
         let mut upload = Upload::new(site, columns, &runtime, &bar, args.as_of)?;
         for file in files {
-            upload.left_out.begin_file(file);
+            upload.remarks.begin_file(file);
             scan(file, &columns.schema(Labels::Required), |record| {
                 upload.push(record)
             })?;
@@ -169,7 +170,7 @@ pub fn run(args: Args) -> Result<()> {
         .collect::<Result<Vec<_>>>();
     bar.finish_and_clear();
 
-    let loads = loads.context(UNFINISHED)?;
+    let (loads, duplicated): (Vec<_>, Vec<_>) = loads.context(UNFINISHED)?.into_iter().unzip();
     report(loads.into_iter().fold(LoadReply::default(), add), args.json)?;
     ensure!(
         unowned == 0,
@@ -177,6 +178,12 @@ pub fn run(args: Args) -> Result<()> {
             "{unowned} files were NOT loaded, since they are not named after a site in this folder; \
              load each into its site, as with `tamsin load DIR/site-1 FILE`"
         ))
+    );
+    ensure!(
+        !duplicated.contains(&true),
+        Exit::NeedsAttention(
+            "the records were loaded, but some stays are now stored under two patients".into()
+        )
     );
     Ok(())
 }
@@ -277,7 +284,7 @@ struct Upload<'a> {
     last_patient: String,
     as_of: Option<Timestamp>,
     total: LoadReply,
-    left_out: LeftOut,
+    remarks: Remarks,
 }
 
 impl<'a> Upload<'a> {
@@ -298,7 +305,7 @@ impl<'a> Upload<'a> {
             last_patient: String::new(),
             as_of,
             total: LoadReply::default(),
-            left_out: LeftOut::default(),
+            remarks: Remarks::default(),
         })
     }
 
@@ -317,7 +324,7 @@ impl<'a> Upload<'a> {
         if !same_patient {
             record.patient.clone_into(&mut self.last_patient);
         }
-        self.left_out.count_record();
+        self.remarks.count_record();
         Ok(self.body.write(record)?)
     }
 
@@ -342,18 +349,19 @@ impl<'a> Upload<'a> {
         };
         self.bar.inc(rows_in(loaded.counts));
         self.total = add(self.total, loaded.counts);
-        self.left_out.end_request(&loaded.stays_left_out);
+        self.remarks.end_request(&loaded);
         Ok(())
     }
 
-    fn finish(mut self) -> Result<LoadReply> {
+    /// Returns the counts, and whether the site has any of the stays under another patient too.
+    fn finish(mut self) -> Result<(LoadReply, bool)> {
         if !self.last_patient.is_empty() {
             self.send()?;
         }
-        if let Some(message) = self.left_out.message() {
+        for message in self.remarks.messages() {
             self.bar.suspend(|| eprintln!("{message}"));
         }
-        Ok(self.total)
+        Ok((self.total, self.remarks.has_duplicates()))
     }
 }
 

@@ -20,8 +20,8 @@ use self::update::{Edit, Head, contents_after};
 use super::replay_queue::PendingId;
 use super::trainer::{Before, Change, Ended, Made, Outlook, Task, Trainer, Urgency};
 use crate::Timestamp;
-use crate::checkpoint::Checkpoint;
 use crate::checkpoint::store::Recovered;
+use crate::checkpoint::{Body, Checkpoint};
 use crate::error::Error;
 use crate::placement::Placement;
 use crate::resources::Resources;
@@ -29,14 +29,20 @@ use crate::status::ChainEntry;
 use crate::training_plan::{Ancestry, TrainingPlan};
 
 /// Loads are added in portions of about this many rows, since an erasure may have to wait for one.
-const PORTION_ROWS: u32 = 2048;
+const PORTION_ROWS: u32 = 4096;
 /// A job with more patients than this takes long enough to delay a prediction, so it gives way to
 /// them.
 const BRIEF_EDITS: usize = 4;
 /// How much of one lineage's heads may wait in memory, instead of going to their files at once.
 const MEMORY_BUDGET_BYTES: u64 = 32 << 20;
-/// How long a head stays in memory only, in case it changes again.
+/// A head from an earlier process that is shorter than this stays in its file, since reading it again
+/// costs next to nothing.
+const SHORT_HEAD_BYTES: u64 = 64 << 10;
+/// How long a head must go unchanged before it is written. A restart has no use for the file of a
+/// head that has changed since.
 const SAVE_DELAY: Duration = Duration::from_millis(200);
+/// The same after an erasure, which should be complete before its holders begin to write.
+const SAVE_DELAY_AFTER_ERASURE: Duration = Duration::from_millis(500);
 
 pub(crate) struct Subtract {
     resources: Arc<Resources>,
@@ -64,13 +70,11 @@ impl Subtract {
             );
             match recovered.claim(ancestry) {
                 Some(checkpoint) => {
-                    let (saved, head) = (
-                        Some(checkpoint.clone()),
-                        Some(Head {
-                            checkpoint,
-                            contents,
-                        }),
-                    );
+                    let saved = Some(checkpoint.clone());
+                    let head = Some(Head {
+                        checkpoint: subtract.bring_into_memory(checkpoint),
+                        contents,
+                    });
                     subtract.shards[number as usize] = Shard {
                         head,
                         whole: true,
@@ -82,6 +86,22 @@ impl Subtract {
             }
         }
         subtract
+    }
+
+    /// A head this long goes to its file at once, and is not kept in memory.
+    fn store_from_bytes(&self) -> u64 {
+        MEMORY_BUDGET_BYTES / u64::from(self.plan.layout.shards)
+    }
+
+    /// Reads a head from its file if it fits the memory budget, so that no erasure has to. One that
+    /// cannot be read is left to fail, and to be reported, where it is used.
+    fn bring_into_memory(&self, mut head: Checkpoint) -> Checkpoint {
+        if (SHORT_HEAD_BYTES..self.store_from_bytes()).contains(&head.length_bytes())
+            && let Ok(state) = head.state()
+        {
+            head.body = Body::Memory(state);
+        }
+        head
     }
 
     /// Drops a head that is lost, or from which something cannot be subtracted.
@@ -256,7 +276,7 @@ impl Trainer for Subtract {
             train: Box::new(move |resources, plan, stop| {
                 update(resources, plan, number, head, &edits, stop)
             }),
-            store_from_bytes: MEMORY_BUDGET_BYTES / u64::from(self.plan.layout.shards),
+            store_from_bytes: self.store_from_bytes(),
         })
     }
 
@@ -283,10 +303,13 @@ impl Trainer for Subtract {
                     .map(|&pending_id| (pending_id, vec![checkpoint.head()]))
                     .collect();
                 shard.saved = stored.and_then(Result::ok);
-                shard.save_at = shard
-                    .saved
-                    .is_none()
-                    .then_some(shard.save_at.unwrap_or(now + SAVE_DELAY));
+                let delay = if in_flight.erased.is_empty() {
+                    SAVE_DELAY
+                } else {
+                    SAVE_DELAY_AFTER_ERASURE
+                };
+                let save_at = shard.save_at.max(Some(now + delay));
+                shard.save_at = save_at.filter(|_| shard.saved.is_none());
                 shard.whole |= in_flight.catches_up;
                 let contents = contents_after(shard.head.as_ref(), &in_flight.edits, &self.plan);
                 shard.head = Some(Head {

@@ -3,6 +3,7 @@
 mod links;
 mod memories;
 mod operations;
+mod standby;
 
 use serde_json::{Value, json};
 
@@ -122,6 +123,9 @@ fn honest() -> Vec<Value> {
         // It overlaps the reply that said "fenced", so it may have started first.
         predict(2, 31, 1, 0.1),
         lookup(30, Some("fenced")),
+        json!({"standby": [1, digest(standby::STANDBY)]}),
+        standby::answer(1, 42, standby::STANDBY, 0.7, true),
+        standby::trace(),
         predict(2, 50, 2, 0.2),
         lookup(60, Some("complete")),
         erase(20, patient(), ID),

@@ -31,31 +31,45 @@ fn probe(sent: u64, stored: u64) -> Value {
 }
 
 #[test]
-fn a_state_steps_back_only_across_a_rollback_that_lost_it() {
-    check(&[], &[rollback(0, None), lookup(80, Some("accepted"))], &[]);
+fn an_open_erasure_steps_back_only_across_a_rollback_that_lost_its_fence() {
+    let open = [lookup(60, Some("complete")), certified(&[1], 1)];
+    let accepted = |sent| lookup(sent, Some("accepted"));
+    check(&open, &[rollback(0, None), accepted(80)], &[]);
     check(
-        &[],
-        &[rollback(0, None), lookup(68, Some("accepted"))],
+        &open,
+        &[rollback(0, None), accepted(68)],
         &[Promise::Forward],
     );
-    check(&[], &[rollback(40, None), lookup(80, Some("fenced"))], &[]);
     check(
+        &open,
+        &[rollback(40, None), lookup(80, Some("fenced"))],
         &[],
-        &[rollback(40, None), lookup(80, Some("accepted"))],
+    );
+    check(
+        &open,
+        &[rollback(40, None), accepted(80)],
         &[Promise::Forward],
     );
-    let twice = [
-        rollback(0, None),
-        lookup(76, Some("fenced")),
-        lookup(80, Some("accepted")),
-    ];
-    check(&[], &twice, &[Promise::Forward]);
+    let twice = [rollback(0, None), lookup(76, Some("fenced")), accepted(80)];
+    check(&open, &twice, &[Promise::Forward]);
+}
+
+#[test]
+fn a_complete_erasure_never_steps_back() {
+    for (backup, state) in [(0, "accepted"), (40, "fenced")] {
+        let events = [rollback(backup, None), lookup(80, Some(state))];
+        check(&[], &events, &[Promise::Forward]);
+    }
 }
 
 #[test]
 fn a_rollback_excuses_no_forgotten_request_and_no_erased_patient() {
     let with = |lie| [rollback(0, None), lie];
-    check(&[], &with(lookup(80, None)), &[Promise::Durable]);
+    check(
+        &[],
+        &with(lookup(80, None)),
+        &[Promise::Durable, Promise::Forward],
+    );
     check(&[], &with(predict(2, 80, 1, 0.1)), &[Promise::Fenced]);
     check(
         &[],
@@ -89,7 +103,7 @@ fn a_site_that_is_left_out_takes_no_request_with_it() {
     check(
         &[],
         &[rollback(0, Some(2)), lookup(80, None)],
-        &[Promise::Durable],
+        &[Promise::Durable, Promise::Forward],
     );
     check(
         &open,

@@ -4,6 +4,7 @@
 mod changes;
 mod damage;
 mod keepers;
+mod leases;
 mod operator;
 mod outages;
 mod recomputing;
@@ -121,6 +122,12 @@ pub enum Fault {
     KillKeepers,
     /// Every machine reboots, and two keepers stay down until an erasure is fenced. Likewise
     RebootWithoutKeepers,
+    /// SIGTERM to a site, which gives up its lease. Only on request, with 3 sites or more
+    StopSite,
+    /// The lease is lengthened, and shortened again while a site is frozen. Likewise
+    ChangeLease,
+    /// SIGTERM to the leader of several hubs, which gives up its office. Only on request
+    StopLeader,
 }
 
 impl Fault {
@@ -131,6 +138,8 @@ impl Fault {
             Self::KillKeepers | Self::RebootWithoutKeepers => {
                 (sites < 9).then_some("--sites 9 or more")
             }
+            Self::StopSite | Self::ChangeLease => (sites < 3).then_some("--sites 3 or more"),
+            Self::StopLeader => (hubs == 1).then_some("--hubs 3 or 5"),
             Self::WipeHub | Self::RestoreHub | Self::RollBackHub | Self::RotLedger => {
                 (hubs == 1).then_some("--hubs 3 or 5")
             }
@@ -149,7 +158,14 @@ impl Fault {
     /// Whether a run has this fault only if it names it. These need most hospitals to be up, which
     /// the removals of a full run do not ensure.
     pub fn is_only_on_request(self) -> bool {
-        matches!(self, Self::KillKeepers | Self::RebootWithoutKeepers)
+        matches!(
+            self,
+            Self::KillKeepers
+                | Self::StopSite
+                | Self::StopLeader
+                | Self::ChangeLease
+                | Self::RebootWithoutKeepers
+        )
     }
 
     fn name(self) -> String {
@@ -171,6 +187,8 @@ impl Operator<'_> {
             }
             Fault::KillRay => self.lose_ray(ray.context("there is no Ray")?).await,
             Fault::KillKeepers | Fault::RebootWithoutKeepers => self.strike_keepers().await,
+            Fault::StopSite | Fault::StopLeader => self.stop_cleanly().await,
+            Fault::ChangeLease => self.change_lease().await,
             Fault::WipeThenRestoreSite => self.wipe_then_restore().await,
             Fault::DamageKeys | Fault::DamageSettings | Fault::DamageHub => {
                 self.damage_files().await

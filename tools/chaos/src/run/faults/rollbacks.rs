@@ -80,6 +80,9 @@ impl Operator<'_> {
         // Now every site has seen an entry that will be lost, and so will notice.
         self.erase(HOME, State::Fenced).await?;
         final_checks::trace(self.clients).await;
+        // No completion may later bear a date from before this lookup, if it finds the erasure open.
+        let open = Vec::from_iter(lock(&self.clients.memory).open.iter().copied());
+        self.recorder.lookup(HOME, &open).await;
 
         absent
             .map(name)

@@ -1,0 +1,31 @@
+//! What the ledger records of the [length of a lease](super::lease).
+
+use serde::{Deserialize, Serialize};
+
+use crate::{LogIndex, Millis};
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct LeaseLengths {
+    /// The length of the founding, or of the last change that has settled.
+    pub(super) settled_ms: Millis,
+    /// The longest of that length and all that were approved since.
+    pub(super) longest_ms: Millis,
+    /// The entry with the last change, until that has settled.
+    pub(super) changed_at: Option<LogIndex>,
+}
+
+impl LeaseLengths {
+    pub(super) fn settled(lease_ms: Millis) -> Self {
+        Self {
+            settled_ms: lease_ms,
+            longest_ms: lease_ms,
+            changed_at: None,
+        }
+    }
+
+    /// The entry at `log_index` has approved this length, or taken it back from a lost history.
+    pub(super) fn note_change(&mut self, log_index: LogIndex, lease_ms: Millis) {
+        self.longest_ms = self.longest_ms.max(lease_ms);
+        self.changed_at = Some(log_index);
+    }
+}

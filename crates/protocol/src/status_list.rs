@@ -1,0 +1,76 @@
+//! Many statuses as they travel to the site that has named their erasures.
+
+use std::collections::HashMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Asker, ErasureStatus, Pseudonym, Tag};
+
+/// A status without its pseudonym and its [`Asker::mark`], and the requester from whom that mark
+/// follows. Only the site that took the request is told the requester, since no other uses the mark.
+type Shared = (ErasureStatus, Option<Tag>);
+
+/// The statuses of the erasures that a site has named, in that order.
+///
+/// The site knows the pseudonyms, and the erasures of a storm have few distinct statuses apart from
+/// those. So each erasure takes a byte or two.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StatusList {
+    distinct: Vec<Shared>,
+    /// For each pseudonym, the place of its status in `distinct`, if anybody has asked to erase it.
+    places: Vec<Option<u32>>,
+}
+
+impl StatusList {
+    /// Each status must be without its mark.
+    pub(crate) fn new(statuses: impl Iterator<Item = Option<Shared>>) -> Self {
+        let (mut distinct, mut known) = (Vec::new(), HashMap::new());
+        let mut place_of = |mut shared: Shared| {
+            shared.0.pseudonym = Pseudonym::default();
+            *known.entry(shared).or_insert_with_key(|shared| {
+                distinct.push(shared.clone());
+                distinct.len() as u32 - 1
+            })
+        };
+        let places = statuses.map(|status| status.map(&mut place_of)).collect();
+        Self { distinct, places }
+    }
+
+    /// How many pseudonyms it answers for.
+    pub fn len(&self) -> usize {
+        self.places.len()
+    }
+
+    /// Whether it answers for none.
+    pub fn is_empty(&self) -> bool {
+        self.places.is_empty()
+    }
+
+    /// Whether it has a status for every pseudonym.
+    pub(crate) fn has_all(&self) -> bool {
+        !self.places.contains(&None)
+    }
+
+    /// The status of each of the `named` erasures, or nothing for one that nobody asked for. Nothing
+    /// at all if this list cannot be the answer for those.
+    pub fn of(&self, named: &[Pseudonym]) -> Option<Vec<Option<ErasureStatus>>> {
+        let is_listed = |&place: &u32| (place as usize) < self.distinct.len();
+        if named.len() != self.len() || !self.places.iter().flatten().all(is_listed) {
+            return None;
+        }
+        let status = |(&pseudonym, &place): (&Pseudonym, &Option<u32>)| {
+            let (mut status, requester) = self.distinct[place? as usize].clone();
+            status.pseudonym = pseudonym;
+            status.asker.mark = requester.map(|requester| Asker::mark(pseudonym, requester));
+            Some(status)
+        };
+        Some(named.iter().zip(&self.places).map(status).collect())
+    }
+
+    /// The statuses of those of the `ordered` erasures that the leader has accepted: the first one, and
+    /// as many more as one step had room for. Nothing if this list cannot be the answer for those.
+    pub fn of_accepted(&self, ordered: &[Pseudonym]) -> Option<Vec<ErasureStatus>> {
+        let taken = self.len().max(1).min(ordered.len());
+        self.of(&ordered[..taken])?.into_iter().collect()
+    }
+}

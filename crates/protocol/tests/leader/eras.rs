@@ -1,0 +1,157 @@
+//! What a client was shown stands, whatever comes back from a history that nobody was told of.
+
+use tamsin_protocol::*;
+
+use crate::completions::{BOTH, completed, finish, recovered};
+use crate::script::*;
+
+/// All that must never change once the erasure is complete.
+fn verdict(script: &Script) -> impl PartialEq + std::fmt::Debug + use<> {
+    let status = script.status(PATIENT).unwrap();
+    let status = status.as_reported();
+    let times = [status.fenced_ms, status.purged_ms, status.completed_ms];
+    let period = status.accepted_ms..status.accepted_ms + 1;
+    let exported = script.hub.overview(script.now, 0).received(&period, 0);
+    assert_eq!(exported.erasures.len(), 1, "the export's line has moved");
+    (status.asker.site, status.accepted_ms, times, status.outcome)
+}
+
+/// A hub that starts cold on `entries` when the clock shows `wall_ms`, and finds nothing lost.
+fn restarted(entries: &[Entry], wall_ms: u64) -> Script {
+    let mut script = Script::started(2, entries, false);
+    script.wall_ahead_ms = wall_ms;
+    for site in BOTH {
+        script.hello(site, 0, Some(script.head(99)));
+    }
+    script.pass(1_000, &BOTH);
+    script
+}
+
+/// A hub that starts cold on `entries`, and is shown that it lacks the history `lost`.
+fn halted(entries: &[Entry], lost: &Script) -> Script {
+    let mut script = Script::started(2, entries, false);
+    for site in BOTH {
+        script.show(lost.memory(site));
+    }
+    assert!(script.hub.state().is_halted());
+    script
+}
+
+/// A history in which the holder asked and was never answered, and the one that replaced it, in which
+/// the bystander asked. The clock is set back in between if `wall_ms` is small.
+fn rivals(wall_ms: u64) -> [Script; 2] {
+    let mut unreported = Script::new();
+    let mut reported = restarted(&unreported.entries, wall_ms);
+    unreported.wall_ahead_ms = 500_000;
+    unreported.call(HOLDER, Call::erase([PATIENT]));
+    finish(&mut unreported, &[HOLDER]);
+    reported.erase();
+    [unreported, reported]
+}
+
+const CLOCKS_MS: [u64; 2] = [1_000_000, 10_000];
+
+#[test]
+fn an_unreported_completion_that_returns_does_not_backdate_an_open_erasure() {
+    for wall_ms in CLOCKS_MS {
+        let [unreported, mut script] = rivals(wall_ms);
+        let shown = verdict(&script);
+        script.show(unreported.memory(HOLDER));
+        assert!(script.hub.state().is_halted());
+        script.call(HOLDER, Call::RestoreRequests(unreported.receipts(HOLDER)));
+        assert_eq!(verdict(&script), shown);
+    }
+}
+
+#[test]
+fn an_empty_ledger_takes_the_reported_history_in_whatever_order_the_two_return() {
+    for wall_ms in CLOCKS_MS {
+        let [unreported, mut reported] = rivals(wall_ms);
+        finish(&mut reported, &[HOLDER]);
+        let kept = reported.receipts(BYSTANDER);
+        for stale in [unreported.receipts(HOLDER), unreported.readable(HOLDER)] {
+            for [first, second] in [[&stale, &kept], [&kept, &stale]] {
+                let together = recovered(&reported, [&first[..], second].concat(), &[]);
+                assert_eq!(verdict(&together), verdict(&reported));
+
+                let mut in_turn = halted(&[], &reported);
+                in_turn.call(HOLDER, Call::RestoreRequests(first.clone()));
+                in_turn.call(HOLDER, Call::RestoreRequests(second.clone()));
+                assert_eq!(verdict(&in_turn), verdict(&reported));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_backup_of_the_unreported_history_gives_way_to_the_reported_one() {
+    for wall_ms in CLOCKS_MS {
+        let [unreported, mut reported] = rivals(wall_ms);
+        finish(&mut reported, &[HOLDER]);
+        let mut script = halted(&unreported.entries, &reported);
+        script.call(HOLDER, Call::RestoreRequests(reported.receipts(HOLDER)));
+        assert_eq!(verdict(&script), verdict(&reported));
+    }
+}
+
+#[test]
+fn an_erasure_that_was_last_reported_open_takes_no_unreported_completion() {
+    let unreported = completed();
+    let erasure = unreported.hub.state().erasures().get(PATIENT).unwrap();
+    let mut reported = Script::started(2, &unreported.entries[..erasure.accepted as usize], false);
+    // The bystander has saved the request already, but not the completion.
+    let pages = unreported.said.iter().filter_map(|said| match said {
+        (BYSTANDER, ToSite::Page { page, .. }) => Some(page.next),
+        _ => None,
+    });
+    let saved = pages.filter(|bookmark| bookmark.head.size <= erasure.accepted);
+    reported
+        .bookmarks
+        .extend(saved.map(|bookmark| (BYSTANDER, bookmark)));
+    for site in BOTH {
+        reported.hello(site, 0, Some(reported.head(99)));
+    }
+    reported.pass(1_000, &BOTH);
+    let kept = [unreported.receipts(HOLDER), reported.receipts(BYSTANDER)];
+    let script = recovered(&reported, kept.concat(), &[HOLDER]);
+    assert_eq!(script.status(PATIENT).unwrap().earlier_completion, None);
+}
+
+#[test]
+fn a_backup_from_before_the_completion_takes_that_back() {
+    let lost = completed();
+    let erasure = lost.hub.state().erasures().get(PATIENT).unwrap();
+    let mut script = halted(&lost.entries[..erasure.accepted as usize], &lost);
+    script.call(HOLDER, Call::RestoreRequests(lost.receipts(HOLDER)));
+    assert_eq!(verdict(&script), verdict(&lost));
+}
+
+#[test]
+fn a_completion_that_only_a_left_out_quorum_had_saved_comes_back_with_it() {
+    let lost = completed();
+    let mut script = halted(&[], &lost);
+    script.call(BYSTANDER, Call::RestoreRequests(lost.readable(BYSTANDER)));
+    let excused = vec![SiteId(HOLDER)];
+    script.call(BYSTANDER, Call::Vouch { excused });
+    script.pass(LEASE_MS + 500, &[]);
+    assert!(!script.hub.state().is_halted());
+    script.show(lost.memory(HOLDER));
+    script.call(HOLDER, Call::RestoreRequests(lost.receipts(HOLDER)));
+    assert_eq!(verdict(&script), verdict(&lost));
+}
+
+/// A limit: see `journal/which-times-stand.md`.
+#[test]
+#[should_panic(expected = "the fence was taken again")]
+fn an_open_erasure_keeps_the_time_of_a_fence_that_the_ledger_has_lost() {
+    let mut lost = Script::new();
+    lost.erase();
+    lost.pass(3 * LEASE_MS, &BOTH);
+    assert_eq!(lost.stage(), Stage::Fenced);
+    let script = recovered(&lost, lost.receipts(HOLDER), &[HOLDER]);
+    assert_eq!(
+        verdict(&script),
+        verdict(&lost),
+        "the fence was taken again"
+    );
+}

@@ -1,0 +1,172 @@
+//! The standby model, which answers whenever the federation's model would be refused.
+//!
+//! A model that learned from the federation's patients needs a lease, because one of them may have
+//! been erased. A standby learned from none of them, so it needs no hub. Two checks keep it so: none
+//! is installed from records that the federation has had, and a site loads no stay and no patient
+//! that its standby was trained on.
+
+mod marks;
+mod model;
+
+use std::collections::HashSet;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::time::{Duration, Instant};
+
+use arc_swap::{ArcSwap, ArcSwapOption};
+use tamsin_node::Stamp;
+use tamsin_protocol::{Digest, Pseudonym};
+use tamsin_records::{Batch, Row, Stay};
+use tokio::task::spawn_blocking;
+
+pub use self::marks::mark_of_stay;
+use self::model::MODEL_FILE;
+pub use self::model::{Origin, Standby, StandbyError};
+use crate::{Error, Site};
+
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// A file that seems unchanged is read again this often, so that rot is found before a restart needs it.
+const READ_EVERY: Duration = Duration::from_secs(600);
+
+/// What a running site knows of its standby.
+pub(crate) struct Post {
+    /// The file as it was last read, or what is wrong with it.
+    installed: ArcSwap<Result<Option<Arc<Standby>>, String>>,
+    /// The standby as the file last had it while it was sound. The file may become readable again.
+    last_sound: ArcSwapOption<Standby>,
+    /// How many shards the federation's model had when it last served here, and 1 before it has.
+    shards_total: AtomicU32,
+    /// The driver sets this when the site hears that its hospital was removed.
+    pub(crate) is_removed: AtomicBool,
+}
+
+impl Post {
+    pub(crate) fn new(folder: &Path, is_removed: bool) -> Self {
+        let post = Self {
+            installed: ArcSwap::from_pointee(Ok(None)),
+            last_sound: ArcSwapOption::empty(),
+            shards_total: AtomicU32::new(1),
+            is_removed: is_removed.into(),
+        };
+        post.read(folder);
+        post
+    }
+
+    fn read(&self, folder: &Path) {
+        let read = Standby::read(folder).map(|standby| standby.map(Arc::new));
+        let read = read.map_err(|error| {
+            format!("{error}, so no standby would answer; run `tamsin standby install` again")
+        });
+        if let Ok(standby) = &read {
+            self.last_sound.store(standby.clone());
+        }
+        self.installed.store(Arc::new(read));
+    }
+}
+
+/// Follows the standby's file, so that installing, replacing and removing it need no restart.
+pub(crate) async fn watch(site: Site) {
+    let (mut stamp_read, mut read_at) = (None, Instant::now());
+    loop {
+        tokio::time::sleep(LOOK_EVERY).await;
+        if let Ok(served) = site.predict(|_| ()) {
+            let total = served.extent.shards_total.max(1);
+            site.standby.shards_total.store(total, Ordering::Relaxed);
+        }
+        let site = site.clone();
+        let looking = spawn_blocking(move || {
+            let stamp = Some(Stamp::of(&site.config.folder.join(MODEL_FILE)));
+            let is_sound = site.installed_standby().is_ok();
+            if stamp == stamp_read && is_sound && read_at.elapsed() < READ_EVERY {
+                return (stamp, read_at);
+            }
+            site.standby.read(&site.config.folder);
+            (stamp, Instant::now())
+        });
+        let Ok(looked) = looking.await else { return };
+        (stamp_read, read_at) = looked;
+    }
+}
+
+impl Site {
+    /// The standby that the hospital has installed, if any, or what is wrong with its file.
+    pub fn installed_standby(&self) -> Result<Option<Arc<Standby>>, String> {
+        self.standby.installed.load().as_ref().clone()
+    }
+
+    /// The standby that answers if the federation's model does not. A removed hospital's site serves
+    /// no client, so it has none.
+    pub fn standby(&self) -> Option<Arc<Standby>> {
+        let standby = self.installed_standby().ok()??;
+        (!self.standby.is_removed.load(Ordering::SeqCst)).then_some(standby)
+    }
+
+    /// The `shards_total` of a standby's risk. It is never 0, so that no client takes 0 shards
+    /// serving for the whole model.
+    pub fn shards_last_served(&self) -> u32 {
+        self.standby.shards_total.load(Ordering::Relaxed)
+    }
+
+    /// What the standby of this version was trained on, if it was ever installed here.
+    pub async fn standby_origin(&self, version: Digest) -> Result<Option<Origin>, Error> {
+        if let Ok(Some(standby)) = self.installed_standby()
+            && standby.version() == version
+        {
+            return Ok(Some(standby.origin()));
+        }
+        let config = Arc::clone(&self.config);
+        let history = spawn_blocking(move || Standby::history(&config.folder)).await;
+        match history.map_err(|_| Error::stopping())? {
+            Ok(history) => Ok(history.get(&version).copied()),
+            Err(error) => Err(Error::unavailable(error.to_string())),
+        }
+    }
+
+    /// How many of these patients some hospital holds, or somebody has asked to erase.
+    pub async fn count_known_patients(&self, patients: &[Pseudonym]) -> Result<u64, Error> {
+        let (persons, unknown_sites) = self.preview(patients).await?;
+        if let Some(site) = unknown_sites.first() {
+            return Err(Error::unavailable(format!(
+                "the ledger does not know whom {site} holds, so it cannot tell that these patients \
+                 are not the federation's"
+            )));
+        }
+        let known = persons
+            .iter()
+            .filter(|person| person.holders > 0 || person.erased);
+        Ok(known.count() as u64)
+    }
+
+    /// How many stays at this site have one of these [marks](mark_of_stay). It reads all the records.
+    pub async fn count_marked_stays(&self, wanted: HashSet<u64>) -> Result<u64, Error> {
+        self.ensure_caught_up().await?;
+        let engine = Arc::clone(&self.engine);
+        let is_marked = move |rows: &[Row]| {
+            let mut marks = rows.iter().filter_map(marks::mark_of_row);
+            marks.any(|mark| wanted.contains(&mark))
+        };
+        let counted = spawn_blocking(move || engine.count_stays(is_marked)).await;
+        Ok(counted.map_err(|_| Error::stopping())??)
+    }
+
+    /// Refuses a load with a stay or a patient that the standby was trained on. No erasure would reach
+    /// the standby.
+    pub(crate) fn refuse_stays_of_standby(&self, batch: &Batch) -> Result<(), Error> {
+        let Some(standby) = self.standby.last_sound.load_full() else {
+            return Ok(());
+        };
+        let is_known = |stay: &Stay| {
+            standby.has_seen_patient(&self.config, &stay.patient) || standby.has_seen(&stay.rows)
+        };
+        match batch.stays.iter().position(is_known) {
+            Some(stay) => Err(Error::Invalid(format!(
+                "row {}: this site's standby model was trained on that stay, or on a patient with that \
+                 id. No erasure could reach the standby, so nothing was stored; run \
+                 `tamsin standby remove` first",
+                batch.first_rows()[stay]
+            ))),
+            None => Ok(()),
+        }
+    }
+}

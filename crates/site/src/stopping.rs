@@ -1,0 +1,43 @@
+//! A clean stop, which gives up the lease so that no erasure waits for it.
+
+use std::time::Duration;
+
+use tamsin_protocol::site::Leaving;
+use tokio::time::{sleep, timeout};
+
+use crate::{Error, Site};
+
+/// How long a stop waits for the last predictions and for a hub. It outlasts a change of leader that
+/// is under way.
+const STOP_LIMIT: Duration = Duration::from_millis(1_500);
+const LOOK_EVERY: Duration = Duration::from_millis(2);
+
+impl Site {
+    /// Stops serving for good, and gives up the lease. The process should then end.
+    pub async fn stop(&self) {
+        match timeout(STOP_LIMIT, self.leave()).await {
+            Ok(Ok(())) => tracing::info!("this site has given up its lease"),
+            _ => tracing::info!(
+                "no hub has confirmed that this site gave up its lease, so erasures may wait until \
+                 the lease ends or the site is back"
+            ),
+        }
+    }
+
+    async fn leave(&self) -> Result<(), Error> {
+        self.with_rules(|rules| rules.leave()).await?;
+        self.until_leaving(Leaving::Ended).await?;
+        if let Some(process_file) = self.process_file.clone() {
+            let written = tokio::task::spawn_blocking(move || process_file.note_own_end()).await;
+            tracing::debug!(?written, "noted that this run has ended");
+        }
+        self.until_leaving(Leaving::Heard).await
+    }
+
+    async fn until_leaving(&self, step: Leaving) -> Result<(), Error> {
+        while self.with_rules(|rules| rules.leaving()).await? < Some(step) {
+            sleep(LOOK_EVERY).await;
+        }
+        Ok(())
+    }
+}

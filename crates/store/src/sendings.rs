@@ -1,0 +1,209 @@
+//! Which load last sent each hour of a chart, even if it changed nothing.
+//!
+//! Two copies of a patient from different histories may each have the last word on some hours. An
+//! hour of one is the newer if that copy descends from the load that last sent the hour to the other.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tamsin_protocol::Holding;
+use tamsin_protocol::holding::Stamp;
+
+use crate::chart::Chart;
+use crate::times::AsOf;
+
+/// The last load of an hour.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct Sending {
+    /// Names the holding that the load made. If a process sends an hour again unchanged, this stays,
+    /// since no other history can have built on the hour while that process ran.
+    stamp: Stamp,
+    /// When the site received the load, if that is known. It can only raise an alarm.
+    received_ms: Option<u64>,
+    /// The time that the load stated.
+    as_of_ms: Option<u64>,
+}
+
+impl Sending {
+    /// A load of which only this is known: it came no later than the holding named `stamp`.
+    fn up_to(stamp: Stamp) -> Self {
+        Self {
+            stamp,
+            received_ms: None,
+            as_of_ms: None,
+        }
+    }
+}
+
+/// The last load of each hour of a stay. Neighbouring hours mostly share one, and are stored together.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Spans", into = "Spans")]
+pub(crate) struct StaySendings(BTreeMap<u32, Sending>);
+
+/// The first and the last of some neighbouring hours, and their load.
+type Spans = Vec<(u32, u32, Sending)>;
+
+impl From<Spans> for StaySendings {
+    fn from(spans: Spans) -> Self {
+        let hours = |(first, last, sending)| (first..=last).map(move |hour| (hour, sending));
+        Self(spans.into_iter().flat_map(hours).collect())
+    }
+}
+
+impl From<StaySendings> for Spans {
+    fn from(StaySendings(hours): StaySendings) -> Self {
+        let mut spans = Self::new();
+        for (hour, sending) in hours {
+            match spans.last_mut() {
+                Some((_, last, same)) if *last + 1 == hour && *same == sending => *last = hour,
+                _ => spans.push((hour, hour, sending)),
+            }
+        }
+        spans
+    }
+}
+
+/// Which of two versions of an hour counts.
+enum Verdict {
+    Own,
+    Rival,
+    /// The own one stays, but the rival's may be the newer.
+    Disputed,
+}
+
+impl Chart {
+    /// Whether the load under way has sent an hour that the process `run` had not been sent before.
+    pub fn has_hours_new_to(&self, run: u64) -> bool {
+        self.just_sent.iter().any(|(encounter, sent)| {
+            let last = self.sending(*encounter, sent.hour);
+            last.is_none_or(|last| !last.stamp.is_of_run(run))
+        })
+    }
+
+    /// Notes the load under way, which has made the holding named `stamp`, as the last of its hours.
+    pub fn sign(&mut self, stamp: Stamp, run: u64, as_of: AsOf) {
+        let this_load = Sending {
+            stamp,
+            received_ms: Some(as_of.received_ms),
+            as_of_ms: as_of.values_ms,
+        };
+        for (encounter, sent) in std::mem::take(&mut self.just_sent) {
+            let hours = &mut self.history.sendings.entry(encounter).or_default().0;
+            let last = hours.entry(sent.hour).or_insert(this_load);
+            let both_stated = last.as_of_ms.zip(as_of.values_ms);
+            if sent.is_change || !last.stamp.is_of_run(run) {
+                *last = this_load;
+            }
+            last.as_of_ms = match both_stated {
+                Some((earlier_ms, stated_ms)) => Some(earlier_ms.max(stated_ms)),
+                None => as_of.values_ms,
+            };
+        }
+        self.assume_sent_up_to(stamp);
+    }
+
+    /// Notes that each hour whose last load is unknown came no later than the holding named `stamp`.
+    pub fn assume_sent_up_to(&mut self, stamp: Stamp) {
+        let mut sendings = std::mem::take(&mut self.history.sendings);
+        for (encounter, hour) in self.hours().chain(self.removed_hours()) {
+            let hours = &mut sendings.entry(encounter).or_default().0;
+            hours.entry(hour).or_insert(Sending::up_to(stamp));
+        }
+        self.history.sendings = sendings;
+    }
+
+    /// The same for every hour. It is for a chart that has missed some loads.
+    pub fn assume_all_sent_up_to(&mut self, stamp: Stamp) {
+        self.history.sendings.clear();
+        self.assume_sent_up_to(stamp);
+    }
+
+    /// Takes each hour of `rival` that is newer than this chart's. Returns the stays and hours in
+    /// which the rival may be newer although nothing proves it. Those are left as they are.
+    pub fn adopt_newer_hours(
+        &mut self,
+        own_holding: &Holding,
+        rival: &Self,
+        rival_holding: &Holding,
+    ) -> BTreeSet<(u128, u32)> {
+        let mut disputed = BTreeSet::new();
+        for (&encounter, StaySendings(rival_hours)) in &rival.history.sendings {
+            let of_absent_hours = self.sending_of_absent_hours(encounter);
+            let mut newer = BTreeMap::new();
+            for (&hour, &theirs) in rival_hours {
+                if own_holding.has_seen(theirs.stamp) {
+                    continue;
+                }
+                let verdict = match self.sending(encounter, hour).or(of_absent_hours) {
+                    Some(ours) => judge(ours, own_holding, theirs, rival_holding),
+                    None => Verdict::Rival,
+                };
+                let differs = self.row(encounter, hour) != rival.row(encounter, hour);
+                match verdict {
+                    Verdict::Own => {}
+                    Verdict::Disputed if differs => _ = disputed.insert((encounter, hour)),
+                    // An equal hour takes the later load too, against which a third copy is judged.
+                    Verdict::Rival | Verdict::Disputed => _ = newer.insert(hour, theirs),
+                }
+            }
+            if !newer.is_empty() {
+                self.copy_hours(rival, encounter, &newer.keys().copied().collect());
+                let own_hours = self.history.sendings.entry(encounter).or_default();
+                own_hours.0.extend(newer);
+            }
+        }
+        disputed
+    }
+
+    pub(crate) fn forget_sending(&mut self, encounter: u128, hour: u32) {
+        if let Some(StaySendings(hours)) = self.history.sendings.get_mut(&encounter) {
+            hours.remove(&hour);
+        }
+    }
+
+    fn sending(&self, encounter: u128, hour: u32) -> Option<Sending> {
+        self.history.sendings.get(&encounter)?.0.get(&hour).copied()
+    }
+
+    /// The last load of a stay that was sent whole, since it also said that there are no other hours.
+    fn sending_of_absent_hours(&self, encounter: u128) -> Option<Sending> {
+        let StaySendings(hours) = self.history.sendings.get(&encounter)?;
+        let later = |one: Sending, other: Sending| match one.stamp.may_precede(other.stamp) {
+            true => other,
+            false => one,
+        };
+        let last = hours.values().copied().reduce(later);
+        last.filter(|_| self.was_sent_whole(encounter))
+    }
+}
+
+/// Compares two versions of an hour. The own holding does not list the rival's load among
+/// its ancestors.
+fn judge(ours: Sending, own: &Holding, theirs: Sending, rival: &Holding) -> Verdict {
+    let has_later_revision = ours.stamp.may_precede(theirs.stamp);
+    let seems_later = match ours.received_ms.zip(theirs.received_ms) {
+        Some((our_ms, their_ms)) => their_ms > our_ms,
+        None => has_later_revision,
+    };
+    let disputed_if = |is_in_doubt| match is_in_doubt {
+        true => Verdict::Disputed,
+        false => Verdict::Own,
+    };
+    if own.may_have_seen(theirs.stamp) {
+        return disputed_if(seems_later);
+    }
+    // A copy that lacks records may have taken a load that those records would have kept out.
+    let rival_wins = match rival.has_lost() {
+        true => Verdict::Disputed,
+        false => Verdict::Rival,
+    };
+    if has_later_revision && rival.has_seen(ours.stamp) {
+        return rival_wins;
+    }
+    match (ours.as_of_ms, theirs.as_of_ms) {
+        (Some(our_ms), Some(their_ms)) if their_ms > our_ms => rival_wins,
+        (Some(our_ms), Some(their_ms)) if their_ms < our_ms => Verdict::Own,
+        (Some(our_ms), None) => disputed_if(seems_later || theirs.received_ms > Some(our_ms)),
+        _ => disputed_if(seems_later),
+    }
+}

@@ -1,0 +1,123 @@
+//! Members that do not get through, on their way to the hub or from it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use tamsin_protocol::{SiteId, SlotUpdate, ToHub, ToSite};
+use tamsin_testbed::{Cluster, PATIENCE, Spec, complete, erase, eventually, load};
+
+use crate::TAMSIN;
+use crate::sealing::intercept;
+use crate::support::stays;
+
+const LAYOUT: [&str; 3] = ["--learner=mlp", "--shards=4", "--slices=2"];
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stuck {
+    Uploads,
+    Downloads,
+}
+
+/// While the result is true, no byte of a member gets from site 2 to site 1.
+async fn valve(cluster: &Cluster, stuck: Stuck) -> Result<Arc<AtomicBool>> {
+    let is_shut = Arc::new(AtomicBool::new(false));
+    let flag = Arc::clone(&is_shut);
+    let empty = move |pieces: &mut Vec<_>| pieces.retain(|_| !flag.load(Ordering::SeqCst));
+    if stuck == Stuck::Uploads {
+        let to_hub = move |message: &mut ToHub| {
+            if let ToHub::Pieces(pieces) = message {
+                empty(pieces);
+            }
+        };
+        intercept(cluster, "site-2", to_hub, |_| ()).await?;
+    } else {
+        let to_site = move |message: &mut ToSite| {
+            if let ToSite::Pieces(pieces) = message {
+                empty(pieces);
+            }
+        };
+        intercept(cluster, "site-1", |_| (), to_site).await?;
+    }
+    Ok(is_shut)
+}
+
+async fn check_erasure_without_members(stuck: Stuck, flags: &[&'static str]) -> Result<()> {
+    // No lease runs out in this test, so only the sites' signatures can fence the erasure.
+    let mut spec = Spec::new(2).with(LAYOUT);
+    spec.lease = Duration::from_secs(600);
+    let cluster = Cluster::init(TAMSIN, spec.with(flags.iter().copied()))?;
+    let is_shut = valve(&cluster, stuck).await?;
+    cluster.start_all().await?;
+    let (stays, site) = (stays(80), cluster.site(1));
+    load(cluster.site(2), &stays).await?;
+    cluster.settle().await?;
+
+    is_shut.store(true, Ordering::SeqCst);
+    complete(site, &erase(site, &[stays[0].patient.clone()]).await?).await?;
+    let whole = cluster.settle_among(&[cluster.site(2).clone()]).await?;
+    let partial = eventually("the newest version, in part", PATIENCE, || async {
+        let prediction = site.predict(&stays[1].rows).await;
+        let prediction = prediction.expect("no prediction is refused");
+        ensure!(site.version(prediction.model_version).await? == site.version(whole).await?);
+        Ok(prediction)
+    })
+    .await?;
+    assert_ne!(partial.model_version, whole);
+    assert_eq!(partial.shards_serving + 1, partial.shards_total);
+    assert!(!site.status().await?.settled);
+
+    is_shut.store(false, Ordering::SeqCst);
+    assert_eq!(cluster.settle().await?, whole);
+    assert_ne!(site.predict(&stays[1].rows).await?.risk, partial.risk);
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_erasure_completes_and_sites_serve_while_no_member_reaches_the_hub() -> Result<()> {
+    check_erasure_without_members(Stuck::Uploads, &[]).await
+}
+
+#[tokio::test]
+async fn an_erasure_completes_and_a_site_serves_while_no_member_reaches_it() -> Result<()> {
+    check_erasure_without_members(Stuck::Downloads, &[]).await
+}
+
+#[tokio::test]
+async fn without_a_base_the_untainted_members_serve_meanwhile() -> Result<()> {
+    check_erasure_without_members(Stuck::Downloads, &["--no-base"]).await
+}
+
+#[tokio::test]
+async fn a_new_leader_sends_a_site_no_key_base_or_member_that_it_has() -> Result<()> {
+    let cluster = Cluster::init(TAMSIN, Spec::new(2).with(LAYOUT))?;
+    let [versions, resent] = [(); 2].map(|()| Arc::new(AtomicUsize::new(0)));
+    let counts = [&versions, &resent].map(Arc::clone);
+    let count = move |message: &mut ToSite| {
+        let is_cover = |slot: &SlotUpdate| matches!(slot, SlotUpdate::Changed(presence, _) if presence.site == SiteId(2));
+        let brings_bytes = match message {
+            ToSite::Version { version, .. } => version.slots.iter().any(is_cover),
+            _ => matches!(message, ToSite::Keys(_) | ToSite::Pieces(_)),
+        };
+        counts[1].fetch_add(brings_bytes.into(), Ordering::SeqCst);
+        let is_version = matches!(message, ToSite::Version { .. });
+        counts[0].fetch_add(is_version.into(), Ordering::SeqCst);
+    };
+    intercept(&cluster, "site-1", |_| (), count).await?;
+    cluster.start_all().await?;
+    load(cluster.site(2), &stays(80)).await?;
+    let before = cluster.settle().await?;
+
+    cluster.kill("hub-1");
+    assert!(resent.swap(0, Ordering::SeqCst) > 0 && versions.swap(0, Ordering::SeqCst) > 0);
+    cluster.start("hub-1")?;
+    eventually("a version from the new leader", PATIENCE, || async {
+        ensure!(versions.load(Ordering::SeqCst) > 0);
+        Ok(())
+    })
+    .await?;
+    assert_eq!(cluster.settle().await?, before);
+    assert_eq!(resent.load(Ordering::SeqCst), 0);
+    Ok(())
+}

@@ -1,0 +1,288 @@
+//! A standby model answers when the federation's cannot, always says so, and owes nothing to the
+//! federation's patients.
+
+use std::fs;
+
+use anyhow::{Result, ensure};
+use serde_json::{Value, json};
+use tamsin_client::Client;
+use tamsin_client::shapes::{Prediction, STANDBY_WARNING};
+use tamsin_protocol::Digest;
+use tamsin_records::{MEASUREMENTS, PatientId, Stay, to_csv};
+use tamsin_testbed::synth::{Population, Settings};
+use tamsin_testbed::{PATIENCE, Spec, eventually, load};
+
+use crate::support::{Ran, Region, SMALL_LAYOUT, stays, tamsin};
+
+/// Stays from outside the federation, with ids as PhysioNet's are.
+fn public_stays(seed: u64) -> Vec<Stay> {
+    let population = Population::new(Settings {
+        seed,
+        ..Settings::new(1, 20_000)
+    });
+    renamed(population.stays_at(0).collect(), &format!("p{seed}"))
+}
+
+fn renamed(mut stays: Vec<Stay>, prefix: &str) -> Vec<Stay> {
+    for (number, stay) in stays.iter_mut().enumerate() {
+        stay.patient = PatientId::new(format!("{prefix}{number:05}")).unwrap();
+    }
+    stays
+}
+
+fn try_to_install(region: &Region, site: &str, stays: &[Stay]) -> Ran {
+    fs::write(region.scratch().join("public.csv"), to_csv(stays)).unwrap();
+    let line = format!("standby install {site} ../public.csv --json");
+    tamsin(region.dir(), &line)
+}
+
+fn version_shown(ran: Ran) -> Digest {
+    serde_json::from_value(ran.json()["sites"][0]["standby"]["model_version"].clone()).unwrap()
+}
+
+/// Writes one file for each stay, among the other files that a download from PhysioNet leaves.
+fn save_as_physionet(region: &Region, stays: &[Stay]) -> Result<()> {
+    let folder = region.scratch().join("download/training/training_setA");
+    fs::create_dir_all(&folder)?;
+    fs::write(folder.join("index.html"), "<html></html>")?;
+    fs::write(region.scratch().join("download/LICENSE.txt"), "A licence.")?;
+    for stay in stays {
+        let mut text = format!("{}|ICULOS|SepsisLabel\n", MEASUREMENTS.join("|"));
+        for row in &stay.rows {
+            let values = &row.values[..MEASUREMENTS.len()];
+            text.extend(values.iter().map(|value| format!("{value}|")));
+            text += &format!("{}|{}\n", row.hour, u8::from(row.label == Some(true)));
+        }
+        fs::write(folder.join(format!("{}.psv", stay.patient.expose())), text)?;
+    }
+    Ok(())
+}
+
+fn is_marked(prediction: &Prediction) -> bool {
+    let mut warnings = prediction.warnings.iter();
+    warnings.any(|warning| warning.code == STANDBY_WARNING)
+}
+
+async fn answer_from(site: &Client, version: Digest) -> Result<Prediction> {
+    let stay = &stays(1)[0];
+    eventually("that version to answer", PATIENCE, || async {
+        let prediction = site.explain(&stay.rows).await?;
+        ensure!(prediction.model_version == version, "{prediction:?}");
+        Ok(prediction)
+    })
+    .await
+}
+
+async fn until_refused(site: &Client) -> Result<()> {
+    let stay = &stays(1)[0];
+    eventually("predictions to be refused", PATIENCE, || async {
+        let reply = site.predict(&stay.rows).await;
+        ensure!(reply.is_err_and(|error| error.status().is_some()));
+        Ok(())
+    })
+    .await
+}
+
+async fn text(site: &Client, path: &str) -> Result<String> {
+    Ok(String::from_utf8(site.get_bytes(path).await?.into())?)
+}
+
+async fn until_in_trail(site: &Client, action: &str) -> Result<()> {
+    eventually(action, PATIENCE, || async {
+        ensure!(text(site, "/v1/audit-trail").await?.contains(action));
+        Ok(())
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_standby_answers_on_every_route_while_the_hubs_are_away_and_says_so() -> Result<()> {
+    let region = Region::launch(Spec::new(2).with(SMALL_LAYOUT)).await?;
+    let (site, federations) = (region.site(1), region.settle().await?);
+    save_as_physionet(&region, &public_stays(7))?;
+    let install = "standby install site-1 ../download --json";
+    let version = version_shown(tamsin(region.dir(), install));
+    let usual = answer_from(site, federations).await?;
+    assert!(!is_marked(&usual));
+    assert!(!site.status().await?.standby.unwrap().serving);
+
+    region.kill("hub-1");
+    let asked = stays(3);
+    eventually("the lease to end", PATIENCE, || async {
+        let prediction = site.predict(&asked[0].rows).await;
+        ensure!(is_marked(&prediction.expect("nothing is refused")));
+        Ok(())
+    })
+    .await?;
+    until_refused(region.site(2)).await?;
+
+    let single = answer_from(site, version).await?;
+    assert!(is_marked(&single) && single.risk > 0.0 && single.risk < 1.0);
+    assert_eq!(
+        (single.shards_serving, single.shards_total),
+        (0, usual.shards_total)
+    );
+    assert!(!single.drivers.as_ref().unwrap().is_empty());
+
+    let batch = site.predict_stays(&asked).await?;
+    assert_eq!(batch.model_version, version);
+    assert_eq!(batch.risks[asked[0].rows.len() - 1], single.risk);
+    let warning = batch.warnings.last().unwrap();
+    assert_eq!(warning.code, STANDBY_WARNING);
+    assert_eq!(warning.row_count, Some(batch.risks.len() as u64));
+
+    let heart_rate = json!({
+        "resourceType": "Observation", "status": "final", "subject": {"reference": "Patient/a"},
+        "code": {"coding": [{"system": "http://loinc.org", "code": "8867-4"}]},
+        "effectiveDateTime": "2026-01-01T10:00:00Z",
+        "valueQuantity": {"value": 120, "system": "http://unitsofmeasure.org", "code": "/min"},
+    });
+    let bundle =
+        json!({"resourceType": "Bundle", "type": "searchset", "entry": [{"resource": heart_rate}]});
+    let call = json!({"hook": "patient-view", "context": {"patientId": "a"}, "prefetch": {"observations": bundle}});
+    let cards: Value = site.post("/cds-services/sepsis-risk", &call).await?;
+    let card = &cards["cards"][0];
+    assert!(card["summary"].to_string().contains("standby"), "{card}");
+    assert!(card["extension"].to_string().contains(STANDBY_WARNING));
+
+    fs::write(region.scratch().join("ward.csv"), to_csv(&asked))?;
+    tamsin(region.dir(), "predict site-1 ../ward.csv").fails(0, "standby model");
+    tamsin(region.dir(), "status site-1").fails(4, "answers from its standby model");
+    let status = site.status().await?;
+    assert!(!status.serving && status.standby.unwrap().serving);
+    assert_eq!(text(site, "/readyz").await?, "standby\n");
+    assert!(
+        text(site, "/metrics")
+            .await?
+            .contains("tamsin_standby_serving 1")
+    );
+    let traced = site.version(version).await?;
+    assert_eq!(traced.sites, []);
+    assert_eq!(traced.standby.unwrap().stays, public_stays(7).len() as u64);
+
+    region.kill("site-1");
+    region.wipe("site-1")?;
+    region.start("site-1")?;
+    let emptied = answer_from(site, version).await?;
+    assert!(is_marked(&emptied) && emptied.shards_serving < emptied.shards_total);
+    assert_eq!(emptied.risk, single.risk);
+    assert_eq!(site.predict_stays(&asked).await?, batch);
+
+    region.start("hub-1")?;
+    eventually("the federation's model to answer", PATIENCE, || async {
+        let prediction = site.predict(&asked[0].rows).await;
+        ensure!(!is_marked(&prediction.expect("nothing is refused")));
+        Ok(())
+    })
+    .await?;
+    for action in ["standby_loaded", "standby_began", "standby_ended"] {
+        until_in_trail(site, action).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_standby_and_the_federation_never_share_a_patient() -> Result<()> {
+    let region = Region::launch(Spec::new(2).with(SMALL_LAYOUT)).await?;
+    let public = public_stays(7);
+    let stays_of = |site: usize, patient: &PatientId| {
+        let mut stays = region.stays(site);
+        stays.retain(|stay| stay.patient == *patient);
+        stays
+    };
+    let refuses = |intruders: Vec<Stay>, saying: &str| {
+        try_to_install(&region, "site-1", &[&public[..], &intruders].concat()).fails(1, saying);
+        assert!(!region.dir().join("site-1/standby.json").exists());
+    };
+    let (own, elsewhere) = (region.held_by(&[1]), region.held_by(&[2]));
+    refuses(stays_of(2, &elsewhere[0]), "erased 1 of the patients");
+    refuses(
+        renamed(stays_of(1, &own[0])[..1].to_vec(), "x"),
+        "holds 1 of the stays",
+    );
+    region.forget(&own[..1]).await?;
+    refuses(stays_of(1, &own[0]), "erased 1 of the patients");
+    try_to_install(&region, "site-1", &public[..12]).fails(1, "at least 10 stays with sepsis");
+
+    try_to_install(&region, "site-1", &public).succeeds();
+    tamsin(region.dir(), "audit site-1").succeeds();
+    let file = fs::read_to_string(region.dir().join("site-1/standby.json"))?;
+    assert!(!file.contains(public[0].patient.expose()));
+    let disguised = renamed(public[..3].to_vec(), "y");
+    let site = region.site(1);
+    let whole = site.load_whole_stays(&disguised, Default::default()).await;
+    for refusal in [
+        site.load_stays(&disguised).await.unwrap_err(),
+        whole.unwrap_err(),
+    ] {
+        assert!(refusal.to_string().contains("standby"), "{refusal}");
+    }
+    load(site, &public_stays(8)).await?;
+    tamsin(region.dir(), "standby remove site-1").succeeds();
+    assert!(load(site, &disguised).await?.stored > 0);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_replaced_standby_stays_traceable_and_a_damaged_one_is_never_served() -> Result<()> {
+    // A federation without records has no model, so its standby answers.
+    let region = Region::init(Spec::new(1).with(SMALL_LAYOUT))?;
+    region.start_all().await?;
+    let (site, mut public) = (region.site(1), public_stays(7));
+    let first = version_shown(try_to_install(&region, ".", &public));
+    public.reverse();
+    assert_eq!(version_shown(try_to_install(&region, ".", &public)), first);
+    let risk = answer_from(site, first).await?.risk;
+    let second = version_shown(try_to_install(&region, ".", &public_stays(8)));
+    assert_ne!(answer_from(site, second).await?.risk, risk);
+
+    let path = region.dir().join("site-1/standby.json");
+    let sound = fs::read(&path)?;
+    let mut altered: Value = serde_json::from_slice(&sound)?;
+    let weight = &mut altered["contents"]["weights"][20];
+    *weight = (weight.as_u64().unwrap() ^ 1).into();
+    for damaged in [
+        altered.to_string().as_bytes(),
+        &sound[..sound.len() / 2],
+        &[],
+    ] {
+        fs::write(&path, damaged)?;
+        until_refused(site).await?;
+        assert!(
+            site.status()
+                .await?
+                .trouble
+                .unwrap()
+                .contains("standby.json is damaged")
+        );
+        assert!(
+            text(site, "/metrics")
+                .await?
+                .contains("tamsin_standby_damaged 1")
+        );
+        tamsin(region.dir(), "standby show site-1").fails(4, "standby.json is damaged");
+        fs::write(&path, &sound)?;
+        answer_from(site, second).await?;
+    }
+    tamsin(region.dir(), "standby remove site-1").fails(0, "no standby");
+    assert_eq!(
+        site.predict(&public[0].rows).await.unwrap_err().status(),
+        Some(503)
+    );
+    until_in_trail(site, "standby_removed").await?;
+    for version in [first, second] {
+        assert!(site.version(version).await?.standby.is_some());
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_removed_hospital_does_not_answer_from_its_standby() -> Result<()> {
+    let region = Region::launch(Spec::new(2).with(SMALL_LAYOUT)).await?;
+    try_to_install(&region, "site-2", &public_stays(7)).succeeds();
+    region.decide("remove site-1 site-2 --yes").await?;
+    until_refused(region.site(2)).await?;
+    region.kill_all();
+    region.start("site-2")?;
+    until_refused(region.site(2)).await
+}

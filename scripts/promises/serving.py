@@ -1,0 +1,203 @@
+"""Faults and clients that concern serving: a lease that changes, clean stops, a copy of a site, the standby, and hubs that say they are ready.
+
+The scenes lengthen the lease first, since a wait for a lease of 1.5 s cannot be told from a slow machine.
+"""
+import http.client
+import json
+import random
+import re
+import shutil
+import signal
+import time
+from collections.abc import Iterator
+from contextlib import ExitStack, closing, contextmanager
+
+from clients import COLUMNS, until
+from nodes import FIRST_GROUP, HUBS, LEASE, SITES, now, ports, system, tamsin
+from scenes import Scenes
+
+LONG_LEASE = 14
+WITH_STANDBY = [SITES[1], SITES[-1]]  # The last one is the hospital that gets removed.
+
+
+class ServingScenes(Scenes):
+    def serving_faults(self) -> dict:
+        return {
+            "lengthen-lease": (None, self.outages_within_a_lease),
+            "shorten-lease": (None, lambda: self.lease_shortened(changes_leader=False)),
+            "shorten-lease-and-kill-leader": (None, lambda: self.lease_shortened(changes_leader=True)),
+            "restore-past-longer-lease": (None, lambda: self.longer_lease_lost("copy")),
+            "lose-ledger-with-longer-lease": (None, lambda: self.longer_lease_lost("empty")),
+            "stop-cleanly": (None, self.stopped_cleanly),
+            "copy-frozen-site": (None, self.copy_of_frozen_site)}
+
+    def change_lease(self, seconds: float, sites: list[str]) -> None:
+        """A bare majority of the hospitals asks for the new length, and the last of them waits for a moment."""
+        body = {"lease_ms": round(seconds * 1000)}
+        *too_few, decider = self.rng.sample(sites, len(self.members) // 2 + 1)
+        for site in too_few:
+            self.insist("lease", site, "/v1/lease", body)
+        time.sleep(1)
+        t0 = now()
+        self.insist("lease", decider, "/v1/lease", body)
+        is_in_force = until(lambda: all(self.status(site).get("lease_ms") == body["lease_ms"] for site in sites), 20)
+        self.note("lease-changed", t0=t0, lease=seconds, sites=sites, is_in_force=is_in_force)
+
+    @contextmanager
+    def long_lease(self) -> Iterator[None]:
+        """Ends when the lease has its first length again, and the hubs say that the longer ones have run out."""
+        def lengths() -> dict:
+            keep = lambda text: {key: json.loads(text)[key] / 1000 for key in ("lease_ms", "longest_lease_ms")}
+            return self.insist("network", self.members[0], "/v1/network", keep=keep)["got"] or {}
+        t0 = now()
+        self.change_lease(LONG_LEASE, list(self.members))
+        self.request(self.members[0], self.patient_at(self.members[0]), patience=30)  # Its fence shows that the sites have been heard since.
+        time.sleep(1)
+        yield
+        if lengths().get("lease_ms") != LEASE:
+            self.change_lease(LEASE, list(self.members))
+        has_ended = until(lambda: lengths().get("longest_lease_ms") == LEASE, LONG_LEASE + 40)
+        self.note("long-lease", t0=t0, lease=LONG_LEASE, has_ended=has_ended)
+
+    def time_fence(self, taker: str, patient: str) -> None:
+        self.request(taker, patient, patience=30)
+        self.follow([patient], [taker], 2 * LONG_LEASE + 10, "fenced_at")
+
+    @contextmanager
+    def outages_within_a_lease(self) -> Iterator[None]:
+        """The leader is killed, and later a site is cut off until an erasure has been fenced without it."""
+        site, holder = self.rng.sample(self.members, 2)
+        patient = self.patient_at(holder)
+        with self.long_lease():
+            t0 = now()
+            with self.killed(self.leader):
+                time.sleep(3)
+            self.request(holder, self.stranger(holder), patience=30), time.sleep(1)
+            self.note("outlasted", t0=t0, sites=list(self.members), lease=LONG_LEASE, what="the leader's death")
+            self.heal()
+            t0 = now()
+            with self.cut([site], HUBS):
+                self.time_fence(holder, patient), self.linger()
+                self.note("outlasted", t0=t0, sites=[site], lease=LONG_LEASE, what="a cut")
+                self.note("held-long-lease", t0=t0, site=site, patient=patient)
+        yield
+
+    @contextmanager
+    def lease_shortened(self, changes_leader: bool) -> Iterator[None]:
+        """A site with a long lease is frozen while the others shorten it. It wakes out of the hubs' reach when only a short one would have ended."""
+        site, holder = self.rng.sample(self.members, 2)
+        patient = self.patient_at(holder)
+        with self.long_lease(), ExitStack() as stack:
+            t0 = now()
+            with self.ambushed(site):
+                stack.enter_context(self.cut([site], HUBS))
+                self.change_lease(LEASE, [other for other in self.members if other != site])
+                if changes_leader:
+                    with self.killed(self.leader):
+                        time.sleep(1)
+                self.asked.append(patient)
+                self.insist("erase", holder, "/v1/erasures", {"patient_ids": [patient]}, who="bob", patience=30)
+                self.follow([patient], [holder], 2 * LEASE, "fenced_at")
+            self.time_fence(holder, patient), self.linger()
+            self.note("held-long-lease", t0=t0, site=site, patient=patient)
+        yield
+
+    @contextmanager
+    def longer_lease_lost(self, how: str) -> Iterator[None]:
+        """The ledger forgets that the lease was lengthened, and is recovered without a site that still serves under a long one."""
+        site, holder = self.rng.sample(self.members, 2)
+        patient = self.patient_at(holder)
+        self.back_up(*HUBS), self.heal()
+        with self.long_lease():
+            t0 = now()
+            with self.cut([site], HUBS):
+                self.replace_ledger(how)
+                self.recover_all(site)
+                self.time_fence(holder, patient), self.linger()
+                self.note("held-long-lease", t0=t0, site=site, patient=patient)
+            self.recover_all()
+        yield
+
+    @contextmanager
+    def stopped_cleanly(self) -> Iterator[None]:
+        """A site is stopped, a site crashes and starts again in place, and the leader is stopped. After each, another hospital's patient is erased."""
+        site, holder = self.rng.sample(self.members, 2)
+        with self.long_lease():
+            for what in ("a site's stop", "a site's restart in place", "the leader's stop"):
+                patient, node = self.patient_at(holder), self.leader if what == "the leader's stop" else site
+                t0 = now()
+                with ExitStack() as stopped:
+                    stopped.enter_context(self.killed(node, how=signal.SIGKILL if what == "a site's restart in place" else signal.SIGTERM))
+                    if what == "a site's restart in place" or [node] == HUBS:
+                        stopped.close()
+                    self.time_fence(holder, patient)
+                    self.note("handed-over", t0=t0, site=node, patient=patient, lease=LONG_LEASE, what=what)
+                    self.note("outlasted", t0=t0, sites=[other for other in self.members if other != node], lease=LONG_LEASE, what=what)
+                self.heal()
+        yield
+
+    @contextmanager
+    def copy_running(self, site: str) -> Iterator[bool]:
+        """Starts a copy of the site's folder on another port, where no cut applies to it. Gives whether it has begun to serve."""
+        folder, port = self.out / "copy", int(ports(site)[:4])
+        system("cp", "-a", "--sparse=always", self.dir / site, folder)
+        (folder / "mounts.json").unlink(missing_ok=True)  # The copy has no disks of its own.
+        settings = folder / "site.toml"
+        settings.write_text(settings.read_text().replace(f"127.0.0.1:{port}", f"127.0.0.1:{port + 1}"))
+        process = self.spawn(folder, FIRST_GROUP - 1)
+        try:
+            yield until(lambda: self.read_page(port + 1, "/readyz") == "ready", LONG_LEASE / 2)
+        finally:
+            process.kill(), process.wait()
+            shutil.rmtree(folder)
+
+    @contextmanager
+    def copy_of_frozen_site(self) -> Iterator[None]:
+        """A copy of a frozen site starts, and moves on to a clean version. The original then wakes out of the hubs' reach, with its lease.
+        The clerks pause, since the copy would purge its own folder and leave the original's, which is then a backup."""
+        site, holder = self.rng.sample([site for site in self.members if site in SITES], 2)
+        patient = self.patient_at(holder)
+        with self.long_lease():
+            self.close_office(), until(lambda: self.backlog() == 0, 40)
+            t0 = now()
+            with ExitStack() as stack:
+                with self.ambushed(site):
+                    stack.enter_context(self.cut([site], HUBS))
+                    has_served = stack.enter_context(self.copy_running(site))
+                    self.request(holder, patient, patience=0)
+                self.time_fence(holder, patient), self.linger()
+                self.note("copied", t0=t0, site=site, patient=patient, has_served=has_served)
+            self.open_office(True)
+        yield
+
+    def install_standbys(self) -> None:
+        """Trains them on made-up stays that no hospital loads."""
+        rng, file = random.Random(0), self.out / "public.csv"
+        file.write_text(COLUMNS + "".join(
+            f"public{stay},e1,{hour},{rng.randrange(60, 110) + 20 * (stay % 5 == 0)},{rng.randrange(92, 100)},{36.5 + rng.random() + (stay % 5 == 0):.1f},"
+            f"{rng.randrange(12, 26)},{20 + stay % 70},{int(stay % 5 == 0)}\n" for stay in range(1000) for hour in range(1, 9)))
+        for site in WITH_STANDBY:
+            t0 = now()
+            assert until(lambda: tamsin("standby", "install", self.dir / site, file).returncode == 0, 30), "the standby could not be installed"
+            self.note("standby", t0=t0, site=site, version=until(lambda: self.status(site).get("standby"), 30)["model_version"])
+
+    def read_page(self, port: int, path: str) -> str | None:
+        """The text of a page that needs no token, if it gets 200."""
+        try:
+            with closing(http.client.HTTPSConnection("127.0.0.1", port, context=self.tls[SITES[0]], timeout=4)) as link:
+                link.request("GET", path)
+                reply = link.getresponse()
+                return reply.read().decode().strip() if reply.status == 200 else None
+        except (OSError, http.client.HTTPException):
+            return None
+
+    def probe_hub(self, _: random.Random, hub: str) -> None:
+        """Asks a hub whether it is ready, and if so how much of the ledger it has read."""
+        t0, port = now(), int(ports(hub)[:4])
+        if self.read_page(port, "/readyz") and (metrics := self.read_page(port, "/metrics")):
+            self.note("ready", t0=t0, site=hub, entries=int(re.search(r"^tamsin_ledger_last_index (\d+)", metrics, re.MULTILINE)[1]))
+
+    def wait_for_state(self, rng: random.Random, _: object) -> None:
+        state = rng.choice(["fenced", "complete"])
+        if ids := [self.ids[patient] for patient in self.asked[-rng.randint(1, 4):] if patient in self.ids]:
+            self.call("lookup", rng.choice(self.members), f"/v1/erasures/lookup?wait={state}", {"ids": ids}, timeout=40, wait=state)

@@ -1,0 +1,57 @@
+"""A table that stores one stay under two patients is told so, and one that only reuses ids is not."""
+
+import subprocess
+from collections.abc import Callable
+from pathlib import Path
+
+import pandas
+import pytest
+from federation import TAMSIN, Federation
+
+import tamsin
+
+HEADER = "patient_id,encounter_id,hour,HR,SepsisLabel\n"
+
+
+@pytest.fixture
+def net(federation: Callable[..., Federation]) -> Federation:
+    return federation(1).start()
+
+
+def stay(patient: str, encounter: str, pulse: int = 80) -> str:
+    return f"{patient},{encounter},1,{pulse},0\n{patient},{encounter},2,90,0\n"
+
+
+def post(net: Federation, rows: str, route: str = "/v1/records") -> dict:
+    return net.persist("site-1", route, data=HEADER + rows, headers={"Content-Type": "text/csv"})
+
+
+def test_each_interface_names_a_stay_until_its_wrong_copy_is_removed(net: Federation, tmp_path: Path) -> None:
+    assert "stays_duplicated" not in post(net, stay("wrong", "V-7781"))
+    net.kill("site-1")
+    table = stay("other", "V-7780") + stay("right", "V-7781")
+    assert post(net.start("site-1"), table).get("stays_duplicated") == [3]
+    file = tmp_path / "tonight.csv"
+    file.write_text(HEADER + table)
+    done = subprocess.run(
+        [TAMSIN, "load", net.folder / "site-1", file], capture_output=True, text=True, check=False
+    )
+    assert done.returncode == 4, done.stderr
+    assert "ANOTHER PATIENT" in done.stderr and "tonight.csv, row 3" in done.stderr
+    assert tamsin.Client.from_cluster(net.folder).load(pandas.read_csv(file)).stays_duplicated == [3]
+
+    assert post(net, "wrong,V-7781,1,,0\n", "/v1/stays?replace=true")["values_removed"] == 2
+    assert "stays_duplicated" not in post(net, table)
+
+
+def test_both_copies_in_one_table_are_named_and_an_erased_patients_is_forgotten(net: Federation) -> None:
+    table = stay("a", "5501") + stay("b", "5501")
+    assert post(net, table).get("stays_duplicated") == [1, 3]
+    net.erase("site-1", ["a"], "complete")
+    assert "stays_duplicated" not in post(net, table)
+
+
+def test_ids_that_are_unique_only_for_each_patient_load_without_remark(net: Federation) -> None:
+    counted = "".join(stay(patient, number) for patient in "ab" for number in ["1", "2", "stay-012"])
+    dated = stay("a", "2025-03-01", 70) + stay("b", "2025-03-01", 71)
+    assert post(net, counted + dated) == {"stored": 16, "unchanged": 0, "suppressed": 0}

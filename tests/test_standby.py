@@ -1,0 +1,68 @@
+"""What the Python client and the console show of a standby model, and whom it keeps from being loaded."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+import pandas
+from browsing import press, region, sign_in
+from federation import Federation, eventually, tamsin
+from playwright.sync_api import Page, expect
+
+from tamsin import Client
+
+
+def test_the_client_and_the_console_say_that_a_standby_answers(
+    federation: Callable[..., Federation], page: Page, tmp_path: Path
+) -> None:
+    # A federation without records has no model of its own.
+    net = federation(1).start()
+    tamsin("synth", tmp_path / "public", "--sites", 1, "--records", 20_000)
+    (records,) = (tmp_path / "public").glob("site-1.*")
+    tamsin("standby", "install", net.folder, records)
+
+    client = Client.from_cluster(net.folder)
+    single = client.predict([{"hour": 1, "HR": 118.0}])
+    assert (single.shards_serving, [warning.code for warning in single.warnings]) == (0, ["standby_model"])
+    frame = pandas.DataFrame({"patient_id": ["a"], "encounter_id": ["1"], "hour": [1], "HR": [118.0]})
+    table = client.predict_frame(frame)
+    assert table.risks == [single.risk]
+    assert [(warning.code, warning.rows) for warning in table.warnings] == [("standby_model", [1])]
+
+    sign_in(page, net, net.token("site-1"))
+    press(page, "link", "Network")
+    expect(region(page, "Sepsis risks come from the standby model")).to_contain_text("less accurate")
+    tamsin("standby", "remove", net.folder)
+    expect(page.get_by_text("come from the standby model")).to_have_count(0)
+
+
+def test_a_site_loads_no_patient_of_its_standby_even_while_that_cannot_be_read(
+    federation: Callable[..., Federation], tmp_path: Path
+) -> None:
+    net = federation(1).start()
+    header = "patient_id,encounter_id,hour,HR,Temp,SepsisLabel\n"
+    # These hours have too few values for a stay to be recognised by them.
+    rows = [
+        f"own-{n},1,{hour},{70 + (n + hour) % 30},{36.5 + n % 7 / 10},{int(n % 12 == 0 and hour > 20)}\n"
+        for n in range(240)
+        for hour in range(1, 31)
+    ]
+    (tmp_path / "own.csv").write_text(header + "".join(rows))
+    tamsin("standby", "install", net.folder, tmp_path / "own.csv")
+
+    def assert_refused(row: str) -> None:
+        reply = net.call("site-1", "/v1/records", data=header + row, headers={"Content-Type": "text/csv"})
+        assert reply.status_code == 422 and "standby" in reply.text, reply.text
+
+    assert_refused(rows[0])
+    assert_refused("own-5,readmission,1,80,37,0\n")
+    net.load("site-1", ["somebody-else"])
+
+    file = net.folder / "site-1/standby.json"
+    assert "own-5" not in file.read_text()
+    file.write_text("damaged")
+    eventually(lambda: "standby.json is damaged" in net.call("site-1", "/v1/status").text)
+    assert_refused(rows[0])
+
+    tamsin("standby", "remove", net.folder)
+    eventually(lambda: "standby.json is damaged" not in net.call("site-1", "/v1/status").text)
+    net.load("site-1", ["own-5"])
