@@ -20,7 +20,7 @@ use super::patients::QUESTIONS;
 use super::recorder::Recorder;
 use crate::record::*;
 
-const AT_ONCE: usize = 32;
+pub(super) const AT_ONCE: usize = 32;
 const CERTIFICATES: usize = 200;
 const IDS_A_REQUEST: usize = 5000;
 const STAYS_A_REQUEST: usize = 1000;
@@ -130,34 +130,10 @@ pub(super) async fn probe_all(recorder: &Recorder, site: Site, patients: &[Patie
     }
 }
 
-/// Follows every version that has answered a prediction back to its checkpoints.
-pub(super) async fn trace(clients: &Clients) {
-    let (recorder, members) = (&clients.recorder, &clients.members());
-    let versions = lock(&recorder.versions).clone();
-    let fetch = |(index, name): (usize, _)| {
-        insist(move || recorder.version(members[index % members.len()], name))
-    };
-    let versions: Vec<_> = stream::iter(versions.into_iter().enumerate())
-        .map(fetch)
-        .buffer_unordered(AT_ONCE)
-        .collect()
-        .await;
-    let slots = versions
-        .iter()
-        .flatten()
-        .flatten()
-        .flat_map(|version| &version.sites);
-    let slots: HashSet<_> = slots
-        .filter_map(|slot| Some((site_number(&slot.site)?, slot.contribution)))
-        .collect();
-    let fetch = async |(site, name)| _ = insist(|| recorder.contribution(site, name)).await;
-    stream::iter(slots)
-        .for_each_concurrent(AT_ONCE, fetch)
-        .await;
-}
-
 /// A few tries, since 503 is always an honest answer.
-async fn insist<T, F: Future<Output = Option<T>>>(mut call: impl FnMut() -> F) -> Option<T> {
+pub(super) async fn insist<T, F: Future<Output = Option<T>>>(
+    mut call: impl FnMut() -> F,
+) -> Option<T> {
     for pause_ms in [50, 200, 1000, 3000] {
         if let Some(value) = call().await {
             return Some(value);

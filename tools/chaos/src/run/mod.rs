@@ -4,6 +4,7 @@ mod clients;
 mod ehr;
 mod faults;
 mod final_checks;
+mod lineage;
 mod linking;
 mod patients;
 mod python;
@@ -25,6 +26,7 @@ use tamsin_testbed::{Cluster, Dice, PATIENCE, Spec, load_population, settle};
 use self::clients::{Clients, STORM_EVERY};
 pub use self::faults::Fault;
 use self::faults::Operator;
+use self::lineage::Tracer;
 use self::patients::Patients;
 pub use self::python::Python;
 use self::recorder::Recorder;
@@ -165,7 +167,8 @@ pub async fn run(
         .recorder
         .write(&Event::Healed(clients.recorder.now()));
     final_checks::question(&clients).await;
-    final_checks::trace(&clients).await;
+    // A new tracer asks for everything again, to show that the answers have outlived the faults.
+    Tracer::default().catch_up(&clients).await;
     if settings.standby {
         standby::trace(&clients.recorder).await;
     }

@@ -417,13 +417,11 @@ impl Recorder {
         final_answer(outcome.await)
     }
 
-    pub(super) async fn contribution(&self, site: Site, name: Digest) -> Option<()> {
+    /// `Some(None)` is a refusal that asking again will not change.
+    pub(super) async fn contribution(&self, site: Site, name: Digest) -> Option<Option<()>> {
         let exchange = |reply| Exchange::Contribution(name, reply);
-        final_answer(
-            self.exchange(site, |client| client.contribution(name), exchange)
-                .await,
-        )
-        .map(drop)
+        let outcome = self.exchange(site, |client| client.contribution(name), exchange);
+        final_answer(outcome.await.map(drop))
     }
 }
 

@@ -8,8 +8,8 @@ use tokio::time::timeout;
 use super::Operator;
 use super::operator::{HOME, name};
 use crate::record::*;
+use crate::run::lock;
 use crate::run::recorder::NEWCOMERS_MAX;
-use crate::run::{final_checks, lock};
 
 /// One decision.
 #[derive(Clone, Copy, Debug)]
@@ -162,7 +162,7 @@ impl Operator<'_> {
         };
         self.until_sound().await?;
         // Only the site itself tells what its contributions were made of.
-        final_checks::trace(self.clients).await;
+        self.tracer.catch_up(self.clients).await;
         let began = is_down.then(|| {
             self.cluster.kill(&name(site));
             self.recorder.now()

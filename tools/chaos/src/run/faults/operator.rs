@@ -11,6 +11,7 @@ use tokio::time::{sleep, timeout};
 use super::Fault;
 use crate::record::*;
 use crate::run::clients::Clients;
+use crate::run::lineage::Tracer;
 use crate::run::recorder::Recorder;
 use crate::run::{Python, Settings, lock};
 
@@ -39,6 +40,8 @@ pub(in crate::run) struct Operator<'a> {
     pub serving_seed: Option<u64>,
     /// Every second loss that only one site can show is a rollback in place.
     pub(super) is_next_unseen_loss_in_place: bool,
+    /// Traces the new versions before each fault that may make them untraceable.
+    pub(super) tracer: Tracer,
     victims: Vec<Patient>,
 }
 
@@ -65,6 +68,7 @@ impl<'a> Operator<'a> {
             candidate_seed: None,
             serving_seed: None,
             is_next_unseen_loss_in_place: false,
+            tracer: Tracer::default(),
             victims: all.drain(..all.len() / RESERVED).collect(),
         }
     }

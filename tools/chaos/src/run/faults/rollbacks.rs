@@ -12,7 +12,7 @@ use super::changes::Change;
 use super::operator::{HOME, name};
 use super::{Fault, Operator};
 use crate::record::*;
-use crate::run::{final_checks, lock};
+use crate::run::lock;
 
 /// What the hubs will lose.
 pub(super) enum Loss {
@@ -79,7 +79,7 @@ impl Operator<'_> {
         self.linger(0.3, 1.0).await;
         // Now every site has seen an entry that will be lost, and so will notice.
         self.erase(HOME, State::Fenced).await?;
-        final_checks::trace(self.clients).await;
+        self.tracer.catch_up(self.clients).await;
         // No completion may later bear a date from before this lookup, if it finds the erasure open.
         let open = Vec::from_iter(lock(&self.clients.memory).open.iter().copied());
         self.recorder.lookup(HOME, &open).await;
@@ -163,7 +163,7 @@ impl Operator<'_> {
     pub(super) async fn restore_ledger_unseen(&mut self) -> Result<()> {
         let (cluster, hubs) = (self.cluster, self.hubs());
         self.until_sound().await?;
-        final_checks::trace(self.clients).await;
+        self.tracer.catch_up(self.clients).await;
         let (witnesses, mut others) = (self.fewest_witnesses().await?, self.clients.members());
         others.retain(|site| !witnesses.contains(site));
         let Some(&holder) = others.first() else {
