@@ -7,6 +7,7 @@ import json
 import re
 from bisect import bisect
 from collections import Counter, defaultdict
+from datetime import datetime
 from itertools import accumulate, combinations, permutations, product
 from operator import itemgetter
 
@@ -63,16 +64,23 @@ class History:
     def epoch(self, e):
         return bisect(self.losses, e["t1"])
 
+    def epoch_of_fence(self, e: dict, erasure: dict) -> int:
+        """A request that was under way when the ledger was lost may report the lost ledger's fence, which the new one repeats.
+        A fence whose own time is after the loss is the new ledger's."""
+        fenced_at = erasure.get("fenced_at")
+        time = datetime.fromisoformat(fenced_at).timestamp() - self.terms["clock"] if fenced_at else e["t0"]
+        return bisect(self.losses, min(max(time, e["t0"]), e["t1"]))
+
     def longest_head(self, epoch: int, time: float) -> int:
         return self.grown[epoch][bisect(self.grown[epoch], (time,)) - 1][1]
 
-    def lease(self, since: float, until: float) -> float:
-        """The longest lease that a site can have had in that period."""
-        return max([self.terms["lease"]] + [e["lease"] for e in self.by_op["long-lease"] if e["t0"] < until and since < e["t1"]])
+    def lease(self, time: float) -> float:
+        """The longest lease that a site can have had at that time."""
+        return max([self.terms["lease"]] + [e["lease"] for e in self.by_op["long-lease"] if e["t0"] < time < e["t1"]])
 
     def after_grace(self, time: float) -> float:
         """Three leases and 3 s later."""
-        return time + 3 * self.lease(time, time + self.grace) + 3
+        return time + 3 * self.lease(time) + 3
 
     def lost_disk(self, site, since, until):
         return any(d["node"] == site and d["lost"] and since < d["t0"] < until for d in self.disks)
@@ -185,9 +193,8 @@ class History:
         self.reached, self.fenced, self.purged, self.complete = Earliest(), Earliest(), Earliest(), Earliest()
         for e, p, r in self.said:
             for rank in range(1, RANK[r["state"]] + 1 if r else 0):
-                # A request that was under way when the ledger was lost may report the lost ledger's fence, which the new one repeats.
                 may_be_lost = r["state"] == "fenced" and rank == RANK["fenced"]
-                self.reached.note((p, bisect(self.losses, e["t0"]) if may_be_lost else self.epoch(e), rank), e["t1"])
+                self.reached.note((p, self.epoch_of_fence(e, r) if may_be_lost else self.epoch(e), rank), e["t1"])
             for first, holds in r and [(self.fenced, r["state"] != "accepted"), (self.complete, r["state"] == "complete"),
                                        (self.purged, r["state"] == "complete" or r.get("purged_at"))] or []:
                 first.note(p, e["t1"] if holds else NEVER)
@@ -415,7 +422,7 @@ def stops_serving(h):
 
 @promise(19)
 def lease_ends(h):
-    after_lease = lambda spans: [(t0 + 1.05 * h.lease(t0, t0), t1) for t0, t1 in spans]
+    after_lease = lambda spans: [(t0 + 1.05 * h.lease(t0), t1) for t0, t1 in spans]
     cases = h.during("predict", after_lease(h.no_majority(False)))
     cases += [e for site in h.terms["sites"] for e in h.during("predict", after_lease((o["t0"], o["t1"]) for o in h.outages(site))) if e["site"] == site]
     return ((e["status"] != 200, e, "it answered with no majority of hubs in reach for over a lease") for e in cases)
@@ -638,6 +645,15 @@ def report(events):
     totals = (f"seed {h.terms['seed']}, {events[-1]['t1'] - h.terms['t0']:.0f} s, {sum('status' in e for e in events)} requests, "
               f"{sum(map(bool, h.final.values()))} erasures, {len(h.by_op['fault'])} faults")
     print(*[e["trace"] for e in h.by_op["broken"]], totals, sep="\n")
-    code = 1 if bugs else 2 if untested or h.by_op["broken"] else 0
-    print([f"All {sum(map(h.applies, PROMISES))} promises were kept", f"BUG: broken promises: {', '.join(bugs)}", f"INCOMPLETE: a client failed, or these had no checks: {untested}"][code])
-    return code
+    if h.by_op["broken"]:
+        print("INCOMPLETE: a client or a scene failed, as shown above")
+    if untested:
+        cause = " The run stopped before its end." if not h.twin else " The run had only some kinds of fault." if h.terms["only_faults"] else ""
+        print(f"INCOMPLETE: these promises had no checks: {', '.join(untested)}.{cause}")
+    if bugs:
+        print(f"BUG: broken promises: {', '.join(bugs)}")
+        return 1
+    if untested or h.by_op["broken"]:
+        return 2
+    print(f"All {sum(map(h.applies, PROMISES))} promises were kept")
+    return 0

@@ -37,7 +37,7 @@ def lease_changes(h: History) -> Iterator:
     starts, lengths = [e["t0"] for e in changes], [h.terms["lease"]] + [e["lease"] for e in changes]
     for e in h.ok("status") if changes else []:
         begun = bisect(starts, e["t1"])
-        may_lag = begun and (e["t0"] < changes[begun - 1]["t1"] or e["site"] not in changes[begun - 1]["sites"] and h.lease(e["t0"], e["t1"]) > lengths[begun])
+        may_lag = begun and (e["t0"] < changes[begun - 1]["t1"] or e["site"] not in changes[begun - 1]["sites"] and h.lease(e["t0"]) > lengths[begun])
         if e["got"]["serving"] and not may_lag:
             yield e["got"]["lease_ms"] == 1000 * lengths[begun], e, f"its lease is {e['got']['lease_ms']} ms, and the hospitals had agreed on {lengths[begun]} s"
     yield from fence_holds(h, h.by_op["held-long-lease"])
@@ -61,11 +61,13 @@ def stop_hands_over(h: History) -> Iterator:
 
 @promise(77)
 def copy_ends_no_lease(h: History) -> Iterator:
-    """A scene counts only if the copy served, and the original still had its lease after the request."""
+    """Any scene can fail, but it counts as a test only if the copy served, and the original still had its lease after the request."""
     def is_test(scene: dict) -> bool:
         answers = h.during("predict", [(h.may[scene["patient"]], scene["t1"])])
         return scene["has_served"] and any(e["site"] == scene["site"] and e["status"] == 200 for e in answers)
-    return fence_holds(h, list(filter(is_test, h.by_op["copied"])))
+    for scene in h.by_op["copied"]:
+        counts = is_test(scene)
+        yield from ((kept, e, seen) for kept, e, seen in fence_holds(h, [scene]) if counts or not kept)
 
 
 @promise(78)

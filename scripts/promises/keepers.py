@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 
 from clients import together, until
-from nodes import HUBS, LEASE, now
+from nodes import HUBS, LAST_PATIENCE, LEASE, now
 from scenes import Scenes
 
 
@@ -35,8 +35,10 @@ class KeeperScenes(Scenes):
         def sound() -> dict | None:
             keepers = self.ask_for_keepers(self.members[0])
             return keepers if keepers and not keepers["failing"] and set(keepers["sites"]) <= set(self.members) else None
-        keepers = until(sound, 40)
-        assert keepers, "some keepers were still failing 40 s after the last fault had ended"
+        if not (keepers := until(sound, 40)):
+            self.note("broken", trace="Some keepers were still failing 40 s after the last fault had ended.")
+            keepers = until(sound, LAST_PATIENCE)
+        assert keepers, "the keepers never became sound"
         return self.rng.sample(keepers["sites"], len(keepers["sites"])), keepers["quorum"]
 
     def time_requests(self, sites: list[str], seconds: float) -> list[float]:
@@ -49,6 +51,13 @@ class KeeperScenes(Scenes):
             time.sleep(0.2)
         return waits
 
+    def time_usual_requests(self, sites: list[str]) -> list[float]:
+        """Times requests until none has taken over a second for three seconds. On a slower machine, a wait for a keeper would not show."""
+        deadline = now() + LAST_PATIENCE
+        while max(waits := self.time_requests(sites, 3)) > 1 and now() < deadline:
+            self.note("too-slow", waits=waits)
+        return waits
+
     @contextmanager
     def keeper_fails(self, how: str):
         """One keeper dies or freezes, or restarts with an empty or old disk, while requests are timed at the other hospitals."""
@@ -57,7 +66,7 @@ class KeeperScenes(Scenes):
         others = [site for site in self.members if site != keeper]
         if how == "rollback":
             self.back_up(keeper)
-        usual_waits, t0 = self.time_requests(others, 3), now()
+        usual_waits, t0 = self.time_usual_requests(others), now()
         with ThreadPoolExecutor(1) as pool, ExitStack() as failure:
             timing = pool.submit(self.time_requests, others, 0.5)  # It begins first, so that a request may be under way when the keeper fails.
             failure.enter_context(self.paused(keeper) if how == "frozen" else self.killed(keeper))

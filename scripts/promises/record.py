@@ -10,6 +10,8 @@ import signal
 import sys
 import time
 import traceback
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
@@ -17,7 +19,7 @@ import fhir
 from clients import COLUMNS, together, until
 from keepers import KeeperScenes
 from lasting import LastingScenes
-from nodes import HUBS, LEASE, LIMIT, LIMITED, MIRRORED, NEWCOMER, SITES, now, system, tamsin
+from nodes import HUBS, LAST_PATIENCE, LEASE, LIMIT, LIMITED, MIRRORED, NEWCOMER, SITES, now, system, tamsin
 from persons import PersonStories
 from serving import ServingScenes
 
@@ -62,7 +64,7 @@ class Run(KeeperScenes, LastingScenes, PersonStories, ServingScenes):
             "cut-site-from-leader": (None, lambda: self.cut([leader], [site], **way)),
             "lose-packets": (None, lambda: self.cut(HUBS, nodes, verdict="numgen random mod 100 < 20 drop")),
             "narrow-links": (None, lambda: self.on_narrow_links(rng.choice([1, 4, 16]))),
-            "no-majority": (None, lambda: rng.choice([self.killed, self.paused])(*rng.sample(HUBS, len(HUBS) // 2 + 1))),
+            "no-majority": (None, self.no_majority),
             "kill-everything": (None, lambda: self.killed(*nodes)),
             "several": (None, self.several),
             "lose-ledger": (None, lambda: self.ledger_lost("empty")),
@@ -122,6 +124,20 @@ class Run(KeeperScenes, LastingScenes, PersonStories, ServingScenes):
         yield
 
     @contextmanager
+    def asking_once(self) -> Iterator[None]:
+        """Lasts until one new request has been answered or has timed out. The clerks may all be waiting for something else."""
+        site = self.members[0]
+        with ThreadPoolExecutor(1) as pool:
+            reply = pool.submit(self.call, "erase", site, "/v1/erasures", {"patient_ids": self.invent(site)}, who="bob", timeout=2)
+            yield
+            reply.result()
+
+    @contextmanager
+    def no_majority(self) -> Iterator[None]:
+        with self.rng.choice([self.killed, self.paused])(*self.rng.sample(HUBS, len(HUBS) // 2 + 1)), self.asking_once():
+            yield
+
+    @contextmanager
     def forgetful_majority(self, leader, lagging, forgetful):
         """Only the leader is left with the newest entries, and then it dies. The other two must wait for it."""
         self.back_up(forgetful)
@@ -131,7 +147,7 @@ class Run(KeeperScenes, LastingScenes, PersonStories, ServingScenes):
                 stack.enter_context(self.killed(leader))
                 with self.killed(forgetful):
                     self.replace_disk(forgetful, self.rng.choice(["empty", "copy"]))
-            with self.outage([forgetful], "behind"):
+            with self.outage([forgetful], "behind"), self.asking_once():
                 time.sleep(4)
                 yield
 
@@ -183,7 +199,7 @@ class Run(KeeperScenes, LastingScenes, PersonStories, ServingScenes):
         t0, whole = now(), lambda: hubs_answer() and self.serving() and self.status(SITES[0]).get("hubs_voting") == len(HUBS)
         healed = until(whole, 40)
         self.note("healed", t0=t0, healed=healed, refusals={site: self.status(site).get("refusal") for site in self.members if not healed})
-        healed = healed or self.recover(*self.members) and until(whole, 20)  # so that the run can go on
+        healed = healed or self.recover(*self.members) and until(whole, LAST_PATIENCE)  # Promise 52 is broken, but the others still need their verdicts.
         for site in self.members if healed else []:
             if self.status(site).get("records_missing"):
                 patients = list(self.charts[site])
@@ -261,7 +277,8 @@ class Run(KeeperScenes, LastingScenes, PersonStories, ServingScenes):
         self.settle("twin")
 
     def play(self, kinds, seconds):
-        self.note("begin", seed=self.seed, lease=LEASE, limit=LIMIT, limited=LIMITED, sites=[*SITES, NEWCOMER], hubs=HUBS)
+        self.note("begin", seed=self.seed, lease=LEASE, limit=LIMIT, limited=LIMITED, sites=[*SITES, NEWCOMER], hubs=HUBS,
+                  only_faults=kinds, clock=time.time() - now())
         self.firewall(), self.start(*SITES, *HUBS)
         together(*(lambda site=site: self.admit(random.Random(site), site, 100) for site in SITES))
         self.heal()

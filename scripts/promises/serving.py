@@ -13,7 +13,7 @@ from collections.abc import Iterator
 from contextlib import ExitStack, closing, contextmanager
 
 from clients import COLUMNS, until
-from nodes import FIRST_GROUP, HUBS, LEASE, SITES, now, ports, system, tamsin
+from nodes import FIRST_GROUP, HUBS, LAST_PATIENCE, LEASE, SITES, now, ports, system, tamsin
 from scenes import Scenes
 
 LONG_LEASE = 14
@@ -153,8 +153,14 @@ class ServingScenes(Scenes):
 
     @contextmanager
     def copy_of_frozen_site(self) -> Iterator[None]:
+        """A slow machine can use up the lease before the scene is set, which is then played again. Every try is judged."""
+        until(self.wake_beside_copy, LAST_PATIENCE)
+        yield
+
+    def wake_beside_copy(self) -> bool:
         """A copy of a frozen site starts, and moves on to a clean version. The original then wakes out of the hubs' reach, with its lease.
-        The clerks pause, since the copy would purge its own folder and leave the original's, which is then a backup."""
+        The clerks pause, since the copy would purge its own folder and leave the original's, which is then a backup.
+        Returns whether the copy served, and the original still did when it woke."""
         site, holder = self.rng.sample([site for site in self.members if site in SITES], 2)
         patient = self.patient_at(holder)
         with self.long_lease():
@@ -165,10 +171,12 @@ class ServingScenes(Scenes):
                     stack.enter_context(self.cut([site], HUBS))
                     has_served = stack.enter_context(self.copy_running(site))
                     self.request(holder, patient, patience=0)
+                had_lease = self.model_answers(site)
                 self.time_fence(holder, patient), self.linger()
                 self.note("copied", t0=t0, site=site, patient=patient, has_served=has_served)
             self.open_office(True)
-        yield
+        self.heal()
+        return has_served and had_lease
 
     def install_standbys(self) -> None:
         """Trains them on made-up stays that no hospital loads."""
