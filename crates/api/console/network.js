@@ -15,7 +15,7 @@ export function networkPage(signal, caller) {
   keepFresh(signal, async () => {
     // A site can speak of its own records and shards even when no hub answers.
     const status = await ask("/v1/status");
-    show(warnings, ownStandby(status), ownRecords(status));
+    show(warnings, ownTrouble(status), ownStandby(status), ownRecords(status));
     show(shards, (await ask("/v1/shards")).shards.map(shardButton));
     const network = await ask("/v1/network");
     show(tiles, summary(network));
@@ -37,6 +37,9 @@ export function networkPage(signal, caller) {
     fold("Technical details", section("This hospital's shards", states("serving", "rolled-back", "retraining"), shards), h("section.card", machinery)),
   ];
 }
+
+const ownTrouble = ({ trouble }) => Boolean(trouble) && callout("warn", "This hospital's site needs its operator",
+  h("p", `${trouble[0].toUpperCase()}${trouble.slice(1)}.`));
 
 const ownStandby = ({ standby, refusal }) => Boolean(standby?.serving) && callout("warn", "Sepsis risks come from the standby model",
   h("p", `The federation's model cannot answer here: ${refusal}.`),
@@ -76,13 +79,14 @@ function summary({ sites, backlog, hubs, hubs_voting }) {
   ];
 }
 
-function hospital({ site, state, silent_ms, patients, share_serving, erasures_owed }, caller) {
+function hospital({ site, state, silent_ms, patients, share_serving, erasures_owed, over_quota }, caller) {
   const name = hospitalName(site);
   const presence = state === "away" ? `away ${duration(silent_ms)}` : state !== "online" ? state : site === caller.site && "here";
   return h(state === "online" ? "li" : "li.away",
     h("div", h("strong", name), h("span.note", presence)),
     meter(`${Math.floor(100 * share_serving)}% in the model`, [["good", patients * share_serving], ["empty", patients * (1 - share_serving)]]),
     h("div.note", h("span", name !== site && [h("code", site), " · "], plural(patients, "patient")),
+      over_quota && h("strong", "over its quota"),
       erasures_owed > 0 && h("strong", `${count(erasures_owed)} to erase`)));
 }
 

@@ -92,7 +92,7 @@ impl Driver {
             genesis,
             restored: !has_member && !tamsin_ledger::is_stamped_current(&config.data_dir),
             receipt_key: config.receipt_key,
-            quota_bytes: config.quota_bytes,
+            allowance: config.allowance,
             signer: Box::new(config.signing_key.clone()),
         };
         let ledger = ledger_io::open(config.ledger.clone(), config.witness.clone()).await?;

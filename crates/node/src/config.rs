@@ -244,8 +244,8 @@ pub struct HubConfig {
     pub lease: Duration,
     /// The same at every hub.
     pub receipt_key: ReceiptKey,
-    /// How much one site may add to the ledger in a day.
-    pub quota_bytes: u64,
+    /// How much one site may add to the ledger.
+    pub allowance: tamsin_protocol::hub::Allowance,
     /// What the operator has chosen about losses of the ledger.
     pub precautions: tamsin_protocol::hub::Precautions,
     /// What the federation learns until the ledger says otherwise.
@@ -335,10 +335,10 @@ impl HubConfig {
             listen: settings.listen,
             lease: settings.lease,
             receipt_key: ReceiptKey(keys::read(&folder.join(files::RECEIPT_KEY))?),
-            quota_bytes: (settings.site_quota_mib)
-                .map_or(tamsin_protocol::hub::QUOTA_BYTES_DEFAULT, |mib| {
-                    u64::from(mib.get()) << 20
-                }),
+            allowance: crate::settings::allowance(
+                settings.site_quota_mib,
+                settings.site_reserve_mib,
+            ),
             precautions: tamsin_protocol::hub::Precautions {
                 waits_for_all_sites: settings.wait_for_all_sites,
                 fail_together: settings.fail_together,

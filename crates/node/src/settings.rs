@@ -13,6 +13,7 @@ use serde::Deserialize;
 use serde::de::IgnoredAny;
 use tamsin_ledger::Backend;
 use tamsin_protocol::governance::LEASES_MS;
+use tamsin_protocol::hub::Allowance;
 use tamsin_protocol::{Keep, Layout};
 
 use crate::access::Role;
@@ -172,6 +173,7 @@ pub struct Hub {
     #[serde(with = "humantime_serde")]
     pub lease: Duration,
     pub site_quota_mib: Option<NonZero<u32>>,
+    pub site_reserve_mib: Option<u32>,
     // Off by default. After every cold start, hubs then serve nothing until all hospitals are
     // heard, and rely on neither keepers nor witnesses to show that no disk was rolled back. That gain was
     // not measured: the check of the promises never ran with it. It is off because one dead
@@ -349,4 +351,20 @@ fn check_duration(
         range.contains(&value),
         format_args!("{what} must be from {least} to {most}"),
     )
+}
+
+/// What each site may add to the ledger. An operator who lowers the daily quota wants a tight bound,
+/// so there is then no reserve unless the settings name one.
+pub fn allowance(quota_mib: Option<NonZero<u32>>, reserve_mib: Option<u32>) -> Allowance {
+    let default = Allowance::DEFAULT;
+    let daily_bytes = quota_mib.map_or(default.daily_bytes, |mib| u64::from(mib.get()) << 20);
+    let reserve_bytes = match reserve_mib {
+        Some(mib) => u64::from(mib) << 20,
+        None if daily_bytes < default.daily_bytes => 0,
+        None => default.reserve_bytes,
+    };
+    Allowance {
+        daily_bytes,
+        reserve_bytes,
+    }
 }

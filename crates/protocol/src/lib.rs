@@ -28,6 +28,7 @@ pub mod packing;
 mod parcels;
 mod position;
 mod query;
+mod quota;
 mod receipt;
 mod remark;
 mod request;
@@ -79,6 +80,7 @@ pub use names::{
 pub use parcels::{Fetch, Parcel, Parcels, Piece};
 pub use position::Position;
 pub use query::{Answer, Progress, Query, Wanted};
+pub use quota::Quota;
 pub use receipt::{KeyPrefix, Receipt, ReceiptKey, ReceiptTag, Subject, Turn};
 pub use remark::{PairRemark, Remark};
 pub use request::ErasureRequest;

@@ -13,9 +13,9 @@ use crate::trail::{Deposit, TrailMark};
 use crate::{
     Admitted, Answer, Application, Attestation, Bookmark, Commitment, ConfigChange, Denial, Digest,
     Endorsement, ErasureOrder, Fetch, Incarnation, LinkChange, LinkRefusal, Linked, LogIndex,
-    Millis, OmittedBuckets, Page, Piece, Provenance, Pseudonym, Query, Receipt, RosterSignature,
-    RosterStatus, RosterSummary, Seal, SealedCopies, SignedConfiguration, SignedHead, SiteId,
-    StatusList, VersionUpdate,
+    Millis, OmittedBuckets, Page, Piece, Provenance, Pseudonym, Query, Quota, Receipt,
+    RosterSignature, RosterStatus, RosterSummary, Seal, SealedCopies, SignedConfiguration,
+    SignedHead, SiteId, StatusList, VersionUpdate,
 };
 
 /// Matches a reply to its call.
@@ -307,6 +307,8 @@ pub enum ToSite {
     SetAside(Vec<(Pseudonym, bool)>),
     /// Answers a [`ToHub::Ended`] that names the sender's own run, after which the link closes.
     Farewell,
+    /// The quotas that hold the site back, whenever they differ from what it was last told.
+    QuotasUsedUp(Vec<Quota>),
 }
 
 impl ToSite {
@@ -348,6 +350,8 @@ pub struct Welcome {
     pub omitted: OmittedBuckets,
     /// Those of them that wait in drafts, and that the site must not train on.
     pub set_aside: Vec<Pseudonym>,
+    /// The quotas that hold the site back.
+    pub quotas_used_up: Vec<Quota>,
     /// If the ledger lacks the site's head: the site's endorsement of a later epoch, and a proof
     /// that the ledger extends that.
     pub endorsement: Option<(Endorsement, Vec<Hash>)>,

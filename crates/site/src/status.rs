@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tamsin_protocol::site::Trouble;
-use tamsin_protocol::{Digest, HospitalName, SiteId};
+use tamsin_protocol::{Digest, HospitalName, Quota, SiteId};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
@@ -35,6 +35,8 @@ pub struct Status {
     pub lease_ms: u64,
     /// What an operator should know about its dealings with the hubs.
     pub trouble: Option<Trouble>,
+    /// The quotas that hold it back, as last heard.
+    pub quotas_used_up: Vec<Quota>,
     /// Why it does not follow the layout in its settings file, if it does not.
     pub layout_trouble: Option<String>,
     /// The hospitals, itself included, of which it leaves members out.
@@ -66,6 +68,7 @@ impl Site {
                 hubs_voting: rules.hubs_voting(),
                 lease_ms: rules.lease_ms(),
                 trouble: rules.trouble().cloned(),
+                quotas_used_up: rules.quotas_used_up().to_vec(),
                 layout_trouble,
                 left_out: serving.left_out(),
                 engine,

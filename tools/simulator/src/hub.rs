@@ -1,6 +1,6 @@
 //! Drives a production [`Hub`] as its daemon does.
 
-use tamsin_protocol::hub::{Hub, LinkId, Output, QUOTA_BYTES_DEFAULT, Settings, Write};
+use tamsin_protocol::hub::{Allowance, Hub, LinkId, Output, Settings, Write};
 use tamsin_protocol::{Answer, Entry, LogIndex, Millis, Query, Reply, State, ToHub, ToSite};
 
 use crate::env::{Env, Event, Node, Process};
@@ -64,7 +64,7 @@ impl HubProcess {
             signer: blank_signer(),
             restored: env.restored[usize::from(index) - 1],
             receipt_key: RECEIPT_KEY,
-            quota_bytes: QUOTA_BYTES_DEFAULT,
+            allowance: Allowance::DEFAULT,
         };
         env.soon(TICK_MS, Event::Hub(process, Input::Tick));
         Self {

@@ -11,7 +11,7 @@ use tamsin_client::shapes::{
 };
 use tamsin_office::{Action, Event};
 use tamsin_protocol::overview::{Period, Standing};
-use tamsin_protocol::{Answer, HospitalName, Query, SiteId};
+use tamsin_protocol::{Answer, HospitalName, Query, Quota, SiteId};
 
 use super::drafts;
 use crate::app::App;
@@ -123,6 +123,7 @@ async fn status_of(app: &App) -> Result<Status> {
             .or(engine.trouble)
             .or(app.office.trouble())
             .or_else(|| Some(app.site.engine().ensure_room().err()?.to_string()))
+            .or_else(|| quota_trouble(&status.quotas_used_up))
             .or(workers_trouble)
             .or_else(|| super::workers::audit_trouble(app))
             .or(status.layout_trouble)
@@ -131,6 +132,17 @@ async fn status_of(app: &App) -> Result<Status> {
             .map(|it| (it.site.to_string(), it.reason))
             .collect(),
         drafts: (app.office.open_list_count() + waits_ms.len()) as u64,
+    })
+}
+
+fn quota_trouble(used_up: &[Quota]) -> Option<String> {
+    let consequences = Vec::from_iter(used_up.iter().map(|quota| quota.consequence()));
+    (!used_up.is_empty()).then(|| {
+        format!(
+            "this site has used up a quota of the ledger, so {}; if its traffic is genuine, raise \
+             `site_quota_mib` in each hub.toml",
+            consequences.join("; ")
+        )
     })
 }
 
@@ -312,6 +324,7 @@ fn site_overview(standing: &Standing, name: Option<&HospitalName>) -> SiteOvervi
                 .saturating_sub(coverage.whole_shards + coverage.partial_shards),
         },
         erasures_owed: standing.owed,
+        over_quota: standing.over_quota,
         roster: match (standing.roster_known, standing.unheard) {
             (true, _) => RosterState::Known,
             (_, true) => RosterState::Unconfirmed,

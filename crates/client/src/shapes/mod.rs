@@ -544,7 +544,7 @@ pub struct Status {
     pub leader: Option<String>,
     /// Why the federation's model does not answer, if it does not.
     pub refusal: Option<String>,
-    /// What keeps training or purging from going on, if anything does.
+    /// What keeps training, purging or other work from going on, such as a full disk or a quota.
     pub trouble: Option<String>,
     /// Hospitals of which this site leaves members out, its own included, each with the reason.
     pub left_out: std::collections::BTreeMap<String, String>,

@@ -212,6 +212,9 @@ pub struct SiteOverview {
     pub erasures_owed: u64,
     /// Whether the ledger is sure whom it holds.
     pub roster: RosterState,
+    /// Whether it has used up a quota of the ledger. Its own status says what that holds up.
+    #[serde(default)]
+    pub over_quota: bool,
 }
 
 /// A site's shards, by their part in the newest version.

@@ -128,10 +128,13 @@ lease = "{lease}"
 # the ledger's seven keepers over the groups. Give every hub the same list.
 # fail_together = [["site-1", "site-2"], ["site-3", "site-4", "site-5"]]
 
-# How much one site may add to the ledger in a day, which is what keeps any from filling this hub.
-# A patient or a request counts for about 150 bytes. A site without a mirror may add as much again
-# of its audit trail.
+# How much one site may add to the ledger in a day for each kind of work, such as requests or loads.
+# This keeps any site from filling this hub. A patient, a link or a request counts for about 200 bytes.
 # site_quota_mib = 256
+
+# How much more one site may add in a year, for bursts such as a national registry's first list.
+# If you lower site_quota_mib, this is 0 unless you set it.
+# site_reserve_mib = 24576
 
 [founding]
 # With features.toml and learner.toml, what the federation started out with. None of it can be edited:

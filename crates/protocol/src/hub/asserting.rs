@@ -7,7 +7,7 @@ use itertools::Itertools;
 use super::entry_builder::{EntryBuilder, LinkReply};
 use super::limited_linking::Sender;
 use super::linking::Attempt;
-use super::quota::{Priority, Quotas};
+use super::quota::{Purpose, Quotas};
 use crate::state::{Crossing, ends, remarks_on_bridge};
 use crate::{
     Asserted, Assertion, CARRIERS_MAX, ErasureOrder, Evidence, LinkRefusal, LinkState, ListMark,
@@ -45,7 +45,7 @@ impl<'a> EntryBuilder<'a> {
         ] {
             rows.dedup();
         }
-        self.commit_links(quotas, sender.author.site, attempt, Priority::Ordinary)?;
+        self.commit_links(quotas, sender.author.site, attempt, Purpose::Load)?;
         Ok(reply)
     }
 

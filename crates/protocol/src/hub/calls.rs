@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use itertools::Itertools;
 
 use super::entry_builder::{DeferredReply, EntryBuilder, Outcome, over_quota};
-use super::quota::{Priority, Quotas};
+use super::quota::{Purpose, Quotas};
 use crate::runs::RunNews;
 use crate::trail::Deposit;
 use crate::{
@@ -70,9 +70,7 @@ impl EntryBuilder<'_> {
                 commitment,
             } => (self.refuse_the_erased(&pseudonyms))
                 .and_then(|()| self.refuse_the_held_back(&pseudonyms))
-                .and_then(|()| {
-                    self.enrol(quotas, site, pseudonyms, commitment, Priority::Ordinary)
-                }),
+                .and_then(|()| self.enrol(quotas, site, pseudonyms, commitment, Purpose::Load)),
             Call::RestoreRoster {
                 pseudonyms,
                 commitment,
@@ -83,7 +81,7 @@ impl EntryBuilder<'_> {
                 };
                 let settled = pseudonyms.iter().copied().filter(is_settled).collect_vec();
                 (self.refuse_the_erased(&settled)).and_then(|()| {
-                    self.enrol(quotas, site, pseudonyms, commitment, Priority::Vital)
+                    self.enrol(quotas, site, pseudonyms, commitment, Purpose::Confirmation)
                 })
             }
             // A site that is over its quota is turned away here, rather than with its load half done.
@@ -97,12 +95,12 @@ impl EntryBuilder<'_> {
                 quotas,
                 site,
                 Event::Confirm { site, seals },
-                Priority::Vital,
+                Purpose::Confirmation,
             ),
             Call::Reconfigure(change) => self.reconfigure(quotas, site, change),
             Call::MarkTrail(mark) => {
                 let event = Event::MarkTrail { site, mark };
-                self.charge(quotas, site, event, Priority::Ordinary)
+                self.charge(quotas, site, event, Purpose::Mark)
             }
             Call::Deposit(deposit) => match self.deposit(quotas, site, deposit) {
                 Ok(()) => return DeferredReply::Deposited(id),
@@ -111,7 +109,7 @@ impl EntryBuilder<'_> {
             Call::NoteUnknownLoss(stands) if stands == self.state.has_unknown_loss(site) => Ok(()),
             Call::NoteUnknownLoss(stands) => {
                 let event = Event::UnknownLoss { site, stands };
-                self.charge(quotas, site, event, Priority::Vital)
+                self.charge(quotas, site, event, Purpose::Upkeep)
             }
             Call::NoteRuns(news) => self.note_runs(quotas, site, news),
             Call::Vouch { excused } => self.vouch(quotas, site, &excused),
@@ -216,7 +214,7 @@ impl EntryBuilder<'_> {
     }
 
     fn require_quota(&self, quotas: &mut Quotas, site: SiteId) -> Outcome {
-        let has_quota = quotas.spend(self.now, site, 0, Priority::Ordinary);
+        let has_quota = quotas.spend(self.now, site, 0, Purpose::Load);
         has_quota.then_some(()).ok_or_else(over_quota)
     }
 
@@ -226,7 +224,7 @@ impl EntryBuilder<'_> {
         site: SiteId,
         pseudonyms: Vec<Pseudonym>,
         commitment: Commitment,
-        priority: Priority,
+        purpose: Purpose,
     ) -> Outcome {
         let roster = &self
             .state
@@ -256,7 +254,7 @@ impl EntryBuilder<'_> {
                 pseudonyms,
                 commitment,
             },
-            priority,
+            purpose,
         )
     }
 
@@ -276,7 +274,7 @@ impl EntryBuilder<'_> {
             quotas,
             site,
             Event::Deposit { site, deposit },
-            Priority::Deposit,
+            Purpose::Deposit,
         )
     }
 
@@ -291,7 +289,7 @@ impl EntryBuilder<'_> {
             quotas,
             site,
             Event::NoteRuns { site, news },
-            Priority::Vital,
+            Purpose::Upkeep,
         )
     }
 
@@ -304,7 +302,7 @@ impl EntryBuilder<'_> {
             return Ok(());
         }
         let event = Event::Endorse { site, endorsement };
-        self.charge(quotas, site, event, Priority::Vital)
+        self.charge(quotas, site, event, Purpose::Upkeep)
     }
 
     fn vouch(&mut self, quotas: &mut Quotas, site: SiteId, excused: &[SiteId]) -> Outcome {
@@ -312,7 +310,7 @@ impl EntryBuilder<'_> {
         if !self.vouching.contains(&site) && !state.knows_roster(site) {
             // Whoever has a lost head can have itself doubted, and vouch again, as often as it
             // likes.
-            self.charge(quotas, site, Event::Vouch { site }, Priority::Vital)?;
+            self.charge(quotas, site, Event::Vouch { site }, Purpose::Upkeep)?;
             self.vouching.insert(site);
         }
         self.excuse(site, excused);

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use super::quota::{OVERHEAD_BYTES, Priority, Quotas};
+use super::quota::{OVERHEAD_BYTES, Purpose, Quotas};
 use crate::state::Graph;
 use crate::{
     Admission, CallId, CopyName, Denial, ErasureRequest, Event, Hello, Incarnation, Millis, Origin,
@@ -128,7 +128,7 @@ impl<'a> EntryBuilder<'a> {
         quotas: &mut Quotas,
         site: SiteId,
         event: Event,
-        priority: Priority,
+        purpose: Purpose,
     ) -> bool {
         let patients = match &event {
             Event::Erase { requests, .. } => requests.len(),
@@ -136,7 +136,7 @@ impl<'a> EntryBuilder<'a> {
             _ => 0,
         };
         let bytes = encoded_bytes(&event) + (1 + patients) * OVERHEAD_BYTES;
-        let affordable = quotas.spend(self.now, site, bytes, priority);
+        let affordable = quotas.spend(self.now, site, bytes, purpose);
         self.events.extend(affordable.then_some(event));
         affordable
     }
@@ -147,14 +147,14 @@ impl<'a> EntryBuilder<'a> {
         quotas: &mut Quotas,
         site: SiteId,
         event: Event,
-        priority: Priority,
+        purpose: Purpose,
     ) -> Outcome {
         let is_awaited = self.state.awaited().any(|awaited| awaited == site);
-        let priority = match is_awaited {
-            true => Priority::Recovery,
-            false => priority,
+        let purpose = match is_awaited {
+            true => Purpose::Recovery,
+            false => purpose,
         };
-        if self.add(quotas, site, event, priority) {
+        if self.add(quotas, site, event, purpose) {
             return Ok(());
         } else if is_awaited {
             // No quota may hold a halt. The site has given back its requests and links, which come

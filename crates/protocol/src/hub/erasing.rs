@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use itertools::Itertools;
 
 use super::entry_builder::{EntryBuilder, Outcome, over_quota};
-use super::quota::{Priority, Quotas};
+use super::quota::{Purpose, Quotas};
 use super::recovery::{HeldBack, may_follow_links};
 use crate::state::ends;
 use crate::{
@@ -375,10 +375,10 @@ impl EntryBuilder<'_> {
             match quotas {
                 Some(quotas) => {
                     let bytes = batch.listed * LISTING_BYTES;
-                    if !quotas.spend(self.now, site, bytes, Priority::Vital) {
+                    if !quotas.spend(self.now, site, bytes, Purpose::Erasure) {
                         return Err(over_quota());
                     }
-                    self.charge(quotas, site, event, Priority::Vital)?;
+                    self.charge(quotas, site, event, Purpose::Erasure)?;
                 }
                 None => self.events.push(event),
             }

@@ -6,7 +6,7 @@ use itertools::Itertools;
 
 use super::entry_builder::{EntryBuilder, LinkReply, Outcome, over_quota};
 use super::limited_linking::Sender;
-use super::quota::{OVERHEAD_BYTES, Priority, Quotas};
+use super::quota::{OVERHEAD_BYTES, Purpose, Quotas};
 use crate::state::{Graph, ends};
 use crate::{
     Author, Event, Identifier, LinkAction, LinkChange, LinkRefusal, LinkState, ListMark, LogIndex,
@@ -102,14 +102,12 @@ impl<'a> EntryBuilder<'a> {
         }
         let local = &change.local_systems;
         match &change.action {
-            LinkAction::Add(lists) => {
-                self.link(quotas, sender, local, lists, false, Priority::Ordinary)
-            }
+            LinkAction::Add(lists) => self.link(quotas, sender, local, lists, false, Purpose::Load),
             LinkAction::AddForErasure(lists) => {
-                self.link(quotas, sender, local, lists, false, Priority::Vital)
+                self.link(quotas, sender, local, lists, false, Purpose::Erasure)
             }
             LinkAction::Restore(lists) => {
-                self.link(quotas, sender, local, lists, true, Priority::Ordinary)
+                self.link(quotas, sender, local, lists, true, Purpose::Load)
             }
             LinkAction::Withdraw(lists) => {
                 self.withdraw(quotas, sender, lists, change.first_sent_at)
@@ -153,7 +151,7 @@ impl<'a> EntryBuilder<'a> {
         local_systems: &BTreeSet<Tag>,
         lists: &[Vec<Identifier>],
         restores: bool,
-        priority: Priority,
+        purpose: Purpose,
     ) -> Result<LinkReply, Reply> {
         let (mut attempt, mut reply) = (self.attempt(), LinkReply::default());
         for (row, list) in lists.iter().enumerate() {
@@ -219,7 +217,7 @@ impl<'a> EntryBuilder<'a> {
         if let Some(row) = self.first_too_large(sender, &attempt.graph, firsts) {
             return refuse(row, LinkRefusal::TooMany);
         }
-        self.commit_links(quotas, author.site, attempt, priority)?;
+        self.commit_links(quotas, author.site, attempt, purpose)?;
         Ok(reply)
     }
 
@@ -243,7 +241,7 @@ impl<'a> EntryBuilder<'a> {
             true => (self.own_lists(sender, links), LinkState::Cancelled),
             false => (links, LinkState::Withdrawn),
         };
-        let mut reply = self.retract(quotas, sender, links, state, Priority::Ordinary)?;
+        let mut reply = self.retract(quotas, sender, links, state, Purpose::Load)?;
         reply.still_linked = self.still_linked(sender, lists.iter().map(Vec::as_slice));
         Ok(reply)
     }
@@ -306,7 +304,7 @@ impl<'a> EntryBuilder<'a> {
             return refuse(0, LinkRefusal::Decided);
         }
         let state = LinkState::Cancelled;
-        self.retract(quotas, sender, shown.to_vec(), state, Priority::Vital)
+        self.retract(quotas, sender, shown.to_vec(), state, Purpose::Erasure)
     }
 
     /// A link that the ledger does not know is withdrawn too, and so is one that was withdrawn before:
@@ -317,7 +315,7 @@ impl<'a> EntryBuilder<'a> {
         Sender { author, is_limited }: Sender,
         links: Vec<PatientLink>,
         state: LinkState,
-        priority: Priority,
+        purpose: Purpose,
     ) -> Result<LinkReply, Reply> {
         let (mut attempt, mut reply) = (self.attempt(), LinkReply::default());
         reply.withdraws = true;
@@ -341,7 +339,7 @@ impl<'a> EntryBuilder<'a> {
             });
             reply.links.push(link);
         }
-        self.commit_links(quotas, author.site, attempt, priority)?;
+        self.commit_links(quotas, author.site, attempt, purpose)?;
         Ok(reply)
     }
 
@@ -408,14 +406,14 @@ impl<'a> EntryBuilder<'a> {
         quotas: &mut Quotas,
         site: SiteId,
         attempt: Attempt<'a>,
-        priority: Priority,
+        purpose: Purpose,
     ) -> Outcome {
         // Each of the other remarks comes with a word, and no member keeps a copy of it.
         let copied = attempt.remarks.iter().filter(|each| each.remark.travels());
         let count = attempt.changed.len() + copied.count();
         let bytes = encoded_bytes(&(&attempt.changed, &attempt.remarks));
         let bytes = bytes + (1 + count) * OVERHEAD_BYTES;
-        if count > 0 && !quotas.spend(self.now, site, bytes, priority) {
+        if count > 0 && !quotas.spend(self.now, site, bytes, purpose) {
             return Err(over_quota());
         }
         self.add_attempt(attempt);

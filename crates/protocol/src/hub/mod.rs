@@ -45,7 +45,7 @@ use ed25519_dalek::VerifyingKey;
 use election::Election;
 use leader::LeaderState;
 pub use output::{Dispatch, LinkId, Output, Write};
-pub use quota::QUOTA_BYTES_DEFAULT;
+pub use quota::Allowance;
 use reach::Reach;
 pub use reconfiguring::PROPOSALS_A_SITE_MAX;
 pub use recovery::Precautions;
@@ -209,9 +209,13 @@ impl Hub {
 
     /// The federation as people want to see it. Only a leader knows who is away.
     pub fn overview(&self, now: Millis, wall_ms: u64) -> Overview<'_> {
-        Overview::new(&self.state, wall_ms, |site| {
+        let overview = Overview::new(&self.state, wall_ms, |site| {
             self.silence_ms(now, site).unwrap_or(0)
-        })
+        });
+        match &self.role {
+            Role::Leading(leader) => overview.with_quotas(|site| leader.is_over_quota(site)),
+            _ => overview,
+        }
     }
 
     /// A recent snapshot that reaches `log_index` and that `site` answered. If there is none, one

@@ -2,7 +2,7 @@
 //! on: every site counts them again.
 
 use super::entry_builder::{EntryBuilder, Outcome};
-use super::quota::{Priority, Quotas};
+use super::quota::{Purpose, Quotas};
 use crate::governance::{Approval, Attachment, Ballot, Change, OpenProposal};
 use crate::systems::Declaration;
 use crate::{ConfigChange, Digest, Event, Reply, SiteId, TrainingPlan, encoded_bytes};
@@ -143,7 +143,7 @@ impl EntryBuilder<'_> {
 
     fn write(&mut self, quotas: &mut Quotas, site: SiteId, change: ConfigChange) -> Outcome {
         let event = Event::Reconfigure { site, change };
-        self.charge(quotas, site, event, Priority::Vital)?;
+        self.charge(quotas, site, event, Purpose::Upkeep)?;
         self.sealed = true;
         Ok(())
     }

@@ -22,6 +22,6 @@ pub struct Settings {
     pub restored: bool,
     /// The key of all hubs.
     pub receipt_key: ReceiptKey,
-    /// How much one site may add to the ledger in a day.
-    pub quota_bytes: u64,
+    /// How much one site may add to the ledger.
+    pub allowance: super::Allowance,
 }

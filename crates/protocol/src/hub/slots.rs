@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use super::depot::Depot;
 use super::pace::Pace;
-use super::quota::{OVERHEAD_BYTES, Priority, Quotas};
+use super::quota::{OVERHEAD_BYTES, Purpose, Quotas};
 use super::recovery::HeldBack;
 use super::relay::{Offer, Place, Readers, Relay};
 use super::settings::GRACE_MS;
@@ -114,10 +114,16 @@ impl SiteProgress {
 
     /// Takes the waiting offer, and returns about how many bytes each site must be sent for it. A site
     /// that is over its quota keeps its last offer, or loses its slot if an erasure will wait no longer.
-    fn take_offer(&mut self, quotas: &mut Quotas, now: Millis, site: SiteId) -> Option<usize> {
+    fn take_offer(
+        &mut self,
+        quotas: &mut Quotas,
+        now: Millis,
+        site: SiteId,
+        purpose: Purpose,
+    ) -> Option<usize> {
         let offer = self.waiting.take_if(|offer| {
             let bytes = encoded_bytes(&offer.manifest) + 2 * OVERHEAD_BYTES;
-            quotas.spend(now, site, bytes, Priority::Ordinary)
+            quotas.spend(now, site, bytes, purpose)
         })?;
         let bytes = offer.bytes_since(self.offer.as_ref());
         (self.offer, self.taken_at) = (Some(offer), Some(now));
@@ -301,7 +307,7 @@ impl Slots {
                 Some(Urgency::Refresh) => refreshes.push((site, progress)),
                 Some(Urgency::Erasure) if !self.pace.has_turn(site) => {}
                 Some(Urgency::Erasure | Urgency::Immediate) => {
-                    let taken_bytes = progress.take_offer(quotas, now, site);
+                    let taken_bytes = progress.take_offer(quotas, now, site, Purpose::Offer);
                     if taken_bytes.is_some() {
                         self.pace.use_turn(site);
                     }
@@ -316,7 +322,7 @@ impl Slots {
         while room_bytes > 0
             && let Some((site, progress)) = refreshes.pop()
         {
-            if let Some(bytes) = progress.take_offer(quotas, now, site) {
+            if let Some(bytes) = progress.take_offer(quotas, now, site, Purpose::Refresh) {
                 room_bytes = room_bytes.saturating_sub(bytes * self.readers.count());
                 has_taken = true;
             }

@@ -88,6 +88,8 @@ pub struct Standing {
     pub roster_known: bool,
     /// Whether it is unsure only because the site has not been heard since a cold start.
     pub unheard: bool,
+    /// Whether a quota holds it back.
+    pub over_quota: bool,
 }
 
 /// The erasures that completed in one period.
@@ -165,6 +167,8 @@ pub struct Overview<'a> {
     wall_ms: u64,
     /// How long each site has been silent.
     silences_ms: Vec<(SiteId, Millis)>,
+    /// The sites that a quota holds back, in order.
+    over_quota: Vec<SiteId>,
 }
 
 impl<'a> Overview<'a> {
@@ -179,7 +183,15 @@ impl<'a> Overview<'a> {
             state,
             wall_ms,
             silences_ms: sites.collect(),
+            over_quota: Vec::new(),
         }
+    }
+
+    /// Adds which sites a quota holds back.
+    pub(crate) fn with_quotas(mut self, is_over_quota: impl Fn(SiteId) -> bool) -> Self {
+        let sites = self.state.members().map(|(site, _)| site);
+        self.over_quota = sites.filter(|&site| is_over_quota(site)).collect();
+        self
     }
 
     fn standings(&self, counts: &Counts) -> Vec<Standing> {
@@ -195,6 +207,7 @@ impl<'a> Overview<'a> {
             owed: counts.owed.get(&site).copied().unwrap_or(0),
             roster_known: state.knows_roster(site),
             unheard: erasures.is_unheard(site),
+            over_quota: self.over_quota.binary_search(&site).is_ok(),
         };
         state
             .members()

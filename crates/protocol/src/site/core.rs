@@ -13,8 +13,8 @@ use super::serving::Serving;
 use super::versions::Versions;
 use crate::governance::{Governance, Unsound};
 use crate::{
-    CallId, Configuration, Digest, Millis, Pseudonym, Query, Receipt, Reply, SignedConfiguration,
-    SignedHead, SiteId, ToHub,
+    CallId, Configuration, Digest, Millis, Pseudonym, Query, Quota, Receipt, Reply,
+    SignedConfiguration, SignedHead, SiteId, ToHub,
 };
 
 /// How long a client request waits for a quorum.
@@ -58,6 +58,7 @@ pub(super) struct Core {
     pub(super) caught_up: bool,
     pub(super) records_missing: bool,
     pub(super) hubs_voting: u32,
+    pub(super) quotas_used_up: Vec<Quota>,
     pub(super) trouble: Option<Trouble>,
     pub(super) outputs: Vec<Output>,
 }

@@ -39,7 +39,7 @@ use crate::governance::{Governance, Membership};
 use crate::systems::Declarations;
 use crate::{
     Bookmark, CallId, Contribution, Digest, Hello, Holding, LogIndex, Millis, Pseudonym, Purge,
-    RosterStatus, RosterSummary, SignedHead, SiteId, ToHub, ToSite, TrainingPlans, Welcome,
+    Quota, RosterStatus, RosterSummary, SignedHead, SiteId, ToHub, ToSite, TrainingPlans, Welcome,
 };
 
 /// How often a site asks for a lease, which is also how the hub knows that it lives.
@@ -110,6 +110,7 @@ impl Site {
             caught_up: false,
             records_missing: false,
             hubs_voting: 0,
+            quotas_used_up: Vec::new(),
             trouble: None,
             outputs: Vec::new(),
         };
@@ -378,6 +379,11 @@ impl Site {
         self.core.trouble.as_ref()
     }
 
+    /// The quotas that hold the site back, as last heard.
+    pub fn quotas_used_up(&self) -> &[Quota] {
+        &self.core.quotas_used_up
+    }
+
     /// Whether an operator's consent to a recovery has yet to be acted on.
     pub fn is_recovering(&self) -> bool {
         self.core.recovery.is_some()
@@ -485,6 +491,7 @@ impl Core {
     fn begin(&mut self, welcome: Welcome, disk: &dyn Disk) -> Verdict<Link> {
         let (on_disk, rivals) = (disk.holdings(), disk.rivals());
         let has_head = self.memory.head.is_some();
+        self.quotas_used_up.clone_from(&welcome.quotas_used_up);
         let stored = on_disk.iter().chain(&rivals);
         let mut known = BTreeSet::from_iter(stored.map(|&(pseudonym, _)| pseudonym));
         let history = History::open(self, &welcome, &known)?;

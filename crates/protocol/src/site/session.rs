@@ -177,6 +177,7 @@ impl Session {
                 }
             }
             ToSite::Whole => core.memory.may_be_old = false,
+            ToSite::QuotasUsedUp(quotas) => core.quotas_used_up = quotas,
             ToSite::UnknownLoss => core.set_unknown_loss(true),
             ToSite::Erase {
                 log_index,

@@ -10,7 +10,7 @@ use crate::script::*;
 /// Well below what the ledger takes.
 const ENTRY_BYTES_MAX: usize = 8 << 20;
 
-fn pseudonyms(batch: usize, count: usize) -> Vec<Pseudonym> {
+pub fn pseudonyms(batch: usize, count: usize) -> Vec<Pseudonym> {
     (0..count)
         .map(|index| Pseudonym(((batch as u128 + 1) << 64 | index as u128).to_le_bytes()))
         .collect()
@@ -129,7 +129,7 @@ fn a_member_that_floods_uses_up_its_own_quota_and_delays_no_other_request() {
         |said: &&(u16, ToSite)| matches!(said, (HOLDER, ToSite::Reply(_, Reply::Unavailable(_))));
     assert_eq!(script.said.iter().filter(refused).count(), 12);
     assert!(matches!(
-        script.enrol(HOLDER, Pseudonym([9; 16])),
+        script.call(HOLDER, Call::erase(pseudonyms(20, CALL_PATIENTS_MAX))),
         Some(Reply::Unavailable(_))
     ));
     assert_eq!(
@@ -176,7 +176,7 @@ fn a_member_cannot_fill_the_ledger_with_contributions_and_its_erasures_complete_
         script.offer_shards(HOLDER, 0, &round.to_string(), Layout::SHARDS_MAX as usize);
         script.pass(250, &[HOLDER, BYSTANDER]);
     }
-    assert!((QUOTA_BYTES / 2..QUOTA_BYTES).contains(&(script.ledger_bytes() as u64)));
+    assert!((QUOTA_BYTES / 4..QUOTA_BYTES / 2).contains(&(script.ledger_bytes() as u64)));
 
     let erased_at = script.erase();
     script.offer_shards(HOLDER, erased_at, "clean", Layout::SHARDS_MAX as usize);
@@ -187,6 +187,7 @@ fn a_member_cannot_fill_the_ledger_with_contributions_and_its_erasures_complete_
     script.say(HOLDER, script.attestation(HOLDER, batch));
     script.pass(4 * LEASE_MS, &[HOLDER, BYSTANDER]);
     assert_eq!(script.stage(), Stage::Complete);
+    assert!(script.is_included(HOLDER));
     assert!(
         script.ledger_bytes() < before + 10_000,
         "the list is abridged"

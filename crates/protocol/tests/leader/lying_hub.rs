@@ -77,6 +77,7 @@ fn welcome(script: &Script, shown: Configuration) -> Welcome {
         configuration: Some(signed(shown)),
         last_erasure: 0,
         set_aside: Vec::new(),
+        quotas_used_up: Vec::new(),
         roster: Vec::new(),
         endorsement: None,
         omitted: Default::default(),

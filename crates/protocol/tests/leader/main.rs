@@ -31,6 +31,7 @@ mod members;
 mod overlap;
 mod pace;
 mod purges;
+mod quotas;
 mod reach;
 mod real_site;
 mod recovery;

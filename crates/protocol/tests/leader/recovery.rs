@@ -310,11 +310,14 @@ fn a_member_that_keeps_showing_a_lost_head_holds_up_no_version() {
 fn a_member_pays_for_vouching_again_and_again() {
     let (mut script, memory) = recovered_without_the_holder();
     script.show(memory.clone());
-    // It spends all that it has.
-    let mut numbers = (1 << 64..).map(|number: u128| Pseudonym(number.to_le_bytes()));
-    for count in [50_000, 5_000, 500, 50, 5, 1] {
-        let mut erase = || script.call(HOLDER, Call::erase(numbers.by_ref().take(count)));
-        while matches!(erase(), Some(Reply::Accepted(_))) {}
+    // It spends all of the quota that pays for vouching, on notes of runs.
+    for (count, length) in [(4_000, 250), (200, 250), (10, 250), (1, 1)] {
+        let names = Vec::from_iter((0..count).map(|number| format!("{number:0length$}")));
+        for news in [runs::RunNews::Begun, runs::RunNews::Gone].iter().cycle() {
+            if script.call(HOLDER, Call::NoteRuns(news(names.clone()))) != Some(Reply::Done) {
+                break;
+            }
+        }
     }
     let before = script.entries.len();
     for _ in 0..20 {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use ed25519_dalek::{Signer, SigningKey};
 use tamsin_protocol::governance::{Approval, Attachment, Change};
-use tamsin_protocol::hub::{Hub, Output, Settings, Write};
+use tamsin_protocol::hub::{Allowance, Hub, Output, Settings, Write};
 use tamsin_protocol::sealing::{Keyring, SealedContribution, WrappedKey};
 use tamsin_protocol::*;
 
@@ -65,6 +65,14 @@ pub fn hub(index: u8, hubs: u8, sites: u16, restored: bool) -> Hub {
 
 /// A hub that has no word from the witnesses, as after a reboot or a rollback.
 pub fn unvouched_hub(index: u8, hubs: u8, sites: u16, restored: bool) -> Hub {
+    let allowance = Allowance {
+        daily_bytes: QUOTA_BYTES,
+        reserve_bytes: 0,
+    };
+    hub_allowing(allowance, index, hubs, sites, restored)
+}
+
+pub fn hub_allowing(allowance: Allowance, index: u8, hubs: u8, sites: u16, restored: bool) -> Hub {
     let genesis = Genesis {
         origin: "test".into(),
         sites: (1..=sites).map(|site| key(site).verifying_key()).collect(),
@@ -82,7 +90,7 @@ pub fn unvouched_hub(index: u8, hubs: u8, sites: u16, restored: bool) -> Hub {
             signer: Box::new(key(99)),
             restored,
             receipt_key: RECEIPT_KEY,
-            quota_bytes: QUOTA_BYTES,
+            allowance,
         },
         state,
         0,

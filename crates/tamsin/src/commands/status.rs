@@ -128,10 +128,16 @@ fn network_concerns(network: &Network) -> Vec<String> {
         silent_ms,
         erasures_owed,
         roster,
+        over_quota,
         ..
     } in &network.sites
     {
         let label = hospital_label(site, name.as_ref());
+        if *over_quota {
+            concerns.push(format!(
+                "{label} has used up a quota of the ledger. Its own status says what that holds up."
+            ));
+        }
         if let Some(doubt) = roster_concern(*roster) {
             concerns.push(format!("No new erasure can complete: {label} {doubt}."));
             continue;
@@ -379,6 +385,7 @@ mod tests {
                 shards,
                 erasures_owed: 2,
                 roster: RosterState::Known,
+                over_quota: false,
             }];
             let as_of = Timestamp(hours * HOUR_MS);
             network_concerns(&Network {

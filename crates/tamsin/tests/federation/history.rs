@@ -151,6 +151,7 @@ impl Liar {
             configuration: Some(configuration),
             last_erasure: 0,
             set_aside: Vec::new(),
+            quotas_used_up: Vec::new(),
             roster: Vec::new(),
             endorsement: None,
             omitted: Default::default(),

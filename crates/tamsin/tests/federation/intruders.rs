@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
 use ed25519_dalek::SigningKey;
-use tamsin_client::Error;
 use tamsin_client::shapes::State;
+use tamsin_client::{Error, retry};
 use tamsin_node::link;
 use tamsin_node::wire::{self, Inbox};
 use tamsin_node::{Node, SiteConfig};
@@ -211,7 +211,8 @@ async fn a_removed_hospital_that_attests_what_it_does_not_owe_is_cut_off_and_wri
 }
 
 #[tokio::test]
-async fn a_site_that_has_used_up_its_quota_still_attests_and_nobody_else_notices() -> Result<()> {
+async fn a_site_that_has_used_up_its_quota_says_so_and_still_attests_and_holds_up_nobody()
+-> Result<()> {
     let region = Region::init(Spec::new(2))?;
     region.edit("hub-1", "hub.toml", |settings| {
         format!("site_quota_mib = 1\n{settings}")
@@ -236,6 +237,12 @@ async fn a_site_that_has_used_up_its_quota_still_attests_and_nobody_else_notices
         refusal.is_transient() && refusal.to_string().contains("quota"),
         "{refusal}"
     );
+    let trouble = region.site(1).status().await?.trouble;
+    assert!(trouble.is_some_and(|trouble| trouble.contains("requests to erase are refused")));
+    let network: tamsin_client::shapes::Network =
+        retry(PATIENCE, || region.site(2).get("/v1/network")).await?;
+    let over_quota = network.sites.iter().map(|site| site.over_quota);
+    assert!(over_quota.eq([true, false]));
 
     load(region.site(2), &stays(5)).await?;
     complete(

@@ -102,7 +102,7 @@ impl Hubs {
             signer: Box::new(key(0)),
             restored: false,
             receipt_key: ReceiptKey([1; 32]),
-            quota_bytes: hub::QUOTA_BYTES_DEFAULT,
+            allowance: hub::Allowance::DEFAULT,
         };
         let mut leader = Hub::new(settings, follower.clone(), 0);
         leader.vouch(1);

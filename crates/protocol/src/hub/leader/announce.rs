@@ -83,6 +83,11 @@ impl LeaderState {
             self.announce_event(written, outputs, event);
         }
         dispatch(outputs);
+        // This goes ahead of the refusals, so that a client who gets one finds it in the status too.
+        for site in self.quotas.take_changes(now) {
+            let used_up = ToSite::QuotasUsedUp(self.quotas.used_up(site));
+            self.tell(state, outputs, site, used_up);
+        }
         for (link, reply) in std::mem::take(&mut self.deferred) {
             self.send_deferred(written, outputs, link, reply);
         }

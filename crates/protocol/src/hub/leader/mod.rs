@@ -107,7 +107,7 @@ impl LeaderState {
             early_renewals: BTreeMap::new(),
             applicants: BTreeMap::new(),
             evidence: RollbackEvidence::new(now),
-            quotas: Quotas::new(settings.quota_bytes),
+            quotas: Quotas::new(settings.allowance),
             receipt_key: settings.receipt_key,
             welcomes: Welcomes::default(),
             leases: Leases::inherit(state, now),
@@ -163,6 +163,10 @@ impl LeaderState {
     /// everything by showing it again and again.
     pub(super) fn is_trusted(&self, state: &State) -> bool {
         !state.is_surveying() && !state.is_halted()
+    }
+
+    pub(super) fn is_over_quota(&self, site: SiteId) -> bool {
+        !self.quotas.used_up(site).is_empty()
     }
 
     pub(super) fn site_at(&self, link: LinkId) -> Option<SiteId> {

@@ -6,7 +6,7 @@ use itertools::Itertools;
 
 use super::LeaderState;
 use crate::hub::entry_builder::{DeferredReply, EntryBuilder, SHARE_BYTES};
-use crate::hub::quota::Priority;
+use crate::hub::quota::Purpose;
 use crate::hub::session::Session;
 use crate::sealing::Sampling;
 use crate::state::STEP_ERASURES;
@@ -304,7 +304,7 @@ impl LeaderState {
                         &mut self.quotas,
                         site,
                         Event::Join(session.incarnation),
-                        Priority::Vital,
+                        Purpose::Upkeep,
                     ))
             {
                 expired.remove(&session.incarnation);

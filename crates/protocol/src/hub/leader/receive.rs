@@ -6,7 +6,7 @@ use ed25519_dalek::VerifyingKey;
 
 use super::LeaderState;
 use crate::hub::output::{LinkId, Output};
-use crate::hub::quota::Priority;
+use crate::hub::quota::Purpose;
 use crate::hub::relay::Offer;
 use crate::hub::session::Session;
 use crate::sealing::KeyringTree;
@@ -153,7 +153,7 @@ impl LeaderState {
                 if possible {
                     // No erasure waits for quota: a site that has none loses only the details.
                     let bytes = encoded_bytes(&attestation);
-                    if !self.quotas.spend(now, site, bytes, Priority::Ordinary) {
+                    if !self.quotas.spend(now, site, bytes, Purpose::Details) {
                         attestation
                             .purges
                             .iter_mut()

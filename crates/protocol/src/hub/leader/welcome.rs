@@ -50,6 +50,7 @@ impl LeaderState {
             roster,
             omitted,
             set_aside: state.set_aside_at(site),
+            quotas_used_up: self.quotas.used_up(site),
             endorsement: endorsement
                 .map(|it| (it, state.tree().consistency(it.head.size, head.head.size))),
         };

@@ -107,6 +107,7 @@ impl Recovery {
         match (message, &self.step) {
             (ToSite::Head { head, proof }, _) => return self.history.extend(core, head, &proof),
             (ToSite::UnknownLoss, _) => core.set_unknown_loss(true),
+            (ToSite::QuotasUsedUp(quotas), _) => core.quotas_used_up = quotas,
             (ToSite::Configured(signed), _) => core.configure(signed)?,
             (ToSite::Erase { requests, .. } | ToSite::Receipts(requests), _) => {
                 core.save_receipts(requests)
