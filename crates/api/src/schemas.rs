@@ -66,7 +66,7 @@ impl ToSchema for Table {}
 impl PartialSchema for Table {
     fn schema() -> RefOr<Schema> {
         let description = format!(
-            "Records with the columns patient_id (1 to {} bytes, bare or as SYSTEM|VALUE), encounter_id, hour, SepsisLabel, and any of {} and the federation's further columns.",
+            "Records with the columns patient_id (1 to {} bytes, bare or as SYSTEM|VALUE), encounter_id, hour, SepsisLabel, and any of admission_date (YYYY-MM-DD), {} and the federation's further columns.",
             PatientId::BYTES_MAX,
             MEASUREMENTS.join(", ")
         );

@@ -30,6 +30,7 @@ fn stay(patient: usize, labels: impl IntoIterator<Item = bool>) -> Stay {
     Stay {
         patient: PatientId::new(patient.to_string()).unwrap(),
         encounter: String::new(),
+        admitted: None,
         rows,
     }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use jiff::Timestamp;
-use tamsin_records::{Row, Stay};
+use tamsin_records::{Day, Row, Stay};
 
 use crate::chart::{Chart, label};
 use crate::download::Download;
@@ -242,9 +242,12 @@ pub fn read_export(
             admitted[index].unwrap_or(Timestamp::UNIX_EPOCH),
             stay.onset,
         );
+        // Exports for research move their dates into the future. Those stays load without a date.
+        let start = admission.and_then(|admission| admission.encounter.start());
         export.stays.push(Stay {
             patient: stay.patient.clone(),
             encounter: stay.encounter.clone(),
+            admitted: start.and_then(|start| Day::of_admission(start.day).ok()),
             rows,
         });
         export.label_lines.push(stay.line);

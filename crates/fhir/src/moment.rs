@@ -11,7 +11,7 @@ const DATE_BYTES: usize = "2026-03-01".len();
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) struct Moment {
     /// The date as it was written, in the writer's own time zone.
-    day: Date,
+    pub day: Date,
     /// Known only if the text has a time of day and a time zone.
     pub instant: Option<Timestamp>,
 }

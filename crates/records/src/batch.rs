@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::hash::Hash;
 
-use crate::{Column, Columns, Error, Fault, PatientId, Record, Row, Schema, Stay};
+use crate::{Column, Columns, Error, Fault, PatientId, Record, Row, Schema, Stay, day};
 
 /// The most rows in one request. 64 MiB of real records hold fewer; a file built to inflate holds
 /// any number.
@@ -73,7 +73,9 @@ impl Batch {
         }
         let (mut united, mut kept) = (HashMap::new(), Vec::new());
         let mut starts = Vec::with_capacity(patients.len());
-        for (stay, patient) in std::mem::take(&mut self.stays).into_iter().zip(patients) {
+        let first_rows = self.first_rows();
+        let stays = std::mem::take(&mut self.stays).into_iter().zip(first_rows);
+        for ((stay, first_row), patient) in stays.zip(patients) {
             match united.entry((patient.clone(), stay.encounter.clone())) {
                 Entry::Vacant(entry) => {
                     starts.push((*entry.insert(self.stays.len()), 0));
@@ -81,7 +83,9 @@ impl Batch {
                     kept.push(patient);
                 }
                 Entry::Occupied(entry) => {
-                    let rows = &mut self.stays[*entry.get()].rows;
+                    let Stay { rows, admitted, .. } = &mut self.stays[*entry.get()];
+                    day::agree(admitted, stay.admitted)
+                        .map_err(|fault| fault.at(first_row, Column::Admitted))?;
                     starts.push((*entry.get(), rows.len()));
                     rows.extend(stay.rows);
                 }
@@ -170,7 +174,9 @@ impl BatchBuilder {
         }
         let stay = self.stay_of(record)?;
         let is_resumed = stay as usize + 1 < self.batch.stays.len();
-        let rows = &mut self.batch.stays[stay as usize].rows;
+        let Stay { rows, admitted, .. } = &mut self.batch.stays[stay as usize];
+        day::agree(admitted, record.admitted)
+            .map_err(|fault| fault.at(self.batch.places.len() as u64 + 1, Column::Admitted))?;
         if self.max_rows.is_some() && rows.len() == STAY_ROWS_MAX {
             return Err(Error::StayTooLong);
         }
@@ -210,6 +216,7 @@ impl BatchBuilder {
             stays.push(Stay {
                 patient: patient.clone(),
                 encounter: encounter.clone(),
+                admitted: None,
                 rows: Vec::with_capacity(1),
             });
             stays.len() as u32 - 1

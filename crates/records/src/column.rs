@@ -33,6 +33,8 @@ pub enum Column {
     Further(usize, Name),
     /// `SepsisLabel`
     Label,
+    /// `admission_date`
+    Admitted,
 }
 
 /// What is wrong with one cell.
@@ -75,6 +77,20 @@ pub enum Fault {
     NotHour,
     #[error("must be 0 or 1")]
     NotLabel,
+    #[error(
+        "must be a date that exists, with the year first, such as 2024-03-01; export the column as \
+         YYYY-MM-DD"
+    )]
+    NotDate,
+    #[error(
+        "a date of 1970-01-01 or earlier is taken for a placeholder; leave the cell empty if the \
+         date is not known"
+    )]
+    PlaceholderDate,
+    #[error("the date is in the future; leave the cell empty if the real date is not known")]
+    FutureDate,
+    #[error("an earlier row has the same patient and encounter, but another date of admission")]
+    SecondDate,
     #[error("must be later than the hour before it")]
     OutOfOrder,
     #[error("appears twice")]
@@ -101,6 +117,7 @@ impl Column {
             Self::Measurement(index) => MEASUREMENTS[*index],
             Self::Further(_, name) => name,
             Self::Label => "SepsisLabel",
+            Self::Admitted => "admission_date",
         }
     }
 

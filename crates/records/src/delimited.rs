@@ -6,7 +6,7 @@ use crate::header::{Field, is_header, resolve};
 use crate::numbers::{Numbers, WITHDRAWN};
 use crate::partition::Given;
 use crate::table::{Cells, Flaw, Problem, Reader};
-use crate::{Column, Columns, Error, Labels, Record, Row, Schema, Stay};
+use crate::{Column, Columns, Day, Error, Labels, Record, Row, Schema, Stay};
 
 /// Hands each row to `sink`. A table can still be refused after its last row, so nothing may be
 /// stored before this returns. `hour_heading` is a further name for the column `hour`.
@@ -107,6 +107,9 @@ impl Table<'_> {
             match column {
                 Column::Patient => column.store_id(id(cell), labels, &mut self.last.patient),
                 Column::Encounter => column.store_id(id(cell), labels, &mut self.last.encounter),
+                // A prediction has no use for the date, so a bad one does not refuse it.
+                Column::Admitted if labels == Labels::Optional => Ok(()),
+                Column::Admitted => Day::read(cell).map(|day| self.last.admitted = day),
                 _ => self
                     .numbers
                     .store(cell, row, column, self.schema, &mut self.last.row),
@@ -116,6 +119,7 @@ impl Table<'_> {
         Ok(Record {
             patient: &self.last.patient,
             encounter: &self.last.encounter,
+            admitted: self.last.admitted,
             row: &self.last.row,
         })
     }
@@ -155,17 +159,20 @@ pub(crate) fn write_number(text: &mut Vec<u8>, value: f32) {
 pub struct CsvWriter<W> {
     output: W,
     columns: Columns,
+    has_dates: bool,
     line: Vec<u8>,
 }
 
 impl<W: Write> CsvWriter<W> {
-    /// Writes the header.
-    pub fn new(mut output: W, columns: &Columns) -> io::Result<Self> {
-        let names: Vec<_> = columns.all().map(|column| column.to_string()).collect();
+    /// Writes the header. The date of admission gets a column only if the table `has_dates`.
+    pub fn new(mut output: W, columns: &Columns, has_dates: bool) -> io::Result<Self> {
+        let written = columns.all().chain(has_dates.then_some(Column::Admitted));
+        let names: Vec<_> = written.map(|column| column.to_string()).collect();
         writeln!(output, "{}", names.join(","))?;
         Ok(Self {
             output,
             columns: columns.clone(),
+            has_dates,
             line: Vec::new(),
         })
     }
@@ -193,6 +200,13 @@ impl<W: Write> CsvWriter<W> {
             line.push(b',');
         }
         line.extend(record.row.label.map(|label| b'0' + u8::from(label)));
+        if self.has_dates {
+            line.push(b',');
+        }
+        if let Some(day) = record.admitted {
+            assert!(self.has_dates, "a date is never dropped in silence");
+            write!(line, "{day}")?;
+        }
         line.push(b'\n');
         self.output.write_all(line)
     }
@@ -212,7 +226,9 @@ impl<W: Write> CsvWriter<W> {
 impl Columns {
     /// The body of a request that loads `stays`.
     pub fn to_csv<'a>(&self, stays: impl IntoIterator<Item = &'a Stay>) -> Vec<u8> {
-        let written = CsvWriter::new(Vec::new(), self).and_then(|mut writer| {
+        let stays = Vec::from_iter(stays);
+        let has_dates = stays.iter().any(|stay| stay.admitted.is_some());
+        let written = CsvWriter::new(Vec::new(), self, has_dates).and_then(|mut writer| {
             stays
                 .into_iter()
                 .flat_map(Stay::records)

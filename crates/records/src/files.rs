@@ -10,7 +10,7 @@ use flate2::read::MultiGzDecoder;
 use crate::partition::Given;
 use crate::{
     Batch, BatchBuilder, Census, CensusTaker, Column, Columns, Error, Fault, Labels, Listing,
-    Record, Schema, delimited, parquet,
+    Record, Schema, day, delimited, parquet,
 };
 
 const PROGRESS_ROWS: u64 = 10_000;
@@ -127,10 +127,14 @@ pub fn check_files<'a>(
         Ok::<_, Error>(hasher.hash_one((&patient, record.encounter)))
     };
     let (mut last_hours, mut disordered, mut rows) = (HashMap::new(), HashSet::new(), 0);
-    let mut census = CensusTaker::default();
+    let (mut census, mut dates) = (CensusTaker::default(), HashMap::new());
     scan_each(files, &schema, |row, record| {
         census.push(record);
         let stay = stay_of(row, record)?;
+        if record.admitted.is_some() {
+            day::agree(dates.entry(stay).or_default(), record.admitted)
+                .map_err(|fault| fault.at(row, Column::Admitted))?;
+        }
         if last_hours
             .insert(stay, record.row.hour)
             .is_some_and(|last| last >= record.row.hour)

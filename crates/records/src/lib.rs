@@ -7,6 +7,7 @@
 mod batch;
 mod census;
 mod column;
+mod day;
 mod delimited;
 mod error;
 mod files;
@@ -30,6 +31,7 @@ use bytes::Bytes;
 pub use self::batch::{Batch, BatchBuilder, Place, ROWS_MAX, STAY_HOURS_MAX};
 pub use self::census::{Census, CensusTaker, ColumnCensus, Finding};
 pub use self::column::{Column, Fault, Labels};
+pub use self::day::Day;
 pub use self::delimited::{CsvWriter, to_csv};
 pub use self::error::Error;
 pub use self::files::{check_files, read_file, scan};

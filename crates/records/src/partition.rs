@@ -6,7 +6,7 @@ use std::path::{Component, Path};
 use percent_encoding::percent_decode_str;
 
 use crate::numbers::Numbers;
-use crate::{Column, Error, Fault, Row, Schema};
+use crate::{Column, Day, Error, Fault, Labels, Row, Schema};
 
 /// What Hive, Spark and Arrow name the folder of the rows that have no value.
 const NULL_PARTITION: &str = "__HIVE_DEFAULT_PARTITION__";
@@ -17,6 +17,7 @@ pub(crate) struct Given {
     pub columns: Vec<Column>,
     pub patient: String,
     pub encounter: String,
+    pub admitted: Option<Day>,
     pub row: Row,
 }
 
@@ -26,6 +27,7 @@ impl Given {
             columns: Vec::new(),
             patient: String::new(),
             encounter: String::new(),
+            admitted: None,
             row: Row::empty(0),
         }
     }
@@ -49,6 +51,8 @@ impl Given {
         match column {
             Column::Patient => column.store_id(value, schema.labels, &mut self.patient)?,
             Column::Encounter => column.store_id(value, schema.labels, &mut self.encounter)?,
+            Column::Admitted if schema.labels == Labels::Optional => {}
+            Column::Admitted => self.admitted = Day::read(value)?,
             _ => Numbers::default().store(value, 1, column, schema, &mut self.row)?,
         }
         self.columns.push(column);

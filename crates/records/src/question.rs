@@ -71,7 +71,7 @@ fn read_hour(json: &mut Cursor, columns: &Columns, number: u64) -> Result<Row, E
             Column::Measurement(index) | Column::Further(index, _) => 1 << index,
             Column::Hour => HOUR_BIT,
             // A client may pass whole records; a prediction needs nothing else of them.
-            Column::Patient | Column::Encounter | Column::Label => {
+            Column::Patient | Column::Encounter | Column::Admitted | Column::Label => {
                 json.colon()?;
                 return json.skip().map(drop);
             }

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use crate::Day;
 use crate::screening::DEMOGRAPHICS;
 
 /// How many measurements a record has room for: the standard ones, and then any that its
@@ -102,6 +103,8 @@ pub struct Record<'a> {
     pub patient: &'a str,
     /// The encounter's id.
     pub encounter: &'a str,
+    /// The day on which the stay began, if this row says.
+    pub admitted: Option<Day>,
     /// The hour and its values.
     pub row: &'a Row,
 }
@@ -113,6 +116,8 @@ pub struct Stay {
     pub patient: PatientId,
     /// Unique for that patient at that hospital.
     pub encounter: String,
+    /// The day on which it began, if the source says. No model reads it.
+    pub admitted: Option<Day>,
     /// In order of hour. Only in a load of whole stays can an hour have several rows, which are its
     /// versions, oldest first.
     pub rows: Vec<Row>,
@@ -146,6 +151,7 @@ impl Stay {
         self.rows.iter().map(|row| Record {
             patient: self.patient.expose(),
             encounter: &self.encounter,
+            admitted: self.admitted,
             row,
         })
     }

@@ -68,7 +68,7 @@ impl Columns {
             .chain(further.map(|(index, name)| Column::Further(index, *name)))
     }
 
-    /// Every column, in the order in which we write them.
+    /// Every column but the date of admission, in the order in which we write them.
     pub fn all(&self) -> impl Iterator<Item = Column> {
         [Column::Patient, Column::Encounter, Column::Hour]
             .into_iter()
@@ -80,7 +80,9 @@ impl Columns {
     #[inline(always)]
     pub fn named(&self, name: &str) -> Option<Column> {
         Column::standard(name).or_else(|| {
-            let place = self.further.iter().position(|it| it.as_str() == name)?;
+            let Some(place) = self.further.iter().position(|it| it.as_str() == name) else {
+                return Some(Column::Admitted).filter(|column| column.name() == name);
+            };
             Some(Column::Further(
                 MEASUREMENTS.len() + place,
                 self.further[place],
@@ -98,10 +100,13 @@ impl Columns {
             kept.map(|c| c.to_ascii_lowercase())
         }
         self.named(heading).or_else(|| {
-            let mut fitting = self
-                .all()
-                .filter(|column| letters(column.name()).eq(letters(heading)));
-            fitting.next().filter(|_| fitting.next().is_none())
+            let fits = |column: &Column| letters(column.name()).eq(letters(heading));
+            let mut fitting = self.all().filter(fits);
+            match fitting.next() {
+                Some(column) => fitting.next().is_none().then_some(column),
+                // It comes last, since a federation may have declared a measurement of this name.
+                None => Some(Column::Admitted).filter(fits),
+            }
         })
     }
 

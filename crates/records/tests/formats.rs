@@ -228,6 +228,7 @@ fn stays() -> impl Strategy<Value = Vec<Stay>> {
                 // The digits keep an id from being a null marker, such as `<na>`.
                 patient: PatientId::new(format!("<{id}1>")).unwrap(),
                 encounter: format!("{id}e1{id}"),
+                admitted: None,
                 rows: (0..).zip(rows).map(row).collect(),
             };
             stays.into_iter().map(stay).collect()

@@ -71,7 +71,7 @@ impl Chart {
         changed
     }
 
-    /// A hash of each row and of each removed hour, in order.
+    /// A hash of each row, each removed hour and each date of admission, in order.
     pub fn hashes(&self, secret: &Secret) -> Vec<RowHash> {
         let rows = self
             .stays
@@ -82,7 +82,9 @@ impl Chart {
             row.values.fill(Row::WITHDRAWN);
             secret.row(stay, &row)
         });
-        let mut hashes = Vec::from_iter(rows.chain(removed));
+        let dates = self.history.admitted.iter();
+        let dates = dates.map(|(&stay, &day)| secret.admission(stay, day));
+        let mut hashes = Vec::from_iter(rows.chain(removed).chain(dates));
         hashes.sort_by_key(|hash| (hash.stay, hash.hour));
         hashes
     }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tamsin_records::{MEASUREMENT_COUNT, Row};
+use tamsin_records::{Day, MEASUREMENT_COUNT, Row};
 
 use crate::chart::Chart;
 use crate::join::SinceLoss;
@@ -38,6 +38,8 @@ pub struct History {
     pub unvouched: BTreeSet<(u128, u32)>,
     /// The likeness of each stay that has one.
     pub(crate) likenesses: BTreeMap<u128, Likeness>,
+    /// The date of admission of each stay that was sent with one.
+    pub admitted: BTreeMap<u128, Day>,
 }
 
 /// What a whole stay would do to a chart. [`Chart::apply`] does it.

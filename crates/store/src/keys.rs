@@ -2,7 +2,7 @@
 
 use tamsin_protocol::holding::RowHash;
 use tamsin_protocol::{Digest, Pseudonym};
-use tamsin_records::{Row, Stay};
+use tamsin_records::{Day, Row, Stay};
 
 /// The site's secret.
 #[derive(Clone)]
@@ -37,6 +37,17 @@ impl Secret {
     pub fn visit(&self, stay: &Stay) -> u128 {
         let system = stay.patient.split().0.unwrap_or_default();
         self.short_hash("visit", &[system.as_bytes(), stay.encounter.as_bytes()])
+    }
+
+    /// Stands for a stay's date of admission, so that the check for lost records covers that too. It
+    /// is filed as a stay of its own, since every hour of the real one may have a row.
+    pub(crate) fn admission(&self, stay: u128, day: Day) -> RowHash {
+        let fields = [&stay.to_le_bytes()[..], &day.number().to_le_bytes()];
+        RowHash {
+            stay: !stay,
+            hour: 0,
+            hash: self.short_hash("admission", &fields),
+        }
     }
 
     /// Stands for one row of the stay that has this [`Self::encounter`].

@@ -250,6 +250,7 @@ impl Population {
         Stay {
             patient: self.id_in(cohort, patient),
             encounter: format!("stay-{}", ordinal + 1),
+            admitted: None,
             rows,
         }
     }

@@ -75,6 +75,9 @@ impl Patient {
                 let taken = chart.take_rows(encounter, &stay.rows, as_of);
                 (taken, stay.rows.len() as u64)
             };
+            if let Some(day) = stay.admitted {
+                chart.take_date(encounter, day, taken, as_of);
+            }
             if mode.is_whole() && chart.stays.contains_key(&encounter) {
                 chart.history.visits.insert(encounter, secret.visit(stay));
             }

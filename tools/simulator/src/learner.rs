@@ -37,6 +37,7 @@ pub(crate) fn stay(pseudonym: Pseudonym, revision: u8) -> Stay {
     Stay {
         patient,
         encounter: "stay".into(),
+        admitted: None,
         rows: (0..=u32::from(revision / 2)).map(row).collect(),
     }
 }

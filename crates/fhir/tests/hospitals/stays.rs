@@ -360,3 +360,19 @@ fn a_result_on_a_date_alone_is_named_as_left_out_unless_it_is_of_an_earlier_stay
         assert_eq!(export.skipped.contains_key(&skip), left_out == 1);
     }
 }
+
+#[test]
+fn the_date_of_admission_is_the_day_on_which_the_encounter_began_where_it_was_written() {
+    let date_of = |encounter: Value| {
+        let export = load(&Mapping::default(), &encounter, &[pulse(0.5, 80.0)]).unwrap();
+        export.stays[0].admitted.map(|day| day.to_string())
+    };
+    let begun = |start: &str| encounter(json!({"period": {"start": start}}));
+    assert_eq!(
+        date_of(begun("2026-03-09T19:00:00-05:00")).unwrap(),
+        "2026-03-09"
+    );
+    let moves = [(-90.0, named("Ward 3")), (0.0, named("ICU"))];
+    assert_eq!(date_of(admission(&moves, 6.0)).unwrap(), "2026-03-06");
+    assert_eq!(date_of(begun("2150-03-09T19:00:00Z")), None);
+}

@@ -128,6 +128,7 @@ fn the_order_of_the_rows_and_their_division_change_no_count() {
             taker.push(Record {
                 patient: &(number / 2).to_string(),
                 encounter: &(number % 2).to_string(),
+                admitted: None,
                 row: &rows[hour],
             });
         }

@@ -1,10 +1,12 @@
-//! Turns a run of one Parquet column, of any physical type, into text or numbers.
+//! Turns a run of one Parquet column, of any physical type, into text, numbers or days.
 
-use parquet::basic::{ConvertedType, LogicalType, Type};
+use parquet::basic::{ConvertedType, LogicalType, TimeUnit, Type};
 use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
 use parquet::data_type::{ByteArray, DataType};
 use parquet::errors::{ParquetError, Result};
 use parquet::schema::types::ColumnDescriptor;
+
+use crate::day::SECONDS_A_DAY;
 
 /// What a column's values stand for.
 #[derive(Clone, Copy, PartialEq)]
@@ -16,7 +18,11 @@ pub(super) enum Meaning {
     Decimal {
         scale: i32,
     },
-    /// A date, a time, or something else that is neither an id nor a measurement.
+    /// A date or a timestamp, counted from 1970.
+    Time {
+        units_a_day: i64,
+    },
+    /// Anything else, such as a time of day.
     Other,
 }
 
@@ -35,10 +41,24 @@ impl Meaning {
             (_, C::UINT_8 | C::UINT_16 | C::UINT_32 | C::UINT_64, _) => Self::Unsigned,
             (_, C::INT_8 | C::INT_16 | C::INT_32 | C::INT_64, _) => Self::Number,
             (_, _, Some(LogicalType::Float16)) => Self::Half,
+            (_, C::DATE, _) => Self::Time { units_a_day: 1 },
+            (_, C::TIMESTAMP_MILLIS, _) => Self::timestamp(&TimeUnit::MILLIS),
+            (_, C::TIMESTAMP_MICROS, _) => Self::timestamp(&TimeUnit::MICROS),
+            (_, _, Some(LogicalType::Timestamp(timestamp))) => Self::timestamp(&timestamp.unit),
             (Type::INT96 | Type::FIXED_LEN_BYTE_ARRAY, ..) => Self::Other,
             (_, C::NONE, None) => Self::Number,
             _ => Self::Other,
         }
+    }
+
+    fn timestamp(unit: &TimeUnit) -> Self {
+        let units_a_second = match unit {
+            TimeUnit::MILLIS => 1_000,
+            TimeUnit::MICROS => 1_000_000,
+            TimeUnit::NANOS => 1_000_000_000,
+        };
+        let units_a_day = SECONDS_A_DAY * units_a_second;
+        Self::Time { units_a_day }
     }
 }
 
@@ -47,6 +67,8 @@ pub(super) enum Cell {
     Null,
     Text(ByteArray),
     Number(f64),
+    /// Whole days since 1970.
+    Day(i64),
     Other,
 }
 
@@ -63,6 +85,7 @@ pub(super) fn read(
         Meaning::Number => Cell::Number(signed as f64),
         Meaning::Unsigned => Cell::Number(unsigned as f64),
         Meaning::Decimal { scale } => decimal(signed.into(), scale, is_id),
+        Meaning::Time { units_a_day } => Cell::Day(signed.div_euclid(units_a_day)),
         _ => Cell::Other,
     };
     let bytes = |value: ByteArray| match (meaning, value.data()) {
@@ -82,7 +105,10 @@ pub(super) fn read(
             read_as(r, count, |v| integer(v.into(), (v as u32).into()))
         }
         ColumnReader::Int64ColumnReader(r) => read_as(r, count, |v| integer(v, v as u64)),
-        ColumnReader::Int96ColumnReader(r) => read_as(r, count, |_| Cell::Other),
+        // Spark and Impala write their timestamps so.
+        ColumnReader::Int96ColumnReader(r) => read_as(r, count, |time| {
+            Cell::Day(time.to_seconds().div_euclid(SECONDS_A_DAY))
+        }),
         ColumnReader::FloatColumnReader(r) => read_as(r, count, |value| Cell::Number(value.into())),
         ColumnReader::DoubleColumnReader(r) => read_as(r, count, Cell::Number),
         ColumnReader::ByteArrayColumnReader(r) => read_as(r, count, bytes),

@@ -10,7 +10,8 @@ use super::cells::{self, Cell, Meaning};
 use crate::header::{Field, resolve};
 use crate::partition::Given;
 use crate::{
-    Column, Columns, Error, Fault, Labels, NotAnId, ROWS_MAX, Record, Row, Schema, contain_panic,
+    Column, Columns, Day, Error, Fault, Labels, NotAnId, ROWS_MAX, Record, Row, Schema,
+    contain_panic,
 };
 
 /// Few enough that a run's rows stay in the cache while each column in turn is spread over them.
@@ -83,6 +84,7 @@ fn scan<E: From<Error>>(
         rows: vec![given.row; RUN_ROWS],
         patients: Vec::new(),
         encounters: Vec::new(),
+        dates: vec![given.admitted; RUN_ROWS],
         first: 1,
     };
     for index in 0..file.num_row_groups() {
@@ -127,6 +129,7 @@ fn columns_of(
                 columns.push((at, column, Meaning::of(&stored.column(at))))
             }
             Field::Column(column) if is_id(column) => return Err(Fault::NotIdType.at(1, column)),
+            Field::Column(column @ Column::Admitted) => return Err(Fault::NotDate.at(1, column)),
             Field::Column(column) => return Err(Fault::NotNumber.at(1, column)),
             Field::FrameIndex if is_flat => {}
             Field::RowNumbers if is_flat && is_integer(stored.column(at).physical_type()) => {}
@@ -151,6 +154,7 @@ struct Run {
     rows: Vec<Row>,
     patients: Vec<Cell>,
     encounters: Vec<Cell>,
+    dates: Vec<Option<Day>>,
     /// The number of the first row.
     first: u64,
 }
@@ -160,6 +164,13 @@ impl Run {
         match column {
             Column::Patient => self.patients = cells,
             Column::Encounter => self.encounters = cells,
+            // A prediction has no use for the date, so a bad one does not refuse it.
+            Column::Admitted if labels == Labels::Optional => {}
+            Column::Admitted => {
+                for ((cell, date), number) in cells.iter().zip(&mut self.dates).zip(self.first..) {
+                    *date = read_date(cell).map_err(|fault| fault.at(number, column))?;
+                }
+            }
             _ => {
                 for ((cell, row), number) in cells.iter().zip(&mut self.rows).zip(self.first..) {
                     match *cell {
@@ -168,7 +179,7 @@ impl Run {
                         Cell::Text(_) => column
                             .store(None, labels, row)
                             .map_err(|_| Fault::StoredAsText),
-                        Cell::Other => column.store(None, labels, row),
+                        Cell::Day(_) | Cell::Other => column.store(None, labels, row),
                     }
                     .map_err(|fault| fault.at(number, column))?;
                 }
@@ -203,11 +214,23 @@ impl Run {
             sink(Record {
                 patient: &patient,
                 encounter: &encounter,
+                admitted: self.dates[at],
                 row,
             })?;
             self.first += 1;
         }
         Ok(())
+    }
+}
+
+fn read_date(cell: &Cell) -> Result<Option<Day>, Fault> {
+    match cell {
+        Cell::Null => Ok(None),
+        Cell::Day(number) => Day::of_numbered_admission(*number).map(Some),
+        Cell::Text(text) => Day::read(text.data()),
+        // Warehouses keep dates as numbers such as 20240301, and pandas an empty column as NaN.
+        Cell::Number(number) => Day::read(number.to_string().as_bytes()),
+        Cell::Other => Err(Fault::NotDate),
     }
 }
 
@@ -224,7 +247,7 @@ fn store_id(
         Cell::Text(bytes) => column.store_id(bytes.data(), labels, id),
         Cell::Null => Err(Fault::Empty),
         Cell::Number(_) => Err(Fault::NotAnId(NotAnId::Rewritten)),
-        Cell::Other => Err(Fault::NotIdType),
+        Cell::Day(_) | Cell::Other => Err(Fault::NotIdType),
     }
     .map_err(|fault| fault.at(row, column))
 }

@@ -14,7 +14,7 @@ use crate::{Column, Columns, Record, Row};
 
 const GROUP_ROWS: usize = 64 * 1024;
 
-/// Writes records as Parquet, with every standard column.
+/// Writes records as Parquet, with every standard column but the date of admission.
 pub struct ParquetWriter<W: Write + Send> {
     file: SerializedFileWriter<W>,
     columns: Columns,
@@ -32,6 +32,7 @@ impl<W: Write + Send> ParquetWriter<W> {
             Column::Hour => format!("optional int64 {column};"),
             Column::Measurement(_) | Column::Further(..) => format!("optional float {column};"),
             Column::Label => format!("optional int32 {column};"),
+            Column::Admitted => unreachable!("the list of all columns leaves it out"),
         });
         let schema = parse_message_type(&format!(
             "message records {{ {} }}",
@@ -53,6 +54,10 @@ impl<W: Write + Send> ParquetWriter<W> {
 
     /// Adds one record.
     pub fn write(&mut self, record: Record) -> io::Result<()> {
+        assert!(
+            record.admitted.is_none(),
+            "a date is never dropped in silence"
+        );
         for (ids, id) in [
             (&mut self.patients, record.patient),
             (&mut self.encounters, record.encounter),
@@ -99,6 +104,7 @@ impl<W: Write + Send> ParquetWriter<W> {
                         Some(self.columns.values(row)[at]).filter(|value| !value.is_nan())
                     }),
                 ),
+                Column::Admitted => unreachable!("the list of all columns leaves it out"),
                 Column::Label => {
                     write::<Int32Type>(writer, rows.map(|row| row.label.map(i32::from)))
                 }

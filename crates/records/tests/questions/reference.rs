@@ -151,7 +151,7 @@ impl<'de> Visitor<'de> for Hour<'_> {
                 Column::Measurement(index) | Column::Further(index, _) => 1 << index,
                 Column::Hour => HOUR_BIT,
                 // A client may pass whole records; a prediction needs nothing else of them.
-                Column::Patient | Column::Encounter | Column::Label => {
+                Column::Patient | Column::Encounter | Column::Admitted | Column::Label => {
                     map.next_value::<IgnoredAny>()?;
                     continue;
                 }

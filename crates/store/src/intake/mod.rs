@@ -5,7 +5,7 @@ mod tests;
 
 use std::collections::BTreeSet;
 
-use tamsin_records::{MEASUREMENT_COUNT, Row};
+use tamsin_records::{Day, MEASUREMENT_COUNT, Row};
 
 use crate::chart::Chart;
 use crate::history::{cell, of_hour};
@@ -175,6 +175,20 @@ impl Chart {
             rows_changed: self.apply(revision),
             rows_left_out: 0,
         })
+    }
+
+    /// Gives a stored stay the date of admission of a load that has `taken` its rows. An outdated load
+    /// may add a date, but not correct one.
+    pub fn take_date(&mut self, encounter: u128, day: Day, taken: Taken, as_of: AsOf) {
+        if self.stay(encounter).is_empty() {
+            return;
+        }
+        let is_outdated =
+            taken.rows_left_out > 0 || is_later(self.times(encounter).latest(), as_of.values_ms);
+        let stored = self.history.admitted.entry(encounter).or_insert(day);
+        if !is_outdated {
+            *stored = day;
+        }
     }
 
     /// Gives this chart the labels of a whole stay that `sender` took while this one was missing, or

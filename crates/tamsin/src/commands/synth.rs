@@ -94,7 +94,7 @@ fn write(stem: &Path, format: Format, stays: impl Iterator<Item = Stay>) -> io::
     let create = |extension| File::create(stem.with_extension(extension)).map(BufWriter::new);
     match format {
         Format::Csv => {
-            let mut writer = CsvWriter::new(create("csv")?, &Columns::default())?;
+            let mut writer = CsvWriter::new(create("csv")?, &Columns::default(), false)?;
             each_record(stays, |record| writer.write(record))?;
             writer.finish().map(drop)
         }

@@ -29,6 +29,7 @@ fn stay(patient: &str, hours: u32, septic: bool) -> Stay {
     Stay {
         patient: PatientId::new(patient).unwrap(),
         encounter: "1".into(),
+        admitted: None,
         rows: (1..=hours).map(row).collect(),
     }
 }

@@ -32,6 +32,7 @@ fn planted() -> Stay {
     Stay {
         patient: PatientId::new(PATIENT).unwrap(),
         encounter: ENCOUNTER.into(),
+        admitted: None,
         rows: (1..=12).map(row).collect(),
     }
 }

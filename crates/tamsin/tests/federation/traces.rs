@@ -110,6 +110,7 @@ async fn marked_region(spec: Spec) -> Result<(Region, Vec<Vec<u8>>)> {
         let mut stay = Stay {
             patient: patient.clone(),
             encounter: ENCOUNTER.into(),
+            admitted: None,
             ..region.population.held_out(0)
         };
         stay.rows[0].values[..3].copy_from_slice(&mark);

@@ -86,6 +86,7 @@ fn later_records_of_a_patient_do_not_pass_for_those_that_were_lost() {
         let all = patient(2, 0);
         let stay = |(encounter, hours): &(&str, Range<u32>)| Stay {
             encounter: encounter.to_string(),
+            admitted: None,
             rows: hours.clone().map(Row::empty).collect(),
             ..all.stays[0].clone()
         };

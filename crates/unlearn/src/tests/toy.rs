@@ -47,6 +47,7 @@ pub fn patient(person: Person, revision: u32) -> Patient {
         Stay {
             patient,
             encounter: format!("encounter-{number}"),
+            admitted: None,
             rows: (1..=hours).map(row).collect(),
         }
     };

@@ -156,6 +156,7 @@ impl Patients {
         let stay = Stay {
             patient: self.id_at(site, patient),
             encounter: "readmission".into(),
+            admitted: None,
             ..self.population.held_out(0)
         };
         self.marked(patient, stay)

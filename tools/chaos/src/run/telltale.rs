@@ -59,6 +59,7 @@ pub(super) async fn ask(site: &Client, patients: &[Patient]) -> Result<Vec<[f64;
             stays.push(Stay {
                 patient: PatientId::new(format!("probe-{}", stays.len())).expect("under 128 bytes"),
                 encounter: "probe".into(),
+                admitted: None,
                 rows: vec![row],
             });
         }

@@ -281,6 +281,8 @@ struct Upload<'a> {
     runtime: &'a Runtime,
     bar: &'a ProgressBar,
     body: CsvWriter<Vec<u8>>,
+    /// Whether any record so far has had a date of admission.
+    has_dates: bool,
     last_patient: String,
     as_of: Option<Timestamp>,
     total: LoadReply,
@@ -295,13 +297,14 @@ impl<'a> Upload<'a> {
         bar: &'a ProgressBar,
         as_of: Option<Timestamp>,
     ) -> Result<Self> {
-        let body = CsvWriter::new(Vec::new(), columns)?;
+        let body = CsvWriter::new(Vec::new(), columns, false)?;
         Ok(Self {
             site,
             columns,
             runtime,
             bar,
             body,
+            has_dates: false,
             last_patient: String::new(),
             as_of,
             total: LoadReply::default(),
@@ -310,6 +313,12 @@ impl<'a> Upload<'a> {
     }
 
     fn push(&mut self, record: Record) -> Result<()> {
+        if record.admitted.is_some() && !std::mem::replace(&mut self.has_dates, true) {
+            match self.last_patient.is_empty() {
+                true => _ = self.take_body()?,
+                false => self.send()?,
+            }
+        }
         // A patient's records travel together if they can, so that the site trains on them once.
         let same_patient = record.patient == self.last_patient;
         if self.body.output().len()
@@ -328,11 +337,14 @@ impl<'a> Upload<'a> {
         Ok(self.body.write(record)?)
     }
 
+    /// Returns the request so far, and begins the next.
+    fn take_body(&mut self) -> Result<Bytes> {
+        let next = CsvWriter::new(Vec::new(), self.columns, self.has_dates)?;
+        Ok(std::mem::replace(&mut self.body, next).finish()?.into())
+    }
+
     fn send(&mut self) -> Result<()> {
-        let body = Bytes::from(
-            std::mem::replace(&mut self.body, CsvWriter::new(Vec::new(), self.columns)?)
-                .finish()?,
-        );
+        let body = self.take_body()?;
         let loaded = self.runtime.block_on(retry(PATIENCE, || {
             self.site.load_as_of(Format::Csv, body.clone(), self.as_of)
         }));
