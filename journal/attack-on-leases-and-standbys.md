@@ -16,7 +16,8 @@ The federations had one to four hospitals, on a machine whose processors were sa
 In each of the first four, a new feature leaned on a guard that was made for something slightly different: a quorum for noticing a loss, a check of stays, and the limits of another process.
 
 Refusing ids has a price. If public records number their patients as the hospital does, an honest load gets 422. The installation already refused such ids, and the guide now says to give them a prefix.
-Refusing every load while the standby is damaged was rejected, since an optional model must not stop a hospital's records. So a site that starts with a damaged file still checks nothing.
+At first we rejected refusing every load while the standby is damaged, since an optional model should not stop a hospital's records. That left a site which starts with a damaged file checking nothing, and it was the wrong trade:
+a refused load can be sent again after one command, while a patient in a restored standby can never be erased. Such a site now answers loads with 503. One that has read the file soundly since it started goes on checking against that reading.
 
 ## What stays open
 

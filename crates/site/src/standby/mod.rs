@@ -33,8 +33,9 @@ const READ_EVERY: Duration = Duration::from_secs(600);
 pub(crate) struct Post {
     /// The file as it was last read, or what is wrong with it.
     installed: ArcSwap<Result<Option<Arc<Standby>>, String>>,
-    /// The standby as the file last had it while it was sound. The file may become readable again.
-    last_sound: ArcSwapOption<Standby>,
+    /// The file as it was last read without fault, since a damaged one may become readable again.
+    /// This is empty while the file has been damaged ever since the site started.
+    last_sound: ArcSwapOption<Option<Arc<Standby>>>,
     /// How many shards the federation's model had when it last served here, and 1 before it has.
     shards_total: AtomicU32,
     /// The driver sets this when the site hears that its hospital was removed.
@@ -59,7 +60,7 @@ impl Post {
             format!("{error}, so no standby would answer; run `tamsin standby install` again")
         });
         if let Ok(standby) = &read {
-            self.last_sound.store(standby.clone());
+            self.last_sound.store(Some(Arc::new(standby.clone())));
         }
         self.installed.store(Arc::new(read));
     }
@@ -151,9 +152,16 @@ impl Site {
     }
 
     /// Refuses a load with a stay or a patient that the standby was trained on. No erasure would reach
-    /// the standby.
+    /// the standby. While the site cannot tell who those are, it refuses every load.
     pub(crate) fn refuse_stays_of_standby(&self, batch: &Batch) -> Result<(), Error> {
-        let Some(standby) = self.standby.last_sound.load_full() else {
+        let Some(last_sound) = self.standby.last_sound.load_full() else {
+            return Err(Error::unavailable(format!(
+                "{MODEL_FILE} is damaged, so this site cannot tell whether its standby model was \
+                 trained on these patients. Nothing was stored; run `tamsin standby install` again, \
+                 or `tamsin standby remove`"
+            )));
+        };
+        let Some(standby) = last_sound.as_ref() else {
             return Ok(());
         };
         let is_known = |stay: &Stay| {

@@ -224,6 +224,32 @@ async fn a_standby_and_the_federation_never_share_a_patient() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_site_that_starts_with_a_damaged_standby_loads_nothing_until_it_is_removed() -> Result<()>
+{
+    let region = Region::launch(Spec::new(1).with(SMALL_LAYOUT)).await?;
+    let (site, public) = (region.site(1), public_stays(7));
+    try_to_install(&region, "site-1", &public).succeeds();
+    region.kill("site-1");
+    fs::write(region.dir().join("site-1/standby.json"), "{")?;
+    region.start("site-1")?;
+    region.settle().await?;
+
+    let records_before = site.status().await?.records;
+    let outcome = eventually("the load to be stored or refused", PATIENCE, || async {
+        match site.load_stays(&public[..3]).await {
+            Err(other) if !other.to_string().contains("standby.json is damaged") => Err(other)?,
+            outcome => Ok(outcome),
+        }
+    });
+    assert_eq!(outcome.await?.unwrap_err().status(), Some(503));
+    assert_eq!(site.status().await?.records, records_before);
+
+    tamsin(region.dir(), "standby remove site-1").succeeds();
+    assert!(load(site, &public[..3]).await?.stored > 0);
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_replaced_standby_stays_traceable_and_a_damaged_one_is_never_served() -> Result<()> {
     // A federation without records has no model, so its standby answers.
     let region = Region::init(Spec::new(1).with(SMALL_LAYOUT))?;
