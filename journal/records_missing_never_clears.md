@@ -16,6 +16,9 @@ That finds one late row among thousands, and a handful in a stay of a few days. 
 Then sending every hour of the stay but one would show whether that hour was lost, and so the note would spell out which hours the stay had. That takes a bit for each hour, whatever the encoding or the search.
 A note of 128 bits can therefore not do it for 600 hours: some choice of late rows matches it by chance.
 
+Here are two pasts that look alike. In each, 550 hours of a stay of 600 are lost, and the resend has every hour but the 50th. In the first past the 50th was one of the gaps, and nothing is missing. In the second it was among the lost rows.
+Each past has over 2^240 choices of gaps, and there are only 2^128 sums, so nearly every note fits both.
+
 So the note must grow with the stay. With the site's disk gone it must lie elsewhere, where its size tells how long the stay was, which [hubs must not learn](../docs/security.md#what-each-party-can-learn-and-forge).
 Padding every note to the 250,000 records that a patient may have would take over 30 kB for each patient in each load, in place of 51 bytes, and a day's quota would end after some 6,000 patients.
 Any smaller size only moves the limit.

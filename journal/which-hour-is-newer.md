@@ -35,11 +35,29 @@ and a third copy then passed for newer than both. With the later note it fails n
 and `records_missing` lasts until each was sent, removed or written off again. The search for a checksum already worked out which rows it was made of, and now says so.
 We first meant to drop those hours, and wrote the test that way. But [nothing tells a removed hour from a lost one](limits-without-a-fix.md#a-copy-is-from-before-a-write-off), and the returning copy may be its last.
 
-## What is left
+## An alarm that no resend could end
 
 If the hubs go back to before a patient's records were lost and sent again, and the site may have gone back too, the ledger's note lies in the gap of the frame's list of ancestors.
-The site then expects values that have since been corrected, and only a write-off ends the alarm. From what it has, the frame could as well be from an abandoned history, and the note the newest.
-The new holdings make that wider, since a restored backup now leaves a gap for patients who were only sent again, too. In four random series of 16 restores that had such alarms before, they rose from 31 patients to 57. Six other series had none.
-A fix would have the hubs give a site every earlier seal of a patient whose frame it has lost, so that the list has no gap. They keep only the last in memory. We have not built that, and `tests/test_restored_copies.py` has the expected failure.
+The site then expected values that had since been corrected, and only a write-off ended the alarm. In four random series of 16 restores that had such alarms, the new holdings raised them from 31 patients to 57. Six other series had none.
+A disputed hour had the same fault whenever the source's present value was not the dropped one.
+
+The cause is that a checksum can ask only for values. But where the site has the other frame, it knows the hours in which the two differ. It now lists those (`store/src/disputes.rs`),
+and the loss ends once each has had a load that would have replaced the dropped value in one history. After that, both possible pasts lead to the same records.
+
+| other option | why not |
+|---|---|
+| Let any resend of the patient end the alarm | An export from before a lost correction would end it too. |
+| The ledger lists a site's runs, and a frame counts all their lower revisions as ancestors | A backup can be taken in the middle of a run, whose later revisions are then no ancestors. That trades a false alarm for a silent loss. |
+| The hubs give back every earlier seal of a patient whose frame is lost | It would close most gaps. But hubs cannot read seals, so they must keep or search one for every load, and a recovered ledger has only the last. We have not built it. |
+
+## What is left
+
+The alarm still sounds at first, because two pasts look alike. In both, the hubs' backup has revision 1 of run X, with a pulse of 250. The site's has revision 3 with a pulse of 85, and its only listed ancestor is revision 2, which it took from a seal.
+
+1. Run X loaded 250. Another run corrected that to 85, the disk was lost, and 85 was sent again. The site lacks nothing.
+2. Run W loaded 70, and the same correction, loss and resend followed. Then every node went back to the start, and run X loaded and confirmed 250. The site's backup is from the abandoned history, and lacks that row.
+
+The only trace of run W was in the frame that was lost. If no copy of revision 1 comes back either, the site cannot even know which hours its checksum covers, so a resend of other values proves nothing.
+That case still needs a write-off, and `tests/test_restored_copies.py` has its expected failure.
 
 Where both histories were sent an hour without a time, and the ledger is the earlier history's, only the site's clock shows that the rival came later. If that clock was set back too, the ledger's value stands without an alarm.

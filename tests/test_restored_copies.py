@@ -289,8 +289,37 @@ def test_a_backup_of_a_patient_who_was_wholly_written_off_is_reported(hospital: 
         assert not hospital.is_missing()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/which-hour-is-newer.md")
 def test_a_resend_ends_the_alarm_after_the_site_and_the_hub_went_back_to_before_a_loss(
+    hospital: Hospital,
+) -> None:
+    hospital.post(TABLE, WRONG + SECOND_HOUR)
+    hospital.back_up("old")
+    hospital.post(TABLE, RIGHT)
+    hospital.restore(None, DATA, MIRROR)
+    hospital.post(TABLE, RIGHT + SECOND_HOUR)
+    hospital.restore("old", DATA, LEDGER)
+    hospital.post(TABLE, SECOND_HOUR)
+    hospital.restore(None)
+    assert hospital.is_missing()
+    hospital.post(TABLE, RIGHT)
+    assert not hospital.is_missing()
+    hospital.restore(None)
+    assert not hospital.is_missing()
+
+
+def test_only_a_resend_that_is_newer_than_a_dropped_correction_ends_its_alarm(hospital: Hospital) -> None:
+    hospital.post(TABLE, "p,e,1,70,0\n")
+    abandon(hospital, TABLE, RIGHT)
+    hospital.post(TABLE, WRONG)
+    hospital.restore("abandoned", DATA, LEDGER)
+    hospital.post(dated(1), RIGHT)
+    assert hospital.is_missing()
+    hospital.post(TABLE, RIGHT)
+    assert not hospital.is_missing()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/which-hour-is-newer.md")
+def test_a_resend_ends_the_alarm_although_no_copy_has_the_rows_that_the_restored_hub_expects(
     hospital: Hospital,
 ) -> None:
     hospital.post(TABLE, WRONG)
@@ -298,6 +327,8 @@ def test_a_resend_ends_the_alarm_after_the_site_and_the_hub_went_back_to_before_
     hospital.post(TABLE, RIGHT)
     hospital.restore(None, DATA, MIRROR)
     hospital.post(TABLE, RIGHT)
-    hospital.restore("old", DATA, LEDGER)
+    hospital.net.close()
+    hospital.put_back("old", DATA, LEDGER)
+    hospital.restore(None, f"{DATA}/records")
     hospital.post(TABLE, RIGHT)
     assert not hospital.is_missing()

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use tamsin_records::{Day, MEASUREMENT_COUNT, Row};
 
 use crate::chart::Chart;
+use crate::disputes::Disputes;
 use crate::join::SinceLoss;
 use crate::likeness::Likeness;
 use crate::sendings::StaySendings;
@@ -36,6 +37,8 @@ pub struct History {
     /// The stays and hours that came back with an old copy, and that no load has sent since. They
     /// are kept only while records count as missing.
     pub unvouched: BTreeSet<(u128, u32)>,
+    /// Kept only while records count as missing.
+    pub disputes: Disputes,
     /// The likeness of each stay that has one.
     pub(crate) likenesses: BTreeMap<u128, Likeness>,
     /// The date of admission of each stay that was sent with one.

@@ -64,6 +64,7 @@ impl Chart {
         for &sent in sent {
             self.just_sent.push((encounter, sent));
             self.history.unvouched.remove(&(encounter, sent.hour));
+            self.history.disputes.note_sent(encounter, sent);
         }
         if let Some(mut since) = self.history.since_loss.take() {
             let hours = since.hours.entry(encounter).or_default();

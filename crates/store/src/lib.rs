@@ -23,6 +23,7 @@
 
 mod chart;
 mod disk;
+mod disputes;
 mod error;
 mod folders;
 mod frame;
@@ -45,6 +46,7 @@ mod writer;
 
 pub use chart::Chart;
 pub use disk::{Disk, SystemDisk};
+pub use disputes::Disputes;
 pub use error::Error;
 pub use folders::{Extent, Folders, SegmentId};
 pub use frame::{Frame, Summary};

@@ -161,6 +161,12 @@ impl Chart {
         }
     }
 
+    /// Whether the last load of an hour stated a time.
+    pub(crate) fn was_sent_with_time(&self, encounter: u128, hour: u32) -> bool {
+        self.sending(encounter, hour)
+            .is_some_and(|last| last.as_of_ms.is_some())
+    }
+
     fn sending(&self, encounter: u128, hour: u32) -> Option<Sending> {
         self.history.sendings.get(&encounter)?.0.get(&hour).copied()
     }

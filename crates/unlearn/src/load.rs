@@ -266,6 +266,7 @@ impl Loader {
         let (after, write_off) = (chart.hashes(secret), mode == LoadMode::WriteOff);
         let is_unvouched = |row: &RowHash| chart.history.unvouched.contains(&(row.stay, row.hour));
         let unvouched = Vec::from_iter(after.iter().copied().filter(is_unvouched));
+        let settled = chart.history.disputes.take_settled();
         let notes = Load {
             run: self.run,
             confirmed: confirmed.cloned(),
@@ -277,6 +278,7 @@ impl Loader {
             lists_more_hours: chart.history.since_loss != history.since_loss,
             has_hours_new_to_run: chart.has_hours_new_to(self.run),
             disputed: &stored.disputed,
+            settled: &settled,
             unvouched: &unvouched,
             missed: chart.history.since_loss.as_ref().map(|since| &since.missed),
             write_off,
@@ -286,6 +288,7 @@ impl Loader {
         if !notes.0.has_lost() {
             chart.history.since_loss = None;
             chart.history.unvouched.clear();
+            chart.history.disputes = Default::default();
         }
         // A frame that is only old stays as it is, so that a newer one which turns up later still
         // descends from it.

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 
-use tamsin_protocol::holding::{Corrections, RowHash};
+use tamsin_protocol::holding::{Checksum, Corrections, RowHash};
 use tamsin_protocol::{Holding, Pseudonym};
-use tamsin_store::{Chart, Frame, Held, Secret, SinceLoss};
+use tamsin_store::{Chart, Disputes, Frame, Held, Secret, SinceLoss};
 
 use crate::error::Error;
 use crate::resources::Resources;
@@ -75,12 +75,17 @@ impl Stored {
         }
         stored.disputed.sort_by_key(|row| (row.stay, row.hour));
         stored.disputed.dedup_by_key(|row| (row.stay, row.hour));
+        if !stored.disputed.is_empty() {
+            let loss = Checksum::of(&stored.disputed);
+            stored.chart.history.disputes.add_loss(loss);
+        }
         Ok(stored)
     }
 
     /// Loads were `confirmed` of which the leading frame, whose holding is `own`, has no notes.
     fn note_missed_loads(&mut self, own: &Holding, confirmed: &Holding) {
         self.chart.history.since_loss = None;
+        self.chart.history.disputes = Disputes::default();
         self.chart.assume_all_sent_up_to(confirmed.stamp());
         if may_be_ancestor(own, confirmed) {
             self.chart.history.unvouched = self.chart.hours().collect();
@@ -107,9 +112,19 @@ impl Stored {
                 let disputed = self.chart.adopt_newer_hours(newest, &chart, &holding);
                 let is_disputed = |row: &RowHash| disputed.contains(&(row.stay, row.hour));
                 let rows = chart.hashes(secret).into_iter();
-                self.disputed.extend(rows.filter(is_disputed));
+                let rows = Vec::from_iter(rows.filter(is_disputed));
+                self.chart.history.disputes.add_rows(&chart, &rows);
+                self.disputed.extend(rows);
             }
             self.chart.fill_from(&chart);
+            if let Some(loss) = newest.loss_of(&holding) {
+                let kept =
+                    BTreeSet::from_iter(self.chart.hashes(secret).iter().map(|row| row.hash));
+                let mut dropped = chart.hashes(secret);
+                dropped.retain(|row| !kept.contains(&row.hash));
+                self.chart.history.disputes.add_rows(&chart, &dropped);
+                self.chart.history.disputes.add_loss(loss);
+            }
             if may_be_ancestor(&holding, newest) && !is_loss_unexplained {
                 let added = &BTreeSet::from_iter(self.chart.hours()) - &earlier_hours;
                 self.chart.history.unvouched.extend(added);

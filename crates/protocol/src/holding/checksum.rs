@@ -33,15 +33,17 @@ pub struct RowHash {
     pub hash: u128,
 }
 
+/// Stands for a set of rows, in a fixed size.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Checksum {
-    pub sum: u128,
+pub struct Checksum {
+    pub(super) sum: u128,
     /// A Bloom filter of the hours at which the set begins or ends, in each stay.
-    pub edges: u64,
-    pub rows: u32,
+    pub(super) edges: u64,
+    pub(super) rows: u32,
 }
 
 impl Checksum {
+    /// The checksum of `rows`, which are in order of stay and hour.
     pub fn of(rows: &[RowHash]) -> Self {
         let runs = || rows.chunk_by(|a, b| a.stay == b.stay && a.hour + 1 == b.hour);
         let ends =
@@ -58,13 +60,13 @@ impl Checksum {
         }
     }
 
-    pub fn has_rows(&self) -> bool {
+    pub(super) fn has_rows(&self) -> bool {
         self.rows > 0
     }
 
     /// Of both sets. A row that is in both drops out of the sum but is counted twice, so that such
     /// a checksum is never found.
-    pub fn join(self, other: Self) -> Self {
+    pub(super) fn join(self, other: Self) -> Self {
         Self {
             sum: self.sum ^ other.sum,
             edges: self.edges | other.edges,
@@ -73,12 +75,12 @@ impl Checksum {
     }
 
     /// Whether every row of the set is among `rows`, or was until one of the `corrections`.
-    pub fn is_among(&self, rows: &[RowHash], corrections: &[u128]) -> bool {
+    pub(super) fn is_among(&self, rows: &[RowHash], corrections: &[u128]) -> bool {
         self.find_among(rows, corrections).is_some()
     }
 
     /// If it is, says of each of `rows` whether it is in the set.
-    pub fn find_among(&self, rows: &[RowHash], corrections: &[u128]) -> Option<Vec<bool>> {
+    pub(super) fn find_among(&self, rows: &[RowHash], corrections: &[u128]) -> Option<Vec<bool>> {
         if self.sum == sum(rows) && self.rows as usize == rows.len() {
             return Some(vec![true; rows.len()]);
         }

@@ -22,8 +22,7 @@ mod tests;
 use std::collections::BTreeSet;
 
 pub use ancestry::{Ancestors, Stamp};
-use checksum::Checksum;
-pub use checksum::RowHash;
+pub use checksum::{Checksum, RowHash};
 pub use seal::Seal;
 use serde::{Deserialize, Serialize};
 
@@ -86,6 +85,8 @@ pub struct Load<'a> {
     /// Rows of the `joined` frames that were not merged in, although they may be the newer ones. They
     /// count as lost.
     pub disputed: &'a [RowHash],
+    /// Lost checksums of whose rows each is held, or has been replaced by a later load.
+    pub settled: &'a [Checksum],
     /// Those of `after` that came back with an old copy, and that no load has sent since.
     pub unvouched: &'a [RowHash],
     /// What had been confirmed when that copy came back, unless another frame has shown its rows.
@@ -109,6 +110,7 @@ impl Load<'_> {
 
         let is_back = |sum: &Checksum| {
             self.found.is_some_and(|found| found.held == *sum)
+                || self.settled.contains(sum)
                 || sum.is_among(self.before, &[])
                 || sum.is_among(self.after, &corrections)
         };
@@ -273,6 +275,11 @@ impl Holding {
     /// Whether it knows of acknowledged records that it does not hold.
     pub fn has_lost(&self) -> bool {
         self.lost.iter().any(Checksum::has_rows)
+    }
+
+    /// The checksum of all that `other` holds, if this holding notes just that as lost.
+    pub fn loss_of(&self, other: &Self) -> Option<Checksum> {
+        self.losses().find(|&sum| sum == other.held)
     }
 
     fn losses(&self) -> impl Iterator<Item = Checksum> {
