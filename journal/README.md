@@ -162,14 +162,12 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 
 - [Without a base, a storm's fence waits for members](members-travel-apart.md#what-it-gained)
 - [The system `MRN` joined two hospitals' patients](fhir_local_system_name_joins_hospitals.md)
-- [Some carriers of a contested number get their drafts late](whose-number-is-it.md)
 - [A survey can overlook a loss after a removal](checking-the-changed-fault-tests.md#seeds-that-new-messages-led-onto-other-paths)
 - [A site that lacks nothing says `records_missing` after it and the hubs were restored](which-hour-is-newer.md#what-is-left)
 - [A recovery misses a longer lease](attack-on-leases-and-standbys.md#what-stays-open)
 - [A storm cost eleven points, in silence](storm_loses_accuracy_silently.md)
 - [An open erasure takes its lost steps again](which-times-stand.md#what-stays)
 - [Requests get 503 once half the hospitals have closed, and lookups while too few keepers are up](attack-on-the-keepers.md)
-- [A request that returned alone left its link as a draft](keepers.md#what-is-open)
 - [A hub's memory grew with every load](hub_growth.md)
 - [`records_missing` stayed true after a full resend](records_missing_never_clears.md)
 - [Which limits have no fix, and why?](limits-without-a-fix.md)

@@ -20,6 +20,7 @@ We considered judging approvals more strictly than requests. But a draft's previ
 The price of the first two fixes is a draft, in place of an erasure, for a true match of a chart that states too little.
 
 **What is left.** A chart whose link was withdrawn is set aside at once, but has a draft of its own only after the number is approved. Drafting it sooner would need a word that overrules the withdrawal, and other lists would stand again through that word.
+A [word of its own](whose-number-is-it.md#a-question-is-not-a-link) has since mended that.
 
 ## What held
 

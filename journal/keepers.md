@@ -69,9 +69,12 @@ Dropping copies early, and forgetting an absent site's lease, were not planted a
 
 We ran 24,000 new seeds that strike the keepers, from 100,400,000 on, and three failed. In two, a completion that a late holder had opened again was not sent to new keepers. Those pass now that a completion never changes.
 
-Seed 100,418,147 still fails. Two linked identifiers were asked for one after the other, without a quorum, and the ledger was lost. Only the later request returned, since the site with the earlier one was left out.
-The ledger notes that a link precedes a request only when the request erases its other end. So nothing showed the order, and the link became a draft. The README's known issue about such drafts covers it, but the simulator's model does not allow it.
-Later changes gave that seed another course, so the expected failure is now a script in `crates/protocol/tests/leader/doubts.rs`.
+Seed 100,418,147 was the third. Two linked identifiers were asked for one after the other, without a quorum, and the ledger was lost. Only the later request returned, since the site with the earlier one was left out.
+The ledger noted that a link precedes a request only when the request erased its other end. So nothing showed the order, and the link became a draft.
+Each request now notes that order for every link that it would follow alone, and inherits the numbers that a held-back request crosses on the way to it.
+Our first version noted it for all the person's links. Beyond a late link that is useless, and a test of 6,000 large persons then no longer fitted into two entries.
+Sending the earlier request along with the later one would have needed
+a change to every way in which a request is copied, whereas remarks already travel. Later changes gave that seed another course, so the tests are scripts in `doubts.rs` and `charts.rs` of `crates/protocol/tests/leader`.
 
 `tamsin-lab chaos --hubs 3 --duration 3m --seed 770105` has not been run to its end. It kept every promise through 13 kinds of fault and three recoveries, which took 100 to 200 s each on an overloaded machine.
 A run at d40d6cfb was stopped after 48 minutes, at a load of 100 to 380 on 32 cores. Its record has 8.9M requests, 122,956 erasures and 29 faults. It broke none of the promises that are judged as it goes; `recovers`, `traceable` and `twin` need the end, and have no verdict.

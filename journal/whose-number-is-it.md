@@ -32,7 +32,25 @@ Two details came from asking what an officer would do next.
 
 The pairs being ordinary late links was also a bug, which the check of promises found within the hour. If the drafted chart's own erasure was then asked for, its certificate named the erased stranger's hospital as a holder.
 A pair that only a hub has made now joins nobody into one person until an officer approves it. The first fix left out that exception, and [lost an addendum](attack-on-contested-numbers.md).
-A chart that arrives after the erasure, one whose link to the erased chart was withdrawn, and the carriers of a placeholder get no draft of their own while the number's waits. The preview of such a chart still counts the erased chart among its identifiers.
+
+## A question is not a link
+
+Three kinds of carrier still had no draft while the number's waited, which broke promise 67. An officer who cancelled the number's draft never saw them.
+
+| carrier | why it had none | now |
+|---|---|---|
+| It came after the erasure. | Only an erasure made pairs. | A chart that gains a number makes them too, whether it is the erased one or the other. So does a request that was lost or held back, when its person is written down. |
+| Its link to the erased chart was withdrawn. | A link cannot stand on a withdrawn pair, and a restoration would let other lists stand again. | The hub's question is a word of its own, `Questioned`, which neither yields to a withdrawal nor overrules it. |
+| Over 64 charts have the number. | We feared the number of drafts. | Each gets one. |
+
+Storing a question as a late link had needed an exception wherever links were read, and two were missing. A drafted chart's preview counted the erased stranger. And if both were erased,
+the stranger's records made the outcome `erased` for a chart that nobody had held. A question now joins its ends only once it is approved, as a carried number does only once it is crossed. Previews and outcomes count what is joined.
+
+We also considered deriving the drafts from the numbers, and writing nothing until an officer decides. That cannot overlook a carrier, but a draft's id, its place at a site and its receipts all hang on a written word.
+
+Placeholders are the price. The ledger keeps 65 carriers for each hospital, so the first erasure of one can make 26,000 drafts among 400 hospitals, and sets those charts aside. By our estimate that is 3 MB of ledger; we did not measure it.
+A storm would repeat that for every carrier that it erased, and use up a site's quota. So a chart that already waits because of a placeholder is asked about again only if both charts state a date of birth and do not contradict each other.
+Drafting only such matches from the start would be kinder to officers, but would weaken the promise.
 
 ## What no design can tell
 

@@ -66,6 +66,12 @@ pub struct ListMark {
 }
 
 impl ListMark {
+    /// The mark of every [question](LinkState::Questioned), which belongs to no sender's list.
+    pub(crate) const QUESTION: Self = Self {
+        hash: *b"ask?",
+        late: false,
+    };
+
     /// The [`hash`](Self::hash) of a list of these pseudonyms, whatever their order and repeats.
     pub fn hash_of(list: impl Iterator<Item = Pseudonym>) -> [u8; 4] {
         let sorted = BTreeSet::from_iter(list);
@@ -96,15 +102,21 @@ pub enum LinkState {
     /// One end is a chart that carries the other, or once did. Such a word is always
     /// [late](PatientLink::late), since it is only [evidence](crate::Evidence).
     Carried,
+    /// A hub asks whether two charts that share a number are one person, since one of them is erased.
+    /// The word is always [late](PatientLink::late), and stands until its own draft is cancelled. It
+    /// neither yields to a withdrawal of the pair nor overrules one.
+    Questioned,
 }
 
 impl PatientLink {
     /// Whether it says that the two ends are one person.
     pub fn holds(&self) -> bool {
-        matches!(
-            self.state,
-            LinkState::Made | LinkState::Restored | LinkState::Carried
-        )
+        !matches!(self.state, LinkState::Withdrawn | LinkState::Cancelled)
+    }
+
+    /// Whether it only suggests that the two ends are one person, and is nobody's statement that they are.
+    pub fn is_suggestion(&self) -> bool {
+        matches!(self.state, LinkState::Carried | LinkState::Questioned)
     }
 
     /// Whether its sender has caused its draft, rather than whoever asked for the erased end.

@@ -143,7 +143,7 @@ impl Charts {
             Event::Link(words) => {
                 for word in words {
                     match word.state {
-                        LinkState::Carried | LinkState::Made => {
+                        LinkState::Carried | LinkState::Questioned => {
                             _ = self.history.had.insert(word.ends)
                         }
                         LinkState::Cancelled => _ = self.history.cancelled.insert(word.ends),

@@ -32,7 +32,9 @@ const POSSIBLE: Order =
     |one, other| TRUE(one, other) || (REOPENS(one, other) && other.at.is_inverted_with(one.at));
 const REOPENS: Order = |one, other| match other.state {
     LinkState::Restored => one.is_retraction(),
-    LinkState::Made | LinkState::Carried => one.state == LinkState::Restored,
+    LinkState::Made | LinkState::Carried | LinkState::Questioned => {
+        one.state == LinkState::Restored
+    }
     LinkState::Withdrawn | LinkState::Cancelled => false,
 };
 
@@ -106,7 +108,9 @@ impl Word {
             restorations.any(|word| is_before(closed, word) && is_before(word, self))
         };
         let is_felled_by = |other: &Word| match (self.state, other.state) {
-            (_, LinkState::Carried) => unreachable!("charts have a model of their own"),
+            (_, LinkState::Carried | LinkState::Questioned) => {
+                unreachable!("charts have a model of their own")
+            }
             (_, Made | Restored) => false,
             (Restored, Cancelled) if other.list != self.list => false,
             (Restored, _) => !is_before(other, self),
@@ -423,7 +427,9 @@ impl Links {
             LinkState::Withdrawn => late,
             // A list that was taken back before has led to no erasure, whatever another list did.
             LinkState::Cancelled => (both - erased).is_empty() && is_joined && !was_taken_back,
-            LinkState::Made | LinkState::Restored | LinkState::Carried => false,
+            LinkState::Made | LinkState::Restored | LinkState::Carried | LinkState::Questioned => {
+                false
+            }
         };
         if word.at == at && is_too_late {
             return Err(LinkViolation::UndoesErasure(both));
@@ -432,7 +438,9 @@ impl Links {
         let is_overruled = |later: &Word| match later.state {
             LinkState::Cancelled => later.list == list && own.is_empty(),
             LinkState::Withdrawn => !is_joined,
-            LinkState::Made | LinkState::Restored | LinkState::Carried => false,
+            LinkState::Made | LinkState::Restored | LinkState::Carried | LinkState::Questioned => {
+                false
+            }
         };
         let has_returned = word.at != at && state == LinkState::Restored;
         let must_fall = has_returned && fresh.iter().any(is_overruled);

@@ -12,8 +12,8 @@ use serde::Deserialize;
 use tamsin_client::shapes::{DEADLINE_MS, Draft, DraftKind, Drafts, Receipts, Timestamp};
 use tamsin_office::{Action, Error, Event, List, ListStage, Patients};
 use tamsin_protocol::{
-    Answer, ErasureOrder, ErasureStatus, LinkRefusal, LinkState, ListMark, Position, Pseudonym,
-    Query, Tag, WaitingLink,
+    Answer, ErasureOrder, ErasureStatus, LinkRefusal, ListMark, Position, Pseudonym, Query, Tag,
+    WaitingLink,
 };
 use utoipa::IntoParams;
 
@@ -264,10 +264,7 @@ async fn approve_links(
 /// split gives no such assurance, since erasing any of its parts adds to the same draft.
 fn is_whole_list(links: &[WaitingLink]) -> bool {
     // A chart's numbers are no list. Its draft cannot have grown while only one identifier waits in it.
-    if links
-        .iter()
-        .all(|each| each.link.state == LinkState::Carried)
-    {
+    if links.iter().all(|each| each.link.is_suggestion()) {
         return waiting_ends(links).len() == 1;
     }
     let erased = links.iter().map(|each| each.erased).unique().count();

@@ -1,6 +1,6 @@
 //! Writing down what charts assert, and what an erasure makes of it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 
@@ -27,10 +27,15 @@ impl<'a> EntryBuilder<'a> {
         charts: &[Assertion],
     ) -> Result<LinkReply, Reply> {
         let (mut attempt, mut reply) = (self.attempt(), LinkReply::default());
+        let mut newcomers = BTreeMap::<Pseudonym, BTreeSet<Pseudonym>>::new();
         for (row, assertion) in charts.iter().enumerate() {
             let chart = assertion.chart.identifier.pseudonym;
             let position = self.next_position();
-            self.assert_chart(&mut attempt, &mut reply, sender, (row, assertion), position);
+            let gained =
+                self.assert_chart(&mut attempt, &mut reply, sender, (row, assertion), position);
+            for number in gained {
+                newcomers.entry(number).or_default().insert(chart);
+            }
             if assertion.others.len() >= PERSON_IDENTIFIERS_MAX
                 || attempt.graph.numbers_of(chart).count() > NUMBERS_EVER_MAX
             {
@@ -46,6 +51,14 @@ impl<'a> EntryBuilder<'a> {
             rows.dedup();
         }
         self.commit_links(quotas, sender.author.site, attempt, Purpose::Load)?;
+        for (number, charts) in newcomers {
+            let rivals = self.late_rivals(number, &charts);
+            self.draft_rivals(sender.author, rivals);
+        }
+        for assertion in charts {
+            let chart = assertion.chart.identifier.pseudonym;
+            reply.links.extend(self.questions_about(chart));
+        }
         Ok(reply)
     }
 
@@ -68,6 +81,7 @@ impl<'a> EntryBuilder<'a> {
         .collect()
     }
 
+    /// Returns the numbers that the chart did not carry before.
     fn assert_chart(
         &self,
         attempt: &mut Attempt<'a>,
@@ -75,7 +89,7 @@ impl<'a> EntryBuilder<'a> {
         sender: Sender,
         (row, assertion): (usize, &Assertion),
         position: Position,
-    ) {
+    ) -> Vec<Pseudonym> {
         let chart = assertion.chart.identifier.pseudonym;
         let hospital = self.state.governance().original(sender.author.site);
         let mut earlier = self.said_by(attempt, sender, chart);
@@ -84,8 +98,9 @@ impl<'a> EntryBuilder<'a> {
         let updated_s = assertion.updated_s.filter(|&updated_s| updated_s <= now_s);
         let known_s = earlier.get(&chart).and_then(|own| own.updated_s);
         if updated_s.is_some() && updated_s < known_s {
-            return;
+            return Vec::new();
         }
+        let mut gained = Vec::new();
         let is_erased = self.is_erased(chart);
         let mut note = |attempt: &mut Attempt, number, before: Option<Evidence>, new: Evidence| {
             // A feed that repeats what an admin has said takes nothing from its weight.
@@ -140,7 +155,8 @@ impl<'a> EntryBuilder<'a> {
             note(attempt, number, before, evidence);
             if number != chart {
                 let word = self.carried_word(sender, [&assertion.chart, asserted], position);
-                let pair = attempt.graph.pair(word.ends);
+                gained.extend((!was_carried).then_some(number));
+                let pair = attempt.graph.pair(word.ends).without_question();
                 if pair.carried().is_none() && !pair.bars(word) {
                     attempt.say(word);
                 }
@@ -161,6 +177,7 @@ impl<'a> EntryBuilder<'a> {
                 );
             }
         }
+        gained
     }
 
     /// The words of one chart share a list and a position, so that they make one draft.
@@ -202,7 +219,7 @@ impl<'a> EntryBuilder<'a> {
                     .is_same_hospital(word.author.site, sender.author.site)
         };
         for (number, Evidence { relation, .. }) in self.said_by(attempt, sender, chart) {
-            let pair = attempt.graph.pair(ends(chart, number));
+            let pair = attempt.graph.pair(ends(chart, number)).without_question();
             reply.asserted.push(ends(chart, number));
             reply.links.extend(pair.carried());
             // Once a number's draft is cancelled, the chart may well go on carrying it, as a twin's does.
@@ -220,15 +237,39 @@ impl<'a> EntryBuilder<'a> {
     /// If `order` approves the draft of a chart or of its number, notes that the two ends are one
     /// person, since no link says so. Returns how many remarks that took.
     pub(super) fn note_approval(&mut self, order: &ErasureOrder, request: Position) -> usize {
-        let is_no_link = |word: &&PatientLink| {
-            word.state == LinkState::Carried || self.links.pair(word.ends).is_question()
-        };
-        let Some(&PatientLink { ends, .. }) = order.approves.as_deref().filter(is_no_link) else {
+        let approved = order.approves.as_deref();
+        let Some(&PatientLink { ends, .. }) = approved.filter(|word| word.is_suggestion()) else {
             return 0;
         };
         let remark = Remark::Crossed { request };
         self.restore_links(vec![PairRemark { ends, remark }], Vec::new());
         1
+    }
+
+    /// The pairs that earlier requests cross, if they are held back and have yet to take `asked` with
+    /// them. A request for `asked` crosses those too, since it may be the only one to survive the ledger.
+    pub(super) fn crossed_on_the_way_to(&self, asked: Pseudonym) -> BTreeSet<[Pseudonym; 2]> {
+        let mut all = BTreeSet::new();
+        let person = self.links.person(asked).into_iter();
+        let earlier = person.filter_map(|id| {
+            let written = || self.state.erasures().request_for(id);
+            self.erasing.get(&id).copied().or_else(written)
+        });
+        for request in earlier.filter(|request| !request.reviewed) {
+            let mut crossed = Vec::new();
+            let reached = self.links.walk(request.pseudonym, |from, to| {
+                let pair = self.links.pair(ends(from, to));
+                let is_followed = pair.is_followed_at(request.position);
+                if is_followed && pair.is_chosen_by(request.position) {
+                    crossed.push(ends(from, to));
+                }
+                is_followed
+            });
+            if reached.contains(&asked) {
+                all.extend(crossed);
+            }
+        }
+        all
     }
 
     /// Notes that the request at `position` follows the pairs of `crossing`, as far as its review

@@ -3,41 +3,67 @@
 //!
 //! A pair is a draft while exactly one of its ends is erased. That shows no other carrier of a number
 //! that was spared, and none whose draft was cancelled in another patient's erasure.
+//! So the leader pairs each such chart with the erased one, in a [question](LinkState::Questioned).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use itertools::Itertools;
+use itertools::{Itertools, iproduct};
 
 use super::entry_builder::EntryBuilder;
-use crate::state::{Pair, ends};
+use crate::state::ends;
 use crate::{
-    Author, CARRIERS_MAX, Identifier, LinkState, PairRemark, PatientLink, Pseudonym, Relation,
-    Remark, SiteId,
+    Author, CARRIERS_MAX, LinkState, ListMark, PairRemark, PatientLink, Pseudonym, Relation, Remark,
 };
 
-/// Two charts that carry one number, of which a request erases only the first.
+/// Two charts that have one number, of which only one is erased.
 pub(super) struct Rivals {
-    charts: [Identifier; 2],
-    number: Pseudonym,
-    /// The site that sent the second chart.
-    site: SiteId,
+    pub(super) number: Pseudonym,
+    /// The word on the erased chart's pair with the number.
+    erased: PatientLink,
+    /// The word on the other chart's pair with the number.
+    spared: PatientLink,
+    /// Whether more than [`CARRIERS_MAX`] charts have the number.
+    is_placeholder: bool,
 }
 
-/// Whether a pair with one erased end is a draft, or was one that an officer has cancelled. A link
-/// that was withdrawn before the erasure has put no question to anybody.
-fn has_been_draft(pair: &Pair) -> bool {
-    let is_decision =
-        |word: &PatientLink| word.state == LinkState::Cancelled && !pair.is_limited(word);
-    let mut retractions = pair.words().iter().filter(|word| !word.holds());
-    pair.summary()
-        .is_some_and(|word| word.holds() || retractions.all(is_decision))
+impl Rivals {
+    /// The erased chart, and then the spared one.
+    fn charts(&self) -> [Pseudonym; 2] {
+        [self.erased, self.spared].map(|word| word.other_end(self.number).pseudonym)
+    }
 }
 
 impl EntryBuilder<'_> {
-    /// The other charts with those numbers of `person` that the erasure spares. A placeholder has
-    /// only its own draft.
+    fn carried(&self, chart: Pseudonym, number: Pseudonym) -> Option<PatientLink> {
+        self.links.pair(ends(chart, number)).carried()
+    }
+
+    /// Every chart that has ever had `number`.
+    fn charts_with(&self, number: Pseudonym) -> impl Iterator<Item = Pseudonym> {
+        self.links.charts_with(number).map(|(_, chart, _)| chart)
+    }
+
+    /// Pairs the word of an `erased` chart on `number` with each of the `spared` charts' words on it.
+    fn pair_up(
+        &self,
+        number: Pseudonym,
+        erased: Option<PatientLink>,
+        spared: impl Iterator<Item = PatientLink>,
+    ) -> impl Iterator<Item = Rivals> {
+        let is_placeholder = self.charts_with(number).nth(CARRIERS_MAX).is_some();
+        let rivals = spared
+            .cartesian_product(erased)
+            .map(move |(spared, erased)| Rivals {
+                number,
+                erased,
+                spared,
+                is_placeholder,
+            });
+        rivals.filter(|rivals| !self.is_one_draft_enough(rivals))
+    }
+
+    /// The other charts with those numbers of `person` that the erasure spares.
     pub(super) fn rivals_of(&self, person: &BTreeSet<Pseudonym>) -> Vec<Rivals> {
-        let carried = |chart, number| self.links.pair(ends(chart, number)).carried();
         let asserted = person
             .iter()
             .flat_map(|&chart| self.links.asserted_by(chart));
@@ -49,86 +75,154 @@ impl EntryBuilder<'_> {
         let mut rivals = Vec::new();
         for own in spared.unique_by(|own| own.number) {
             let number = own.number;
-            let others = self.links.charts_with(number).map(|(_, chart, _)| chart);
-            let others = others.take(CARRIERS_MAX + 1).collect_vec();
-            if others.len() > CARRIERS_MAX {
-                continue;
-            }
-            let others = others.into_iter().filter(|chart| !person.contains(chart));
-            let words = others.filter_map(|chart| carried(chart, number));
-            for (other, own) in words.cartesian_product(carried(own.chart, number)) {
-                rivals.push(Rivals {
-                    charts: [own.other_end(number), other.other_end(number)],
-                    number,
-                    site: other.author.site,
-                });
-            }
+            let others = self
+                .charts_with(number)
+                .filter(|chart| !person.contains(chart));
+            let words = others.filter_map(|chart| self.carried(chart, number));
+            rivals.extend(self.pair_up(number, self.carried(own.chart, number), words));
         }
         rivals
     }
 
-    /// Gives each of these charts a draft. An approval only continues an earlier erasure, and so
-    /// does not ask again about a chart that has had a draft in that one.
-    pub(super) fn draft_rivals(&mut self, author: Author, rivals: Vec<Rivals>, is_approval: bool) {
-        let mut drafted = BTreeSet::new();
-        for Rivals {
-            charts,
-            number,
-            site,
-        } in rivals
-        {
-            let other = charts[1].pseudonym;
-            let is_settled = self.is_erased(other)
-                || self.is_erased(number)
-                || is_approval && self.has_had_draft(other, number);
-            if !is_settled && drafted.insert(other) {
-                self.draft(author, charts, site);
+    /// The rivals that arise as `newcomers` gain `number`. A newcomer may be the erased chart or the
+    /// spared one.
+    pub(super) fn late_rivals(
+        &self,
+        number: Pseudonym,
+        newcomers: &BTreeSet<Pseudonym>,
+    ) -> Vec<Rivals> {
+        let erased = self
+            .links
+            .charts_with(number)
+            .filter(|&(_, chart, relation)| relation != Relation::Former && self.is_erased(chart));
+        let mut rivals = Vec::new();
+        for (_, erased, _) in erased {
+            // The pairs of an erased number are drafts themselves.
+            if self.is_erased(number) || !self.state.held_back(&[number]).is_empty() {
+                break;
             }
+            let others = match newcomers.contains(&erased) {
+                true => self.charts_with(number).collect(),
+                false => newcomers.clone(),
+            };
+            let words = others
+                .into_iter()
+                .filter_map(|chart| self.carried(chart, number));
+            rivals.extend(self.pair_up(number, self.carried(erased, number), words));
+        }
+        rivals
+    }
+
+    /// The questions in which `chart` waits.
+    pub(super) fn questions_about(&self, chart: Pseudonym) -> impl Iterator<Item = PatientLink> {
+        let others = self.links.neighbours(chart);
+        let erased = others.filter(move |&other| self.is_erased(other) && !self.is_erased(chart));
+        erased.filter_map(move |other| {
+            let pair = self.links.pair(ends(chart, other));
+            pair.lists()
+                .find(|word| word.state == LinkState::Questioned)
+        })
+    }
+
+    /// Thousands of charts may have one placeholder, and a draft for every two of them would fill the
+    /// ledger. So a chart that waits because of it gets a further draft only for a likely match.
+    fn is_one_draft_enough(&self, rivals: &Rivals) -> bool {
+        let ([erased, spared], number) = (rivals.charts(), rivals.number);
+        let is_of_number = |question: PatientLink| {
+            let earlier = question.other_end(spared).pseudonym;
+            self.links.get(ends(earlier, number)).is_some()
+        };
+        let dated_traits = |chart| {
+            let said = self.links.said_of(chart, number).into_iter();
+            said.map(|carrier| carrier.evidence.traits)
+                .filter(|traits| traits.has_birth_date())
+        };
+        rivals.is_placeholder
+            && self.questions_about(spared).any(is_of_number)
+            && iproduct!(dated_traits(erased), dated_traits(spared))
+                .all(|(one, other)| one.contradict(other))
+    }
+
+    /// Gives each spared chart a draft, unless it has had one for the same number and the same erased
+    /// person. The draft is also shown at the site that sent the chart.
+    pub(super) fn draft_rivals(&mut self, author: Author, all: Vec<Rivals>) {
+        let (mut remarks, mut words) = (Vec::new(), Vec::new());
+        let (mut persons, mut drafted) = (BTreeMap::new(), BTreeSet::new());
+        for rivals in all {
+            let ([erased, spared], number) = (rivals.charts(), rivals.number);
+            let person = persons
+                .entry(erased)
+                .or_insert_with(|| self.links.walk(erased, |_, to| self.is_erased(to)));
+            let was_asked = |&member: &Pseudonym| {
+                self.has_had_draft(spared, member) && self.links.get(ends(member, number)).is_some()
+            };
+            let is_settled = self.is_erased(spared)
+                || person.iter().any(was_asked)
+                || self.is_one_draft_enough(&rivals);
+            if is_settled || !drafted.insert((spared, person.first().copied())) {
+                continue;
+            }
+            let charts = [rivals.erased, rivals.spared].map(|word| word.other_end(number));
+            for link @ PatientLink { ends, .. } in self.links_in(&charts, author) {
+                let (state, list) = (LinkState::Questioned, ListMark::QUESTION);
+                let site = rivals.spared.author.site;
+                let remark = Remark::Repeated {
+                    list: list.hash,
+                    site,
+                };
+                remarks.push(PairRemark { ends, remark });
+                words.push(PatientLink {
+                    state,
+                    list,
+                    ..link
+                });
+            }
+        }
+        if !words.is_empty() {
+            self.restore_links(remarks, words);
         }
     }
 
-    /// Whether `chart` has been in a draft with an erased chart that still carries `number`.
-    fn has_had_draft(&self, chart: Pseudonym, number: Pseudonym) -> bool {
-        let mut carriers = self.links.charts_with(number).take(CARRIERS_MAX);
-        carriers.any(|(_, other, _)| {
-            self.is_erased(other)
-                && has_been_draft(&self.links.pair(ends(chart, other)))
-                && self.links.pair(ends(other, number)).carried().is_some()
-        })
+    /// Whether `chart` waits in a draft with `erased`, or an officer has cancelled such a draft. A link
+    /// that was taken back before the erasure has put no question to anybody.
+    fn has_had_draft(&self, chart: Pseudonym, erased: Pseudonym) -> bool {
+        let pair = self.links.pair(ends(chart, erased));
+        let follows_erasure = |word: &PatientLink| {
+            let erasure = self.state.erasures().get(erased);
+            erasure.is_some_and(|erasure| erasure.position.precedes(word.position))
+        };
+        let is_decision = |word: &PatientLink| {
+            word.state == LinkState::Cancelled
+                && (word.list == ListMark::QUESTION
+                    || follows_erasure(word) && !pair.is_limited(word))
+        };
+        pair.standing().next().is_some() || pair.words().iter().any(is_decision)
     }
 
     /// An officer has decided that `number` was the erased person's. The charts that have had drafts
     /// of their own are parted from it, so that nobody is asked about them twice.
     pub(super) fn settle_number(&mut self, author: Author, number: Pseudonym) {
-        let charts = self.links.charts_with(number).take(CARRIERS_MAX);
-        let asked = charts
-            .filter(|&(_, chart, _)| !self.is_erased(chart) && self.has_had_draft(chart, number));
-        let words =
-            asked.filter_map(|(_, chart, _)| self.links.pair(ends(chart, number)).carried());
-        for word in words.collect_vec() {
-            let cancelled = PatientLink {
-                state: LinkState::Cancelled,
-                seconded: self.links.pair(word.ends).has_other_list(&word),
-                author,
-                position: self.next_position(),
-                ..word
-            };
-            self.restore_links(Vec::new(), vec![cancelled]);
-        }
-    }
-
-    /// Asks whether two charts are one person, unless something has been said of them already. The
-    /// draft is also shown at `site`.
-    fn draft(&mut self, author: Author, charts: [Identifier; 2], site: SiteId) {
-        for mut word in self.links_in(&charts, author) {
-            if self.links.get(word.ends).is_none() {
-                // No erasure may follow it, and nobody has said that the two are one person.
-                (word.late, word.list.late) = (true, false);
-                let (ends, list) = (word.ends, word.list.hash);
-                let remark = Remark::Repeated { list, site };
-                self.restore_links(vec![PairRemark { ends, remark }], vec![word]);
+        let carriers = self
+            .charts_with(number)
+            .filter_map(|chart| Some((chart, self.carried(chart, number)?)));
+        let (erased, spared): (Vec<_>, Vec<_>) =
+            carriers.partition(|&(chart, _)| self.is_erased(chart));
+        let mut cancellations = Vec::new();
+        for (chart, word) in spared {
+            if erased
+                .iter()
+                .any(|&(other, _)| self.has_had_draft(chart, other))
+            {
+                cancellations.push(PatientLink {
+                    state: LinkState::Cancelled,
+                    seconded: self.links.pair(word.ends).has_other_list(&word),
+                    author,
+                    position: self.next_position(),
+                    ..word
+                });
             }
         }
+        self.restore_links(Vec::new(), cancellations);
     }
 
     /// `person` has just been erased at their own request. If another patient's erasure had taken one
@@ -153,29 +247,11 @@ impl EntryBuilder<'_> {
                 let word = self.links.get(ends(chart, number));
                 word.filter(|word| word.state != LinkState::Withdrawn)
             };
-            let others = self
-                .links
-                .charts_with(number)
-                .take(CARRIERS_MAX)
-                .map(|(_, other, _)| other);
-            let others = others
-                .filter(|&other| !self.is_erased(other))
-                .filter_map(word_of);
-            for (other, own) in others.cartesian_product(word_of(chart)) {
-                if !own.holds() || !other.holds() {
-                    spared.push((
-                        [own.other_end(number), other.other_end(number)],
-                        other.author.site,
-                    ));
-                }
-            }
+            let others = self.charts_with(number).filter_map(word_of);
+            let rivals = self.pair_up(number, word_of(chart), others);
+            spared.extend(rivals.filter(|rivals| !rivals.erased.holds() || !rivals.spared.holds()));
         }
-        for (charts, site) in spared
-            .into_iter()
-            .unique_by(|([_, other], _)| other.pseudonym)
-        {
-            self.draft(author, charts, site);
-        }
+        self.draft_rivals(author, spared);
     }
 
     /// Somebody asks for the first time for a number that another patient's erasure took along. A

@@ -157,9 +157,14 @@ impl EntryBuilder<'_> {
                         erased_with: None,
                     };
                     let is_erased = |id| self.request_for(&batch, id).is_some();
-                    let crossing = self
-                        .state
-                        .crossing(&self.links, order.pseudonym, &is_erased);
+                    let mut crossing =
+                        self.state
+                            .crossing(&self.links, order.pseudonym, &is_erased);
+                    if !may_follow && self.links.has_charts() {
+                        crossing
+                            .pairs
+                            .extend(self.crossed_on_the_way_to(order.pseudonym));
+                    }
                     batch.listed += self.note_crossing(order, position, crossing);
                     batch.listed += self.note_approval(order, position);
                     batch.open(request, Some(origin));
@@ -214,9 +219,11 @@ impl EntryBuilder<'_> {
             return Err(refusal);
         }
         self.restore_links(remarks, Vec::new());
-        for (order, rivals) in contested {
+        for (order, mut rivals) in contested {
             let name = order.requester;
-            self.draft_rivals(Author { site, name }, rivals, order.approves.is_some());
+            // A later order may have taken the number, whose own pairs are then the drafts.
+            rivals.retain(|rivals| !self.is_erased(rivals.number));
+            self.draft_rivals(Author { site, name }, rivals);
         }
         for order in orders.iter().filter(|order| order.approves.is_some()) {
             if self.is_erased(order.pseudonym) {
@@ -269,7 +276,7 @@ impl EntryBuilder<'_> {
         if self.state.erasures().get(start).is_none() {
             seen.insert(first.position, LogIndex::MAX);
         }
-        self.links.reach(start, |link, to| {
+        let person = self.links.reach(start, |link, to| {
             let from = link.other_end(to).pseudonym;
             let (cause, pair) = (request_for(batch, from), self.links.pair(link.ends));
             let seen = seen.entry(cause.position).or_default();
@@ -283,10 +290,7 @@ impl EntryBuilder<'_> {
                 let was_approved = pair.is_chosen_by(cause.position)
                     && other.position != cause.position
                     && other.position.precedes(cause.position);
-                if was_approved {
-                    return true;
-                }
-                return (was_known(first) || was_known(cause) || was_due) && !pair.is_question();
+                return was_approved || was_known(first) || was_known(cause) || was_due;
             }
             let was_shown = || taken_along.contains(&from) && reviewed.contains(&to);
             let follows = pair.is_surely_followed_at(cause.position, *seen)
@@ -306,7 +310,27 @@ impl EntryBuilder<'_> {
                 batch.open(request, self.origin_beyond(batch, from));
             }
             follows
-        })
+        });
+        // This request may return from a lost ledger without the person's other requests, and must
+        // then know by itself which of the links came before it.
+        let position = first.position;
+        if person
+            .iter()
+            .any(|&member| request_for(batch, member).position != position)
+        {
+            let seen = seen[&position];
+            self.links.walk(start, |from, to| {
+                let ends = ends(from, to);
+                let pair = self.links.pair(ends);
+                let follows = person.contains(&to) && pair.is_surely_followed_at(position, seen);
+                let remark = pair.remark_for_request(position, seen).filter(|_| follows);
+                batch
+                    .remarks
+                    .extend(remark.map(|remark| PairRemark { ends, remark }));
+                follows
+            });
+        }
+        person
     }
 
     /// Puts back those of `requests` that the ledger has lost. Their links are followed later, by
@@ -347,9 +371,13 @@ impl EntryBuilder<'_> {
             let person = self.follow_links(&mut batch, pseudonym, &[]);
             seen.extend(person.iter().copied());
             if may_follow || batch.requests.is_empty() {
+                let rivals = self.rivals_of(&person);
                 batch.add_person(person);
                 // No erasure waits for quota, and only links that were paid for lead here.
                 _ = self.commit(None, erasure.taken_at, batch, self.state.epoch() > 0);
+                // Charts may have come while the request was lost or held back.
+                let (site, name) = (erasure.asked_at, erasure.requester.unwrap_or_default());
+                self.draft_rivals(Author { site, name }, rivals);
             } else {
                 let taken = batch.requests.iter().map(|request| request.pseudonym);
                 held_back.add_holders(taken.flat_map(|id| erasures.waiting_for(id)));

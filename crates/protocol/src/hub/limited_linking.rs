@@ -28,7 +28,9 @@ impl EntryBuilder<'_> {
     /// hospital, so that a token can be replaced. Earlier releases marked no list as limited, so
     /// theirs go by the sender's name.
     fn is_own_list(&self, Sender { author, .. }: Sender, pair: &Pair, word: PatientLink) -> bool {
-        if word.state == LinkState::Carried {
+        if word.state == LinkState::Questioned {
+            return false;
+        } else if word.state == LinkState::Carried {
             return pair.evidence().all(|said| {
                 said.is_limited && self.state.is_same_hospital(said.hospital, author.site)
             });
@@ -56,7 +58,7 @@ impl EntryBuilder<'_> {
                 .crossing(graph, pseudonym, &|id| self.is_erased(id))
                 .pairs;
             return graph.reach_with_numbers(pseudonym, |link, _| {
-                link.state != LinkState::Carried || crossed.contains(&link.ends)
+                !link.is_suggestion() || crossed.contains(&link.ends)
             });
         }
         let is_ours = |site| self.state.is_same_hospital(site, sender.author.site);
@@ -82,9 +84,7 @@ impl EntryBuilder<'_> {
     ) -> Option<usize> {
         let counts = |from, to| {
             let pair = graph.pair(ends(from, to));
-            let mut words = pair
-                .standing()
-                .filter(|word| word.state != LinkState::Carried);
+            let mut words = pair.standing().filter(|word| !word.is_suggestion());
             words.any(|word| match sender.is_limited {
                 true => self.is_own_list(sender, &pair, word),
                 false => !pair.is_limited(&word) || self.is_own_list(sender, &pair, word),

@@ -7,7 +7,7 @@ use itertools::Itertools;
 use super::entry_builder::{EntryBuilder, LinkReply, Outcome, over_quota};
 use super::limited_linking::Sender;
 use super::quota::{OVERHEAD_BYTES, Purpose, Quotas};
-use crate::state::{Graph, ends};
+use crate::state::{Graph, Pair, ends};
 use crate::{
     Author, Event, Identifier, LinkAction, LinkChange, LinkRefusal, LinkState, ListMark, LogIndex,
     PairRemark, PatientLink, Pseudonym, Remark, Reply, SiteId, Tag, encoded_bytes,
@@ -156,7 +156,8 @@ impl<'a> EntryBuilder<'a> {
         let (mut attempt, mut reply) = (self.attempt(), LinkReply::default());
         for (row, list) in lists.iter().enumerate() {
             let mut links = self.links_in(list, author);
-            let pairs = Vec::from_iter(links.iter().map(|link| attempt.graph.pair(link.ends)));
+            let pairs = links.iter().map(|link| attempt.graph.pair(link.ends));
+            let pairs = pairs.map(Pair::without_question).collect_vec();
             if self.is_barred_only_by_other_feeds(sender, &links, &pairs) {
                 let hospital = self.state.governance().original(author.site);
                 for link in &mut links {

@@ -24,9 +24,9 @@ impl Pair {
             .find(|word| word.state == LinkState::Carried)
     }
 
-    /// Whether the pair is a link, or a number that some request has crossed.
+    /// Whether the pair is a link, or some request has crossed it or approved its draft.
     pub(super) fn joins(&self) -> bool {
-        self.standing().any(|word| word.state != LinkState::Carried)
+        self.standing().any(|word| !word.is_suggestion())
             || self
                 .remarks()
                 .any(|remark| matches!(remark, Remark::Crossed { .. }))

@@ -93,6 +93,9 @@ impl State {
     /// Whether the sender of a link or a chart may approve its draft without anybody looking at it. For
     /// a chart, that is only what the erasure would have crossed, had the chart come first.
     pub(crate) fn is_plain_match(&self, waiting: &WaitingLink) -> bool {
+        if waiting.link.state == LinkState::Questioned {
+            return false;
+        }
         let (graph, number) = (self.links.graph(), waiting.erased);
         let charts = graph.charts_with(number).take(CARRIERS_MAX);
         let held = charts.filter(|&(_, chart, relation)| {
@@ -347,7 +350,9 @@ impl<'a> Search<'a> {
     fn conflict(&self, one: &Carrier, other: &Carrier) -> bool {
         let are_parted = || {
             self.graph
-                .get(ends(one.chart, other.chart))
+                .pair(ends(one.chart, other.chart))
+                .without_question()
+                .summary()
                 .is_some_and(|link| !link.holds())
         };
         !is_merge(one, other)

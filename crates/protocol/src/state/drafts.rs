@@ -6,9 +6,7 @@
 use itertools::Itertools;
 
 use super::{Pair, State};
-use crate::{
-    LinkState, LogIndex, PairRemark, PatientLink, Position, Pseudonym, Remark, SiteId, WaitingLink,
-};
+use crate::{LogIndex, PairRemark, PatientLink, Position, Pseudonym, Remark, SiteId, WaitingLink};
 
 /// The rest are shown once these are approved or cancelled.
 const SHOWN_MAX: usize = 50_000;
@@ -145,7 +143,7 @@ impl State {
         // An earlier release noted that another list had named the pair, but not which. Such a
         // link is left for a person to decide, once either end is erased.
         // A chart that is not the erased person's keeps its other numbers.
-        let goes_with_list = |link: PatientLink| !link.seconded && link.state != LinkState::Carried;
+        let goes_with_list = |link: PatientLink| !link.seconded && !link.is_suggestion();
         let of_the_list =
             of_the_list.filter(|&link| goes_with_list(link) || self.as_waiting(link).is_some());
         of_the_list.unique_by(|link| link.ends).collect()

@@ -99,7 +99,7 @@ impl Links {
             match link.holds() {
                 true => self
                     .neighbours
-                    .insert(way, link.state != LinkState::Carried || pair.joins()),
+                    .insert(way, !link.is_suggestion() || pair.joins()),
                 false => self.neighbours.remove(way),
             }
         }
@@ -404,7 +404,7 @@ impl Graph<'_> {
     }
 
     /// The identifiers that are linked to `of`.
-    pub(super) fn neighbours(&self, of: Pseudonym) -> impl Iterator<Item = Pseudonym> {
+    pub(crate) fn neighbours(&self, of: Pseudonym) -> impl Iterator<Item = Pseudonym> {
         self.ways(of).map(|(to, _)| to)
     }
 
@@ -417,8 +417,7 @@ impl Graph<'_> {
         let unwritten = (!self.unwritten.is_empty()).then(|| self.unwritten.range(ways));
         let unwritten = unwritten.into_iter().flatten();
         let unwritten = unwritten.filter(|(_, link)| link.holds());
-        let joins =
-            |link: &PatientLink| link.state != LinkState::Carried || self.pairs[&link.ends].joins();
+        let joins = |link: &PatientLink| !link.is_suggestion() || self.pairs[&link.ends].joins();
         written.chain(unwritten.map(move |(&[_, to], link)| (to, joins(link))))
     }
 

@@ -6,7 +6,7 @@
 
 use itertools::Itertools;
 
-use crate::LinkState::{Cancelled, Carried, Made, Restored, Withdrawn};
+use crate::LinkState::{Cancelled, Carried, Made, Questioned, Restored, Withdrawn};
 use crate::{LogIndex, PatientLink, Position, Remark, SiteId};
 
 /// A pair takes no further list once it has this many words. A person who grows to the limit by one
@@ -125,7 +125,7 @@ impl Pair {
             (Made | Restored | Carried, Withdrawn) => {
                 !self.is_after(word, other) && !self.is_unopposed(word)
             }
-            (Made | Carried, Cancelled) => is_same_list(word, other),
+            (Made | Carried | Questioned, Cancelled) => is_same_list(word, other),
             (Withdrawn, Withdrawn) => {
                 word.position.precedes(other.position) && !self.is_outlasted(other)
             }
@@ -380,7 +380,8 @@ impl Pair {
                 })
         };
         let survives = |other: &PatientLink| match (word.state, other.state) {
-            (_, Made | Restored | Carried) => true,
+            (_, Made | Restored | Carried | Questioned) | (Questioned, Withdrawn) => true,
+            (Questioned, Cancelled) => !is_same_list(word, other),
             (Restored, Cancelled) => !is_same_list(word, other) || self.is_after(word, other),
             // Cancelling the last list closes the pair to new ones, as a withdrawal does.
             (_, Cancelled) => other.seconded || is_before(word, other) || was_restored_after(other),
@@ -413,10 +414,14 @@ impl Pair {
         self.is_unopposed(word) && self.stands(word, &earlier.collect_vec())
     }
 
-    /// The words that stand, and that no retraction contests.
+    /// The senders' words that stand, and that no retraction contests.
     pub(super) fn surely_standing(&self) -> impl Iterator<Item = &PatientLink> {
         let (words, retractions) = (self.words.iter(), self.retractions());
-        words.filter(move |word| self.stands(word, &retractions) && !self.may_be_retracted(word))
+        words.filter(move |word| {
+            word.state != Questioned
+                && self.stands(word, &retractions)
+                && !self.may_be_retracted(word)
+        })
     }
 
     /// The first word that stands for each list.
@@ -432,23 +437,21 @@ impl Pair {
     /// Whether another list stands than the one that `word` speaks of.
     pub(crate) fn has_other_list(&self, word: &PatientLink) -> bool {
         self.standing()
-            .any(|other| other.state != Carried && !is_same_list(&other, word))
+            .any(|other| !other.is_suggestion() && !is_same_list(&other, word))
     }
 
     /// The first word that stands, if possible one that was not late, or else the last withdrawal or cancellation.
     pub(crate) fn summary(&self) -> Option<PatientLink> {
         let first = self
             .standing()
-            .min_by_key(|word| (word.late, word.state == Carried));
+            .min_by_key(|word| (word.late, word.is_suggestion()));
         first.or_else(|| self.retractions().pop())
     }
 
-    /// Whether only a hub has paired the two, to ask an officer about charts that share a number.
-    /// Nobody has then said that they are one person. A sender's word is late only if its list is.
-    pub(crate) fn is_question(&self) -> bool {
-        let mut standing = self.words.iter().filter(|word| word.holds()).peekable();
-        standing.peek().is_some()
-            && standing.all(|word| word.state == Made && word.late && !word.list.late)
+    /// The pair as its senders and officers have left it, without a hub's [question](Questioned).
+    pub(crate) fn without_question(mut self) -> Self {
+        self.words.retain(|word| word.state != Questioned);
+        self
     }
 
     /// Whether the request at `request` was found to cross this pair, or has approved its draft.
@@ -459,7 +462,7 @@ impl Pair {
     /// Whether a list that stands had joined the two by `position`.
     pub(crate) fn holds_since(&self, position: Position) -> bool {
         self.standing()
-            .any(|word| word.state != Carried && word.position.precedes(position))
+            .any(|word| !word.is_suggestion() && word.position.precedes(position))
             || self.is_crossed_at(position)
     }
 

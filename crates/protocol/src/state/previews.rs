@@ -19,12 +19,14 @@ const PREVIEW_WORK_MAX: usize = 200_000;
 pub(super) struct Remainders<'a> {
     state: &'a State,
     found: BTreeMap<Pseudonym, Rc<Remainder>>,
+    /// The answers of [`Self::was_held`] so far.
+    held: BTreeMap<Pseudonym, bool>,
 }
 
 impl<'a> Remainders<'a> {
     pub(super) fn new(state: &'a State) -> Self {
-        let found = BTreeMap::new();
-        Self { state, found }
+        let (found, held) = Default::default();
+        Self { state, found, held }
     }
 
     /// What is left of the person beyond these `erased` identifiers.
@@ -37,8 +39,30 @@ impl<'a> Remainders<'a> {
         Remainder {
             drafts: first_few(parts.iter().flat_map(|part| part.drafts.clone())),
             unfinished: first_few(open.filter(|member| !own.contains(member))),
-            found: parts.iter().any(|part| part.found),
+            found: own.iter().any(|&pseudonym| self.was_held(pseudonym)),
         }
+    }
+
+    /// Whether `pseudonym` has links, and a hospital has held any erased identifier of its person. A
+    /// chart that merely shares a number with it may be a stranger's, and does not count.
+    fn was_held(&mut self, pseudonym: Pseudonym) -> bool {
+        if !self
+            .found
+            .get(&pseudonym)
+            .is_some_and(|around| around.found)
+        {
+            return false;
+        } else if let Some(&known) = self.held.get(&pseudonym) {
+            return known;
+        }
+        let (graph, erasures) = (self.state.links.graph(), &self.state.erasures);
+        let person = graph.walk(pseudonym, |_, to| erasures.get(to).is_some());
+        let was_held = person
+            .iter()
+            .any(|&member| erasures.attestations(member).next().is_some());
+        self.held
+            .extend(person.into_iter().map(|member| (member, was_held)));
+        was_held
     }
 
     /// The remainder of the erased identifiers that are joined to `pseudonym`, if it has any links.
@@ -125,7 +149,7 @@ impl State {
             .iter()
             .flat_map(|&end| self.links.neighbours(end))
             .count();
-        let person = self.links.graph().reach_with_numbers(asked, |link, to| {
+        let around = self.links.graph().reach_with_numbers(asked, |link, to| {
             let from = link.other_end(to).pseudonym;
             let leads_on =
                 !link.late && !bridges.contains(&link.ends) || crossing.pairs.contains(&link.ends);
@@ -135,16 +159,24 @@ impl State {
             }
             is_followed || is_erased(to)
         });
-        let members = || person.iter().copied();
-        *work += 1 + members().flat_map(|end| self.links.neighbours(end)).count();
-        let holders = members().flat_map(|member| self.erasures.waiting_for(member));
+        // An erased chart that only shares a number leads to the drafts, but may be a stranger's.
+        let person = self.links.graph().search(asked, |from, to, joins| {
+            around.contains(&to) && (joins || !is_erased(from) && !is_erased(to))
+        });
+        *work += 1 + around
+            .iter()
+            .flat_map(|&end| self.links.neighbours(end))
+            .count();
+        let holders = person
+            .iter()
+            .flat_map(|&member| self.erasures.waiting_for(member));
         Preview {
             linked,
             identifiers: person.len() as u32,
             holders: holders.sorted().dedup().count() as u32,
             erased: is_erased(asked),
             drafts: remainders
-                .of(members().filter(|&member| is_erased(member)))
+                .of(around.into_iter().filter(|&member| is_erased(member)))
                 .drafts,
         }
     }

@@ -2,6 +2,8 @@
 
 use tamsin_protocol::*;
 
+use crate::copies::with_two_away;
+use crate::doubts::recovered_without_the_holder;
 use crate::links::{add, by_somebody, linked, withdraw};
 use crate::script::*;
 
@@ -170,7 +172,7 @@ fn an_approved_chart_without_traits_joins_no_two_who_may_differ() {
 }
 
 #[test]
-fn a_carrier_whose_link_was_withdrawn_gets_its_draft_once_the_number_is_approved() {
+fn a_carrier_whose_link_was_withdrawn_gets_a_draft_and_stays_parted() {
     for is_limited in [false, true] {
         let mut script = with_charts(&[(10, 50, &[1]), (20, 50, &[1])]);
         let both = [id(10), id(20)];
@@ -186,11 +188,14 @@ fn a_carrier_whose_link_was_withdrawn_gets_its_draft_once_the_number_is_approved
                 }),
             ));
         }
-        script.check_erasing(10, &[10], &[1]);
+        script.check_erasing(10, &[10], &[1, 20]);
+        assert_eq!(linked(script.call(3, add(&[&both]))).withdrawn, [0]);
         assert_eq!(script.hub.state().set_aside_at(SiteId(2)), [id(20)]);
         script.approve_draft_of(1);
         assert_eq!(script.fates(), [[10], [20]]);
         assert_eq!(script.status(id(10)).unwrap().drafts.len(), 1);
+        script.approve_draft_of(20);
+        assert_eq!(script.fates(), [vec![10, 20], vec![]]);
     }
 }
 
@@ -356,4 +361,99 @@ fn the_drafts_of_a_spared_number_survive_a_lost_ledger() {
     script.pass(1_000, &[1, 2, 3]);
     script.call(1, Call::RestoreRequests(lost.receipts(1)));
     assert_eq!(script.fates(), [vec![10], vec![1, 20]]);
+}
+
+#[test]
+fn a_chart_that_comes_while_its_number_waits_gets_one_draft_that_only_an_officer_decides() {
+    for born in [50, 70] {
+        let mut script = with_charts(&MISTYPED[..2]);
+        script.check_erasing(10, &[10], &[1, 20]);
+        for _ in 0..2 {
+            let reply = script.chart(30, born, &[1]);
+            assert_eq!((reply.waiting.len(), reply.doubtful.len()), (0, 1));
+        }
+        assert_eq!(script.status(id(10)).unwrap().drafts.len(), 3);
+        script.cancel_draft_of(30);
+        assert_eq!(script.chart(30, born, &[1]), Linked::default());
+        script.approve_draft_of(1);
+        assert_eq!(script.fates(), [[10], [20]]);
+    }
+}
+
+#[test]
+fn a_number_that_an_erased_chart_gains_gives_its_carriers_drafts() {
+    let mut script = with_charts(&[(10, 50, &[]), (20, 90, &[1])]);
+    script.check_erasing(10, &[10], &[]);
+    script.chart(10, 50, &[1]);
+    assert_eq!(script.fates(), [vec![10], vec![1, 20]]);
+}
+
+#[test]
+fn a_chart_that_came_while_the_erasure_was_lost_gets_a_draft_when_that_returns() {
+    let mut lost = with_charts(&MISTYPED[..2]);
+    lost.check_erasing(10, &[10], &[1, 20]);
+    let mut script = Script::founded(3);
+    script.pass(1_000, &[1, 2, 3]);
+    script.chart(30, 50, &[1]);
+    script.call(1, Call::RestoreRequests(lost.receipts(1)));
+    assert_eq!(script.fates(), [vec![10], vec![1, 20, 30]]);
+}
+
+#[test]
+fn every_carrier_of_a_placeholder_gets_a_draft_and_only_a_likely_match_a_second() {
+    let mut script = with_charts(&[(10, 50, &[1]), (11, 60, &[1]), (30, 60, &[1])]);
+    for serial in 0..CARRIERS_MAX {
+        let mut stranger = assertion(20, 90, &[1], Relation::Number);
+        stranger.chart.identifier.pseudonym.0[1] = serial as u8;
+        script.send_chart(stranger, false);
+    }
+    let drafts_of = |script: &Script, erased| {
+        let drafts = script.hub.state().waiting_links(SiteId(1)).into_iter();
+        drafts.filter(|draft| draft.erased == id(erased)).count()
+    };
+    script.check_erasing(10, &[10], &[1, 11, 30]);
+    assert_eq!(drafts_of(&script, 10), CARRIERS_MAX + 3);
+    script.check_erasing(11, &[10, 11], &[1, 30]);
+    assert_eq!(drafts_of(&script, 11), 2);
+    script.approve_draft_of(1);
+    assert_eq!(drafts_of(&script, 1), 0);
+}
+
+#[test]
+fn the_preview_of_a_drafted_chart_names_its_draft_and_counts_no_stranger() {
+    for (charts, identifiers) in [(&MISTYPED[..2], 3), (&MISTYPED[..], 2)] {
+        let mut script = with_charts(charts);
+        script.call(1, Call::erase([id(10)]));
+        let preview = script.hub.state().previews(&[id(20)]).remove(0);
+        assert_eq!((preview.identifiers, preview.holders), (identifiers, 1));
+        assert!(preview.drafts.contains(&script.draft_of(20).position));
+        script.call(1, Call::erase([id(20)]));
+        assert_eq!(script.status(id(20)).unwrap().identifiers, identifiers);
+    }
+}
+
+#[test]
+fn the_records_of_an_erased_stranger_with_the_same_number_do_not_count_as_found() {
+    let mut script = with_charts(&MISTYPED[..1]);
+    script.chart(20, 90, &[1]);
+    script.call(1, Call::erase([id(10)]));
+    let purge = Attested {
+        pseudonyms: vec![id(10)],
+        work: Work::Listed(vec![]),
+    };
+    script.say(1, script.attestation(1, vec![purge]));
+    script.call(1, Call::erase([id(20)]));
+    let found = [10, 20].map(|chart| script.hub.state().remainder(id(chart)).found);
+    assert_eq!(found, [true, false]);
+}
+
+#[test]
+fn a_request_that_returns_alone_crosses_the_number_that_an_earlier_erasure_crossed() {
+    let mut lost = with_two_away(&Script::founded(5));
+    lost.chart(10, 50, &[1]);
+    lost.chart(20, 50, &[1]);
+    lost.call(HOLDER, Call::erase([id(10)]));
+    lost.call(BYSTANDER, Call::erase([id(20)]));
+    let script = recovered_without_the_holder(&lost);
+    assert_eq!(script.fates(), [vec![10, 20], vec![]]);
 }

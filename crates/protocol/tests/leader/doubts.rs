@@ -436,24 +436,26 @@ fn a_site_hears_that_the_ledger_is_whole_before_its_first_load() {
     assert!(before.any(|(_, said)| matches!(said, ToSite::Whole)));
 }
 
-/// A request returns without the earlier request for its linked identifier, and their link was made in
-/// a time of doubt. That link then becomes a draft. See "What is open" in `journal/keepers.md`.
-#[test]
-#[should_panic(expected = "the linked identifier is not erased")]
-fn a_request_that_returns_alone_follows_its_link_to_an_earlier_erasure() {
-    let mut lost = with_two_away(&Script::founded(5));
-    lost.call(BYSTANDER, add(&[&[PATIENT, UNHELD]]));
-    lost.call(HOLDER, Call::erase([UNHELD]));
-    lost.erase();
-
+/// The ledger of five hospitals is lost, and only what the bystander can read of it returns.
+pub fn recovered_without_the_holder(lost: &Script) -> Script {
     let mut script = Script::started(5, &[], false);
     (1..=5).for_each(|site| script.show(lost.memory(site)));
     script.call(BYSTANDER, Call::RestoreRequests(lost.readable(BYSTANDER)));
     (2..=5).for_each(|site| vouch(&mut script, site, &[HOLDER]));
     script.pass(LEASE_MS + 500, &[]);
+    script
+}
+
+/// The links were made in a time of doubt, so only a remark can show that they precede the request.
+#[test]
+fn a_request_that_returns_alone_follows_its_links_to_an_earlier_erasure_and_beyond() {
+    let beyond = Pseudonym([77; 16]);
+    let mut lost = with_two_away(&Script::founded(5));
+    lost.call(BYSTANDER, add(&[&[PATIENT, UNHELD], &[UNHELD, beyond]]));
+    lost.call(HOLDER, Call::erase([UNHELD]));
+    lost.erase();
+
+    let script = recovered_without_the_holder(&lost);
     assert!(script.hub.state().erasures().is_resolved(PATIENT));
-    assert!(
-        script.status(UNHELD).is_some(),
-        "the linked identifier is not erased"
-    );
+    assert!(script.status(UNHELD).is_some() && script.status(beyond).is_some());
 }
