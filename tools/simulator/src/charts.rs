@@ -112,8 +112,10 @@ struct History {
     due: Patients,
     /// Each number of a chart that the last entry asked for, with each chart that carries it.
     carriers: Vec<Ends>,
-    /// The hospitals that a recovery has gone on without, and that have not returned.
+    /// The hospitals that a recovery has gone on without, and that have not returned. After a recovery, they include
+    /// one that has said that its disk has patients whom its roster lacks, until it has vouched.
     left_out: BTreeSet<SiteId>,
+    has_halted: bool,
 }
 
 #[derive(Default)]
@@ -153,6 +155,10 @@ impl Charts {
                 }
             }
             Event::Excuse { site } => _ = self.history.left_out.insert(*site),
+            Event::Halt { .. } => self.history.has_halted = true,
+            Event::Doubt { site } if self.history.has_halted => {
+                self.history.left_out.insert(*site);
+            }
             Event::Vouch { site } => _ = self.history.left_out.remove(site),
             Event::Remarks(remarks) => remarks.iter().for_each(|remark| self.note(remark)),
             Event::Erase {

@@ -73,6 +73,8 @@ impl EntryBuilder<'_> {
                 && !self.is_erased(own.number)
         });
         let mut rivals = Vec::new();
+        // If the request is held back, only a question on a chart that is erased already shows at once.
+        let spared = spared.sorted_by_key(|own| !self.is_erased(own.chart));
         for own in spared.unique_by(|own| own.number) {
             let number = own.number;
             let others = self
@@ -174,6 +176,8 @@ impl EntryBuilder<'_> {
                 words.push(PatientLink {
                     state,
                     list,
+                    // A request that is held back may have yet to erase either chart.
+                    late: true,
                     ..link
                 });
             }
