@@ -50,10 +50,12 @@ impl<'a> EntryBuilder<'a> {
         ] {
             rows.dedup();
         }
+        let (events_before, links_before) = (self.events.len(), self.links.clone());
         self.commit_links(quotas, sender.author.site, attempt, Purpose::Load)?;
-        for (number, charts) in newcomers {
-            let rivals = self.late_rivals(number, &charts);
-            self.draft_rivals(sender.author, rivals);
+        if let Err(refusal) = self.draft_newcomers(quotas, sender.author, newcomers) {
+            self.events.truncate(events_before);
+            self.links = links_before;
+            return Err(refusal);
         }
         for assertion in charts {
             let chart = assertion.chart.identifier.pseudonym;

@@ -9,11 +9,17 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::{Itertools, iproduct};
 
-use super::entry_builder::EntryBuilder;
+use super::entry_builder::{EntryBuilder, Outcome, over_quota};
+use super::quota::{Purpose, Quotas};
 use crate::state::ends;
 use crate::{
-    Author, CARRIERS_MAX, LinkState, ListMark, PairRemark, PatientLink, Pseudonym, Relation, Remark,
+    Author, CARRIERS_MAX, LinkState, ListMark, PairRemark, PatientLink, Pseudonym, Relation,
+    Remark, Reply, encoded_bytes,
 };
+
+/// The drafts of one call of charts may take this much of an entry. Those of one placeholder at 400
+/// hospitals fit into it.
+const LATE_DRAFTS_BYTES_MAX: usize = 4 << 20;
 
 /// Two charts that have one number, of which only one is erased.
 pub(super) struct Rivals {
@@ -86,13 +92,37 @@ impl EntryBuilder<'_> {
         rivals
     }
 
+    /// Makes the drafts that are due because the charts in `newcomers` have gained these numbers. Their
+    /// sender pays for them. After a refusal, the caller must take them out of the entry again.
+    pub(super) fn draft_newcomers(
+        &mut self,
+        quotas: &mut Quotas,
+        author: Author,
+        newcomers: BTreeMap<Pseudonym, BTreeSet<Pseudonym>>,
+    ) -> Outcome {
+        let mut bytes = 0;
+        for (number, charts) in newcomers {
+            let (before, rivals) = (self.events.len(), self.late_rivals(number, &charts));
+            self.draft_rivals(author, rivals);
+            bytes += self.events[before..]
+                .iter()
+                .map(encoded_bytes)
+                .sum::<usize>();
+            if bytes > LATE_DRAFTS_BYTES_MAX {
+                let reason =
+                    "these charts would open too many drafts at once; send fewer in a call";
+                return Err(Reply::Unavailable(reason.into()));
+            }
+        }
+        match bytes == 0 || quotas.spend(self.now, author.site, bytes, Purpose::Load) {
+            true => Ok(()),
+            false => Err(over_quota()),
+        }
+    }
+
     /// The rivals that arise as `newcomers` gain `number`. A newcomer may be the erased chart or the
     /// spared one.
-    pub(super) fn late_rivals(
-        &self,
-        number: Pseudonym,
-        newcomers: &BTreeSet<Pseudonym>,
-    ) -> Vec<Rivals> {
+    fn late_rivals(&self, number: Pseudonym, newcomers: &BTreeSet<Pseudonym>) -> Vec<Rivals> {
         let erased = self
             .links
             .charts_with(number)
