@@ -46,7 +46,7 @@ Three kinds of carrier still had no draft while the number's waited, which broke
 Storing a question as a late link had needed an exception wherever links were read, and two were missing. A drafted chart's preview counted the erased stranger. And if both were erased,
 the stranger's records made the outcome `erased` for a chart that nobody had held. A question now joins its ends only once it is approved, as a carried number does only once it is crossed. Previews and outcomes count what is joined.
 
-Two of the simulator's 1,000 seeds with charts failed on the first version. In 200000204, a held-back request's question was not marked as late, so an erasure could have followed it to a stranger.
+Two of the simulator's 1,000 seeds with charts failed on the first version. In 200000204, a held-back request's question hung on a chart that it had yet to erase, and so showed no draft. The trace also showed that such a question was not marked as late.
 In 200000163 the model was wrong. It let a contested number wait while a recovery had left a hospital out, but not while a hospital's roster was in doubt again, though that one may just as well hold records under the number.
 
 We also considered deriving the drafts from the numbers, and writing nothing until an officer decides. That cannot overlook a carrier, but a draft's id, its place at a site and its receipts all hang on a written word.

@@ -68,8 +68,8 @@ impl EntryBuilder<'_> {
         rivals.filter(|rivals| !self.is_one_draft_enough(rivals))
     }
 
-    /// The other charts with those numbers of `person` that the erasure spares.
-    pub(super) fn rivals_of(&self, person: &BTreeSet<Pseudonym>) -> Vec<Rivals> {
+    /// The other charts with those numbers of `person` that the erasure of `asked` spares.
+    pub(super) fn rivals_of(&self, asked: Pseudonym, person: &BTreeSet<Pseudonym>) -> Vec<Rivals> {
         let asserted = person
             .iter()
             .flat_map(|&chart| self.links.asserted_by(chart));
@@ -79,8 +79,8 @@ impl EntryBuilder<'_> {
                 && !self.is_erased(own.number)
         });
         let mut rivals = Vec::new();
-        // If the request is held back, only a question on a chart that is erased already shows at once.
-        let spared = spared.sorted_by_key(|own| !self.is_erased(own.chart));
+        // If the request is held back, only a question on the chart that was asked for shows at once.
+        let spared = spared.sorted_by_key(|own| own.chart != asked);
         for own in spared.unique_by(|own| own.number) {
             let number = own.number;
             let others = self

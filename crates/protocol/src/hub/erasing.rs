@@ -172,7 +172,7 @@ impl EntryBuilder<'_> {
                         requested.push(order);
                     }
                     let rivals = match self.links.has_charts() {
-                        true => self.rivals_of(&self.reach_of(order, position)),
+                        true => self.rivals_of(order.pseudonym, &self.reach_of(order, position)),
                         false => Vec::new(),
                     };
                     // Only the receipt of a linked request keeps its drafts through a lost ledger.
@@ -371,7 +371,7 @@ impl EntryBuilder<'_> {
             let person = self.follow_links(&mut batch, pseudonym, &[]);
             seen.extend(person.iter().copied());
             if may_follow || batch.requests.is_empty() {
-                let rivals = self.rivals_of(&person);
+                let rivals = self.rivals_of(pseudonym, &person);
                 batch.add_person(person);
                 // No erasure waits for quota, and only links that were paid for lead here.
                 _ = self.commit(None, erasure.taken_at, batch, self.state.epoch() > 0);

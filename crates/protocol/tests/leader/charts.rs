@@ -463,8 +463,8 @@ fn a_request_that_is_held_back_follows_no_question_about_a_chart_that_it_has_yet
     let mut script = with_two_away(&Script::founded(5));
     script.chart(10, 50, &[1]);
     script.chart(20, 50, &[1, 2]);
-    script.chart(30, 90, &[2]);
+    script.chart(11, 90, &[2]);
     script.check_erasing(10, &[10], &[]);
-    script.check_erasing(20, &[10, 20], &[2, 30]);
-    assert_eq!(script.hub.state().held_back(&[id(30)]), []);
+    script.check_erasing(20, &[10, 20], &[2, 11]);
+    assert_eq!(script.hub.state().held_back(&[id(11)]), []);
 }
