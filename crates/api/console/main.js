@@ -3,12 +3,13 @@
 import { draftsPage, showDraftCount } from "./drafts.js";
 import { erasePage, hasList, leaveReview } from "./erase.js";
 import { networkPage } from "./network.js";
+import { registriesPage, showDepartureCount } from "./registries.js";
 import { requestsPage } from "./requests.js";
 import { hasRole, signedIn } from "./sign-in.js";
 import { keepFresh, learnNames, notify, session } from "./site.js";
 import { trailPage } from "./trail.js";
 
-const PAGES = { "#requests": requestsPage, "#erase": erasePage, "#drafts": draftsPage, "#trail": trailPage, "#network": networkPage };
+const PAGES = { "#requests": requestsPage, "#erase": erasePage, "#drafts": draftsPage, "#registries": registriesPage, "#trail": trailPage, "#network": networkPage };
 const main = document.querySelector("main");
 const recordsAlert = document.getElementById("records-alert");
 let leaving = new AbortController();
@@ -27,7 +28,8 @@ async function enter(caller) {
     for (const element of [...frame, recordsAlert]) element.hidden = true;
     signedIn(main, { refusal, hasList: hasList() }).then(enter);
   };
-  const refresh = () => learnNames().then(({ drafts, implausible_records }) => {
+  const refresh = () => learnNames().then(({ drafts, implausible_records, registry_departures }) => {
+    showDepartureCount(registry_departures);
     showDraftCount(drafts);
     recordsAlert.hidden = signedOut.signal.aborted || !implausible_records?.length;
   }, () => {});

@@ -29,11 +29,11 @@ export const session = {
 };
 
 /** Resolves to the response, or rejects with the site's explanation. A file's bytes are sent as they are, and any other body as JSON. */
-export async function request(path, body, token = session.token) {
+export async function request(path, body, token = session.token, patienceMs = PATIENCE_MS) {
   const [type, content] = body instanceof ArrayBuffer ? ["text/csv", body] : ["application/json", body && JSON.stringify(body)];
   const { caller } = session;
   const patience = new AbortController();
-  const timer = setTimeout(() => patience.abort(), PATIENCE_MS);
+  const timer = setTimeout(() => patience.abort(), patienceMs);
   const response = await fetch(path, {
     method: body ? "POST" : "GET",
     headers: { ...(token !== null && { Authorization: `Bearer ${token}` }), "Tamsin-Console": "1", "Content-Type": type },

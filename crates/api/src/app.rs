@@ -29,6 +29,7 @@ pub struct AppState {
     pub implausible_records: watch::Sender<Option<Vec<Implausibility>>>,
     /// How far this process has copied the ledger's erasures into the audit trail.
     pub trail_place: Mutex<Option<TrailPlace>>,
+    pub list_turn: ListTurn,
     /// The columns that the federation's records have.
     pub columns: Columns,
     /// Which FHIR codes are which measurements, at this hospital.
@@ -39,4 +40,12 @@ pub struct AppState {
     /// How many requests the standby model has answered since the process began.
     pub standby_answers: AtomicU64,
     pub webhook_failing: Arc<AtomicBool>,
+}
+
+/// Lets a site take one list at a time, so that each is compared with all of the one before.
+#[derive(Default)]
+pub struct ListTurn {
+    pub turn: Mutex<()>,
+    /// The registry whose list is being taken.
+    pub in_progress: watch::Sender<Option<String>>,
 }

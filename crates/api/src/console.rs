@@ -42,6 +42,7 @@ const FILES: &[(&str, &str, &str)] = &[
     embed!("main.js", SCRIPT),
     embed!("network.js", SCRIPT),
     embed!("receipts.js", SCRIPT),
+    embed!("registries.js", SCRIPT),
     embed!("requests.js", SCRIPT),
     embed!("search.js", SCRIPT),
     embed!("sign-in.js", SCRIPT),

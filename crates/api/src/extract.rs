@@ -104,9 +104,14 @@ pub struct Upload {
 impl Upload {
     /// Takes a body of any type, that needs `weight` times its size in memory.
     pub async fn read(request: Request, weight: usize) -> Result<Self> {
+        Self::read_up_to(BODY_BYTES_MAX, request, weight).await
+    }
+
+    /// The same with another limit. A lane has room for only one body over the usual limit at a time.
+    pub async fn read_up_to(bytes_max: usize, request: Request, weight: usize) -> Result<Self> {
         let (parts, mut body) = request.into_parts();
         let pass @ Pass { lane, room, .. } = pass(&parts.extensions)?;
-        if body.size_hint().lower() > BODY_BYTES_MAX as u64 {
+        if body.size_hint().lower() > bytes_max as u64 {
             return Err(Refusal::TooLarge);
         }
         let (mut bytes, mut pace) = (Vec::new(), Pace::new(lane));
@@ -114,7 +119,7 @@ impl Upload {
             let frame = frame.map_err(|_| Refusal::Malformed("the body was cut short".into()))?;
             let chunk = frame.into_data().unwrap_or_default();
             pace.credit(chunk.len());
-            if bytes.len() + chunk.len() > BODY_BYTES_MAX {
+            if bytes.len() + chunk.len() > bytes_max {
                 return Err(Refusal::TooLarge);
             }
             lane.widen(room, bytes.len() + chunk.len()).await?;

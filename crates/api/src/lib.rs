@@ -77,6 +77,7 @@ pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
         office,
         waiting_links: Default::default(),
         implausible_records: Default::default(),
+        list_turn: Default::default(),
         trail_place: Default::default(),
         site,
         columns,

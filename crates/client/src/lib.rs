@@ -5,6 +5,7 @@ mod error;
 mod eventually;
 mod office;
 mod proposals;
+mod registries;
 pub mod shapes;
 mod systems;
 

@@ -12,6 +12,7 @@ mod deposits;
 mod error;
 mod patients;
 mod register;
+mod registries;
 mod replicas;
 #[cfg(test)]
 mod tests;
@@ -30,6 +31,7 @@ pub use error::Error;
 pub use patients::Patients;
 use register::Register;
 pub use register::{List, ListStage};
+pub use registries::registry_event;
 pub use replicas::Page;
 use replicas::{Replicas, Urgency};
 pub use tamsin_client::shapes::{Action, Event};

@@ -9,6 +9,7 @@ use tamsin_client::shapes::{Action, Event, Request, Timestamp};
 use tamsin_node::Approval;
 use tamsin_protocol::Pseudonym;
 
+use crate::registries::Registries;
 use crate::{Patients, Unread};
 
 /// An erasure shows this many of its requests. The trail has them all.
@@ -72,6 +73,7 @@ pub(crate) struct Register {
     /// The ledger may not have erased them, so they still count against limits.
     uncounted: HashSet<Pseudonym>,
     pub lists: BTreeMap<String, List>,
+    pub registries: Registries,
     /// The ids of the lists that were opened since the site last started.
     opened_since_start: HashSet<String>,
     /// What each person was called when they last signed in.
@@ -148,6 +150,7 @@ impl Register {
             }
             _ => {}
         }
+        self.registries.apply(event, &self.lists);
         if matches!(
             event.action,
             Action::ErasureRequested | Action::DraftApproved

@@ -217,6 +217,12 @@ impl Site {
         Ok(identified)
     }
 
+    /// The pseudonym of one id of a long list, or else why it is refused. This asks no hub.
+    pub fn identify_listed(&self, systems: &Systems, id: &PatientId) -> Result<Pseudonym, String> {
+        let (identifier, _) = systems.check(id).map_err(|refusal| refusal.to_string())?;
+        Ok(self.pseudonym(identifier.system, identifier.value))
+    }
+
     /// `system` is the permanent name.
     pub(crate) fn pseudonym(&self, system: &str, value: &str) -> Pseudonym {
         let in_original = self.config.trust.terms.twin_systems.get(system);

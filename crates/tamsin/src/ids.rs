@@ -63,7 +63,8 @@ impl ListFile {
     }
 }
 
-fn contents(file: &Path) -> io::Result<Vec<u8>> {
+/// The bytes of a file, or of standard input if its name is `-`.
+pub fn contents(file: &Path) -> io::Result<Vec<u8>> {
     if file != Path::new("-") {
         return fs::read(file);
     }

@@ -5,6 +5,7 @@ mod dates;
 mod held_out;
 mod ids;
 mod linking;
+mod prompt;
 mod target;
 
 use std::process::ExitCode;

@@ -5,11 +5,9 @@ Nothing here imports a numerical library, so that a worker can configure them be
 
 from tamsin.client import (
     Addendum,
-    ApprovalRequired,
     Chart,
     Charted,
     Client,
-    DraftsRefused,
     Erasure,
     Forecast,
     Linked,
@@ -17,11 +15,11 @@ from tamsin.client import (
     Prediction,
     Predictions,
     RiskWarning,
-    TamsinError,
-    Unavailable,
     verify,
 )
+from tamsin.errors import ApprovalRequired, DraftsRefused, TamsinError, Unavailable
 from tamsin.learner import Learner, Slice
+from tamsin.registry import Departure, ListDifference, Registry
 
 __all__ = [
     "Addendum",
@@ -29,14 +27,17 @@ __all__ = [
     "Chart",
     "Charted",
     "Client",
+    "Departure",
     "DraftsRefused",
     "Erasure",
     "Forecast",
     "Learner",
     "Linked",
+    "ListDifference",
     "Loaded",
     "Prediction",
     "Predictions",
+    "Registry",
     "RiskWarning",
     "Slice",
     "TamsinError",

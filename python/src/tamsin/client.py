@@ -18,6 +18,9 @@ from urllib.parse import urlencode
 
 import requests
 
+from tamsin.errors import ApprovalRequired, DraftsRefused, TamsinError, Unavailable
+from tamsin.registry import Registry
+
 State = Literal["accepted", "fenced", "complete"]
 
 _STATES: list[State] = ["accepted", "fenced", "complete"]
@@ -38,38 +41,6 @@ class Frame(Protocol):
     """A pandas or Polars frame, or an Arrow table."""
 
     def __arrow_c_stream__(self, requested_schema: Any = None) -> Any: ...
-
-
-class TamsinError(Exception):
-    """A refusal, with the site's reason."""
-
-
-class Unavailable(TamsinError):
-    """Not done, and safe to try again."""
-
-
-class ApprovalRequired(TamsinError):
-    """Not requested: the list waits in `drafts` until another person approves each of them.
-
-    A list of over 50,000 goes in parts, each with a draft of its own, and `draft` is the first.
-    `erasures` has the ids of those that needed no approval, and so were requested.
-    """
-
-    def __init__(self, reason: str, drafts: Sequence[str], erasures: Sequence[str] = ()) -> None:
-        super().__init__(reason)
-        self.draft = drafts[0]
-        self.drafts = list(drafts)
-        self.erasures = list(erasures)
-
-
-class DraftsRefused(TamsinError):
-    """Some drafts were not decided. `reasons` says why, by draft. `erasures` has the requests that the others made."""
-
-    def __init__(self, reasons: Mapping[str, str], erasures: Sequence[str]) -> None:
-        draft, reason = next(iter(reasons.items()))
-        super().__init__(f"{len(reasons)} of the drafts could not be decided, such as {draft}: {reason}")
-        self.reasons = dict(reasons)
-        self.erasures = list(erasures)
 
 
 @dataclass(frozen=True)
@@ -397,6 +368,14 @@ class Client:
     def cancel_drafts(self, drafts: Iterable[str | Mapping[str, Any]]) -> None:
         """Drops many drafts. Raises `DraftsRefused` if any is refused, once the others are dropped."""
         self._decide("/v1/drafts/cancel", drafts)
+
+    def registry(self, name: str) -> Registry:
+        """A registry that this site follows or is to follow, by your name for it, such as "national-opt-out"."""
+        return Registry(name, self._call)
+
+    def registries(self) -> list[dict[str, Any]]:
+        """The registries that this site follows, each with what became of its last list."""
+        return list(self._call("GET", "/v1/registries").json()["registries"])
 
     def link(self, persons: Iterable[Sequence[str]], *, restore: bool = False) -> Linked:
         """Says that each list of ids is one person, so that erasing any of them erases all.

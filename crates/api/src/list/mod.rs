@@ -34,14 +34,51 @@ pub(crate) struct Reading {
     pub padded: Vec<(u64, PatientId)>,
     pub unused_columns: Vec<String>,
     pub faults: Vec<ListFault>,
+    id_count: usize,
+    is_too_long: bool,
+}
+
+/// One line of a list that names a patient.
+pub(crate) struct Listed {
+    pub line: u64,
+    pub id: PatientId,
+    /// The id with the spaces that it had around it, if it had any.
+    pub padded: Option<PatientId>,
 }
 
 /// Reads a file, leaving out the columns with the `ignored` headings.
 pub(crate) fn read(bytes: &[u8], names: &Names, ignored: &[&str]) -> Reading {
+    let (mut ids, mut padded) = (Vec::new(), Vec::new());
+    let reading = read_each(bytes, names, ignored, LINES_MAX, &mut |listed| {
+        padded.extend(listed.padded.map(|id| (listed.line, id)));
+        ids.push((listed.line, listed.id));
+        Ok(())
+    });
+    match reading.is_too_long {
+        true => reading,
+        false => Reading {
+            ids,
+            padded,
+            ..reading
+        },
+    }
+}
+
+/// Takes one patient of a list, or says what is wrong with the id.
+type Visitor<'a> = &'a mut dyn FnMut(Listed) -> Result<(), String>;
+
+/// Like [`read`], but keeps no id, and shows each to `visit`. `lines_max` is a number of whole millions.
+pub(crate) fn read_each(
+    bytes: &[u8],
+    names: &Names,
+    ignored: &[&str],
+    lines_max: usize,
+    visit: Visitor,
+) -> Reading {
     let mut reading = Reading::default();
-    match reading.take(bytes, names, ignored) {
+    match reading.take(bytes, names, ignored, lines_max, visit) {
         Err(fault) => reading.faults.push(fault),
-        Ok(()) if reading.ids.is_empty() && reading.faults.is_empty() => {
+        Ok(()) if reading.id_count == 0 && reading.faults.is_empty() => {
             let fault = ListFault::new(1, "the list names no patient");
             reading.faults.push(fault);
         }
@@ -51,7 +88,14 @@ pub(crate) fn read(bytes: &[u8], names: &Names, ignored: &[&str]) -> Reading {
 }
 
 impl Reading {
-    fn take(&mut self, bytes: &[u8], names: &Names, ignored: &[&str]) -> Result<(), ListFault> {
+    fn take(
+        &mut self,
+        bytes: &[u8],
+        names: &Names,
+        ignored: &[&str],
+        lines_max: usize,
+        visit: Visitor,
+    ) -> Result<(), ListFault> {
         // If a list begins with an id, a heading further down is a stray, and no sign of a title.
         let first = text::rows(bytes, |_| true)?.next().and_then(Result::ok);
         let begins_with_id = first.is_some_and(|row| {
@@ -110,9 +154,14 @@ impl Reading {
                     continue;
                 }
             };
-            if self.ids.len() == LINES_MAX {
+            if self.id_count == lines_max {
                 *self = Self::default();
-                return Err(ListFault::new(1, "a list may have a million lines at most"));
+                self.is_too_long = true;
+                let problem = match lines_max / 1_000_000 {
+                    1 => "a list may have a million lines at most".into(),
+                    millions => format!("a list may have {millions} million lines at most"),
+                };
+                return Err(ListFault::new(1, &problem));
             }
             let below = rows
                 .peek()
@@ -137,8 +186,10 @@ impl Reading {
                     titles.see(line, is_words, &mut self.faults);
                     let cell = padded.iter().find(|(index, _)| *index == column);
                     let padded = cell.and_then(|(_, cell)| id::padded(&id, cell));
-                    self.padded.extend(padded.map(|padded| (line, padded)));
-                    self.ids.push((line, id));
+                    self.id_count += 1;
+                    if let Err(problem) = visit(Listed { line, id, padded }) {
+                        self.faults.push(ListFault::new(line, &problem));
+                    }
                 }
                 Err(fault) => self.faults.push(fault),
             }

@@ -4,7 +4,8 @@ use axum::extract::State;
 use axum::response::Response;
 use tamsin_client::shapes::{EraseRequest, Receipts};
 use tamsin_office::Ruling;
-use tamsin_protocol::Pseudonym;
+use tamsin_protocol::{ErasureStatus, Pseudonym};
+use tamsin_records::PatientId;
 
 use super::erasures::{Options, accepted, submit};
 use super::links::reach_spellings;
@@ -38,11 +39,25 @@ pub async fn erase(
     let ids = check_ids(request.patient_ids)?;
     let reference = request.reference.map(|text| reference::check(&text, &ids));
     let reference = reference.transpose()?;
-    let mut pseudonyms = app.site.identify(&ids).await?;
+    let reviewed = request.reviewed.as_deref();
+    let statuses = ask(&app, &caller.name, &ids, reference, reviewed, options).await?;
+    Ok(accepted(statuses).await)
+}
+
+/// Puts a request in the audit trail, and then gives it to the ledger. The `reference` must have been checked.
+pub async fn ask(
+    app: &App,
+    who: &str,
+    ids: &[PatientId],
+    reference: Option<String>,
+    reviewed: Option<&[Pseudonym]>,
+    options: Options,
+) -> Result<Vec<ErasureStatus>> {
+    let mut pseudonyms = app.site.identify(ids).await?;
     app.site.ensure_spellings_are_known().await?;
     // A review decides for itself which other spellings are erased.
-    let is_reviewed = request.reviewed.is_some();
-    let unlinked = reach_spellings(&app, &caller.name, !is_reviewed, &ids).await?;
+    let is_reviewed = reviewed.is_some();
+    let unlinked = reach_spellings(app, who, !is_reviewed, ids).await?;
     if is_reviewed && !unlinked.is_empty() {
         let reason = "a patient is also stored under the id with outer spaces, and has too many \
                       identifiers for a preview to show that; to erase both, leave `reviewed` out";
@@ -53,30 +68,30 @@ pub async fn erase(
         Err(Refusal::Office(broken @ tamsin_office::Error::Disk(_))) => Err(broken),
         other => Ok(other?),
     };
-    let review = Review::of_request(&app, pseudonyms, request.reviewed.as_deref()).await?;
+    let review = Review::of_request(app, pseudonyms, reviewed).await?;
     let patients = review.patients();
     // Kept before the outcome is known: a request whose sender hangs up may still take effect.
     let ruling = app
         .office
-        .request(&caller.name, reference.clone(), patients.clone())?;
+        .request(who, reference.clone(), patients.clone())?;
     if let Ruling::Draft(id) = ruling {
         app.office.sync().await.and(counted)?;
         app.deposits.deposit_briefly().await;
         return Err(Refusal::ApprovalRequired(id));
     }
-    let mut attempt = Attempt::new(&app, &caller.name, reference);
+    let mut attempt = Attempt::new(app, who, reference);
     let kept = app.office.sync().await.and(counted);
-    log(&caller.name, patients.all()).await;
-    let orders = review.orders(app.site.tag_of(&caller.name));
+    log(who, patients.all()).await;
+    let orders = review.orders(app.site.tag_of(who));
     if let Err(error) = kept {
         // A broken disk here withholds the acknowledgement, but must keep no patient in the model.
         app.site.erase(orders, None).await?;
         return Err(error.into());
     }
     attempt.look_for_other_cases(patients.all()).await?;
-    let statuses = submit(&app, orders, options).await?;
+    let statuses = submit(app, orders, options).await?;
     attempt.confirm(&statuses).await;
-    Ok(accepted(statuses).await)
+    Ok(statuses)
 }
 
 async fn log(who: &str, pseudonyms: &[Pseudonym]) {

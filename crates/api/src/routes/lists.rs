@@ -19,7 +19,7 @@ use crate::pools;
 use crate::problem::{Refusal, Result};
 
 /// About how much more memory a list takes once it is read.
-const WEIGHT: usize = 6;
+pub const WEIGHT: usize = 6;
 
 /// This many are checked at a time, on the threads that serve predictions.
 const PADDED_AT_ONCE: usize = 2_000;
@@ -29,7 +29,7 @@ const PADDED_AT_ONCE: usize = 2_000;
 pub struct Options {
     /// The headings of columns that say nothing of whose number an id is, separated by commas.
     #[serde(default)]
-    ignore: String,
+    pub ignore: String,
 }
 
 /// Read a file that lists patients, without looking for them
@@ -49,9 +49,7 @@ pub async fn read(
 ) -> Result<Response> {
     let upload = Upload::read(request, WEIGHT).await?;
     let systems = app.site.systems().await?;
-    let hospitals = app.site.names().await?.into_iter();
-    let hospitals = hospitals.map(|(site, name)| (site.to_string(), name.to_string()));
-    let names = Names::new(systems.meanings(), systems.undeclared(), hospitals);
+    let names = names(&app, &systems).await?;
     let reading = upload.parse(move |bytes| {
         if bytes.is_empty() {
             return Err(Refusal::Malformed("the list is empty".into()));
@@ -63,13 +61,30 @@ pub async fn read(
         ))
     });
     let (mut reading, _room) = reading.await?;
-    add_padded(&app, &mut reading, &systems).await?;
+    let padded = known_among(&app, &std::mem::take(&mut reading.padded), &systems).await?;
+    reading.ids.extend(padded);
     Ok(pools::urgent(move || Json(checked(reading, &systems)).into_response()).await)
 }
 
-/// A line also names the patient who is stored under its very bytes, outer spaces included.
-async fn add_padded(app: &App, reading: &mut Reading, systems: &Systems) -> Result<()> {
-    let padded = std::mem::take(&mut reading.padded);
+/// The names by which a list may say whose number an id is.
+pub async fn names(app: &App, systems: &Systems) -> Result<Names> {
+    let hospitals = app.site.names().await?.into_iter();
+    let hospitals = hospitals.map(|(site, name)| (site.to_string(), name.to_string()));
+    Ok(Names::new(
+        systems.meanings(),
+        systems.undeclared(),
+        hospitals,
+    ))
+}
+
+/// A line also names the patient who is stored under its very bytes, outer spaces included. Returns
+/// those of the `padded` ids that the ledger knows, each with its line.
+pub async fn known_among(
+    app: &App,
+    padded: &[(u64, PatientId)],
+    systems: &Systems,
+) -> Result<Vec<(u64, PatientId)>> {
+    let mut known = Vec::new();
     for some in padded.chunks(PADDED_AT_ONCE) {
         let possible = some
             .iter()
@@ -78,11 +93,9 @@ async fn add_padded(app: &App, reading: &mut Reading, systems: &Systems) -> Resu
         let pseudonyms = app.site.identify_for_lookup(&ids).await?;
         let are_known = app.site.are_known(&pseudonyms).await?;
         let found = lines.into_iter().zip(ids).zip(are_known);
-        reading
-            .ids
-            .extend(found.filter_map(|(id, is_known)| is_known.then_some(id)));
+        known.extend(found.filter_map(|(id, is_known)| is_known.then_some(id)));
     }
-    Ok(())
+    Ok(known)
 }
 
 /// Checks each id against its system's form, and leaves out repeats.

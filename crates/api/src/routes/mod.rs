@@ -21,6 +21,7 @@ mod proof;
 mod proposals;
 mod records;
 mod recovery;
+pub mod registries;
 mod room;
 mod scoring;
 mod search;
@@ -67,6 +68,9 @@ pub fn lanes() -> Vec<(Lane, OpenApiRouter<App>)> {
             model::model, status::network
         ),
         lane!(&[Erase, Audit], 16 => lists::read, search::search),
+        lane!(&[Erase], 4 => registries::send_list, registries::name_departures),
+        lane!(&[Erase], 16 => registries::decide_departures),
+        lane!(&[Erase, Audit], 16 => registries::list_registries, registries::list_departures),
         lane!(&[Admin], 16 => members::invite, members::remove, systems::declare),
         lane!(&[Erase, Audit], 256 =>
             proof::certificate, proof::printable, proof::holders,

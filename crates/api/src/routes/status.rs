@@ -87,7 +87,9 @@ async fn status_of(app: &App) -> Result<Status> {
     let (site, names) = (app.site.config().id, app.site.names().await?);
     let (workers_away, workers_trouble) = super::workers::away(app);
     let waits_ms = drafts::waits_ms(app);
+    let registries = super::registries::followed(app);
     Ok(Status {
+        registry_departures: registries.iter().map(|registry| registry.departures).sum(),
         workers_away,
         drafts_overdue: waits_ms
             .iter()
@@ -126,6 +128,7 @@ async fn status_of(app: &App) -> Result<Status> {
             .or_else(|| quota_trouble(&status.quotas_used_up))
             .or(workers_trouble)
             .or_else(|| super::workers::audit_trouble(app))
+            .or_else(|| super::registries::trouble(&registries))
             .or(status.layout_trouble)
             .or(app.site.installed_standby().err()),
         left_out: (status.left_out.into_iter())
@@ -227,6 +230,11 @@ pub async fn scrape(State(app): State<App>) -> Result<Scrape> {
         "drafts_overdue",
         "Links' drafts past their 72 hours",
         status.drafts_overdue,
+    );
+    scrape.gauge(
+        "registry_departures",
+        "Patients who have left a registry's list, and wait for a decision",
+        status.registry_departures,
     );
     let oldest_ms = drafts::waits_ms(&app).into_iter().max();
     scrape.gauge(

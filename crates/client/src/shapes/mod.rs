@@ -10,6 +10,7 @@ mod model;
 mod office;
 mod overview;
 mod proposals;
+mod registries;
 mod standby;
 mod stays;
 mod systems;
@@ -31,6 +32,7 @@ pub use self::model::*;
 pub use self::office::*;
 pub use self::overview::*;
 pub use self::proposals::*;
+pub use self::registries::*;
 pub use self::standby::*;
 pub use self::stays::*;
 pub use self::systems::*;
@@ -561,6 +563,9 @@ pub struct Status {
     /// link's draft would erase them. The draft may be listed at other hospitals only.
     #[serde(default)]
     pub patients_set_aside: u64,
+    /// Patients who have left the list of a registry that this site follows, and wait for a decision.
+    #[serde(default)]
+    pub registry_departures: u64,
 }
 
 /// One way in which a site's records, taken together, cannot be right.

@@ -223,6 +223,19 @@ pub enum Action {
     StandbyBegan,
     /// The standby model stopped answering, after `count` requests.
     StandbyEnded,
+    /// Someone sent a registry's whole list, of `count` patients. In this event and the next five, the
+    /// `reference` is the registry's name.
+    RegistryListReceived,
+    /// Someone compared a list with the registry's last one, which changed nothing.
+    RegistryListCompared,
+    /// These patients were new on the list. The ledger has their requests, or else they wait in the `draft`.
+    RegistryJoined,
+    /// These patients were on the registry's list, and are not any more.
+    RegistryLeft,
+    /// Every difference of the list that was last received has been dealt with.
+    RegistryListTaken,
+    /// Someone decided that these patients stay erased, although they have left the list.
+    RegistryErasureKept,
 }
 
 impl fmt::Display for Action {

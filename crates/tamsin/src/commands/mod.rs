@@ -25,6 +25,7 @@ mod plan;
 mod predict;
 mod proposals;
 mod recover;
+mod registry;
 mod remove;
 mod run;
 mod score;
@@ -70,6 +71,7 @@ commands! {
     Predict => predict,
     Erase => erase,
     Drafts => drafts,
+    Registry => registry,
     Status => status,
     Verify => verify,
     Audit => audit,

@@ -216,6 +216,12 @@ fn site_concerns(status: &Status) -> Vec<String> {
             };
             format!("{site} has drafts that wait for approval ({count}); see `tamsin drafts list`.")
         }),
+        (status.registry_departures > 0).then(|| {
+            format!(
+                "{site} has patients who have left a registry's list and wait for a decision ({}); see `tamsin registry list`.",
+                status.registry_departures
+            )
+        }),
         status.records_missing.then(|| {
             format!(
                 "{site} lacks records that it once confirmed. Load them again; `tamsin missing` says whose."

@@ -92,7 +92,7 @@ pub async fn run(args: Args) -> Result<()> {
         }
         return Ok(());
     }
-    let is_interactive = preview::is_interactive();
+    let is_interactive = crate::prompt::is_interactive();
     let mut shown = None;
     if is_interactive && !args.yes {
         let preview = preview::fetch(&site, &patients).await;

@@ -1,9 +1,8 @@
 //! What a list would do, shown before anything is requested.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{self, IsTerminal, Write};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use tamsin_client::shapes::{Forecast, IDS_MAX, PatientPreview, Preview};
 use tamsin_client::{Client, retry};
 use tamsin_protocol::Pseudonym;
@@ -43,11 +42,6 @@ pub fn print(patients: &[PatientId], preview: &Preview) {
     println!("{}", totals(preview));
 }
 
-/// Whether a person is there to answer. A script that pipes anything is never asked.
-pub fn is_interactive() -> bool {
-    io::stdin().is_terminal() && io::stdout().is_terminal() && io::stderr().is_terminal()
-}
-
 /// Fails unless the person says yes.
 pub fn confirm(patients: &[PatientId], preview: &Preview) -> Result<()> {
     let mut rows: Vec<_> = patients.iter().zip(&preview.patients).collect();
@@ -61,13 +55,7 @@ pub fn confirm(patients: &[PatientId], preview: &Preview) -> Result<()> {
         println!("... and {more} more, which --dry-run lists");
     }
     println!("{}", totals(preview));
-    print!("This cannot be undone, and none of these ids can be loaded again. Go on? [y/N] ");
-    io::stdout().flush()?;
-    let mut answer = String::new();
-    io::stdin().read_line(&mut answer)?;
-    let agrees = ["y", "yes"].contains(&answer.trim().to_lowercase().as_str());
-    ensure!(agrees, "nothing was erased");
-    Ok(())
+    crate::prompt::confirm_erasure()
 }
 
 fn line(id: &PatientId, patient: &PatientPreview) -> String {

@@ -1,0 +1,140 @@
+// The registries that this hospital follows: sending a new list, and deciding about those who have left one.
+
+import { callout, count, h, minute, openDialog, paged, plural, show, table, tile } from "./dom.js";
+import { link, person } from "./erasure.js";
+import { hasRole } from "./sign-in.js";
+import { ask, attempt, hospitalName, keepFresh, session } from "./site.js";
+
+/** A first list of millions takes minutes. */
+const LIST_PATIENCE_MS = 6 * 3_600_000;
+const STATES = { in_progress: "Being taken", interrupted: "Interrupted: send it again", taken: "Taken" };
+
+const route = (name, rest) => `/v1/registries/${encodeURIComponent(name)}/${rest}`;
+const sendFile = (path, bytes) => ask(path, bytes, session.token, LIST_PATIENCE_MS);
+const fileField = (id) => h("input", { id, type: "file", accept: ".csv,.tsv,.txt", required: true });
+const textField = (id, more) => h("input", { id, type: "text", autocomplete: "off", spellcheck: "false", ...more });
+const labelled = (label, field, help) => [h("label", { for: field.id }, label), help && h("p.note", help), field];
+
+const bytesOf = (field) => field.files[0].arrayBuffer().catch(() => {
+  field.value = "";
+  throw new Error("the file was changed or moved after you chose it, so choose it again");
+});
+
+export function showDepartureCount(departures) {
+  Object.assign(document.getElementById("departure-count"), { hidden: !departures, textContent: count(departures) });
+}
+
+export function registriesPage(signal, caller) {
+  const [overview, names] = [h("section.card", { "aria-label": "Registries" }), h("datalist", { id: "registry-names" })];
+  const mayErase = hasRole(caller, "erase");
+  const row = ({ name, listed, departures, drafts, received_at, sent_by, state }) => [
+    name,
+    count(listed),
+    [minute(received_at), person(sent_by)],
+    [STATES[state], drafts.length > 0 && [", but ", h("a", { href: "#drafts" }, `${plural(drafts.length, "draft")} must be approved`)]],
+    departures > 0 ? h("button", { "data-key": name, onclick: () => showDepartures(name, mayErase) }, `Show ${plural(departures, "patient")}`) : "Nobody",
+  ];
+  keepFresh(signal, async () => {
+    const { registries } = await ask("/v1/registries");
+    show(names, registries.map(({ name }) => h("option", { value: name })));
+    show(overview, registries.length
+      ? table(["Registry", "On its list", "Last list", "State", "Left, and awaiting a decision"], registries.map(row))
+      : h("p.empty-list", "This hospital follows no registry yet."));
+  });
+  return [
+    h("div.heading", h("h1", "Registries"), h("p.note", "Send a registry's whole list each time. Only those who are new on it are erased.")),
+    overview, names, ...(mayErase ? listForm() : []),
+  ];
+}
+
+function listForm() {
+  const name = textField("registry-name", { list: "registry-names", required: true });
+  const [file, reference, ignore] = [fileField("whole-list"), textField("list-reference"), textField("list-ignore")];
+  const [message, outcome] = [h("p.error", { role: "alert" }), h("div.stack")];
+  let edits = 0;
+  const review = attempt(message, async () => {
+    outcome.replaceChildren();
+    const [registry, editsBefore] = [name.value.trim(), edits];
+    const [bytes, { registries }] = await Promise.all([bytesOf(file), ask("/v1/registries")]);
+    const options = { first: !registries.some((known) => known.name === registry), ignore: ignore.value };
+    if (reference.value.trim()) options.reference = reference.value;
+    const send = (more) => sendFile(route(registry, `list?${new URLSearchParams({ ...options, ...more })}`), bytes);
+    const forecast = await send({ dry_run: true });
+    if (edits !== editsBefore) throw new Error("the form was changed meanwhile, so review it again");
+    outcome.replaceChildren(confirmation(forecast, options.first, async () => {
+      outcome.replaceChildren(result(await send({ replace: forecast.needs_replace })));
+      file.value = "";
+    }));
+    outcome.scrollIntoView({ block: "nearest" });
+  });
+  // What was reviewed must not stay on offer beside fields that say something else.
+  const oninput = () => {
+    edits += 1;
+    outcome.replaceChildren();
+  };
+  const form = h("form.card.narrow", { onsubmit: review, oninput },
+    h("h2", "Send a list"),
+    labelled("Registry's name", name, "In lower-case letters, digits and hyphens, such as national-opt-out."),
+    labelled("Its whole list", file, "A plain list, or a CSV file with a column headed patient_id, and perhaps one headed hospital."),
+    labelled("Case reference", reference, "Optional. Without one, the requests go under the registry's name."),
+    labelled("Columns to ignore", ignore, "Optional. The headings of columns that do not say whose number an id is, separated by commas."),
+    h("div.actions", h("button.primary", "Review")), message);
+  return [form, outcome];
+}
+
+function confirmation({ listed, joined, left, needs_replace, systems, unused_columns }, isFirst, take) {
+  const message = h("p.error", { role: "alert" });
+  return h("section.card.stack", { "aria-label": "How the list differs" },
+    h("div.tiles",
+      tile("On the list", count(listed), "without repeats"),
+      tile("New", count(joined), "will be erased, which cannot be undone", joined ? "warn" : "plain"),
+      tile("Left", count(left), "stay erased, and wait for a decision")),
+    isFirst && callout("warn", "This is a new registry", h("p", "This hospital has had no list under that name, so everybody on this one is new.")),
+    needs_replace && callout("bad", "This may be the wrong file", h("p", "It lacks most of this registry's last list. Check that it is the right file, and that it is whole.")),
+    Object.entries(systems).map(([system, ids]) => h("p.note", `${plural(ids, "new id")} taken for ${system === "shared" ? "numbers that all hospitals share" : `numbers of ${hospitalName(system)}`}.`)),
+    unused_columns.length > 0 && h("p.note", `Columns not used: ${unused_columns.join(", ")}.`),
+    h("div.actions", h(joined ? "button.danger" : "button.primary", { onclick: attempt(message, take) }, joined ? `Erase ${plural(joined, "patient")}` : "Take the list")),
+    message);
+}
+
+const result = ({ joined, left, drafts }) => (drafts.length
+  ? callout("warn", "Some patients are not being erased yet",
+    h("p", "So many need a second person, who must approve ", h("a", { href: "#drafts" }, plural(drafts.length, "draft")), "."))
+  : callout("good", "The list was taken", h("p", `Erasure was requested for ${plural(joined, "patient")}, and ${count(left)} left the list.`)));
+
+async function showDepartures(name, mayErase) {
+  const [list, message] = [h("div.stack"), h("p.error", { role: "alert" })];
+  const [file, ignore] = [fileField("earlier-list"), textField("earlier-ignore")];
+  const patientIds = new Map();
+  const keepErased = (departures) => attempt(message, async () => {
+    await ask(route(name, "decisions"), { decision: "keep_erased", ids: departures.map(({ id }) => id) });
+    await refresh();
+  });
+  const row = (departure) => [
+    link(departure.id),
+    patientIds.get(departure.id) ?? "",
+    minute(departure.left_at),
+    mayErase && h("button", { "data-key": departure.id, onclick: keepErased([departure]) }, "Keep erased"),
+  ];
+  async function refresh() {
+    const { total, departures } = await ask(route(name, "departures"));
+    if (!total) return list.replaceChildren(h("p.empty-list", "Nobody waits for a decision."));
+    const which = total > departures.length ? `the first ${count(departures.length)} of ${count(total)}` : `all ${count(total)}`;
+    list.replaceChildren(paged(departures, ["Request", "Patient id", "Left", "Decision"], row).element);
+    if (mayErase) list.append(h("div.actions", h("button.primary", { onclick: keepErased(departures) }, `Keep ${which} erased`)));
+  }
+  const findIds = attempt(message, async () => {
+    const named = await sendFile(route(name, `departures/name?${new URLSearchParams({ ignore: ignore.value })}`), await bytesOf(file));
+    if (!named.departures.length) throw new Error("that list names none of these patients");
+    for (const { id, patient_id } of named.departures) patientIds.set(id, patient_id);
+    await refresh();
+  });
+  openDialog(`Patients who have left ${name}`,
+    h("p", "They are still erased, and their new records are still left out. Leaving a list changes nothing by itself."),
+    list, message,
+    mayErase && h("form.stack", { onsubmit: findIds },
+      labelled("An earlier list", file, "No patient ids are kept here. To see them, choose a list that still had these patients."),
+      labelled("Its columns to ignore", ignore),
+      h("div.actions", h("button", "Show their ids"))));
+  await refresh().catch((error) => (message.textContent = `That did not work: ${error.message}.`));
+}

@@ -1,0 +1,265 @@
+//! Following a registry, which sends its whole list each time.
+//!
+//! `reading` sets a list against the last one, and `taking` requests the erasures of those who are new.
+//! Those who have left the list stay erased, and wait as *departures* until a person decides.
+
+mod reading;
+mod taking;
+
+use std::collections::{BTreeMap, HashMap};
+
+use axum::Json;
+use axum::extract::{Request, State};
+use serde::Deserialize;
+use tamsin_client::shapes::{
+    DecideDepartures, Departure, DepartureDecision, Departures, DeparturesDecided, IDS_MAX,
+    ListDifference, ListOptions, ListState, Registries, Registry,
+};
+use tamsin_office::{Action, Event, registry_event};
+use tamsin_protocol::Pseudonym;
+use utoipa::IntoParams;
+
+use self::taking::Taking;
+use super::lists;
+use crate::app::App;
+use crate::extract::{Named, Object, Params, Upload, Who, limit_ids};
+use crate::list::Listed;
+use crate::problem::{Refusal, Result};
+use crate::{pools, reference};
+
+const NAME_CHARS_MAX: usize = 64;
+const UNKNOWN: Refusal = Refusal::Unknown("registry");
+
+/// The registries that this site follows, as its audit trail has them.
+pub fn followed(app: &App) -> Vec<Registry> {
+    // This is held, so that no list begins or ends while the trail is read.
+    let in_progress = app.list_turn.in_progress.borrow();
+    let mut registries = app.office.registries();
+    for registry in &mut registries {
+        if in_progress.as_ref() == Some(&registry.name) {
+            registry.state = ListState::InProgress;
+        }
+    }
+    registries
+}
+
+/// What an operator should know if a list was not taken whole.
+pub fn trouble(registries: &[Registry]) -> Option<String> {
+    let is_interrupted = |registry: &&Registry| registry.state == ListState::Interrupted;
+    let name = &registries.iter().find(is_interrupted)?.name;
+    Some(format!(
+        "the last list of the registry {name} was interrupted, so some of its patients may not be \
+         erased; send it again"
+    ))
+}
+
+/// List the registries that this site follows
+#[utoipa::path(
+    get, path = "/v1/registries", tag = "registries",
+    responses((status = 200, description = "Each with what became of its last list.", body = Registries))
+)]
+pub async fn list_registries(State(app): State<App>) -> Result<Json<Registries>> {
+    app.deposits.ensure_fetched().await?;
+    let registries = followed(&app);
+    Ok(Json(Registries { registries }))
+}
+
+/// Send a registry's whole list, and erase those who are new on it
+///
+/// The file is read as by `POST /v1/lists/read`, but may have 8 million lines and 256 MiB. If it has
+/// any fault, nothing is changed. Those who have left the list stay erased, and wait for a decision.
+/// A first list of millions takes minutes, and the site goes on with it even if you hang up. After a
+/// 503, send the list again: that costs only what was left to do.
+#[utoipa::path(
+    post, path = "/v1/registries/{name}/list", tag = "registries",
+    params(("name" = String, Path), ListOptions),
+    request_body(content(("text/csv")), description = "The file's bytes, whatever they are."),
+    responses(
+        (status = 200, description = "Every new patient's request is durable, or waits in one of the `drafts`.", body = ListDifference),
+        (status = 404, description = "The site follows no registry of that name, and `first` is not set."),
+        (status = 413, description = "The list is over 256 MiB."),
+    )
+)]
+pub async fn send_list(
+    State(app): State<App>,
+    Who(caller): Who,
+    Named(name): Named<String>,
+    Params(options): Params<ListOptions>,
+    request: Request,
+) -> Result<Json<ListDifference>> {
+    app.deposits.ensure_fetched().await?;
+    match options.first {
+        true => check_name(&name)?,
+        false => _ = app.office.registry_list(&name).ok_or(UNKNOWN)?,
+    }
+    let reference = reference::check(options.reference.as_ref().unwrap_or(&name), &[])?;
+    let upload = reading::upload(request).await?;
+    let taking = Taking {
+        app,
+        registry: name,
+        who: caller.name.clone(),
+        reference,
+    };
+    pools::finish(take(taking, upload, options)).await.map(Json)
+}
+
+fn check_name(name: &str) -> Result<()> {
+    let is_allowed = |c: char| c.is_ascii_lowercase() || c.is_ascii_digit() || c == '-';
+    let begins_with_letter = name.starts_with(|c: char| c.is_ascii_lowercase());
+    if begins_with_letter && name.len() <= NAME_CHARS_MAX && name.chars().all(is_allowed) {
+        return Ok(());
+    }
+    Err(Refusal::Invalid(format!(
+        "a registry's name must begin with a letter, and have at most {NAME_CHARS_MAX} lower-case \
+         letters, digits and hyphens"
+    )))
+}
+
+async fn take(taking: Taking, upload: Upload, options: ListOptions) -> Result<ListDifference> {
+    let (app, name) = (&taking.app, &taking.registry);
+    let _turn = app.list_turn.turn.lock().await;
+    let last_list = app.office.registry_list(name).unwrap_or_default();
+    let comparison = reading::compare(app, upload, options.ignore, last_list).await?;
+    let kept_for_good = [name.clone(), taking.reference.clone()];
+    let checked = pools::bulk(move || {
+        for newcomers in &comparison.joined {
+            for text in &kept_for_good {
+                reference::check(text, &newcomers.ids)?;
+            }
+        }
+        Ok::<_, Refusal>(comparison)
+    });
+    let comparison = checked.await?;
+    let mut difference = comparison.difference.clone();
+    if options.dry_run || (difference.needs_replace && !options.replace) {
+        // A short list shows whether somebody is on the registry's, so the trail notes who asked.
+        let compared = Event {
+            count: difference.listed,
+            ..registry_event(Action::RegistryListCompared, &taking.who, name)
+        };
+        app.office.record_if_room(compared).await?;
+        if !options.dry_run {
+            return Err(Refusal::Invalid(format!(
+                "nothing was changed: this list lacks {} patients, which is most of the last one, \
+                 and would erase {} others; check that it is the right file and is whole, and then \
+                 send it with `replace`",
+                difference.left, difference.joined
+            )));
+        }
+    } else {
+        app.list_turn.in_progress.send_replace(Some(name.clone()));
+        let outcome = taking.run(comparison).await;
+        app.list_turn.in_progress.send_replace(None);
+        outcome?;
+    }
+    let mut registries = app.office.registries().into_iter();
+    let registry = registries.find(|registry| registry.name == *name);
+    difference.drafts = registry.map_or(Vec::new(), |registry| registry.drafts);
+    Ok(difference)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Window {
+    /// Begin after the departure with this id.
+    #[param(value_type = Option<String>, nullable = false, pattern = "^[0-9a-f]{32}$")]
+    after: Option<Pseudonym>,
+    /// How many to give: 50,000 unless told fewer.
+    #[param(format = "uint64", nullable = false)]
+    limit: Option<u64>,
+}
+
+/// List those who have left a registry's list, and wait for a decision
+#[utoipa::path(
+    get, path = "/v1/registries/{name}/departures", tag = "registries",
+    params(("name" = String, Path), Window),
+    responses(
+        (status = 200, description = "One page.", body = Departures),
+        (status = 404, description = "The site follows no registry of that name."),
+    )
+)]
+pub async fn list_departures(
+    State(app): State<App>,
+    Named(name): Named<String>,
+    Params(Window { after, limit }): Params<Window>,
+) -> Result<Json<Departures>> {
+    app.deposits.ensure_fetched().await?;
+    let limit = limit.map_or(IDS_MAX, |limit| limit.min(IDS_MAX as u64) as usize);
+    let page = app.office.departures(&name, after, limit);
+    page.map(Json).ok_or(UNKNOWN)
+}
+
+/// Find the patient ids of those who have left a registry's list
+///
+/// The site keeps no ids, so send an earlier list that still had these patients. Nothing is changed.
+#[utoipa::path(
+    post, path = "/v1/registries/{name}/departures/name", tag = "registries",
+    params(("name" = String, Path), lists::Options),
+    request_body(content(("text/csv")), description = "An earlier list of the registry."),
+    responses(
+        (status = 200, description = "The first 50,000 departures that the file names.", body = Departures),
+        (status = 404, description = "The site follows no registry of that name."),
+        (status = 413, description = "The list is over 256 MiB."),
+    )
+)]
+pub async fn name_departures(
+    State(app): State<App>,
+    Who(caller): Who,
+    Named(name): Named<String>,
+    Params(lists::Options { ignore }): Params<lists::Options>,
+    request: Request,
+) -> Result<Json<Departures>> {
+    app.deposits.ensure_fetched().await?;
+    let waiting = app.office.departures(&name, None, usize::MAX);
+    let Departures { total, departures } = waiting.ok_or(UNKNOWN)?;
+    let times = departures
+        .iter()
+        .map(|departure| (departure.id, departure.left_at));
+    let times = HashMap::<_, _>::from_iter(times);
+    let visit = move |named: &mut BTreeMap<Pseudonym, Departure>, id, listed: Listed| {
+        if let Some(&left_at) = times.get(&id).filter(|_| named.len() < IDS_MAX) {
+            let patient_id = Some(listed.id.expose().into());
+            named.insert(
+                id,
+                Departure {
+                    id,
+                    left_at,
+                    patient_id,
+                },
+            );
+        }
+    };
+    let upload = reading::upload(request).await?;
+    let (named, _) = reading::gather(&app, upload, ignore, BTreeMap::new(), visit).await?;
+    let event = registry_event(Action::LookedUp, &caller.name, &name);
+    let event = event.about(named.keys().copied().collect());
+    app.office.record_if_room(event).await?;
+    let departures = named.into_values().collect();
+    Ok(Json(Departures { total, departures }))
+}
+
+/// Decide about patients who have left a registry's list
+#[utoipa::path(
+    post, path = "/v1/registries/{name}/decisions", tag = "registries",
+    params(("name" = String, Path)), request_body = DecideDepartures,
+    responses(
+        (status = 200, description = "The decision is in the audit trail.", body = DeparturesDecided),
+        (status = 404, description = "The site follows no registry of that name."),
+    )
+)]
+pub async fn decide_departures(
+    State(app): State<App>,
+    Who(caller): Who,
+    Named(name): Named<String>,
+    Object(DecideDepartures { decision, ids }, _room): Object<DecideDepartures>,
+) -> Result<Json<DeparturesDecided>> {
+    limit_ids(ids.len())?;
+    app.deposits.ensure_fetched().await?;
+    let decided = match decision {
+        DepartureDecision::KeepErased => app.office.keep_erased(&name, &caller.name, ids),
+    };
+    let decided = decided.ok_or(UNKNOWN)?;
+    app.office.sync().await?;
+    app.deposits.deposit_briefly().await;
+    Ok(Json(decided))
+}

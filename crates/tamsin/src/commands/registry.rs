@@ -1,0 +1,380 @@
+//! `tamsin registry`.
+
+use std::path::{Path, PathBuf};
+use std::pin::pin;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use tamsin_client::shapes::{
+    DepartureDecision, Departures, IDS_MAX, ListDifference, ListOptions, ListState,
+    REGISTRY_LIST_BYTES_MAX, Registries,
+};
+use tamsin_client::{Client, retry};
+use tamsin_protocol::Pseudonym;
+use tamsin_records::headings::plain;
+
+use crate::exit::Exit;
+use crate::target::{PATIENCE, Target};
+use crate::{ids, progress, prompt};
+
+const PROGRESS_PERIOD: Duration = Duration::from_secs(1);
+
+/// Follow a registry that sends its whole list of opt-outs each time
+///
+/// The site compares each list with the last one. It erases those who are new. Those who have left
+/// the list stay erased, and wait for a person's decision. Always send a registry's lists to the same site.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  tamsin registry send net/site-1 national-opt-out week-01.csv --first
+  tamsin registry send net/site-1 national-opt-out week-02.csv
+  tamsin registry departures net/site-1 national-opt-out --earlier-list week-01.csv
+  tamsin registry keep-erased net/site-1 national-opt-out --all")]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Send a registry's whole list, and erase those who are new on it. This cannot be undone
+    ///
+    /// At a terminal, it first shows how the list differs from the last one, and asks. It ends once
+    /// the new erasures are accepted. If it fails, run it again, which costs only what was left to
+    /// do. Exits with 4 if patients of the list wait in drafts for a second person.
+    Send(Sending),
+    /// Show the registries that a site follows
+    List {
+        #[command(flatten)]
+        target: Target,
+        /// Print the result as JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Show who has left a registry's list and waits for a decision, by the ids of their erasures
+    Departures {
+        #[command(flatten)]
+        registry: Chosen,
+        /// An earlier list that still had them, from which to show their patient ids too
+        #[arg(long, value_name = "FILE")]
+        earlier_list: Option<PathBuf>,
+        /// A column of that file that says nothing of whose number an id is
+        #[arg(
+            long = "ignore-column",
+            value_name = "HEADING",
+            requires = "earlier_list"
+        )]
+        ignored: Vec<String>,
+        /// Print the result as JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Decide that patients who have left a registry's list stay erased
+    KeepErased {
+        #[command(flatten)]
+        registry: Chosen,
+        /// The ids that `registry departures` printed first on each line
+        #[arg(value_name = "ID", required_unless_present = "all")]
+        ids: Vec<Pseudonym>,
+        /// Decide for all who wait now
+        #[arg(long, conflicts_with = "ids")]
+        all: bool,
+    },
+}
+
+#[derive(clap::Args)]
+struct Chosen {
+    #[command(flatten)]
+    target: Target,
+    /// Your name for the registry, in lower-case letters, digits and hyphens
+    #[arg(value_name = "REGISTRY")]
+    name: String,
+}
+
+#[derive(clap::Args)]
+struct Sending {
+    #[command(flatten)]
+    registry: Chosen,
+    /// A file with one id a line, or a CSV file with the columns patient_id and perhaps hospital,
+    /// or - for standard input
+    file: PathBuf,
+    /// Begin to follow this registry
+    #[arg(long)]
+    first: bool,
+    /// Only show how the list differs from the last one
+    #[arg(long)]
+    dry_run: bool,
+    /// Take the list even if it lacks most of the last one
+    #[arg(long)]
+    replace: bool,
+    /// The case reference of the new erasures, instead of the registry's name
+    #[arg(long, value_name = "TEXT")]
+    reference: Option<String>,
+    /// A column of the file that says nothing of whose number an id is
+    #[arg(long = "ignore-column", value_name = "HEADING")]
+    ignored: Vec<String>,
+    /// Do not ask first
+    #[arg(long, short)]
+    yes: bool,
+    /// Print the result as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+/// Each site follows its own registries, so a federation's folder does not say which is meant.
+fn one_site(target: &Target) -> Result<Client> {
+    let mut sites = target.sites()?;
+    ensure!(
+        sites.len() == 1,
+        "each site follows its own registries, so name one site's folder, such as {}",
+        target.folder().join("site-1").display()
+    );
+    Ok(sites.remove(0))
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(args: Args) -> Result<()> {
+    match args.command {
+        Command::Send(sending) => send(sending).await,
+        Command::List { target, json } => list(&one_site(&target)?, json).await,
+        Command::Departures {
+            registry,
+            earlier_list,
+            ignored,
+            json,
+        } => departures(&registry, earlier_list.as_deref(), &ignored, json).await,
+        Command::KeepErased { registry, ids, all } => {
+            decide(
+                &registry,
+                DepartureDecision::KeepErased,
+                (!all).then_some(ids),
+            )
+            .await
+        }
+    }
+}
+
+fn read(file: &Path) -> Result<Bytes> {
+    let bytes = ids::contents(file).with_context(|| format!("cannot read {}", file.display()))?;
+    ensure!(
+        bytes.len() <= REGISTRY_LIST_BYTES_MAX,
+        "a registry's list may have at most {} MiB; leave out the columns that are not needed",
+        REGISTRY_LIST_BYTES_MAX >> 20
+    );
+    Ok(bytes.into())
+}
+
+/// The site compares only the letters and digits of a heading, so none has a comma.
+fn joined(headings: &[String]) -> String {
+    Vec::from_iter(headings.iter().map(|heading| plain(heading))).join(",")
+}
+
+async fn send(args: Sending) -> Result<()> {
+    let Chosen { target, name } = &args.registry;
+    let (site, file) = (one_site(target)?, read(&args.file)?);
+    let followed = retry(PATIENCE, || site.registries()).await?;
+    ensure!(
+        args.first || followed.iter().any(|registry| registry.name == *name),
+        "this site follows no registry of that name; see `tamsin registry list`, or pass --first"
+    );
+    let mut options = ListOptions {
+        first: args.first,
+        dry_run: args.dry_run || (prompt::is_interactive() && !args.yes),
+        replace: args.replace,
+        reference: args.reference.clone(),
+        ignore: joined(&args.ignored),
+    };
+    let mut difference = send_with_progress(&site, name, &file, &options).await?;
+    if options.dry_run && !args.dry_run {
+        print_forecast(&difference);
+        ensure!(
+            args.replace || !difference.needs_replace,
+            "nothing was erased"
+        );
+        if difference.joined > 0 {
+            prompt::confirm_erasure()?;
+        }
+        options.dry_run = false;
+        difference = send_with_progress(&site, name, &file, &options).await?;
+    }
+    if args.json {
+        println!("{}", serde_json::to_string(&difference)?);
+    } else if args.dry_run {
+        print_forecast(&difference);
+    } else {
+        let ListDifference {
+            listed,
+            joined,
+            left,
+            ..
+        } = difference;
+        println!("Took the list of {listed} patients: {joined} joined it, and {left} left it.");
+        if left > 0 {
+            println!(
+                "Those who left stay erased, and wait for a decision; see `tamsin registry departures`."
+            );
+        }
+    }
+    if args.dry_run || difference.drafts.is_empty() {
+        return Ok(());
+    }
+    Err(Exit::NeedsAttention(format!(
+        "some patients of this registry are NOT being erased: so many need a second person, who \
+         must run `tamsin drafts approve` for the drafts {}",
+        difference.drafts.join(" ")
+    ))
+    .into())
+}
+
+fn print_forecast(difference: &ListDifference) {
+    let ListDifference {
+        listed,
+        joined,
+        left,
+        ..
+    } = difference;
+    println!(
+        "The list has {listed} patients. {joined} are new and would be erased, and {left} have left it."
+    );
+    for (system, count) in &difference.systems {
+        println!("{count} of the new ids are taken for numbers of the system {system}.");
+    }
+    if !difference.unused_columns.is_empty() {
+        println!(
+            "Columns not used: {}.",
+            difference.unused_columns.join(", ")
+        );
+    }
+    if difference.needs_replace {
+        println!(
+            "It lacks most of the last list. If it is the right file, and whole, pass --replace."
+        );
+    }
+}
+
+async fn send_with_progress(
+    site: &Client,
+    name: &str,
+    file: &Bytes,
+    options: &ListOptions,
+) -> Result<ListDifference> {
+    let bar = progress::bar("patients on the list", None);
+    let mut sending = pin!(retry(PATIENCE, || site.send_registry_list(
+        name,
+        file.clone(),
+        options
+    )));
+    let show_progress = async {
+        loop {
+            tokio::time::sleep(PROGRESS_PERIOD).await;
+            let mut registries = site.registries().await.into_iter().flatten();
+            if let Some(registry) = registries.find(|registry| registry.name == name) {
+                bar.set_position(registry.listed);
+            }
+        }
+    };
+    let outcome = tokio::select! {
+        outcome = &mut sending => outcome,
+        never = show_progress => never,
+    };
+    match outcome {
+        Err(error) if error.is_transient() && !options.dry_run => {
+            Err(error).context("the list was not taken whole; run this again")
+        }
+        other => Ok(other?),
+    }
+}
+
+async fn list(site: &Client, json: bool) -> Result<()> {
+    let registries = retry(PATIENCE, || site.registries()).await?;
+    if json {
+        println!("{}", serde_json::to_string(&Registries { registries })?);
+        return Ok(());
+    } else if registries.is_empty() {
+        println!("This site follows no registry.");
+    }
+    for registry in registries {
+        let state = match registry.state {
+            ListState::InProgress => "is being taken",
+            ListState::Interrupted => "was INTERRUPTED, so send it again",
+            ListState::Taken if registry.drafts.is_empty() => "was taken",
+            ListState::Taken => "has patients who wait in drafts",
+        };
+        println!(
+            "{}: {} on the list, and {} who have left wait for a decision. The list that {} sent at {} {state}.",
+            registry.name,
+            registry.listed,
+            registry.departures,
+            registry.sent_by,
+            registry.received_at
+        );
+    }
+    Ok(())
+}
+
+async fn departures(
+    Chosen { target, name }: &Chosen,
+    earlier_list: Option<&Path>,
+    ignored: &[String],
+    json: bool,
+) -> Result<()> {
+    let (site, ignore) = (one_site(target)?, joined(ignored));
+    let found = match earlier_list.map(read).transpose()? {
+        Some(file) => {
+            retry(PATIENCE, || {
+                site.name_departures(name, file.clone(), &ignore)
+            })
+            .await?
+        }
+        None => {
+            let departures = retry(PATIENCE, || site.departures(name)).await?;
+            let total = departures.len() as u64;
+            Departures { total, departures }
+        }
+    };
+    if json {
+        println!("{}", serde_json::to_string(&found)?);
+        return Ok(());
+    }
+    for departure in &found.departures {
+        let patient = departure.patient_id.as_ref().map(|id| format!("  {id}"));
+        println!(
+            "{}  {}{}",
+            departure.id,
+            departure.left_at,
+            patient.unwrap_or_default()
+        );
+    }
+    eprintln!(
+        "That is {} of the {} who wait for a decision.",
+        found.departures.len(),
+        found.total
+    );
+    Ok(())
+}
+
+/// Decides for the `chosen` departures, or else for all.
+async fn decide(
+    Chosen { target, name }: &Chosen,
+    decision: DepartureDecision,
+    chosen: Option<Vec<Pseudonym>>,
+) -> Result<()> {
+    let site = one_site(target)?;
+    let ids = match chosen {
+        Some(ids) => ids,
+        None => {
+            let all = retry(PATIENCE, || site.departures(name)).await?;
+            all.iter().map(|departure| departure.id).collect()
+        }
+    };
+    let (mut decided, mut waiting) = (0, 0);
+    for some in ids.chunks(IDS_MAX) {
+        let outcome = retry(PATIENCE, || site.decide_departures(name, decision, some)).await?;
+        (decided, waiting) = (decided + outcome.decided, outcome.waiting);
+    }
+    println!(
+        "Decided for {decided} of {} patients; {waiting} still wait.",
+        ids.len()
+    );
+    Ok(())
+}

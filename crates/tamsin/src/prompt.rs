@@ -1,0 +1,21 @@
+//! Asking the person at the terminal before something that cannot be undone.
+
+use std::io::{self, IsTerminal, Write};
+
+use anyhow::{Result, ensure};
+
+/// Whether a person is there to be asked.
+pub fn is_interactive() -> bool {
+    io::stdin().is_terminal() && io::stdout().is_terminal() && io::stderr().is_terminal()
+}
+
+/// Fails unless the person says yes.
+pub fn confirm_erasure() -> Result<()> {
+    print!("This cannot be undone, and none of these ids can be loaded again. Go on? [y/N] ");
+    io::stdout().flush()?;
+    let mut answer = String::new();
+    io::stdin().read_line(&mut answer)?;
+    let agrees = ["y", "yes"].contains(&answer.trim().to_lowercase().as_str());
+    ensure!(agrees, "nothing was erased");
+    Ok(())
+}

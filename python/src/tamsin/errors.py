@@ -1,0 +1,35 @@
+"""The ways in which a site refuses."""
+
+from collections.abc import Mapping, Sequence
+
+
+class TamsinError(Exception):
+    """A refusal, with the site's reason."""
+
+
+class Unavailable(TamsinError):
+    """Not done, and safe to try again."""
+
+
+class ApprovalRequired(TamsinError):
+    """Not requested: the list waits in `drafts` until another person approves each of them.
+
+    A list of over 50,000 goes in parts, each with a draft of its own, and `draft` is the first.
+    `erasures` has the ids of those that needed no approval, and so were requested.
+    """
+
+    def __init__(self, reason: str, drafts: Sequence[str], erasures: Sequence[str] = ()) -> None:
+        super().__init__(reason)
+        self.draft = drafts[0]
+        self.drafts = list(drafts)
+        self.erasures = list(erasures)
+
+
+class DraftsRefused(TamsinError):
+    """Some drafts were not decided. `reasons` says why, by draft. `erasures` has the requests that the others made."""
+
+    def __init__(self, reasons: Mapping[str, str], erasures: Sequence[str]) -> None:
+        draft, reason = next(iter(reasons.items()))
+        super().__init__(f"{len(reasons)} of the drafts could not be decided, such as {draft}: {reason}")
+        self.reasons = dict(reasons)
+        self.erasures = list(erasures)

@@ -1,0 +1,153 @@
+"""Following a registry that sends its whole list of opt-outs each time."""
+
+from __future__ import annotations
+
+import csv
+import io
+import os
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass, field, fields
+from datetime import datetime
+from pathlib import Path
+from typing import Any
+from urllib.parse import quote
+
+import requests
+
+from tamsin.errors import ApprovalRequired
+
+_MAX_IDS = 50_000
+# A first list of millions takes minutes.
+_LIST_TIMEOUT_SECONDS = 6 * 3600
+
+RegistryList = str | os.PathLike[str] | bytes | Iterable[str]
+"""The path of a registry's file, the file's bytes, or the patient ids themselves."""
+
+
+@dataclass(frozen=True)
+class ListDifference:
+    """How a list differed from the registry's last one."""
+
+    listed: int
+    joined: int
+    """How many are new. Unless it was a dry run, their erasures are accepted."""
+    left: int
+    """How many of the last list it lacks. They stay erased, and wait for a decision."""
+    needs_replace: bool
+    """Whether it lacks so much of the last list that it is taken only with `replace`."""
+    systems: dict[str, int] = field(default_factory=dict, hash=False)
+    """Whose numbers the new ids were taken for: how many are in each identifier system."""
+    unused_columns: list[str] = field(default_factory=list, hash=False)
+
+
+@dataclass(frozen=True)
+class Departure:
+    """A patient who has left a registry's list, and is still erased. `id` is that of the erasure."""
+
+    id: str
+    left_at: datetime
+    patient_id: str | None = field(default=None, repr=False)
+
+
+class Registry:
+    """One registry at one site. `Client.registry` makes it."""
+
+    def __init__(self, name: str, call: Callable[..., requests.Response]) -> None:
+        self._route = f"/v1/registries/{quote(name, safe='')}"
+        self._call = call
+
+    def send(
+        self,
+        whole_list: RegistryList,
+        *,
+        first: bool = False,
+        dry_run: bool = False,
+        replace: bool = False,
+        reference: str | None = None,
+        ignore_columns: Sequence[str] = (),
+    ) -> ListDifference:
+        """Erases those who are new on the list, and returns once their erasures are accepted.
+
+        Pass `first` to begin following the registry, and `replace` if the list rightly lacks most of the last one.
+        Raises `ApprovalRequired`, once the list is taken, if some of its patients wait in drafts.
+        After `Unavailable`, send the list again, which costs only what was left to do.
+        """
+        flags = {"first": first, "dry_run": dry_run, "replace": replace}
+        options = {name: "true" for name, is_set in flags.items() if is_set}
+        reply = self._send_list("list", whole_list, ignore_columns, reference=reference, **options)
+        if reply["drafts"] and not dry_run:
+            reason = (
+                f"patients of this registry need a second person, and wait in {len(reply['drafts'])} drafts"
+            )
+            raise ApprovalRequired(reason, reply["drafts"])
+        return ListDifference(**{each.name: reply[each.name] for each in fields(ListDifference)})
+
+    def departures(
+        self, earlier_list: RegistryList | None = None, *, ignore_columns: Sequence[str] = ()
+    ) -> list[Departure]:
+        """All who have left the list and wait for a decision.
+
+        The site keeps no patient ids. If you pass an `earlier_list`, up to 50,000 get their `patient_id` from it.
+        """
+        found: list[dict[str, str]] = []
+        while True:
+            after = {"after": found[-1]["id"]} if found else {}
+            page = self._call("GET", f"{self._route}/departures", params=after).json()["departures"]
+            found += page
+            if len(page) < _MAX_IDS:
+                break
+        patient_ids = {}
+        if earlier_list is not None:
+            named = self._send_list("departures/name", earlier_list, ignore_columns)["departures"]
+            patient_ids = {departure["id"]: departure["patient_id"] for departure in named}
+        return [
+            Departure(one["id"], datetime.fromisoformat(one["left_at"]), patient_ids.get(one["id"]))
+            for one in found
+        ]
+
+    def keep_erased(self, departures: Iterable[Departure | str]) -> int:
+        """Decides that these patients stay erased. Returns how many of them were waiting."""
+        return self._decide("keep_erased", departures)
+
+    def _decide(self, decision: str, departures: Iterable[Departure | str]) -> int:
+        if isinstance(departures, str):
+            raise TypeError("departures must be a list, not one id")
+        ids = [one.id if isinstance(one, Departure) else one for one in departures]
+        decided = 0
+        for start in range(0, len(ids), _MAX_IDS):
+            request = {"decision": decision, "ids": ids[start : start + _MAX_IDS]}
+            decided += self._call("POST", f"{self._route}/decisions", json=request).json()["decided"]
+        return decided
+
+    def _send_list(
+        self, route: str, patients: RegistryList, ignore_columns: Sequence[str], **options: str | None
+    ) -> Any:
+        if isinstance(ignore_columns, str):
+            raise TypeError("ignore_columns must be a list of headings, not one heading")
+        ignore = ",".join(heading.replace(",", "") for heading in ignore_columns)
+        return self._call(
+            "POST",
+            f"{self._route}/{route}",
+            params={"ignore": ignore, **options},
+            data=_file_bytes(patients),
+            headers={"Content-Type": "text/csv"},
+            timeout=_LIST_TIMEOUT_SECONDS,
+        ).json()
+
+
+def _file_bytes(patients: RegistryList) -> bytes:
+    if isinstance(patients, bytes):
+        return patients
+    if isinstance(patients, str | os.PathLike):
+        return Path(patients).read_bytes()
+    if hasattr(patients, "columns"):
+        raise TypeError("pass the column of patient ids, not the whole frame")
+    text = io.StringIO()
+    writer = csv.writer(text, lineterminator="\n")
+    writer.writerow(["patient_id"])
+    for patient_id in patients:
+        # A number has lost its leading zeros, and would name somebody else.
+        if not isinstance(patient_id, str):
+            raise TypeError("every patient id must be text")
+        writer.writerow([patient_id])
+    return text.getvalue().encode()

@@ -1,0 +1,217 @@
+"""Following a registry that sends its whole list each time, from Python, a terminal, HTTP and the console."""
+
+import json
+import subprocess
+from collections import Counter
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+from browsing import press, region, shoot, sign_in, tile, token_of
+from federation import PATIENCE_SECONDS, TAMSIN, Federation, eventually
+from federation import tamsin as run
+from playwright.sync_api import Page, expect
+
+import tamsin
+
+NAME = "opt-out"
+
+
+def ids(start: int, end: int) -> list[str]:
+    return [f"MRN-{number:07}" for number in range(start, end)]
+
+
+def client(net: Federation, token: str | None = None) -> tamsin.Client:
+    token = token or net.token("site-1")
+    return tamsin.Client(net.url("site-1"), token=token, ca=net.folder / "ca.pem", patience=PATIENCE_SECONDS)
+
+
+def counts(difference: tamsin.ListDifference) -> tuple[int, int, int]:
+    return difference.listed, difference.joined, difference.left
+
+
+def are_erased(net: Federation, patients: list[str]) -> list[bool]:
+    found = net.persist("site-1", "/v1/erasures/find", json={"patient_ids": patients})["erasures"]
+    return [erasure is not None for erasure in found]
+
+
+def patients_in_trail(net: Federation) -> Counter[str]:
+    """How many patients the events of each kind name in all."""
+    reply = eventually(lambda: net.call("site-1", "/v1/audit-trail?from=2000-01-01T00:00:00Z"))
+    patients: Counter[str] = Counter()
+    for event in map(json.loads, reply.text.splitlines()):
+        patients[event["action"]] += len(event["pseudonyms"])
+    return patients
+
+
+def test_only_the_difference_is_requested_and_those_who_left_wait_through_a_lost_disk(
+    federation: Callable[..., Federation],
+) -> None:
+    net = federation(2).start()
+    net.load("site-2", ids(0, 30) + ids(1_000, 1_010))
+    site = client(net)
+    registry = site.registry(NAME)
+    assert counts(registry.send(ids(0, 1_000), first=True, dry_run=True)) == (1_000, 1_000, 0)
+    assert (site.registries(), are_erased(net, ids(0, 1))) == ([], [False])
+    registry.send(ids(0, 1_000) + ids(0, 5), first=True)
+    before = patients_in_trail(net)
+
+    assert counts(registry.send(ids(3, 1_002), dry_run=True)) == (999, 2, 3)
+    registry.send(ids(3, 1_002), reference="week two")
+    news = patients_in_trail(net) - before
+    assert (news["registry_joined"], news["registry_left"]) == (2, 3)
+    case = net.persist("site-1", "/v1/erasures/search", json={"text": "week two"})["erasures"]
+    assert [erasure.outcome for erasure in site.wait(case)] == ["erased", "erased"]
+    eventually(lambda: net.persist("site-2", "/v1/status")["patients"] == 8)
+
+    net.lose_disk("site-1")
+    net.start("site-1")
+    assert counts(registry.send(ids(3, 1_002))) == (999, 0, 0)
+    departures = {one.patient_id: one for one in registry.departures(ids(0, 1_000))}
+    assert sorted(departures) == ids(0, 3)
+    assert are_erased(net, ids(0, 3)) == [True] * 3
+    assert site.status()["registry_departures"] == 3
+
+    decided, returning, waiting = ids(0, 3)
+    assert [registry.keep_erased([departures[decided]]) for _ in range(2)] == [1, 0]
+    registry.send([returning, *ids(3, 1_002)])
+    assert [one.id for one in registry.departures()] == [departures[waiting].id]
+    assert patients_in_trail(net)["registry_erasure_kept"] == 1
+    net.close()
+    assert [path for path in net.folder.rglob("*") if path.is_file() and b"MRN-0" in path.read_bytes()] == []
+
+
+def test_a_doubtful_list_is_refused_whole(federation: Callable[..., Federation]) -> None:
+    net = federation(1).start()
+    site = client(net)
+    registry = site.registry(NAME)
+    registry.send(ids(0, 100), first=True)
+    mistakes = {
+        "no such registry": lambda: site.registry("opt-uot").send(ids(0, 101)),
+        "must begin with a letter": lambda: site.registry("Opt out").send(ids(0, 101), first=True),
+        "At line 103": lambda: registry.send([*ids(0, 101), "1.23E+11"]),
+        "names no patient": lambda: registry.send([]),
+        "most of the last one": lambda: registry.send(ids(60, 200)),
+        "not hold a patient's id": lambda: registry.send(ids(0, 101), reference="for MRN-0000100"),
+    }
+    for reason, mistake in mistakes.items():
+        with pytest.raises(tamsin.TamsinError, match=reason):
+            mistake()
+    misspelt = net.call("site-1", f"/v1/registries/{NAME}/list?dryrun=true", data="\n".join(ids(0, 101)))
+    assert misspelt.status_code == 400
+    assert are_erased(net, ids(100, 101)) == [False]
+    assert [(one["listed"], one["departures"], one["state"]) for one in site.registries()] == [(100, 0, "taken")]
+    registry.send(ids(60, 200), replace=True)
+    assert len(registry.departures()) == 60
+
+
+def test_a_list_that_needs_a_second_person_waits_in_one_draft_and_returns_if_that_is_cancelled(
+    federation: Callable[..., Federation],
+) -> None:
+    net = federation(1)
+    with open(net.folder / "site-1/site.toml", "a") as settings:
+        settings.write("\n[approval]\nabove = 5\n")
+    net.start()
+    admin, registry = client(net), client(net, token_of(net, "feed")).registry(NAME)
+
+    def drafts_after_sending() -> list[str]:
+        with pytest.raises(tamsin.ApprovalRequired) as waiting:
+            registry.send(ids(0, 20), first=True)
+        return waiting.value.drafts
+
+    (first,) = drafts_after_sending()
+    assert drafts_after_sending() == [first]
+    admin.cancel_draft(first)
+    (second,) = drafts_after_sending()
+    assert second != first
+    assert not any(are_erased(net, ids(0, 20)))
+    admin.approve_draft(second)
+    assert all(are_erased(net, ids(0, 20)))
+    assert counts(registry.send(ids(1, 20))) == (19, 0, 1)
+
+
+def test_an_interrupted_list_is_trouble_until_it_is_sent_again_and_then_costs_only_the_rest(
+    federation: Callable[..., Federation],
+) -> None:
+    net = federation(1)
+    hub_settings = net.folder / "hub-1/hub.toml"
+    generous = hub_settings.read_text()
+    hub_settings.write_text(f"site_quota_mib = 1\n{generous}")
+    net.start()
+    site = client(net)
+    site.registry(NAME).send(ids(0, 100), first=True)
+
+    def is_refused_for_its_quota() -> bool:
+        reply = net.call("site-1", f"/v1/registries/{NAME}/list", data="\n".join(ids(1, 9_000)))
+        assert reply.status_code == 503
+        return "quota" in reply.text
+
+    eventually(is_refused_for_its_quota)
+    hub_settings.write_text(generous)
+    for node in ("hub-1", "site-1"):
+        net.kill(node)
+    net.start()
+    assert [(one["listed"], one["state"]) for one in site.registries()] == [(100, "interrupted")]
+    eventually(lambda: "send it again" in (site.status()["trouble"] or ""))
+
+    assert counts(site.registry(NAME).send(ids(1, 9_000), dry_run=True)) == (8_999, 8_900, 1)
+    site.registry(NAME).send(ids(1, 9_000))
+    assert all(are_erased(net, ids(0, 9_000)))
+    eventually(lambda: site.status()["trouble"] is None)
+
+
+def test_at_a_terminal(federation: Callable[..., Federation], tmp_path: Path) -> None:
+    net = federation(2).start()
+    site, weeks = net.folder / "site-1", [tmp_path / "week-1.csv", tmp_path / "week-2.csv"]
+    rows = "".join(f"{patient};Müller\r\n" for patient in ids(0, 50))
+    weeks[0].write_bytes(f"patient_id;Surname\r\n{rows}".encode("utf-16"))
+    weeks[1].write_text("\n".join(ids(2, 53)))
+    for folder, advice in ((site, "--first"), (net.folder, "name one site's folder")):
+        command = [TAMSIN, "registry", "send", folder, NAME, weeks[0]]
+        assert advice in subprocess.run(command, capture_output=True, text=True, check=False).stderr
+    run("registry", "send", site, NAME, weeks[0], "--first")
+    assert "3 are new" in run("registry", "send", site, NAME, weeks[1], "--dry-run")
+    assert json.loads(run("registry", "send", site, NAME, weeks[1], "--json"))["listed"] == 51
+    assert "51 on the list, and 2 who have left" in run("registry", "list", site)
+    status = subprocess.run([TAMSIN, "status", site], capture_output=True, text=True, check=False)
+    assert (status.returncode, "left a registry's list" in status.stdout) == (4, True)
+
+    lines = run("registry", "departures", site, NAME, "--earlier-list", weeks[0]).splitlines()
+    assert sorted(line.split()[-1] for line in lines) == ids(0, 2)
+    assert "1 still wait" in run("registry", "keep-erased", site, NAME, lines[0].split()[0])
+    run("registry", "keep-erased", site, NAME, "--all")
+    assert run("registry", "departures", site, NAME) == ""
+
+
+def test_in_the_console(page: Page, federation: Callable[..., Federation]) -> None:
+    net = federation(1).start()
+
+    def choose(label: str, patients: list[str]) -> None:
+        file = {"name": "list.csv", "mimeType": "text/csv", "buffer": "\n".join(patients).encode()}
+        page.get_by_label(label).set_input_files(file)
+
+    sign_in(page, net, token_of(net, "ann"))
+    press(page, "link", "Registries")
+    expect(region(page, "Registries")).to_contain_text("follows no registry")
+    net.erase("site-1", ["somebody-1"], wait="complete")
+    page.get_by_label("Registry's name").fill(NAME)
+    for patients, new in ((ids(0, 40), 40), (ids(2, 43), 3)):
+        choose("Its whole list", patients)
+        press(page, "button", "Review")
+        expect(tile(page, "New")).to_have_text(str(new))
+        assert are_erased(net, patients[-1:]) == [False]
+        shoot(page, "registry-review")
+        press(page, "button", f"Erase {new} patients")
+        expect(region(page, "The list was taken")).to_be_visible()
+        assert all(are_erased(net, patients))
+
+    press(page, "button", "Show 2 patients")
+    choose("An earlier list", ids(0, 40))
+    press(page, "button", "Show their ids")
+    expect(page.get_by_role("dialog")).to_contain_text(ids(1, 2)[0])
+    shoot(page, "registry-departures")
+    press(page, "button", "Keep all 2 erased")
+    expect(page.get_by_role("dialog")).to_contain_text("Nobody waits for a decision")
+    press(page, "button", "Close")
+    press(page, "link", "Audit trail")
+    expect(page.get_by_role("row", name="stay erased")).to_contain_text("ann")
