@@ -21,7 +21,7 @@ const bytesOf = (field) => field.files[0].arrayBuffer().catch(() => {
 });
 
 export function showDepartureCount(departures) {
-  Object.assign(document.getElementById("departure-count"), { hidden: !departures, textContent: count(departures) });
+  Object.assign(document.getElementById("departure-count"), { hidden: !departures, textContent: departures ? count(departures) : "" });
 }
 
 export function registriesPage(signal, caller) {
