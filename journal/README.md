@@ -101,6 +101,7 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [Libraries or handwork](libraries-or-handwork.md): what we gave up to libraries, and why a map and the etcd messages stay ours.
 - [What happens to a complete erasure when a holder turns up?](a-completion-never-changes.md) [A second reading](attacking-addenda.md) found nine faults in that.
 - [Which times stand when two histories of the ledger both have some?](which-times-stand.md)
+- [What may a recovery assume about the history that it has lost?](what-a-recovery-may-assume.md) Nothing about a lease, a removal or a step, unless a witness or a receipt shows it.
 - [How does a hub catch up without filling the leader's link?](hub_never_catches_up_on_slow_link.md) Each hub drops the probes that its etcd member repeats.
 - [Where do the seconds of a change of leader go?](a-change-of-leader.md) Two elections in a row, and every roster sent again.
 
@@ -164,10 +165,9 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [Without a base, a storm's fence waits for members](members-travel-apart.md#what-it-gained)
 - [The system `MRN` joined two hospitals' patients](fhir_local_system_name_joins_hospitals.md)
 - [A survey can overlook a loss after a removal](checking-the-changed-fault-tests.md#seeds-that-new-messages-led-onto-other-paths)
+- [Some carriers of a contested number get their drafts late](whose-number-is-it.md)
 - [A site that lacks nothing says `records_missing` after it and the hubs were restored](which-hour-is-newer.md#what-is-left)
-- [A recovery misses a longer lease](attack-on-leases-and-standbys.md#what-stays-open)
 - [A storm cost eleven points, in silence](storm_loses_accuracy_silently.md)
-- [An open erasure takes its lost steps again](which-times-stand.md#what-stays)
 - [Requests get 503 once half the hospitals have closed, and lookups while too few keepers are up](attack-on-the-keepers.md)
 - [A hub's memory grew with every load](hub_growth.md)
 - [`records_missing` stayed true after a full resend](records_missing_never_clears.md)

@@ -23,7 +23,7 @@ a refused load can be sent again after one command, while a patient in a restore
 
 If the other hospital goes back to a backup together with the ledger, no node that takes part in the recovery knows of the longer lease. To them, that past is the same as one in which nothing changed.
 The only safe rule would hold every fence for an hour, the longest lease there is, after each recovery that leaves out one of two hospitals. That would also delay federations that never changed their lease, and it was not built.
-The runbook has the absent hospital stop its site first. `tests/test_lost_lease.py` is the expected failure.
+That guess was wrong, since a restored site knows that it may have forgotten something. The case has [since been fixed](what-a-recovery-may-assume.md#a-lease-that-only-the-absent-know-of).
 
 ## What held
 

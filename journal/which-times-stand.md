@@ -47,5 +47,7 @@ The simulator and the judge of promise 8 both had the old behaviour as a rule. T
 
 ## What stays
 
+Both of these have [since been fixed](what-a-recovery-may-assume.md#the-steps-of-an-open-erasure).
+
 - **An open erasure takes its lost steps again,** as promise 3 allows, and is `accepted` again if a returning link brings in an identifier that still serves. Keeping those times would need a copy at the fence, and one for each holder at the purge: twice the copies of an ordinary erasure. That was not built.
 - If a ledger's own erasure gives way to another request after it was assigned, its certificate proves the ledger's entries, with their own time of acceptance.

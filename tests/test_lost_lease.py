@@ -7,14 +7,12 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-import pytest
 from federation import Federation, eventually, tamsin
 
 # Nothing shows when a site has been granted a lease of the new length. It asks five times a second.
 GRANT_SECONDS = 7
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/attack-on-leases-and-standbys.md")
 def test_no_erasure_is_fenced_while_a_lease_runs_that_the_ledger_has_lost(
     federation: Callable[..., Federation], tmp_path: Path
 ) -> None:
@@ -26,6 +24,7 @@ def test_no_erasure_is_fenced_while_a_lease_runs_that_the_ledger_has_lost(
     shutil.copytree(net.folder / "site-1/data", tmp_path / "backup")
     net.start("site-1").settle()
     tamsin("lease", net.folder / "site-2", "10m")
+    eventually(lambda: net.persist("site-2", "/v1/network")["granted_lease_ms"] == 600_000)
     time.sleep(GRANT_SECONDS)
     stay = {"hours": [{"hour": 1, "HR": 92}]}
     tainted = net.persist("site-2", "/v1/predict", json=stay)["model_version"]
@@ -39,9 +38,12 @@ def test_no_erasure_is_fenced_while_a_lease_runs_that_the_ledger_has_lost(
     eventually(lambda: "tamsin recover" in net.call("site-1", "/v1/status").text)
     tamsin("recover", net.folder / "site-1", "--without", "site-2")
     (erasure,) = net.erase("site-1", ["site-2-0"])
-    eventually(lambda: net.persist("site-1", f"/v1/erasures/{erasure}")["state"] == "fenced")
+    # No hospital that takes part holds the patient, so the ledger would fence the erasure as it accepts it.
+    assert net.persist("site-1", f"/v1/erasures/{erasure}")["state"] == "accepted"
+    assert net.persist("site-1", "/v1/network")["longest_lease_ms"] == 3_600_000
+    assert net.persist("site-1", "/v1/predict", json=stay)["model_version"] != tainted
 
     net.kill("hub-1")
     os.kill(net.processes["site-2"].pid, signal.SIGCONT)
-    if tainted in net.call("site-2", "/v1/predict", json=stay).text:
-        pytest.fail("a version that saw the patient answers after the fence")
+    answer = net.call("site-2", "/v1/predict", json=stay)
+    assert tainted in answer.text, "the absent site had no longer lease, so nothing was tested"

@@ -53,7 +53,7 @@ pub struct LateHolding {
 }
 
 /// What a ledger needs besides the [`Completion`](crate::Completion)s in order to give the same
-/// answers about a complete erasure after it has lost entries.
+/// answers about an erasure after it has lost entries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum CompletionDetail {
@@ -62,6 +62,8 @@ pub enum CompletionDetail {
     Unsure { completed_ms: u64, site: SiteId },
     /// Part of an addendum, with its times if it was complete in that era.
     Addendum(LateHolding, Option<CompletionTimes>, Era),
+    /// `site` had attested its purge of `identifier` while that erasure was open.
+    Purged { identifier: Pseudonym, site: SiteId },
 }
 
 impl CompletionDetail {
@@ -69,6 +71,7 @@ impl CompletionDetail {
     pub(crate) fn erasure(&self) -> Option<Pseudonym> {
         match *self {
             Self::Addendum(holding, ..) => Some(holding.erasure),
+            Self::Purged { identifier, .. } => Some(identifier),
             Self::Unsure { .. } => None,
         }
     }
@@ -76,7 +79,9 @@ impl CompletionDetail {
     /// The hospital that it speaks of.
     pub(crate) fn site_mut(&mut self) -> Option<&mut SiteId> {
         match self {
-            Self::Unsure { site, .. } | Self::Addendum(LateHolding { site, .. }, ..) => Some(site),
+            Self::Unsure { site, .. }
+            | Self::Purged { site, .. }
+            | Self::Addendum(LateHolding { site, .. }, ..) => Some(site),
         }
     }
 }

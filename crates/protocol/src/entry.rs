@@ -15,8 +15,8 @@ use crate::systems::Declaration;
 use crate::trail::{Deposit, TrailMark};
 use crate::{
     Account, Admission, Attestation, Commitment, Completion, CompletionDetail, Configuration,
-    Coverage, Digest, Endorsement, ErasureRequest, LogIndex, Manifest, Millis, Origin, PairRemark,
-    PatientLink, Pseudonym, Seal, SignedHead, SiteId, Slot, TrainingPlan, Vocabulary,
+    Coverage, Digest, Endorsement, ErasureRequest, FenceHolds, LogIndex, Manifest, Millis, Origin,
+    PairRemark, PatientLink, Pseudonym, Seal, SignedHead, SiteId, Slot, TrainingPlan, Vocabulary,
 };
 
 /// The first byte of an ordinary entry.
@@ -321,6 +321,15 @@ pub enum Event {
         site: SiteId,
         accounts: Vec<Account>,
     },
+    /// A recovery goes on without a member that may hold a longer lease than this log knows of. No
+    /// erasure is fenced until [`Event::ReleaseFences`].
+    HoldFences,
+    /// Any such lease has run out.
+    ReleaseFences,
+    /// A site has given back a receipt for holds that lost entries began or ended.
+    EarlierFenceHolds(FenceHolds),
+    /// A site has given back receipts which say that a quorum had saved the removals of these hospitals.
+    RemovalsKept(Vec<SiteId>),
 }
 
 /// The terms on which a federation starts.

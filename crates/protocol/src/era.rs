@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::LogIndex;
+use crate::account::Rank;
+use crate::{LogIndex, Steps};
 
 /// A stretch of one history, which begins once the ledger is known to have all that was ever reported
 /// and ends with the next survey or halt. A later era sorts after an earlier one, even if they belong
@@ -23,8 +24,13 @@ impl Era {
     }
 
     /// See [`Account::rank`](crate::Account::rank).
-    pub(crate) fn rank(self, is_complete: bool) -> (bool, Self, bool) {
-        (self.is_known() || is_complete, self, is_complete)
+    pub(crate) fn rank(self, is_complete: bool, steps: Steps) -> Rank {
+        (
+            self.is_known() || is_complete,
+            self,
+            is_complete,
+            steps.progress(),
+        )
     }
 }
 

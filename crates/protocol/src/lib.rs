@@ -16,6 +16,7 @@ mod copies;
 mod encoding;
 mod entry;
 mod era;
+mod fence_holds;
 pub mod governance;
 pub mod holding;
 pub mod hub;
@@ -49,7 +50,7 @@ mod version_update;
 mod vocabulary;
 mod weight;
 
-pub use account::Account;
+pub use account::{Account, PersonMark, Steps};
 pub use addendum::{Addendum, CompletionDetail, LateHolding};
 pub use admission::{Admission, Application, Denial, Invitation, Succession, Ticket};
 pub use budget::{Budget, Overrun};
@@ -62,6 +63,7 @@ pub use entry::{
     SlotChange, UnreadableEntry,
 };
 pub use era::Era;
+pub use fence_holds::FenceHolds;
 pub use governance::Admitted;
 pub use holding::{Holding, Seal};
 pub use identity::{

@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::encoding::encode;
 use crate::governance::Membership;
 use crate::{
-    Account, Completion, CompletionDetail, ErasureRequest, Origin, PairRemark, PatientLink,
-    Pseudonym, Remark, SiteId,
+    Account, Completion, CompletionDetail, ErasureRequest, FenceHolds, Origin, PairRemark,
+    PatientLink, Pseudonym, Remark, SiteId,
 };
 
 /// What a receipt is for.
@@ -36,6 +36,10 @@ pub enum Subject {
     Detail(CompletionDetail),
     /// A request and how it ended, as one era of the ledger had them.
     Account(Account),
+    /// That a quorum has saved the removal of this hospital.
+    RemovalKept(SiteId),
+    /// Which recoveries have held their fences.
+    FenceHolds(FenceHolds),
 }
 
 impl Subject {
@@ -65,7 +69,8 @@ impl Subject {
                 remark: Remark::Repeated { site, .. },
                 ..
             }) => Some(site),
-            Self::Held(_) | Self::Remark(_) => None,
+            Self::RemovalKept(site) => Some(site),
+            Self::Held(_) | Self::Remark(_) | Self::FenceHolds(_) => None,
         }
     }
 }
@@ -96,13 +101,22 @@ impl Receipt {
             | Subject::Completion(_)
             | Subject::Detail(_)
             | Subject::Held(_)
+            | Subject::RemovalKept(_)
+            | Subject::FenceHolds(_)
             | Subject::Remark(_) => None,
         }
     }
 
-    /// Its tag, if it is for a link or a remark.
+    /// Its tag, if it is of a kind that is sent often and saved only once, such as a link.
     pub fn link_tag(&self) -> Option<ReceiptTag> {
-        matches!(self.subject, Subject::Link(_) | Subject::Remark(_)).then_some(self.tag)
+        matches!(
+            self.subject,
+            Subject::Link(_)
+                | Subject::Remark(_)
+                | Subject::RemovalKept(_)
+                | Subject::FenceHolds(_)
+        )
+        .then_some(self.tag)
     }
 
     /// When to give it back.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Addendum, Claim, CompletionTimes, Digest, Finding, LogIndex, Position, Pseudonym, Seal, SiteId,
-    Stage, Tag,
+    Stage, Steps, Tag,
 };
 
 /// What a client is told of an erasure. It covers the whole person. Times are since 1970.
@@ -46,13 +46,15 @@ pub struct ErasureStatus {
     pub completed_ms: Option<u64>,
     /// While it only takes its steps again after a recovery, how it was complete before.
     pub earlier_completion: Option<(CompletionTimes, Finding)>,
+    /// The same for an erasure that was open: when it had been fenced and purged before.
+    pub earlier_steps: Steps,
 }
 
 impl ErasureStatus {
-    /// What clients are told. A completion stands while a recovered ledger is proving it again.
+    /// What clients are told. A step stands while a recovered ledger is proving it again.
     pub fn as_reported(&self) -> Cow<'_, Self> {
         let Some((times, outcome)) = self.earlier_completion else {
-            return Cow::Borrowed(self);
+            return self.with_earlier_steps();
         };
         Cow::Owned(Self {
             stage: Stage::Complete,
@@ -65,6 +67,18 @@ impl ErasureStatus {
             completed_ms: Some(times.completed_ms),
             ..self.clone()
         })
+    }
+
+    fn with_earlier_steps(&self) -> Cow<'_, Self> {
+        let mut status = Cow::Borrowed(self);
+        if let fenced_ms @ Some(_) = self.earlier_steps.fenced_ms {
+            status.to_mut().stage = Stage::Fenced;
+            status.to_mut().fenced_ms = fenced_ms;
+        }
+        if let purged_ms @ Some(_) = self.earlier_steps.purged_ms {
+            status.to_mut().purged_ms = purged_ms;
+        }
+        status
     }
 }
 

@@ -289,6 +289,7 @@ pub async fn network(State(app): State<App>) -> Result<Json<Network>> {
         hubs_voting: status.hubs_voting,
         lease_ms: status.lease_ms,
         longest_lease_ms: network.longest_lease_ms,
+        granted_lease_ms: network.granted_lease_ms,
         keepers: Keepers {
             sites: codes(&keepers.sites),
             failing: codes(&keepers.failing),

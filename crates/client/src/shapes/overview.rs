@@ -106,9 +106,14 @@ pub struct Network {
     #[serde(default)]
     pub lease_ms: u64,
     /// How long an erasure waits for a site that is cut off. It is more than `lease_ms` only after the
-    /// lease was shortened, until the earlier leases have run out.
+    /// lease was shortened, or after a recovery that cannot rule out a longer one, until the earlier
+    /// leases have run out.
     #[serde(default)]
     pub longest_lease_ms: u64,
+    /// The length of a lease that is granted now. It is less than `lease_ms` until enough hospitals have
+    /// saved the decision to lengthen it.
+    #[serde(default)]
+    pub granted_lease_ms: u64,
     /// The hospitals that keep copies of the ledger.
     #[serde(default)]
     pub keepers: Keepers,

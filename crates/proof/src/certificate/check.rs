@@ -180,6 +180,10 @@ impl Evidence {
         }
         // Only a lost ledger can have taken a holder's signature with it.
         let may_lack_proofs = self.head.head.epoch > 0;
+        require(
+            may_lack_proofs || supplement.reported_times.is_none(),
+            Invalid::Unproven("the ledger has lost the entries that had these times"),
+        )?;
         for addendum in &supplement.addenda {
             let mut identifiers = addendum.identifiers.iter();
             let is_proven = identifiers.all(|&id| self.has_late_holder(addendum.site, id));

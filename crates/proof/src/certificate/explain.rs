@@ -19,11 +19,11 @@ impl Certificate {
         let Self { summary, evidence } = self;
         let Summary {
             id,
-            accepted_at,
             completed_at,
             recovered,
             ..
         } = summary;
+        let accepted_at = timestamp(evidence.request.accepted_ms);
         let sites = || evidence.sites().map(|(site, _)| site);
         let silent = evidence
             .sites()

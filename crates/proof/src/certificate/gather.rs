@@ -9,7 +9,7 @@ use tamsin_protocol::{
 
 use super::{
     Attested, CleanSlot, Clearing, EarlyPurge, ErasureRequest, Evidence, Holder, Included,
-    LateHolder, Person, Place, RosterExcerpt, SignedRemainder, Subject, Supplement, Word,
+    LateHolder, Person, Place, RosterExcerpt, SignedRemainder, Subject, Supplement, Times, Word,
     plain_outcome,
 };
 use crate::archive::{Archive, Opened, Stub, Unprovable};
@@ -24,13 +24,17 @@ pub(crate) struct ErasureEntries {
     holdings: Vec<Holding>,
     /// The last version and the last fence that any identifier waited for, if any was held.
     clearing: Option<(Stub, Stub)>,
-    /// The fence that the status shows, if that is another one. It is later if an identifier that
+    /// The fence that the status shows. It is later than that of `clearing` if an identifier that
     /// nobody held had to wait for a chart to be set aside.
-    first_fence: Option<Stub>,
+    first_fence: Stub,
+    /// Whether the other entries do not show that fence.
+    needs_first_fence: bool,
     completed: Stub,
     /// What is left of the person, and the log index at which that was so.
     remainder: (LogIndex, Remainder),
-    supplement: Option<SupplementEntries>,
+    supplement: SupplementEntries,
+    /// Whether the supplement has anything to say besides the times.
+    needs_supplement: bool,
 }
 
 /// The same for a [`Supplement`].
@@ -39,6 +43,8 @@ struct SupplementEntries {
     unsure: Vec<SiteId>,
     addenda: Vec<Addendum>,
     late_holdings: Vec<LateEntries>,
+    /// The times of the erasure's status.
+    times: Times,
 }
 
 struct LateEntries {
@@ -82,6 +88,7 @@ impl SupplementEntries {
             });
         }
         Some(Self {
+            times: Times::of(&status)?,
             outcome: status.outcome?,
             unsure: status.unsure,
             addenda: status.addenda,
@@ -93,6 +100,7 @@ impl SupplementEntries {
         &self,
         archive: &mut Archive,
         roster_snapshot: &RosterSnapshot,
+        reported_times: Option<Times>,
     ) -> Result<Supplement, Unprovable> {
         let late_holders = self.late_holdings.iter().map(|late| {
             Ok(LateHolder {
@@ -106,6 +114,7 @@ impl SupplementEntries {
             unsure: self.unsure.clone(),
             addenda: self.addenda.clone(),
             late_holders: late_holders.collect::<Result<_, _>>()?,
+            reported_times,
         })
     }
 }
@@ -167,33 +176,30 @@ impl ErasureEntries {
         }
         holdings.sort_by_key(|holding| holding.site);
         let left = state.remainder(pseudonym);
-        let supplement = Some(SupplementEntries::new(state, pseudonym)?).filter(|supplement| {
-            !(supplement.addenda.is_empty()
-                && supplement.unsure.is_empty()
-                && supplement.late_holdings.is_empty())
-                || supplement.outcome != plain_outcome(!holdings.is_empty(), &left)
-        });
-        let shows_first_fence = first_fenced < fenced || delayed > fenced || supplement.is_some();
+        let supplement = SupplementEntries::new(state, pseudonym)?;
+        let needs_supplement = !(supplement.addenda.is_empty()
+            && supplement.unsure.is_empty()
+            && supplement.late_holdings.is_empty())
+            || supplement.outcome != plain_outcome(!holdings.is_empty(), &left);
         Some(Self {
             own: accepted.remove(0),
             person: person.map(|(log_index, identifiers)| (stub(log_index), identifiers)),
             others: accepted,
             clearing: (!holdings.is_empty()).then(|| (stub(cleared), stub(fenced))),
             holdings,
-            first_fence: shows_first_fence.then(|| stub(first_fenced)),
+            first_fence: stub(first_fenced),
+            needs_first_fence: first_fenced < fenced || delayed > fenced,
             completed: stub(own.completed),
             remainder: (state.last_index(), left),
             supplement,
+            needs_supplement,
         })
     }
 
     /// The log index that a snapshot must reach to have them all.
     pub(crate) fn last_index(&self) -> LogIndex {
         let listed = self.person.as_ref().map_or(0, |(entry, _)| entry.log_index);
-        let late = self
-            .supplement
-            .iter()
-            .flat_map(|supplement| &supplement.late_holdings);
+        let late = self.supplement.late_holdings.iter();
         let late = late.flat_map(|late| [late.holding.attested, late.clearing.1]);
         late.fold(self.completed.log_index.max(listed), |last, entry| {
             last.max(entry.log_index)
@@ -206,6 +212,21 @@ impl ErasureEntries {
         archive: &mut Archive,
         roster_snapshot: &RosterSnapshot,
         key: &SigningKey,
+    ) -> Result<Evidence, Unprovable> {
+        let evidence = self.gather(archive, roster_snapshot, key, None)?;
+        let times = self.supplement.times;
+        match roster_snapshot.head.head.epoch > 0 && evidence.proven_times() != times {
+            true => self.gather(archive, roster_snapshot, key, Some(times)),
+            false => Ok(evidence),
+        }
+    }
+
+    fn gather(
+        &self,
+        archive: &mut Archive,
+        roster_snapshot: &RosterSnapshot,
+        key: &SigningKey,
+        reported_times: Option<Times>,
     ) -> Result<Evidence, Unprovable> {
         let (id, head) = (self.own.identifier, roster_snapshot.head);
         let (as_of, left) = self.remainder.clone();
@@ -225,9 +246,13 @@ impl ErasureEntries {
                 .map(|accepted| site.roster.prove(&accepted.identifier.0))
                 .collect(),
         });
-        let supplement = self.supplement.as_ref();
-        let supplement = supplement
-            .map(|entries| entries.gather(archive, roster_snapshot))
+        let needs_supplement = self.needs_supplement || reported_times.is_some();
+        let first_fence = (self.needs_first_fence || needs_supplement).then_some(self.first_fence);
+        let supplement = needs_supplement
+            .then(|| {
+                self.supplement
+                    .gather(archive, roster_snapshot, reported_times)
+            })
             .transpose()?;
         let subject = Subject {
             supplement: supplement.as_ref(),
@@ -235,12 +260,10 @@ impl ErasureEntries {
             head: head.head,
             steps: Some((
                 self.completed.log_index,
-                self.first_fence.map(|entry| entry.log_index),
+                first_fence.map(|entry| entry.log_index),
             )),
         };
-        let first_fence = self
-            .first_fence
-            .map(|entry| archive.open(entry).map(|opened| opened.header));
+        let first_fence = first_fence.map(|entry| archive.open(entry).map(|opened| opened.header));
         let first_fence = first_fence.transpose()?;
         let mut evidence = Evidence {
             id,

@@ -13,6 +13,7 @@ mod print;
 mod supplement;
 #[cfg(test)]
 mod tests;
+mod times;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -28,6 +29,7 @@ use tamsin_protocol::{
     Remainder, Retirement, SignedHead, SiteId,
 };
 use tamsin_transparency::{Branch, Hash, Head, RosterProof};
+use times::Times;
 
 use crate::encoding::encode;
 use crate::explanation::{names, timestamp};
@@ -68,7 +70,7 @@ pub struct Summary {
     /// The hospitals that held the patient, under any identifier.
     pub holders: Vec<String>,
     /// Whether the ledger lost entries between the request and its completion. The holders are then
-    /// those that still knew of the patient, and the times, versions and checkpoints those of the
+    /// those that still knew of the patient, and the versions and checkpoints those of the
     /// steps taken again.
     pub recovered: bool,
     /// The first version that owes nothing to the patient. With no holder, none ever did.
@@ -412,27 +414,15 @@ impl Evidence {
             .chain(attestations)
     }
 
-    /// The times are those of the erasure's status: in order, even if the hub's clock jumped back.
     fn summary(&self) -> Summary {
-        let accepted_ms = self.request.accepted_ms;
         let completion = self.completion.header;
         let requests = || self.identifiers().map(|(_, request)| request);
-        let time_ms = |places: &mut dyn Iterator<Item = &Place>| {
-            let last = places.max_by_key(|place| place.log_index());
-            last.unwrap_or(&self.request.place)
-                .time_ms()
-                .max(accepted_ms)
-        };
-        // An identifier that nobody held is fenced by its request.
-        let fence = self.clearing.iter().map(|clearing| &clearing.fence_place);
-        let fenced_ms = time_ms(&mut fence.chain(requests().map(|request| &request.place)));
-        let first_fence = self.first_fence.as_ref();
-        let fenced_ms =
-            first_fence.map_or(fenced_ms, |entry| entry.header.time_ms.max(accepted_ms));
-        let is_in_time = |holder: &&Holder| !self.has_addendum(holder.site, holder.identifier);
-        let in_time = self.holders.iter().filter(is_in_time);
-        let purged_ms = time_ms(&mut in_time.map(Holder::purge_place));
-        let completed_ms = completion.time_ms.max(fenced_ms).max(purged_ms);
+        let Times {
+            accepted_ms,
+            fenced_ms,
+            purged_ms,
+            completed_ms,
+        } = self.reported_times().unwrap_or_else(|| self.proven_times());
         // These did their part in time, and signed again only because the ledger had lost that.
         let returned = self.late_holders().map(|late| &late.holder);
         let returned = Vec::from_iter(
@@ -464,7 +454,9 @@ impl Evidence {
             purged_at: timestamp(purged_ms),
             completed_at: timestamp(completed_ms),
             holders: names(holders),
-            recovered: requests().any(is_recovered) || !returned.is_empty(),
+            recovered: requests().any(is_recovered)
+                || !returned.is_empty()
+                || self.reported_times().is_some(),
             first_clean_version: self.clearing.as_ref().map(|clearing| clearing.version),
         }
     }
@@ -482,6 +474,8 @@ pub struct Supplement {
     /// The proofs of the complete addenda, unless the ledger has lost them; and those of holders
     /// that did their part in time, and signed again after the ledger had lost that.
     late_holders: Vec<LateHolder>,
+    /// The times of the erasure's status, if the ledger has lost the entries that had them.
+    reported_times: Option<Times>,
 }
 
 /// What one hospital did about one identifier of an addendum.

@@ -75,6 +75,7 @@ impl Certificate {
 
     pub(super) fn explain_supplement(&self, checked: &mut Vec<String>, trusted: &mut Vec<String>) {
         let evidence = &self.evidence;
+        trusted.extend(evidence.explain_reported_times());
         for LateHolder { holder, .. } in evidence.late_holders() {
             let work = holder.explain(holder.identifier != evidence.id);
             let occasion = match evidence.has_addendum(holder.site, holder.identifier) {

@@ -160,6 +160,7 @@ fn of_two_requests_that_return_in_one_entry_the_certificate_shows_the_one_that_s
         request: tamsin_protocol::ErasureRequest::new(patient(UNKNOWN), epoch.into()),
         origin: None,
         ending: None,
+        steps: Default::default(),
     };
     let (mut story, site) = (Story::new(), SITES[0]);
     let (requests, accounts) = (vec![account(0).request], vec![account(0), account(1)]);
@@ -177,6 +178,28 @@ fn of_two_requests_that_return_in_one_entry_the_certificate_shows_the_one_that_s
     let evidence = story.evidence(UNKNOWN, &story.roster_snapshot(&SITES));
     assert_eq!(evidence.summary().accepted_at, timestamp(1));
     judge(evidence).unwrap();
+}
+
+#[test]
+fn an_assigned_erasure_that_gives_way_to_another_request_is_certified_with_its_reported_times() {
+    let (mut story, site) = (story(), SITES[0]);
+    let accepted_ms = story.state.status(patient(SHARED)).unwrap().accepted_ms - 1;
+    let accounts = vec![Account {
+        era: era(1),
+        request: tamsin_protocol::ErasureRequest::new(patient(SHARED), accepted_ms),
+        origin: None,
+        ending: None,
+        steps: Default::default(),
+    }];
+    story.write([Event::Halt { epoch: 2 }]);
+    story.write([Event::Accounts { site, accounts }]);
+    story.write(SITES.map(|site| Event::Vouch { site }));
+    story.write([Event::Resume]);
+    let status = story.state.status(patient(SHARED)).unwrap();
+    assert_eq!(status.accepted_ms, accepted_ms);
+    let evidence = story.evidence(SHARED, &story.roster_snapshot(&SITES));
+    assert_eq!(evidence.summary().accepted_at, timestamp(accepted_ms));
+    assert!(judge(evidence).unwrap().recovered);
 }
 
 /// Site 2 has turned up as a holder of [`SHARED`] after a recovery, and has done nothing yet.

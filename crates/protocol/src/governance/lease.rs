@@ -1,18 +1,30 @@
 //! The length of a lease, as the hospitals have decided it.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use super::Governance;
-use crate::Millis;
+use crate::{Millis, SiteId};
 
 /// The lengths that a lease may have. With one of hours, a hospital that is cut off would serve an
-/// erased patient for hours.
+/// erased patient for hours. A recovery relies on this bound, so no later release may raise it.
 pub const LEASES_MS: RangeInclusive<Millis> = 100..=3_600_000;
 
 impl Governance {
     /// The length that the hospitals last approved, unless they have kept that of the founding.
     pub fn lease_ms(&self) -> Option<Millis> {
         self.leases.last().map(|choice| choice.of)
+    }
+
+    /// The hospitals whose removal left a single member. Such a hospital may not know of its removal, and
+    /// can then recover a lost ledger by itself. So it must know of a longer lease as a member does.
+    pub(crate) fn removed_by_the_only_other(&self) -> impl Iterator<Item = SiteId> {
+        let mut removed = BTreeSet::new();
+        self.removals.iter().filter_map(move |&(site, ref among)| {
+            let is_first_removal = removed.insert(site);
+            let mut remaining = among.present().filter(|other| !removed.contains(other));
+            (is_first_removal && remaining.nth(1).is_none()).then_some(site)
+        })
     }
 
     /// The longest of the lengths that were approved here and not in `earlier`.

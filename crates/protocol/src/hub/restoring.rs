@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::entry_builder::{EntryBuilder, Outcome};
-use crate::{Account, Completion, Event, Pseudonym, Receipt, SiteId, Subject};
+use crate::{Account, Completion, CompletionDetail, Event, Pseudonym, Receipt, SiteId, Subject};
 
 /// The account of the highest rank that one call has for each erasure.
 type Latest = BTreeMap<Pseudonym, Account>;
@@ -14,6 +14,7 @@ impl EntryBuilder<'_> {
         let (state, key) = (self.state, self.receipt_key);
         let (mut accounts, mut links, mut completions) = (Vec::new(), Vec::new(), Vec::new());
         let (mut held, mut remarks, mut details) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut removed, mut holds) = (Vec::new(), state.fence_holds());
         let redeem = |receipt| key.redeem(receipt, state.governance().membership());
         for subject in receipts.into_iter().filter_map(redeem) {
             match subject {
@@ -27,7 +28,16 @@ impl EntryBuilder<'_> {
                 Subject::Detail(detail) => details.push(detail),
                 Subject::Held(pseudonym) => held.push(pseudonym),
                 Subject::Remark(remark) => remarks.push(remark),
+                Subject::RemovalKept(hospital) => removed.push(hospital),
+                Subject::FenceHolds(earlier) => holds = holds.join(earlier),
             }
+        }
+        if holds != state.fence_holds() {
+            self.events.push(Event::EarlierFenceHolds(holds));
+        }
+        removed.retain(|&hospital| state.is_doubtfully_removed(hospital));
+        if !removed.is_empty() {
+            self.events.push(Event::RemovalsKept(removed));
         }
         held.retain(|&pseudonym| !state.was_ever_held(pseudonym));
         if !held.is_empty() {
@@ -39,7 +49,14 @@ impl EntryBuilder<'_> {
         if !completions.is_empty() {
             self.events.push(Event::WereComplete(completions));
         }
-        details.retain(|&detail| state.lacks_detail(detail));
+        // The receipts of a completion name its holders again.
+        let is_superseded = |detail| match detail {
+            CompletionDetail::Purged { identifier, .. } => latest
+                .get(&identifier)
+                .is_some_and(|account| account.ending.is_some()),
+            _ => false,
+        };
+        details.retain(|&detail| !is_superseded(detail) && state.lacks_detail(detail));
         if !details.is_empty() {
             self.events.push(Event::CompletionDetails(details));
         }

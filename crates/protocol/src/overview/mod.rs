@@ -112,7 +112,9 @@ pub struct Network {
     pub backlog: Backlog,
     /// How many wait for a site that is away or removed.
     pub blocked: u64,
-    /// See [`State::longest_lease_ms`].
+    /// The length of a lease that is granted now.
+    pub granted_lease_ms: Millis,
+    /// How long a fence may have to wait for a site that is cut off.
     pub longest_lease_ms: Millis,
     /// Every site ever admitted, in order.
     pub sites: Vec<Standing>,
@@ -242,7 +244,8 @@ impl<'a> Overview<'a> {
     /// The same, with `counts` that may have been taken a moment ago.
     pub fn network_with(&self, counts: &Counts) -> Network {
         Network {
-            longest_lease_ms: self.state.longest_lease_ms(),
+            longest_lease_ms: self.state.fence_wait_ms(),
+            granted_lease_ms: self.state.granted_lease_ms(),
             backlog: self.backlog(),
             blocked: counts.blocked,
             sites: self.standings(counts),

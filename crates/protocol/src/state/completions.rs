@@ -16,7 +16,7 @@ use super::reports::Reporter;
 use super::{ErasureKey, Located, State};
 use crate::{
     Account, Completion, CompletionDetail, CompletionTimes, Finding, LogIndex, PatientLink,
-    Pseudonym, SiteId, Subject,
+    Pseudonym, SiteId, Steps, Subject,
 };
 
 /// Taking back what the ledger has lost.
@@ -37,6 +37,9 @@ impl State {
             CompletionDetail::Unsure { completed_ms, site } => {
                 earlier.unsure.insert((completed_ms, site), now.log_index);
             }
+            CompletionDetail::Purged { identifier, site } => {
+                earlier.purges.insert((identifier, site), ());
+            }
             CompletionDetail::Addendum(holding, times, era) => {
                 self.restore_addendum(now, holding, times, era);
             }
@@ -55,6 +58,7 @@ impl State {
             CompletionDetail::Unsure { completed_ms, site } => {
                 earlier.unsure.get((completed_ms, site)).is_none()
             }
+            CompletionDetail::Purged { identifier, site } => !self.had_purged(identifier, site),
             CompletionDetail::Addendum(holding, times, era) => {
                 self.lacks_addendum(holding, times.is_some(), era)
             }
@@ -183,6 +187,7 @@ impl State {
                 request: self.erasures.request_at(erased),
                 origin: self.erasures.origin(erased),
                 ending: Some((times, outcome)),
+                steps: Steps::default(),
             }));
             subjects.extend(holders.into_iter().map(|holder| {
                 Subject::Completion(Completion {
@@ -252,7 +257,11 @@ impl State {
             } else if was_complete {
                 self.erasures.stop_aging(erasure);
             } else if !self.erasures.is_complete(erasure) {
-                for (identifier, site) in self.erasures.late_for_purge(erasure) {
+                let late = [
+                    self.erasures.late_for_purge(erasure),
+                    self.late_for_returned_purge(erasure),
+                ];
+                for (identifier, site) in late.concat() {
                     self.open_addendum(now, erasure, site, identifier);
                 }
                 continue;

@@ -1,9 +1,10 @@
 //! The tables of the [completions](super::completions) that a ledger has lost and taken back.
 
+use imbl::Vector;
 use serde::{Deserialize, Serialize};
 
 use super::paged::Map;
-use crate::{CompletionTimes, Era, Finding, LogIndex, Pseudonym, SiteId};
+use crate::{CompletionTimes, Era, Finding, LogIndex, Pseudonym, SiteId, Steps};
 
 /// What the ledger keeps of an [`Account`](crate::Account) besides its request.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -12,6 +13,7 @@ pub(super) struct Returned {
     pub(super) log_index: LogIndex,
     pub(super) era: Era,
     pub(super) ending: Option<(CompletionTimes, Finding)>,
+    pub(super) steps: Steps,
 }
 
 /// What sites have given back of the erasures that were complete in lost entries.
@@ -23,6 +25,10 @@ pub(super) struct EarlierCompletions {
     pub(super) accounts: Map<Pseudonym, Returned>,
     /// See [`CompletionDetail::Unsure`]. Each has the log index at which it came back.
     pub(super) unsure: Map<(u64, SiteId), LogIndex>,
+    /// See [`CompletionDetail::Purged`](crate::CompletionDetail::Purged).
+    pub(super) purges: Map<(Pseudonym, SiteId), ()>,
+    /// The open erasures whose purges this halt has taken back. Their holders are checked at its end.
+    pub(super) unchecked_purges: Vector<Pseudonym>,
 }
 
 impl EarlierCompletions {

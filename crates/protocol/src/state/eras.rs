@@ -9,9 +9,10 @@ use itertools::Itertools;
 
 use super::earlier_completions::Returned;
 use super::late_holdings::Moment;
+use super::reports::Reporter;
 use super::{KEEPERS_MAX, Located, State};
 use crate::era::LastEra;
-use crate::{Account, Era, LogIndex, Pseudonym, SiteId, Subject};
+use crate::{Account, Era, LogIndex, Pseudonym, SiteId, Steps, Subject};
 
 impl State {
     /// Counts the entry being applied towards an era, and begins a new one after a survey or a halt.
@@ -80,7 +81,12 @@ impl State {
         };
         let returned = self.earlier_completions.accounts.get(pseudonym);
         let is_complete = self.completed_ms(pseudonym).is_some();
-        let rank = self.standing_era(erased).rank(is_complete);
+        // The steps decide nothing unless the ledger would adopt some.
+        let steps = match account.steps.is_empty() || !self.is_halted() {
+            true => account.steps,
+            false => self.kept_steps(erased, &mut Reporter::new(self)),
+        };
+        let rank = self.standing_era(erased).rank(is_complete, steps);
         self.may_replace(is_complete)
             && account.rank() > rank
             && !(returned.is_none() && self.has_completed_as(account))
@@ -116,6 +122,7 @@ impl State {
                 log_index,
                 era: account.era,
                 ending: account.ending,
+                steps: self.steps_to_adopt(account),
             };
             let accounts = &mut self.earlier_completions.accounts;
             accounts.insert(pseudonym, returned);
@@ -130,6 +137,21 @@ impl State {
         }
     }
 
+    /// A ledger that has gone on since its halt may have served the patient after the fence in `account`,
+    /// or reported steps of its own. It then keeps the steps that it has.
+    fn steps_to_adopt(&self, account: &Account) -> Steps {
+        if self.is_halted() {
+            return account.steps;
+        }
+        let known = self.returned_steps(account.request.pseudonym);
+        let in_order = |time_ms: u64| time_ms.max(account.request.accepted_ms);
+        Steps {
+            fenced_ms: known.fenced_ms.map(in_order),
+            purged_ms: known.purged_ms.map(in_order),
+            ..known
+        }
+    }
+
     /// The time of acceptance that an adopted account has fixed for `pseudonym`, if one has.
     pub(super) fn adopted_acceptance_ms(&self, pseudonym: Pseudonym) -> Option<u64> {
         self.earlier_completions.accounts.get(pseudonym)?;
@@ -138,7 +160,7 @@ impl State {
 
     /// What the keepers save of a request. If this ledger has completed the erasure, the account
     /// follows with that completion's holders.
-    pub(super) fn kept_subject(&self, erased: Located) -> Subject {
+    pub(super) fn kept_subject(&self, erased: Located, reporter: &mut Reporter) -> Subject {
         let request = self.erasures.request_at(erased);
         let ending = self.earlier_ending(request.pseudonym);
         if ending.is_none() && self.completed_ms(erased).is_some() {
@@ -149,6 +171,7 @@ impl State {
             request,
             origin: self.erasures.origin(erased),
             ending,
+            steps: self.kept_steps(erased, reporter),
         })
     }
 }

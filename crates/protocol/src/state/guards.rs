@@ -6,9 +6,16 @@
 //!
 //! A new or recovered ledger does not know which keepers its other histories named. So it begins with
 //! none, and the handover to its first needs a quorum of all the members.
+//!
+//! A recovery also brings back removals that too few hospitals had saved. An older copy of the ledger
+//! would still count the removed hospitals in its survey, so that first handover counts them too, until
+//! a site shows the receipt that a handover gives for each removal.
+
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+use super::is_quorum;
 use crate::{Event, LogIndex, SiteId};
 
 /// The keepers, and all the members when those were named.
@@ -16,6 +23,8 @@ use crate::{Event, LogIndex, SiteId};
 pub(crate) struct Guard {
     pub(crate) keepers: Vec<SiteId>,
     pub(crate) members: Vec<SiteId>,
+    /// The removed hospitals that another history of the ledger may have among its members.
+    pub(crate) doubtfully_removed: Vec<SiteId>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -24,12 +33,30 @@ pub(crate) struct Guards {
     pub(crate) current: Guard,
     /// The guard before it, until the ledger says that the handover is done.
     pub(crate) former: Option<Guard>,
+    /// The hospitals whose removal a handover has covered, in any history.
+    pub(crate) kept_removals: BTreeSet<SiteId>,
     /// The entry that named the current guard.
     pub(crate) named_at: LogIndex,
     /// The last entry with a decision of any kind.
     pub(crate) decided_at: LogIndex,
     /// The last entry that may have changed what is said of an erasure.
     pub(crate) stepped_at: LogIndex,
+}
+
+impl Guard {
+    /// Whether those that `have_saved` a decision are a quorum of the keepers or of the members. They
+    /// must be one whichever of the doubtful removals another history lacks.
+    pub(crate) fn has_quorum(&self, have_saved: impl Fn(SiteId) -> bool + Copy) -> bool {
+        let removed = self.doubtfully_removed.iter().copied();
+        let unaware = Vec::from_iter(removed.filter(|&site| !have_saved(site)));
+        let mut groups = [&self.keepers, &self.members].into_iter();
+        groups.any(|group| is_quorum(&[group, &unaware[..]].concat(), have_saved))
+    }
+
+    /// Whether `site` is a quorum by itself, as one of two hospitals at most.
+    pub(crate) fn needs_only(&self, site: SiteId) -> bool {
+        self.members.len() + self.doubtfully_removed.len() <= 2 && self.members.contains(&site)
+    }
 }
 
 impl Guards {

@@ -3,6 +3,7 @@
 use itertools::Itertools;
 
 use super::State;
+use super::reports::Reporter;
 use crate::copies::Reach;
 use crate::{Bookmark, Pseudonym, Subject};
 
@@ -51,6 +52,7 @@ impl State {
             reach.links += 1;
         }
 
+        let mut reporter = Reporter::new(self);
         for erased in self.erasures.changed_after(reach.requests) {
             let request = self.erasures.request_at(erased);
             // A request stays on one page with the identifiers that it took along.
@@ -58,7 +60,9 @@ impl State {
             if subjects.len() >= limit {
                 return (subjects, reach);
             }
-            subjects.push(self.kept_subject(erased));
+            // The holders come first, so that whoever has the time of a purge has them too.
+            subjects.extend(self.purge_subjects(erased));
+            subjects.push(self.kept_subject(erased, &mut reporter));
             let is_held = self.was_ever_held(erased);
             subjects.extend(is_held.then_some(Subject::Held(request.pseudonym)));
             subjects.extend(self.given_back_of(request.pseudonym));

@@ -12,15 +12,33 @@ impl State {
         let guard = Guard {
             keepers: keepers.to_vec(),
             members: self.governance.membership().present().collect(),
+            doubtfully_removed: Vec::new(),
         };
+        let sites = self.members().map(|(site, _)| site);
+        let doubtfully_removed = sites.filter(|&site| self.is_doubtfully_removed(site));
         let everyone = Guard {
             keepers: guard.members.clone(),
             members: guard.members.clone(),
+            doubtfully_removed: doubtfully_removed.collect(),
         };
         let former = std::mem::replace(&mut self.guards.current, guard);
         let is_first = former.keepers.is_empty();
         self.guards.former = Some(if is_first { everyone } else { former });
         self.guards.named_at = log_index;
+    }
+
+    pub(super) fn end_handover(&mut self) {
+        self.guards.former = None;
+        let sites = self.members().map(|(site, _)| site);
+        let was_member = |site| self.guards.current.members.contains(&site);
+        let removed =
+            Vec::from_iter(sites.filter(|&site| !self.belongs(site) && !was_member(site)));
+        self.guards.kept_removals.extend(removed);
+    }
+
+    /// Whether `site` is removed, and no quorum is known to have saved that.
+    pub(crate) fn is_doubtfully_removed(&self, site: SiteId) -> bool {
+        self.governance.membership().is_removed(site) && !self.guards.kept_removals.contains(&site)
     }
 
     pub(crate) fn guards(&self) -> &Guards {

@@ -6,6 +6,7 @@
 
 use super::State;
 use super::lease_lengths::LeaseLengths;
+use crate::governance::LEASES_MS;
 use crate::{LogIndex, Millis};
 
 /// See [`State::away_after_ms`].
@@ -25,6 +26,14 @@ impl State {
     /// The length of the longest lease that may be running.
     pub fn longest_lease_ms(&self) -> Millis {
         self.lease.longest_ms
+    }
+
+    /// How long a fence may have to wait for a site that is cut off.
+    pub(crate) fn fence_wait_ms(&self) -> Millis {
+        match self.holds_fences() && self.may_lack_a_lease() {
+            true => *LEASES_MS.end(),
+            false => self.longest_lease_ms(),
+        }
     }
 
     /// The entry with the last change of the lease, until that has settled.

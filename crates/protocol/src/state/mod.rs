@@ -18,6 +18,8 @@ mod lease;
 mod lease_lengths;
 mod limited_links;
 mod links;
+mod lost_leases;
+mod lost_steps;
 mod member;
 mod membership;
 mod paged;
@@ -53,6 +55,8 @@ use lease_lengths::LeaseLengths;
 pub(crate) use limited_links::remarks_on_bridge;
 use links::Links;
 pub(crate) use links::{Carrier, Graph, ends};
+use lost_leases::LostLeases;
+pub(crate) use lost_leases::lease_witnesses;
 use member::Invited;
 pub use member::Member;
 use paged::Map;
@@ -95,6 +99,7 @@ pub struct State {
     /// Those neither decided nor withdrawn, by id.
     proposals: OrdMap<Digest, OpenProposal>,
     lease: LeaseLengths,
+    lost_leases: LostLeases,
     vocabulary: Vocabulary,
     plans: TrainingPlans,
     systems: Declarations,
@@ -160,6 +165,7 @@ impl State {
             governance: genesis.governance(),
             proposals: OrdMap::new(),
             lease: LeaseLengths::settled(genesis.lease_ms),
+            lost_leases: LostLeases::default(),
             vocabulary: Vocabulary::FIRST,
             plans: TrainingPlans {
                 serving: genesis.plan.clone(),
@@ -239,6 +245,7 @@ impl State {
         let fenced = self.erasures.take_newly_fenced();
         self.settle_addenda(now, fenced.into_iter());
         self.conclude(now, completions_before);
+        self.erasures.note_steps(self.guards.named_at > 0);
         self.extend_era(now);
         self.expire_invitations(entry.time_ms);
         let facts = entry.facts();
@@ -387,6 +394,9 @@ impl State {
                 self.assign_restored(now, *count);
             }
             Event::Judge(count) => self.erasures.judge(log_index, *count),
+            Event::HoldFences => self.hold_fences(),
+            Event::ReleaseFences => self.release_fences(log_index),
+            Event::EarlierFenceHolds(holds) => self.inherit_fence_holds(*holds),
             Event::Resume => self.resume(now),
             Event::BeginSettingAside => self.begin_setting_aside(),
             Event::MarkTrail { site, mark } => self.member_mut(*site).trail = *mark,
@@ -403,11 +413,12 @@ impl State {
             Event::Restored => self.begin_survey(log_index, Survey::Restored),
             Event::Surveyed { unheard } => self.end_survey(log_index, unheard),
             Event::UnknownLoss { site, stands } => {
-                self.unknown_losses.note(log_index, *site, *stands)
+                self.note_unknown_loss(log_index, *site, *stands)
             }
             Event::Absent(sites) => self.note_absent(sites),
             Event::Keepers(keepers) => self.name_keepers(log_index, keepers),
-            Event::HandedOver => self.guards.former = None,
+            Event::HandedOver => self.end_handover(),
+            Event::RemovalsKept(sites) => self.guards.kept_removals.extend(sites),
             Event::Heard { site } => {
                 self.end_absence(*site);
                 self.erasures.hear(log_index, *site);

@@ -74,6 +74,12 @@ impl Persons {
         self.all[person as usize].0
     }
 
+    /// Whether any person lists this erasure.
+    pub(super) fn is_listed(&self, index: usize) -> bool {
+        let first = self.listings.starting_at((index as u32, 0)).next();
+        first.is_some_and(|((listed, _), ())| listed as usize == index)
+    }
+
     pub(super) fn is_linked(&self, index: usize) -> bool {
         self.number(index).is_some() || self.unresolved.contains(&index)
     }

@@ -54,6 +54,10 @@ impl Event {
             | Self::LeaseSettled { .. }
             | Self::Resign { .. }
             | Self::Accounts { .. }
+            | Self::HoldFences
+            | Self::ReleaseFences
+            | Self::EarlierFenceHolds(_)
+            | Self::RemovalsKept(_)
             | Self::Vocabulary(_) => Vocabulary::FIRST,
         }
     }

@@ -92,6 +92,17 @@ impl State {
             .collect()
     }
 
+    /// What every site keeps, whether or not it is a keeper: which removals a quorum has saved, and
+    /// whether fences are being held.
+    pub(crate) fn common_subjects(&self) -> Vec<Subject> {
+        let removed = self.guards.kept_removals.iter().copied();
+        let holds = Some(self.fence_holds()).filter(|holds| holds.began_in > 0);
+        removed
+            .map(Subject::RemovalKept)
+            .chain(holds.map(Subject::FenceHolds))
+            .collect()
+    }
+
     /// What the receipt for the request of an erasure says.
     pub(crate) fn subject_of(&self, erased: Located) -> Subject {
         let request = self.erasures.request_at(erased);

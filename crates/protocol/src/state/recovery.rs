@@ -145,6 +145,7 @@ impl State {
     pub(super) fn resume(&mut self, now: Moment) {
         self.halt = None;
         self.assign_restored(now, self.erasures.unassigned());
+        self.check_returned_purges(now);
         self.confirm_addenda(now);
     }
 

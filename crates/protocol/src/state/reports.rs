@@ -7,19 +7,26 @@ use itertools::Itertools;
 use super::previews::Remainders;
 use super::{Located, State};
 use crate::{
-    Asker, CompletionTimes, ErasureStatus, Finding, Pseudonym, Remainder, RosterStatus, SiteId,
-    Stage, StatusList,
+    Asker, CompletionTimes, ErasureStatus, Finding, PersonMark, Pseudonym, Remainder, RosterStatus,
+    SiteId, Stage, StatusList, Steps,
 };
 
 /// What the erasures of one person must share to have the same status: the person's number, when
-/// they took their steps, what they found, and how a lost history had completed them.
-type Likeness = (u32, [u64; 4], Option<Finding>, Option<CompletionTimes>);
+/// they took their steps, what they found, and how far a lost history had brought them.
+type Likeness = (
+    u32,
+    [u64; 4],
+    Option<Finding>,
+    Option<CompletionTimes>,
+    Steps,
+);
 
 /// Makes many statuses. It looks at a person once, however many of its identifiers are named.
 pub(super) struct Reporter<'a> {
     state: &'a State,
     remainders: Remainders<'a>,
     persons: BTreeMap<Likeness, ErasureStatus>,
+    person_marks: BTreeMap<Option<u32>, PersonMark>,
 }
 
 impl<'a> Reporter<'a> {
@@ -28,6 +35,7 @@ impl<'a> Reporter<'a> {
             state,
             remainders: Remainders::new(state),
             persons: BTreeMap::new(),
+            person_marks: BTreeMap::new(),
         }
     }
 
@@ -41,12 +49,34 @@ impl<'a> Reporter<'a> {
         let own = state.erasures.at(erased);
         let steps = [own.accepted, own.accepted_ms, own.purged, own.completed];
         let earlier = state.earlier_completion(pseudonym);
-        let alike = self.persons.entry((person, steps, own.outcome, earlier));
+        let returned = state.returned_steps(pseudonym);
+        let alike = self
+            .persons
+            .entry((person, steps, own.outcome, earlier, returned));
         let status = alike.or_insert_with(|| state.status_with(erased, &mut self.remainders));
         ErasureStatus {
             pseudonym,
             asker: state.unmarked_asker(erased),
             ..status.clone()
+        }
+    }
+
+    /// The steps that clients are told an open erasure has taken.
+    pub(super) fn steps(&mut self, erased: Located) -> Steps {
+        let (state, status) = (self.state, self.unmarked_status(erased));
+        let ErasureStatus {
+            fenced_ms,
+            purged_ms,
+            ..
+        } = *status.as_reported();
+        let mark = self
+            .person_marks
+            .entry(state.erasures.covered_number(erased));
+        let person = *mark.or_insert_with(|| state.person_mark(erased));
+        Steps {
+            fenced_ms,
+            purged_ms,
+            person,
         }
     }
 
@@ -113,7 +143,9 @@ impl State {
         let first_fenced = |member| erasures.at(member).first_fenced;
         let fenced = person.clone().map(first_fenced).max();
         let fenced_ms = fenced.filter(|_| stage >= Stage::Fenced).and_then(time_ms);
-        let purged_ms = time_ms(erasure.purged);
+        let returned = self.standing_steps(erased);
+        let fenced_ms = fenced_ms.map(|ms| returned.fenced_ms.unwrap_or(ms));
+        let purged_ms = time_ms(erasure.purged).map(|ms| returned.purged_ms.unwrap_or(ms));
         let completed_ms =
             time_ms(erasure.completed).and_then(|ms| fenced_ms.max(purged_ms).max(Some(ms)));
         let remainder = remainders.of(person.clone().map(|member| member.pseudonym));
@@ -136,6 +168,7 @@ impl State {
             fenced_ms: fenced_ms.map(|ms| earlier.map_or(ms, |times| times.fenced_ms)),
             purged_ms: purged_ms.map(|ms| earlier.map_or(ms, |times| times.purged_ms)),
             completed_ms: completed_ms.map(|ms| earlier.map_or(ms, |times| times.completed_ms)),
+            earlier_steps: if is_open { returned } else { Steps::default() },
             earlier_completion: earlier
                 .filter(|_| is_open)
                 .map(|times| (times, self.find_outcome(erased, remainders))),

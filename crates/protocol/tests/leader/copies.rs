@@ -406,7 +406,15 @@ fn neither_a_welcome_nor_a_removal_makes_the_leader_go_through_the_history_at_on
     let approval = governance::Approval::sign(removal, SiteId(2), &key(2));
     let approve = Call::Reconfigure(ConfigChange::Approve(removal, approval));
     script.hub.receive(script.now, 2, ToHub::Call(0, approve));
-    assert_eq!(largest_step(&mut script), 0, "the members have it all");
+    script.write_all();
+    for site in 1..=3 {
+        let subjects = Vec::from_iter(script.receipts(site).iter().map(|receipt| receipt.subject));
+        assert_eq!(
+            subjects,
+            [Subject::RemovalKept(SiteId(3))],
+            "the members have all else"
+        );
+    }
     assert!(!script.hub.state().belongs(SiteId(3)));
 
     // A new leader has sealed nothing yet.

@@ -14,7 +14,7 @@ fn lease(lease_ms: Millis) -> (Change, Attachment) {
     (Change::Lease(lease_ms), Attachment::None)
 }
 
-fn last_granted_ms(script: &Script) -> Millis {
+pub fn last_granted_ms(script: &Script) -> Millis {
     let mut lengths = script.said.iter().filter_map(|(_, said)| match said {
         ToSite::Grant { lease_ms, .. } => Some(*lease_ms),
         _ => None,

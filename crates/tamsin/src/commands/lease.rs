@@ -58,12 +58,19 @@ pub async fn run(
     Ok(())
 }
 
-/// The length of a lease, and what is left of a longer one.
+/// The length of a lease, and what a change of it still waits for.
 pub fn describe(network: &Network) -> String {
-    let [lease, longest] = [network.lease_ms, network.longest_lease_ms]
-        .map(|length_ms| format_duration(Duration::from_millis(length_ms)));
-    match network.longest_lease_ms > network.lease_ms {
-        true => format!("{lease}, but erasures still wait for earlier leases of {longest} to end"),
-        false => lease.to_string(),
+    let [lease, longest, granted] = [
+        network.lease_ms,
+        network.longest_lease_ms,
+        network.granted_lease_ms,
+    ]
+    .map(|length_ms| format_duration(Duration::from_millis(length_ms)));
+    if network.longest_lease_ms > network.lease_ms {
+        format!("{lease}, but erasures still wait for earlier leases of {longest} to end")
+    } else if network.granted_lease_ms < network.lease_ms {
+        format!("{granted}, and {lease} once enough hospitals have saved that change")
+    } else {
+        lease.to_string()
     }
 }

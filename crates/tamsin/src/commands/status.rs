@@ -400,6 +400,7 @@ mod tests {
                 hubs_voting: 1,
                 lease_ms: 30_000,
                 longest_lease_ms: 30_000,
+                granted_lease_ms: 30_000,
                 keepers: Default::default(),
                 backlog,
                 sites,

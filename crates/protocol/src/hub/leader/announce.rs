@@ -75,6 +75,12 @@ impl LeaderState {
             }
             self.configuration = Some(signed);
         }
+        if std::mem::replace(&mut self.told_subjects, state.common_subjects()) != self.told_subjects
+        {
+            for (site, _) in state.members() {
+                self.tell_receipts(state, outputs, site, state.common_subjects());
+            }
+        }
         // The keepers save while the holders work. Their pages go ahead of versions and of replies.
         if self.is_trusted(state) {
             self.send_pages(state, outputs, now);
@@ -302,7 +308,7 @@ impl LeaderState {
     }
 
     /// In as many messages as it takes.
-    fn tell_receipts(
+    pub(super) fn tell_receipts(
         &mut self,
         state: &State,
         outputs: &mut Vec<Output>,

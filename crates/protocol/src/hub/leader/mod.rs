@@ -30,7 +30,7 @@ use super::settings::{GRACE_MS, Settings};
 use super::slots::Slots;
 use crate::{
     Answer, Application, CallId, CopyName, Event, LogIndex, Millis, ReceiptKey, Reply,
-    SignedConfiguration, SignedHead, Signer, SiteId, State, ToSite, Vocabulary,
+    SignedConfiguration, SignedHead, Signer, SiteId, State, Subject, ToSite, Vocabulary,
 };
 
 /// A write that has just succeeded.
@@ -81,6 +81,8 @@ pub(super) struct LeaderState {
     /// The newest vocabulary that every hub reads, if all of them have said.
     pub(super) common_vocabulary: Option<Vocabulary>,
     lookups_taken: u64,
+    /// The [`State::common_subjects`] for which the sites have been sent receipts.
+    told_subjects: Vec<Subject>,
     built_at: Millis,
     /// Until the ledger says that it is over, the leader acts on nothing. It then goes on listening
     /// until enough keepers have been heard.
@@ -123,6 +125,7 @@ impl LeaderState {
             taken_back: HashSet::new(),
             common_vocabulary: None,
             lookups_taken: 0,
+            told_subjects: Vec::new(),
             built_at: now,
             survey: Survey::of(state, precautions),
             written_at: now,

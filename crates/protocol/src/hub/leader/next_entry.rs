@@ -70,6 +70,9 @@ impl LeaderState {
         // Nobody is heard before all have shown what they know: one of them may have been removed.
         if !state.is_surveying() {
             if self.evidence.may_resume(state, now) {
+                if state.must_hold_fences() {
+                    return Some(vec![Event::HoldFences]);
+                }
                 return Some(vec![match state.erasures().unassigned() > STEP_ERASURES {
                     true => Event::Assign(STEP_ERASURES),
                     false => Event::Resume,
@@ -89,7 +92,11 @@ impl LeaderState {
             if state.erasures().has_unjudged() {
                 entry.events.push(Event::Judge(STEP_ERASURES));
             }
-            entry.events.extend(self.leases.fence(state, now));
+            if self.evidence.may_release_fences(state, now) {
+                entry.events.push(Event::ReleaseFences);
+            } else if !state.holds_fences() {
+                entry.events.extend(self.leases.fence(state, now));
+            }
             let kept_size = self.keeping.kept_size_for_lease(state);
             entry
                 .events

@@ -59,6 +59,7 @@ impl LeaderState {
         if state.has_unknown_loss(site) {
             outputs.push(Output::Send(link, ToSite::UnknownLoss));
         }
+        self.tell_receipts(state, outputs, site, state.common_subjects());
         self.tell_version(state, outputs, site);
     }
 }

@@ -81,10 +81,10 @@ impl Held {
         if !has_quorum && !is_own_quorum(state, self.site) {
             return false;
         }
-        // A site gets no receipt for a completion, so even one that is its own quorum needs the page.
-        let lacks_completion = keeping.kept.reach.completions < self.rests_on.reach.completions;
+        // A site gets no receipt for a step, so even one that is its own quorum needs the page.
+        let lacks_step = !keeping.kept.reach.covers(self.rests_on.reach);
         let may_save_it = keeping.is_sound(now, self.site) && now < self.since + PATIENCE_MS;
-        if self.report == Report::Progress && lacks_completion && may_save_it {
+        if self.report == Report::Progress && lacks_step && may_save_it {
             return false;
         }
         let is_other = |&site: &SiteId| site != self.site && state.belongs(site);
@@ -105,8 +105,7 @@ impl Held {
 fn is_own_quorum(state: &State, site: SiteId) -> bool {
     let guards = state.guards();
     let mut guards = guards.former.iter().chain([&guards.current]);
-    !state.has_three_hospitals()
-        && guards.all(|guard| guard.members.len() <= 2 && guard.members.contains(&site))
+    !state.has_three_hospitals() && guards.all(|guard| guard.needs_only(site))
 }
 
 /// The replies that wait for the keepers, oldest first.

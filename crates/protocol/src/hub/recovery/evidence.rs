@@ -111,6 +111,11 @@ impl RollbackEvidence {
         self.halted_at = now;
     }
 
+    /// Whether the fences are held, and every lease from before the halt has run out.
+    pub(in crate::hub) fn may_release_fences(&self, state: &State, now: Millis) -> bool {
+        state.holds_fences() && now >= self.halted_at + state.fence_wait_ms()
+    }
+
     /// A halt outlasts every lease, because a site that it goes on without may still serve the lost
     /// history.
     pub(in crate::hub) fn may_resume(&self, state: &State, now: Millis) -> bool {

@@ -13,7 +13,7 @@ use super::Precautions;
 use super::pages::Pages;
 use super::spares::{self, PROMPT_MS, SPARE_WAIT_MS};
 use crate::hub::settings::GRACE_MS;
-use crate::state::{KEEPERS_MAX, is_quorum, quorum_of};
+use crate::state::{KEEPERS_MAX, lease_witnesses, quorum_of};
 use crate::{Bookmark, Hello, LogIndex, Millis, Page, Reach, ReceiptKey, SiteId, State, ToSite};
 
 /// A site is not sound while it has failed to save a page for this long.
@@ -138,8 +138,7 @@ impl Keeping {
         guards.former.as_ref().is_none_or(|former| {
             let remaining = former.members.iter().filter(|&&site| state.belongs(site));
             let mut words = remaining.map(|&site| has_naming(site));
-            is_quorum(&former.keepers, has_naming)
-                || is_quorum(&former.members, has_naming)
+            former.has_quorum(has_naming)
                 || (self.waits_for_all_sites && words.all_equal_value() == Ok(true))
         })
     }
@@ -174,15 +173,21 @@ impl Keeping {
         self.kept.size
     }
 
-    /// The same, as far as a change of the lease may rely on it. One of two hospitals is a quorum, but a
-    /// recovery may leave that one out and still take erasures. So both must know of a longer lease.
+    /// The same, as far as a change of the lease may rely on it. A longer lease must be known to so many
+    /// hospitals that a recovery can tell whether it has heard one of them.
     pub(in crate::hub) fn kept_size_for_lease(&self, state: &State) -> LogIndex {
-        if state.has_three_hospitals() || state.lease_ms() == state.granted_lease_ms() {
+        if state.lease_ms() == state.granted_lease_ms() {
             return self.kept.size;
         }
+        let saved_size = |site| self.saved_by(site).size;
         let members = state.governance().membership().present();
-        let sizes = members.map(|site| self.saved_by(site).size);
-        sizes.fold(self.kept.size, LogIndex::min)
+        let mut sizes = members.map(saved_size).sorted().rev();
+        let witnessed = sizes.nth(lease_witnesses(sizes.len()) - 1).unwrap_or(0);
+        let removed = state
+            .governance()
+            .removed_by_the_only_other()
+            .map(saved_size);
+        removed.fold(self.kept.size.min(witnessed), LogIndex::min)
     }
 
     /// How far `site` has been sent the history, if it saves its pages promptly.
@@ -234,6 +239,9 @@ impl Keeping {
             } else if guards.former.is_some() {
                 // A hospital that was just removed may be needed for the former guard's quorum.
                 (saved.size < guards.named_at).then_some(Content::Head)
+            } else if let Some(changed_at) = state.lease_changed_at().filter(|_| !belongs) {
+                // A longer lease may have to wait for a removed hospital.
+                (saved.size < changed_at).then_some(Content::Head)
             } else if keepers.is_empty() || !belongs {
                 None
             } else {

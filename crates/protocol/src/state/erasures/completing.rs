@@ -56,6 +56,7 @@ impl Erasures {
     fn is_done(&self, index: usize) -> bool {
         let is_fenced = self.all[index].1.fenced != 0
             && !self.tainted_slots.contains_key(&index)
+            && !self.is_fence_held(index)
             && !self.fence_delays.contains_key(&index);
         is_fenced
             && self.unknown_at(index).next().is_none()

@@ -44,9 +44,14 @@ impl Erasures {
     }
 
     fn mark_fenced(&mut self, log_index: LogIndex, index: usize) {
+        if let Some(held) = &mut self.held_fences {
+            held.insert(index);
+            return;
+        }
         let (pseudonym, erasure) = &mut self.all[index];
         erasure.fence(log_index);
         self.newly_fenced.push(*pseudonym);
+        self.stepped.push(index);
     }
 
     /// The identifiers that have been fenced since the last call.
@@ -92,6 +97,7 @@ impl Erasures {
                     self.mark_fenced(log_index, index);
                 }
                 stepped.push(index);
+                self.stepped.push(index);
             }
         }
         self.complete_if_done(log_index, stepped);

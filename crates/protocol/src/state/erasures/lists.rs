@@ -80,6 +80,35 @@ impl Erasures {
         self.changes.extend(self.indexes.get(pseudonym));
     }
 
+    /// Has each open erasure that the entry being applied has fenced or purged count as amended, so that
+    /// the keepers get its times. A ledger that never `had_keepers` counts nothing, so earlier releases'
+    /// bookmarks keep their meaning.
+    pub(in crate::state) fn note_steps(&mut self, had_keepers: bool) {
+        let stepped = std::mem::take(&mut self.stepped);
+        if !had_keepers {
+            return;
+        }
+        let is_open = |&index: &usize| self.all[index].1.completed == 0;
+        let may_matter = |index: &usize| is_open(index) || self.persons.is_listed(*index);
+        let mut amended = self
+            .persons
+            .dependents(stepped.into_iter().filter(may_matter));
+        amended.retain(|&index| self.all[index].1.has_taken_a_step());
+        // A purge also rests on the holders of the person's identifiers that earlier requests erased.
+        let purged = amended
+            .iter()
+            .copied()
+            .filter(|&index| self.all[index].1.purged != 0 && self.persons.number(index).is_some());
+        let persons = purged.unique_by(|&index| self.persons.number(index));
+        let members = persons
+            .flat_map(|index| self.persons.members(index))
+            .collect_vec();
+        amended.extend(members);
+        amended.retain(is_open);
+        self.changes
+            .extend(amended.into_iter().map(|index| index as u32));
+    }
+
     /// The erasures whose requests were accepted or amended after the first `count`.
     pub(in crate::state) fn changed_after(&self, count: usize) -> impl Iterator<Item = Located> {
         (count..self.changes.len()).map(|change| self.located(self.changes[change] as usize))

@@ -29,6 +29,7 @@ impl Erasures {
             let position = self.all[index].1.position;
             self.unresolved_in_order.remove(&(position, index));
         }
+        self.stepped.extend(&members);
         self.complete_if_done(log_index, members);
     }
 

@@ -4,6 +4,7 @@
 
 mod accepting;
 mod completing;
+mod fence_hold;
 mod fences;
 mod holders;
 mod lists;
@@ -15,7 +16,7 @@ mod rosters;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
-use imbl::Vector;
+use imbl::{OrdSet, Vector};
 pub use located::ErasureKey;
 pub(crate) use located::Located;
 use serde::{Deserialize, Serialize};
@@ -78,6 +79,10 @@ pub struct Fence {
 }
 
 impl Erasure {
+    pub(super) fn has_taken_a_step(&self) -> bool {
+        self.first_fenced != 0 || self.purged != 0
+    }
+
     fn fence(&mut self, log_index: LogIndex) {
         self.fenced = log_index;
         if self.first_fenced == 0 {
@@ -164,10 +169,14 @@ pub struct Erasures {
     /// For each erasure whose fence waits for charts to be [set aside](super::set_aside), for how
     /// many orders to their holders it waits.
     fence_delays: BTreeMap<usize, u32>,
+    /// While fences are held, the indexes of the erasures that would have been fenced.
+    held_fences: Option<OrdSet<usize>>,
     /// Where an erasure was fenced before it gained a holder, and where it had been cleared for that.
     earlier_fences: Map<(u32, LogIndex), LogIndex>,
     /// Those that the entry being applied has fenced.
     newly_fenced: Vec<Pseudonym>,
+    /// The indexes of those whose persons that entry may have made fenced or purged.
+    stepped: Vec<usize>,
     /// Cleared but not fenced, oldest first.
     unfenced: VecDeque<usize>,
     /// Those that have taken a step, and wait for an [`Event::Judge`](crate::Event::Judge).

@@ -21,6 +21,16 @@ impl Erasures {
         holders.map(move |(site, at)| (site, self.purges.get((index as u32, site)).or(at)))
     }
 
+    /// Where `site` first attested anything for the erased `pseudonym`, if it has.
+    pub(in crate::state) fn first_attestation(
+        &self,
+        site: SiteId,
+        pseudonym: Pseudonym,
+    ) -> Option<LogIndex> {
+        let mut purges = self.purges(self.index_of(pseudonym));
+        purges.find(|&(holder, _)| holder == site)?.1
+    }
+
     /// Whether every holder of this one identifier is known, and has purged.
     fn is_purged(&self, index: usize) -> bool {
         let has_purged = |site| self.purges.get((index as u32, site)).is_some();
@@ -54,6 +64,7 @@ impl Erasures {
             if let Some(last) = verdict {
                 let erasure = &mut self.all[index].1;
                 erasure.purged = last.unwrap_or(erasure.accepted);
+                self.stepped.push(index);
             }
         }
     }

@@ -24,7 +24,9 @@ impl Erasures {
     /// `site` has come back, or is removed.
     pub(in crate::state) fn stop_leaving_out(&mut self, site: SiteId) {
         self.left_out.remove(&site);
-        self.lacks_links_since.take_if(|_| self.left_out.len() <= 1);
+        if self.left_out.len() <= 1 && self.lacks_links_since.take().is_some() {
+            self.stepped.extend(self.open.union(&self.open_linked));
+        }
     }
 
     /// A survey has not heard `site`.

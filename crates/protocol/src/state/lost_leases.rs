@@ -1,0 +1,102 @@
+//! No fence is written while a lease may be running whose length the ledger has lost.
+//!
+//! A longer lease is granted only once [enough members](lease_witnesses) have saved the change. A
+//! recovery learns of it from any of them, unless each is left out or may have gone back in time. If that
+//! is possible, the ledger holds its fences for the longest lease that hospitals can approve, or until
+//! enough members have returned. Everything else goes on meanwhile.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use super::{KEEPERS_MAX, State};
+use crate::{FenceHolds, LogIndex, SiteId};
+
+/// How many of that many `members` must have saved a longer lease before it is granted.
+pub(crate) fn lease_witnesses(members: usize) -> usize {
+    members.min(KEEPERS_MAX) / 2 + 1
+}
+
+/// What the ledger records of its holds on fences.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct LostLeases {
+    holds: FenceHolds,
+    /// The federation's members when the present hold began. It is empty if there is no hold.
+    members: Vec<SiteId>,
+    /// Those of them that may have forgotten a lease, even if they have written their losses off.
+    unsure: BTreeSet<SiteId>,
+}
+
+impl State {
+    /// Whether a member that is away may hold a longer lease than any that the ledger knows of.
+    pub(crate) fn may_lack_a_lease(&self) -> bool {
+        let LostLeases {
+            members, unsure, ..
+        } = &self.lost_leases;
+        // Admitting or removing a hospital ends no lease, so a hold goes by the members at its start.
+        let members = match self.holds_fences() {
+            true => members.clone(),
+            false => self.governance.membership().present().collect(),
+        };
+        let is_away = |site: &SiteId| !self.knows_roster(*site);
+        let cannot_tell = |site: &&SiteId| {
+            is_away(site) || self.has_unknown_loss(**site) || unsure.contains(site)
+        };
+        members.iter().any(is_away)
+            && members.iter().filter(cannot_tell).count() >= lease_witnesses(members.len())
+    }
+
+    /// Whether a halt must begin a hold before it ends.
+    pub(crate) fn must_hold_fences(&self) -> bool {
+        !self.holds_fences() && (self.fence_holds().is_unfinished() || self.may_lack_a_lease())
+    }
+
+    /// See [`Event::HoldFences`](crate::Event::HoldFences).
+    pub(crate) fn holds_fences(&self) -> bool {
+        !self.lost_leases.members.is_empty()
+    }
+
+    pub(crate) fn fence_holds(&self) -> FenceHolds {
+        self.lost_leases.holds
+    }
+
+    pub(super) fn hold_fences(&mut self) {
+        self.lost_leases.members = self.governance.membership().present().collect();
+        self.inherit_fence_holds(self.fence_holds());
+        self.lost_leases.holds.began_in = self.epoch();
+        self.erasures.hold_fences();
+    }
+
+    /// Nothing shows which members a lost hold had doubted, so this hold doubts them all.
+    pub(super) fn inherit_fence_holds(&mut self, earlier: FenceHolds) {
+        let LostLeases {
+            holds,
+            members,
+            unsure,
+        } = &mut self.lost_leases;
+        *holds = holds.join(earlier);
+        if earlier.is_unfinished() {
+            unsure.extend(&*members);
+        }
+    }
+
+    pub(super) fn release_fences(&mut self, log_index: LogIndex) {
+        let holds = FenceHolds {
+            ended_in: self.epoch(),
+            ..self.fence_holds()
+        };
+        self.lost_leases = LostLeases {
+            holds,
+            ..LostLeases::default()
+        };
+        self.erasures.release_fences(log_index);
+    }
+
+    /// Writing off a loss gives up the site's records, and says nothing about a lease.
+    pub(super) fn note_unknown_loss(&mut self, log_index: LogIndex, site: SiteId, stands: bool) {
+        self.unknown_losses.note(log_index, site, stands);
+        if self.holds_fences() {
+            self.lost_leases.unsure.insert(site);
+        }
+    }
+}

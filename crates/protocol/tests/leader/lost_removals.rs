@@ -1,0 +1,60 @@
+//! A recovery brings back a removal, and an older copy of the ledger would still count that hospital.
+
+use tamsin_protocol::*;
+
+use crate::copies::vouch;
+use crate::script::*;
+
+const SITES: u16 = 6;
+
+/// The last hospital is removed while the `stalled` sites save nothing.
+fn with_removal(stalled: &[u16]) -> Script {
+    let mut script = Script::founded(SITES);
+    script.stalled.extend(stalled);
+    let (proposal, _) = script.propose(1, removal(SITES));
+    (2..SITES).for_each(|site| _ = script.approve(site, proposal));
+    assert!(!script.hub.state().belongs(SiteId(SITES)));
+    script
+}
+
+/// Three of the five remaining hospitals recover the ledger from these entries.
+fn recovered_by_three(entries: &[Entry], lost: &Script) -> Script {
+    let mut script = Script::started(SITES, entries, true);
+    (1..=3).for_each(|site| script.show(lost.memory(site)));
+    script.pass(LEASE_MS + 500, &[]);
+    for site in 1..=3 {
+        script.show(lost.memory(site));
+        script.call(site, Call::RestoreRequests(lost.receipts(site)));
+        vouch(&mut script, site, &[4, 5]);
+    }
+    script.pass(LEASE_MS + 500, &[]);
+    assert!(!script.hub.state().is_halted());
+    (1..=3).for_each(|site| script.hello(site, 0, None));
+    script
+}
+
+fn confirms(script: &mut Script) -> bool {
+    let reply = script.call(1, Call::erase([PATIENT]));
+    matches!(reply, Some(Reply::Accepted(_)))
+}
+
+/// A survey of six may miss two of the three, and the third may have gone back unseen.
+#[test]
+fn a_removal_that_no_quorum_had_saved_lowers_no_quorum_of_the_recovered_ledger() {
+    let lost = with_removal(&[2, 3, 4, 5, 6]);
+    for entries in [&[][..], &lost.entries] {
+        for fourth in [4, SITES] {
+            let mut script = recovered_by_three(entries, &lost);
+            assert!(!confirms(&mut script));
+            script.hello(fourth, 0, None);
+            assert!(confirms(&mut script));
+        }
+    }
+}
+
+#[test]
+fn a_removal_that_a_quorum_had_saved_counts_in_every_later_recovery() {
+    let mut first = recovered_by_three(&[], &with_removal(&[]));
+    assert!(confirms(&mut first));
+    assert!(confirms(&mut recovered_by_three(&[], &first)));
+}
