@@ -92,9 +92,14 @@ Any change to what nodes send moves every seed onto another path, so each such c
 | 200000276, 200000323 | A matching chart became a draft and was not erased. | The model. An officer had cancelled the draft between two charts of that very person, so the third could be either's. | The model lets such a person's charts wait. The draft must still be listed. |
 | 200000477 | The same. | The model. The chart was sent without its number after a recovery, and an older word with the number came back later. The ledger could not compare the two, and made drafts. | The model counts a number only if it is as new as the chart's own last word. |
 | 12656 | A complete addendum changed its time. | The model. During a halt, one site gave back the first history's time, and then another gave back the last one's. No client is answered in between. | During a halt, an addendum may take the time of the last lost history, and no other. |
-| 100009702 | A survey overlooked a loss. | **The product.** One of six hospitals had just been removed, and three of the other five recovered the ledger. Rolled back to before that, the hubs counted by the six, and missed two of those three. The third had gone back unseen. | A survey must also hear enough of the present members. It is still open if the ledger has lost the removal too, and no quorum had saved that. |
+| 100009702 | A survey overlooked a loss. | **The product.** One of six hospitals had just been removed, and three of the other five recovered the ledger. Rolled back to before that, the hubs counted by the six, and missed two of those three. The third had gone back unseen. | A survey must also hear enough of the present members. The case in which the ledger has lost the removal too was [fixed later](what-a-recovery-may-assume.md#a-removal-that-no-quorum-had-saved). |
 
-Seeds 100010076 and 100010486 failed on a build that was never committed, passed on the next, and were not traced.
+Seeds 100010076 and 100010486 failed on a build that was never committed, and passed on the next. That build and its output are gone, so their own paths cannot be replayed.
+We kept each seed's scenario and drew its events from other seeds. About 900 paths through that of 100010076 failed twice, both times with "lag behind an identifier of the same person". We traced the path of seed 100028052.
+
+The model was wrong. A recovery added an identifier to a complete erasure, and the new identifier then completed too. But the first erasure's status still named, in `unfinished`, identifiers that *other* requests were erasing beyond a late link.
+The model took that to mean that the person was still growing, stopped counting the first erasure as complete, and then found it behind the second. Now a person counts as growing only while one of its own identifiers is open.
+That holds more erasures to the promises of a completion, and the same path passes. Nothing proves that the two original failures had this cause.
 
 ## What this shows
 

@@ -110,7 +110,10 @@ pub(crate) fn qualify(told: &mut Told, ledger: &State, statuses: &[ErasureStatus
         }
         let has_grown = !erasures.is_resolved(status.pseudonym)
             || members().count() > status.identifiers as usize;
-        let is_growing = has_grown && !status.unfinished.is_empty();
+        // `unfinished` also names what later requests are erasing, which is no part of this person.
+        let has_open_member = !erasures.is_resolved(status.pseudonym)
+            || members().any(|(_, erasure)| erasure.completed == 0);
+        let is_growing = has_grown && has_open_member && !status.unfinished.is_empty();
         if has_open_addendum || is_growing {
             told.purged -= patient;
             told.complete -= patient;

@@ -113,6 +113,10 @@ pub struct Counts {
     pub lease_changes: u64,
     /// Fences that were written while leases of an earlier, greater length may have been running.
     pub fences_after_shortening: u64,
+    /// Recoveries that held their fences, since a longer lease may have been lost.
+    pub fence_holds: u64,
+    /// Open erasures that a recovered ledger called fenced before it had fenced them again.
+    pub returned_fences: u64,
     /// Writes that began while a touch was in flight, and may have overtaken it.
     pub writes_beside_a_touch: u64,
     /// Erasures completed.
@@ -149,6 +153,8 @@ impl std::ops::AddAssign for Counts {
         self.resignations += other.resignations;
         self.lease_changes += other.lease_changes;
         self.fences_after_shortening += other.fences_after_shortening;
+        self.fence_holds += other.fence_holds;
+        self.returned_fences += other.returned_fences;
         self.writes_beside_a_touch += other.writes_beside_a_touch;
         self.erasures += other.erasures;
     }

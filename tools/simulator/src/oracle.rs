@@ -154,6 +154,8 @@ pub(crate) struct Oracle {
     pub ledger: State,
     /// What it says of each erasure.
     in_ledger: Told,
+    /// The open erasures that it calls fenced because a lost history had fenced them.
+    fenced_earlier: Patients,
     completions: Completions,
     /// What the ledger has said that must still hold.
     pub promised: Told,
@@ -215,6 +217,7 @@ impl Oracle {
         Self {
             ledger: State::new(&scenario.genesis()),
             in_ledger: Told::default(),
+            fenced_earlier: Patients::default(),
             completions: Completions::default(),
             promised: Told::default(),
             said_at: Vec::new(),
@@ -266,6 +269,10 @@ impl Oracle {
         let erasures = self.ledger.erasures().all().iter();
         let statuses = Vec::from_iter(erasures.filter_map(|&(id, _)| self.ledger.status(id)));
         self.in_ledger = Told::of(statuses.iter());
+        let fenced_earlier = statuses
+            .iter()
+            .filter(|status| status.earlier_steps.fenced_ms.is_some());
+        self.fenced_earlier = fenced_earlier.map(|status| status.pseudonym).collect();
         let changed = self.completions.changed(&statuses, self.ledger.is_halted());
         self.forbid(changed, Violation::CompletionChanged);
         let falsely_named = completions::with_false_addenda(&self.ledger, &statuses);
@@ -401,6 +408,13 @@ impl Oracle {
                 .count_ones(),
         );
         self.promised.add(after);
+        if !self.ledger.is_halted() {
+            self.promised.fenced |= self.fenced_earlier;
+            if was_halted {
+                counts.returned_fences +=
+                    u64::from((self.fenced_earlier - after.fenced).0.count_ones());
+            }
+        }
         self.ever.add(after);
         let mut completed = after.complete - before.complete;
         if !self.rolled_back {
@@ -497,6 +511,7 @@ impl Oracle {
                 binding.add(self.in_ledger);
                 self.promised.keep_within(binding);
             }
+            Event::HoldFences => counts.fence_holds += 1,
             Event::Excuse { .. } => counts.excuses += 1,
             Event::Resume if !self.has_configuration() => {
                 self.violation = Some(Violation::ConfigurationLost)

@@ -64,6 +64,10 @@ fn ten_thousand_seeds_keep_every_promise() {
         "{counts:?}"
     );
     assert!(counts.joint_decisions > 1_000, "{counts:?}");
+    assert!(
+        counts.fence_holds > 100 && counts.returned_fences > 100,
+        "{counts:?}"
+    );
     assert!(counts.writes_beside_a_touch > 10_000, "{counts:?}");
 }
 
@@ -84,6 +88,22 @@ fn seeds_that_strike_the_keepers_keep_every_promise() {
         counts.replaced_keepers > 500 && counts.starts_by_keepers > 100 && counts.recoveries > 300,
         "{counts:?}"
     );
+}
+
+/// These two seeds once failed on a build that is gone. Any change to a message sends a seed down
+/// another path, so this tries many paths through their scenarios.
+#[test]
+fn two_scenarios_that_once_failed_keep_every_promise_on_other_paths() {
+    for failed in [100_010_076, 100_010_486] {
+        // Seeds that are 56 apart have the same training plans.
+        for seed in (failed..).step_by(56).take(20).chain([100_028_052]) {
+            let scenario = Scenario {
+                seed,
+                ..Scenario::of(failed)
+            };
+            run(scenario, None).unwrap();
+        }
+    }
 }
 
 #[test]
