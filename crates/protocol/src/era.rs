@@ -2,8 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::account::Rank;
-use crate::{LogIndex, Steps};
+use crate::LogIndex;
 
 /// A stretch of one history, which begins once the ledger is known to have all that was ever reported
 /// and ends with the next survey or halt. A later era sorts after an earlier one, even if they belong
@@ -21,16 +20,6 @@ pub struct Era {
 impl Era {
     pub(crate) fn is_known(self) -> bool {
         self.number > 0
-    }
-
-    /// See [`Account::rank`](crate::Account::rank).
-    pub(crate) fn rank(self, is_complete: bool, steps: Steps) -> Rank {
-        (
-            self.is_known() || is_complete,
-            self,
-            is_complete,
-            steps.progress(),
-        )
     }
 }
 

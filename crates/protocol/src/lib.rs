@@ -43,6 +43,7 @@ mod state;
 mod statement;
 mod status;
 mod status_list;
+mod steps;
 pub mod systems;
 pub mod trail;
 mod version;
@@ -50,7 +51,7 @@ mod version_update;
 mod vocabulary;
 mod weight;
 
-pub use account::{Account, PersonMark, Steps};
+pub use account::Account;
 pub use addendum::{Addendum, CompletionDetail, LateHolding};
 pub use admission::{Admission, Application, Denial, Invitation, Succession, Ticket};
 pub use budget::{Budget, Overrun};
@@ -96,6 +97,7 @@ pub use statement::{
 };
 pub use status::{Asker, Completion, ErasureStatus, RosterStatus};
 pub use status_list::StatusList;
+pub use steps::{PersonMark, Steps};
 pub use version::{Presence, Provenance, Version};
 pub use version_update::{SlotUpdate, VersionUpdate};
 pub use vocabulary::Vocabulary;

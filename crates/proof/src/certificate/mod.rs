@@ -29,7 +29,6 @@ use tamsin_protocol::{
     Remainder, Retirement, SignedHead, SiteId,
 };
 use tamsin_transparency::{Branch, Hash, Head, RosterProof};
-use times::Times;
 
 use crate::encoding::encode;
 use crate::explanation::{names, timestamp};
@@ -476,6 +475,15 @@ pub struct Supplement {
     late_holders: Vec<LateHolder>,
     /// The times of the erasure's status, if the ledger has lost the entries that had them.
     reported_times: Option<Times>,
+}
+
+/// When a complete erasure took each step, since 1970.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Times {
+    accepted_ms: u64,
+    fenced_ms: u64,
+    purged_ms: u64,
+    completed_ms: u64,
 }
 
 /// What one hospital did about one identifier of an addendum.

@@ -3,20 +3,10 @@
 //! They usually follow from the entries that the certificate proves. If the ledger has lost the entries
 //! that first had them, the hub signs them in the [`Supplement`](super::Supplement).
 
-use serde::{Deserialize, Serialize};
 use tamsin_protocol::ErasureStatus;
 
-use super::{Evidence, Holder, Place};
+use super::{Evidence, Holder, Place, Times};
 use crate::explanation::timestamp;
-
-/// When a complete erasure took each step, since 1970.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Times {
-    pub(super) accepted_ms: u64,
-    pub(super) fenced_ms: u64,
-    pub(super) purged_ms: u64,
-    pub(super) completed_ms: u64,
-}
 
 impl Times {
     pub(super) fn of(status: &ErasureStatus) -> Option<Self> {

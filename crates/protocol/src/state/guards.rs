@@ -15,7 +15,6 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::is_quorum;
 use crate::{Event, LogIndex, SiteId};
 
 /// The keepers, and all the members when those were named.
@@ -41,22 +40,6 @@ pub(crate) struct Guards {
     pub(crate) decided_at: LogIndex,
     /// The last entry that may have changed what is said of an erasure.
     pub(crate) stepped_at: LogIndex,
-}
-
-impl Guard {
-    /// Whether those that `have_saved` a decision are a quorum of the keepers or of the members. They
-    /// must be one whichever of the doubtful removals another history lacks.
-    pub(crate) fn has_quorum(&self, have_saved: impl Fn(SiteId) -> bool + Copy) -> bool {
-        let removed = self.doubtfully_removed.iter().copied();
-        let unaware = Vec::from_iter(removed.filter(|&site| !have_saved(site)));
-        let mut groups = [&self.keepers, &self.members].into_iter();
-        groups.any(|group| is_quorum(&[group, &unaware[..]].concat(), have_saved))
-    }
-
-    /// Whether `site` is a quorum by itself, as one of two hospitals at most.
-    pub(crate) fn needs_only(&self, site: SiteId) -> bool {
-        self.members.len() + self.doubtfully_removed.len() <= 2 && self.members.contains(&site)
-    }
 }
 
 impl Guards {

@@ -56,6 +56,22 @@ impl State {
     }
 }
 
+impl Guard {
+    /// Whether those that `have_saved` a decision are a quorum of the keepers or of the members. They
+    /// must be one whichever of the doubtful removals another history lacks.
+    pub(crate) fn has_quorum(&self, have_saved: impl Fn(SiteId) -> bool + Copy) -> bool {
+        let removed = self.doubtfully_removed.iter().copied();
+        let unaware = Vec::from_iter(removed.filter(|&site| !have_saved(site)));
+        let mut groups = [&self.keepers, &self.members].into_iter();
+        groups.any(|group| is_quorum(&[group, &unaware[..]].concat(), have_saved))
+    }
+
+    /// Whether `site` is a quorum by itself, as one of two hospitals at most.
+    pub(crate) fn needs_only(&self, site: SiteId) -> bool {
+        self.members.len() + self.doubtfully_removed.len() <= 2 && self.members.contains(&site)
+    }
+}
+
 /// How many of `group` must save a decision: most of them, or one of two. A removal does not lower
 /// that, because a ledger that had lost the removal would count that hospital in its survey.
 pub(crate) fn quorum_of(group: &[SiteId]) -> usize {

@@ -1,8 +1,10 @@
 //! What the ledger records of the [length of a lease](super::lease).
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{LogIndex, Millis};
+use crate::{FenceHolds, LogIndex, Millis, SiteId};
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct LeaseLengths {
@@ -28,4 +30,14 @@ impl LeaseLengths {
         self.longest_ms = self.longest_ms.max(lease_ms);
         self.changed_at = Some(log_index);
     }
+}
+
+/// What the ledger records of its [holds on fences](super::lost_leases).
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct LostLeases {
+    pub(super) holds: FenceHolds,
+    /// The federation's members when the present hold began. It is empty if there is no hold.
+    pub(super) members: Vec<SiteId>,
+    /// Those of them that may have forgotten a lease, even if they have written their losses off.
+    pub(super) unsure: BTreeSet<SiteId>,
 }

@@ -5,26 +5,13 @@
 //! is possible, the ledger holds its fences for the longest lease that hospitals can approve, or until
 //! enough members have returned. Everything else goes on meanwhile.
 
-use std::collections::BTreeSet;
-
-use serde::{Deserialize, Serialize};
-
+use super::lease_lengths::LostLeases;
 use super::{KEEPERS_MAX, State};
 use crate::{FenceHolds, LogIndex, SiteId};
 
 /// How many of that many `members` must have saved a longer lease before it is granted.
 pub(crate) fn lease_witnesses(members: usize) -> usize {
     members.min(KEEPERS_MAX) / 2 + 1
-}
-
-/// What the ledger records of its holds on fences.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct LostLeases {
-    holds: FenceHolds,
-    /// The federation's members when the present hold began. It is empty if there is no hold.
-    members: Vec<SiteId>,
-    /// Those of them that may have forgotten a lease, even if they have written their losses off.
-    unsure: BTreeSet<SiteId>,
 }
 
 impl State {
