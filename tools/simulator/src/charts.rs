@@ -121,6 +121,7 @@ struct History {
 #[derive(Default)]
 pub(crate) struct Charts {
     history: History,
+    has_rolled_back: bool,
     /// Each number with each person whose chart has carried it, in any history.
     ever_carried: BTreeSet<(Pseudonym, u8)>,
     /// What each request named, and whose charts it has erased, in any history.
@@ -133,6 +134,7 @@ pub(crate) struct Charts {
 impl Charts {
     pub fn roll_back(&mut self) {
         self.history = History::default();
+        self.has_rolled_back = true;
     }
 
     pub fn erased(&self) -> Patients {
@@ -193,15 +195,25 @@ impl Charts {
 
     fn carries(&self, chart: Pseudonym, number: Pseudonym) -> bool {
         let (history, ends) = (&self.history, [chart.min(number), chart.max(number)]);
-        // A recovery can bring back a number of a chart that has since been sent without it.
-        let own = history.carries.get(&[chart, chart]);
-        let is_current = |since| own.is_none_or(|&(last_sent, _)| since >= last_sent);
         history
             .carries
             .get(&[chart, number])
-            .is_some_and(|&(since, carries)| carries && is_current(since))
+            .is_some_and(|&(_, carries)| carries)
             && history.had.contains(&ends)
             && !history.cancelled.contains(&ends)
+    }
+
+    /// A recovery can bring back a number of a chart that has since been sent without it. Such a chart
+    /// may wait in a draft, where another would be erased.
+    fn surely_carries(&self, chart: Pseudonym, number: Pseudonym) -> bool {
+        let last_word = |other| {
+            self.history
+                .carries
+                .get(&[chart, other])
+                .map(|&(position, _)| position)
+        };
+        let is_outdated = self.has_rolled_back && last_word(number) < last_word(chart);
+        self.carries(chart, number) && !is_outdated
     }
 
     fn erase(&mut self, request: &ErasureRequest, restored: bool) -> Verdict {
@@ -223,11 +235,13 @@ impl Charts {
                 .iter()
                 .any(|ends| ends.iter().all(|&end| owner(end) == Some(person)));
             let may_wait = is_contested && !self.history.left_out.is_empty() || is_parted;
-            if self.carries(id, number) && !self.history.erased.has(number) && !may_wait {
+            if self.surely_carries(id, number) && !self.history.erased.has(number) && !may_wait {
                 let own = CHARTS
                     .pseudonyms()
                     .filter(|&chart| owner(chart) == Some(person));
-                let due = own.filter(|&chart| self.carries(chart, number)).collect();
+                let due = own
+                    .filter(|&chart| self.surely_carries(chart, number))
+                    .collect();
                 self.history.due |= due;
             }
         }

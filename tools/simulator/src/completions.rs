@@ -13,36 +13,52 @@ pub(crate) struct Completions {
     said: BTreeMap<Pseudonym, ErasureStatus>,
     /// The same of each lost history.
     lost: Vec<BTreeMap<Pseudonym, ErasureStatus>>,
+    /// While the ledger is halted, what it had said before that. Clients may have heard it.
+    said_before_halt: Option<BTreeMap<Pseudonym, ErasureStatus>>,
 }
 
 impl Completions {
     pub fn roll_back(&mut self) {
         self.lost.push(std::mem::take(&mut self.said));
+        self.said_before_halt = None;
     }
 
-    /// Whether `now` has `old` with the time that the last lost history to complete it gave it. A halted
-    /// ledger answers nobody, and may get an earlier history's time back first.
-    fn has_last_time(&self, now: &ErasureStatus, old: &Addendum) -> bool {
-        let time_in = |status: &ErasureStatus| {
-            let is_same =
-                |other: &&Addendum| (other.site, other.accepted_ms) == (old.site, old.accepted_ms);
-            status.addenda.iter().find(is_same)?.completed_ms
-        };
-        let mut histories = self.lost.iter().rev();
-        let last = histories.find_map(|said| time_in(said.get(&now.pseudonym)?));
-        last.is_some() && last == time_in(now)
+    /// Whether the ledger is halted, and has been ever since it got `old`. No client has then seen that.
+    fn is_unreported(&self, erasure: Pseudonym, old: &Addendum) -> bool {
+        self.said_before_halt.as_ref().is_some_and(|said| {
+            let before = said.get(&erasure);
+            before.is_none_or(|status| !status.addenda.contains(old))
+        })
+    }
+
+    /// Whether `now` has `old` exactly as the last lost history to complete it had it. A halted ledger
+    /// may get an earlier history's time back first.
+    fn is_as_last_completed(&self, now: &ErasureStatus, old: &Addendum) -> bool {
+        let histories = self.lost.iter().rev();
+        let statuses = histories.filter_map(|said| said.get(&now.pseudonym));
+        let last = statuses.flat_map(|status| &status.addenda).find(|other| {
+            (other.site, other.accepted_ms) == (old.site, old.accepted_ms)
+                && other.completed_ms.is_some()
+        });
+        last.is_some_and(|last| now.addenda.contains(last))
     }
 
     /// The erasures of which `statuses` take back something that was final, or report a new purge
     /// although a roster is unknown.
     pub fn changed(&mut self, statuses: &[ErasureStatus], is_halted: bool) -> Patients {
+        if is_halted {
+            self.said_before_halt
+                .get_or_insert_with(|| self.said.clone());
+        } else {
+            self.said_before_halt = None;
+        }
         let has_changed = |now: &&ErasureStatus| {
             let before = self.said.get(&now.pseudonym);
             let is_early = now.purged_ms.is_some() && !now.unknown.is_empty();
             let is_kept = |old: &Addendum| {
                 old.completed_ms.is_none()
                     || now.addenda.contains(old)
-                    || is_halted && self.has_last_time(now, old)
+                    || self.is_unreported(now.pseudonym, old) && self.is_as_last_completed(now, old)
             };
             before.map_or(is_early, |before| {
                 !upholds(now, before) || !before.addenda.iter().all(is_kept)
