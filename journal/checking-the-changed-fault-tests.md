@@ -101,6 +101,29 @@ The model was wrong. A recovery added an identifier to a complete erasure, and t
 The model took that to mean that the person was still growing, stopped counting the first erasure as complete, and then found it behind the second. Now a person counts as growing only while one of its own identifiers is open.
 That holds more erasures to the promises of a completion, and the same path passes. Nothing proves that the two original failures had this cause.
 
+## A third reader
+
+Somebody who had written neither the product nor these changes read each beside the code that it replaced.
+
+| change | verdict | what was done |
+|---|---|---|
+| e1d09986: a halted ledger may change an addendum | Looser than its cause. The cause was that no client could have seen the first time. But it also excused an addendum from before the halt, and a change to any field beside `completed_ms`. | The addendum must have come during this very halt, and must become exactly what the last lost history had. |
+| c4ca39bf: an outdated number is not carried | Looser than its cause, in two ways. It applied without any recovery. And it also dropped the demand that such a chart gets a draft, although the seed's chart had got one. | It applies only after a rollback, and only to whether the chart must be erased. |
+| 01efe900: a damaged deposit | As strict. The assertions are the same, more bytes are damaged, and the test fails if the damage misses the deposit. | Nothing. |
+| 1d8e30c0: a nonce for each pause | As strict. There are still 64 senders at most, so only loads that keep their places can fill 256. | Nothing. |
+| b6fe854f: the tests of the chaos judge | Stricter. Every old case stays for an open erasure, and two that used to pass for a complete one must now be reported. | Nothing. |
+| 1d00594e: promise 3 | Sound, but too wide. A lookup can wait 30 s, and so be answered by the new ledger. Nothing held that ledger to such a fence. | A fence belongs to the new ledger if its own `fenced_at` is after the loss. |
+| 1d00594e: promise 79 | Looser. A site that took its missing members out of `shards_total` too could have been `settled` on a subset at any time. | The total may vary only for contributions that were served while an emptied or new hospital was being filled. |
+| 45ad0577: the judge of a removal | As strict. It selects the same predictions as before 6980fd83, which had made this judge crash. | Nothing. |
+| f2d18c9f: one way to stop a node | As strict. It has the same signal, patience and final kill. It also fails if the node was not running, which used to pass. | Nothing. |
+| 6980fd83: promises 18 and 66 | Looser at one edge. A request from the 7.5 s *before* a scene lengthened the lease got 45 s, where it had got 7.5. | They go by the lease at the moment of the acknowledgement. |
+| 6980fd83: promise 19 | As strict. It goes by the lease at the start of the outage, and promise 80 judges the standby's answers. | Nothing. |
+| 6980fd83: the Python learner's digest | Stricter. The twin and the audit now see any difference in the rows, even one that the trees ignore. | Nothing. |
+| 6980fd83: the last batch is asked again | As strict. A standby's answer gets the 5 s that a 503 had, and one more try. The twin has no standby, so such an answer can never pass. | Nothing. |
+
+Three leases of 14 s outlast most scenes that have one, so promise 18 says little there. Promises 17, 74 and 77 do the judging.
+None of these five tightenings has been seen to fail on a planted bug of the product.
+
 ## What this shows
 
 The worst finding was in no single change. Two changes to the oracle were each right, and together they switched a check off, while every seed went on passing.

@@ -11,6 +11,8 @@ SERVED_SHARE, RENEWAL_SLACK = 0.95, 2
 # A hub may be 2 s behind the others, and what it says of itself may be 5 s old.
 HUB_LAG = 7
 LONGEST_WAIT = 30
+# A founder begins with 100 patients of at least four hours each.
+FOUNDING_RECORDS = 400
 
 
 def sure_end(scene: dict) -> float:
@@ -79,18 +81,32 @@ def ready_is_caught_up(h: History) -> Iterator:
         yield e["entries"] >= least, e, f"it is ready with {e['entries']} entries, and there were {least} before it started or {HUB_LAG} s ago"
 
 
+def refills(h: History) -> list[tuple[float, float]]:
+    """The periods in which a hospital may have had patients, but too few for a member: from when it joined or was emptied
+    until it had settled on as many records as a founder begins with."""
+    starts = [(e["node"], e["t0"]) for e in h.disks if e["lost"]]
+    starts += [(h.terms["sites"][-1], e["t0"]) for e in h.by_op["strike"] if e["kind"] == "join"]
+    filled = [e for e in h.ok("status") if e["got"]["settled"] and not e["got"]["records_missing"] and e["got"]["records"] >= FOUNDING_RECORDS]
+    return [(start, next((e["t1"] for e in filled if e["site"] == site and e["t0"] > start), NEVER) + h.grace) for site, start in starts]
+
+
 @promise(79)
 def subset_is_named(h: History) -> Iterator:
     """Promise 15 judges that each name has its own bits, 21 that it can be traced, and 16 to 18 judge it as the whole version.
-    Only counts out of the same total are compared, since a hospital without members can join or leave that under one name."""
+    A hospital without members can join or leave the total under one name, but only while it is being filled."""
     counts, whole = defaultdict(dict), defaultdict(int)
     contributions = lambda version: tuple(h.slots[version].values()) if version in h.slots else version
+    may_vary = {contributions(e["got"]["model_version"]) for e in h.during("predict", refills(h)) if e["status"] == 200}
+    totals = {}
     for e in h.ok("predict"):
         if "shards_serving" in e["got"]:
             site, version, served, total = e["site"], *(e["got"][key] for key in ("model_version", "shards_serving", "shards_total"))
             first = counts[site, version].setdefault(total, served)
             whole[site, contributions(version), total] = max(whole[site, contributions(version), total], served)
             yield first == served <= total, e, f"it serves {e['got']}, and had {first} shards under that name"
+            if contributions(version) not in may_vary:
+                first_total = totals.setdefault((site, contributions(version)), total)
+                yield total == first_total, e, f"it serves {e['got']}, and the same contributions had {first_total} shards in all"
     for e in h.ok("status"):
         site, version = e["site"], e["got"]["model_version"]
         for total, served in counts[site, version].items() if e["got"]["settled"] else []:
