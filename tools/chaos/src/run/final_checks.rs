@@ -20,7 +20,7 @@ use super::patients::QUESTIONS;
 use super::recorder::Recorder;
 use crate::record::*;
 
-pub(super) const AT_ONCE: usize = 32;
+const AT_ONCE: usize = 32;
 const CERTIFICATES: usize = 200;
 const IDS_A_REQUEST: usize = 5000;
 const STAYS_A_REQUEST: usize = 1000;

@@ -6,9 +6,13 @@ use futures_util::{StreamExt, stream};
 use tamsin_protocol::Digest;
 
 use super::clients::Clients;
-use super::final_checks::{AT_ONCE, insist};
+use super::final_checks::insist;
 use super::lock;
 use crate::record::{Site, site_number};
+
+/// Under load a call can take a second, and 40 hospitals make about 20 contributions in that time.
+/// Tracing must be far faster, or it prolongs the run, which then has yet more to trace.
+const AT_ONCE: usize = 256;
 
 /// Remembers what it has put in the record, and asks only for the rest. Whatever a site refused or
 /// did not answer is asked for again the next time.
