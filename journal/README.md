@@ -38,6 +38,7 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [Subtract or replay](subtract-or-replay.md): two ways to train, and the default layout.
 - [Finish the run](finish-the-run.md): never restart a replay, and spend checkpoints on shards.
 - [Planning over a base](planning-over-a-base.md): what `tamsin plan` asks now, and why no layout saves members from a storm.
+- [How can a member serve after its patient is erased, without a false fence?](serving-while-retraining.md) An offer is clean through less than it has taken in.
 - [What may answer when no lease does?](a-standby-model.md) A model of public records, which the site keeps apart from the federation's.
 - [How little can a holder do for an erasure, and for a load?](what-a-holder-does.md) Products of bytes, and checkpoints that are written afterwards.
 - [Zeros in place](zeros-in-place.md): erasing records durably, on disks that fail.

@@ -126,8 +126,16 @@ function particulars(erasure) {
     "Asked again": later_requests.length > 0 && later_requests.map(again),
     "Covers": identifiers > 1 && `${plural(identifiers, "linked identifier")} of one person`,
     "Accepted": outcome === "not_found" && moment(accepted_at),
+    "Rule": rule(erasure),
     "Deadline": h("span.time-left", moment(due_at), progress(erasure, Date.now())),
   });
+}
+
+function rule({ serve_while_retraining_ms: ms }) {
+  if (ms === null) return "Not known, because the ledger was lost after this request.";
+  return ms > 0
+    ? `Parts of the model that saw the patient may serve until they are rebuilt, for up to ${duration(ms)} after the request.`
+    : "Parts of the model that saw the patient stop at once.";
 }
 
 function heldAt(holders) {

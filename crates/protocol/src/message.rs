@@ -13,7 +13,7 @@ use crate::trail::{Deposit, TrailMark};
 use crate::{
     Admitted, Answer, Application, Attestation, Bookmark, Commitment, ConfigChange, Denial, Digest,
     Endorsement, ErasureOrder, Fetch, Incarnation, LinkChange, LinkRefusal, Linked, LogIndex,
-    Millis, OmittedBuckets, Page, Piece, Provenance, Pseudonym, Query, Quota, Receipt,
+    Millis, OmittedBuckets, Page, Piece, Provenance, Pseudonym, Query, Quota, Receipt, Reprieve,
     RosterSignature, RosterStatus, RosterSummary, Seal, SealedCopies, SignedConfiguration,
     SignedHead, SiteId, StatusList, VersionUpdate,
 };
@@ -39,9 +39,11 @@ pub enum ToHub {
     Renew { asked_at: Millis },
     /// The copies of the key under which the site seals its next offers.
     Keys(Arc<Keyring>),
-    /// A contribution that owes nothing to the site's pending erasures up to `applied`.
+    /// A contribution that owes nothing to the site's pending erasures up to `applied`. Of those up
+    /// to `taken_in`, only its members owe anything, and only to patients who have a [`Reprieve`].
     Offer {
         applied: LogIndex,
+        taken_in: LogIndex,
         contribution: Arc<SealedContribution>,
     },
     /// The site has checked this head, and left every version before its low watermark.
@@ -309,6 +311,10 @@ pub enum ToSite {
     Farewell,
     /// The quotas that hold the site back, whenever they differ from what it was last told.
     QuotasUsedUp(Vec<Quota>),
+    /// The reprieves that go with the [`Self::Erase`] that follows.
+    Reprieves(Vec<Reprieve>),
+    /// The site must make an offer that is clean through this log index.
+    ReprievesEnded { through: LogIndex },
 }
 
 impl ToSite {
@@ -352,6 +358,8 @@ pub struct Welcome {
     pub set_aside: Vec<Pseudonym>,
     /// The quotas that hold the site back.
     pub quotas_used_up: Vec<Quota>,
+    /// The erased or set-aside patients whom its members may still have seen, oldest first.
+    pub reprieves: Vec<Reprieve>,
     /// If the ledger lacks the site's head: the site's endorsement of a later epoch, and a proof
     /// that the ledger extends that.
     pub endorsement: Option<(Endorsement, Vec<Hash>)>,

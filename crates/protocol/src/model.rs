@@ -23,7 +23,8 @@ pub struct ModelSpec {
     /// The learner's own settings, as TOML.
     pub settings: String,
     /// The settings of the base that the learner's members are served over, if there is one. They
-    /// may begin with the members' [weight](Self::weight).
+    /// may begin with the members' [weight](Self::weight), and with how long they
+    /// [serve while retraining](Self::serve_while_retraining_ms).
     pub base: Option<String>,
 }
 
@@ -324,6 +325,9 @@ pub struct Contribution {
     /// How many of the shared parts, from the first, make up the base. They travel inside offers and
     /// versions, and the others [apart](crate::Fetch).
     pub base_parts: usize,
+    /// The erased or set-aside patients whose [reprieves](crate::Reprieve) the site is using, in order.
+    /// Its members may have seen them, and so may those that are being trained.
+    pub reprieved: Vec<Pseudonym>,
 }
 
 impl Contribution {
@@ -349,6 +353,7 @@ impl Contribution {
             manifest,
             parts,
             base_parts: 0,
+            reprieved: Vec::new(),
         }
     }
 }

@@ -38,6 +38,8 @@ pub struct ErasureStatus {
     pub unknown: Vec<SiteId>,
     /// When it was accepted.
     pub accepted_ms: u64,
+    /// See [`State::serve_while_retraining_ms`](crate::State::serve_while_retraining_ms).
+    pub serve_while_retraining_ms: Option<u64>,
     /// When it was fenced.
     pub fenced_ms: Option<u64>,
     /// When the last holder attested that it had purged.

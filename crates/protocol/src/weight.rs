@@ -3,13 +3,23 @@
 //! A chosen weight is the first line of the base's settings in a [`ModelSpec`]. So it is part of the
 //! name of the model spec and of every version, and a model spec without one keeps its bytes and its
 //! name. Training goes by [`ModelSpec::trained`], so another weight has the same checkpoints.
+//!
+//! The duration of [serving while retraining](crate::reprieve) is kept likewise, in the next line.
 
 use std::fmt;
 use std::str::FromStr;
 
-use crate::{Digest, ModelSpec};
+use crate::{Digest, Millis, ModelSpec};
 
-const LINE_START: &str = "members_weight = ";
+const WEIGHT_LINE: &str = "members_weight = ";
+const DURATION_LINE: &str = "serve_while_retraining_ms = ";
+
+/// What the hospitals choose about serving the members. No checkpoint depends on it.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ServingTerms {
+    weight: Option<Weight>,
+    pub(crate) while_retraining_ms: Millis,
+}
 
 /// The members' share of the log-odds while all of them serve, from 0 to 1 in thousandths.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,24 +52,41 @@ impl FromStr for Weight {
 impl ModelSpec {
     /// The weight that the hospitals have chosen, if they have.
     pub fn weight(&self) -> Option<Weight> {
-        split(self.base.as_deref()?).0
+        self.serving_terms().weight
     }
 
-    /// The settings of the base, without the weight.
+    pub(crate) fn serving_terms(&self) -> ServingTerms {
+        split(self.base.as_deref().unwrap_or_default()).0
+    }
+
+    /// The settings of the base, without the lines that say how the members serve.
     pub fn base_settings(&self) -> Option<&str> {
         Some(split(self.base.as_deref()?).1)
     }
 
     /// The same with another weight, or with none chosen. A model spec without a base has no weight.
     pub fn with_weight(&self, weight: Option<Weight>) -> Self {
-        let line = weight.map_or(String::new(), |weight| format!("{LINE_START}{weight}\n"));
+        self.with_serving_terms(ServingTerms {
+            weight,
+            ..self.serving_terms()
+        })
+    }
+
+    pub(crate) fn with_serving_terms(&self, terms: ServingTerms) -> Self {
+        let mut lines = String::new();
+        if let Some(weight) = terms.weight {
+            lines += &format!("{WEIGHT_LINE}{weight}\n");
+        }
+        if terms.while_retraining_ms > 0 {
+            lines += &format!("{DURATION_LINE}{}\n", terms.while_retraining_ms);
+        }
         Self {
-            base: self.base_settings().map(|settings| line + settings),
+            base: self.base_settings().map(|settings| lines + settings),
             ..self.clone()
         }
     }
 
-    /// Whether the two differ in their weight at most. It is quicker than comparing names.
+    /// Whether the two differ at most in how the members serve. It is quicker than comparing names.
     pub fn trains_like(&self, other: &Self) -> bool {
         let Self {
             learner,
@@ -78,19 +105,26 @@ impl ModelSpec {
             && self.base_settings() == other.base_settings()
     }
 
-    /// The name of all that checkpoints depend on, which is all but the weight.
+    /// The name of all that checkpoints depend on, which is all but how the members serve.
     pub fn trained(&self) -> Digest {
         self.name_with_base(self.base_settings())
     }
 }
 
-/// A line that gives no weight stays among the settings, and the base's learner then refuses them.
-fn split(base: &str) -> (Option<Weight>, &str) {
-    let read = || {
-        let (number, settings) = base.strip_prefix(LINE_START)?.split_once('\n')?;
-        Some((Some(number.parse().ok()?), settings))
+/// A line that gives no valid value stays among the settings, and the base's learner then refuses them.
+fn split(mut base: &str) -> (ServingTerms, &str) {
+    let terms = ServingTerms {
+        weight: take_line(&mut base, WEIGHT_LINE),
+        while_retraining_ms: take_line(&mut base, DURATION_LINE).unwrap_or(0),
     };
-    read().unwrap_or((None, base))
+    (terms, base)
+}
+
+fn take_line<T: FromStr>(text: &mut &str, start: &str) -> Option<T> {
+    let (value, rest) = text.strip_prefix(start)?.split_once('\n')?;
+    let value = value.parse().ok()?;
+    *text = rest;
+    Some(value)
 }
 
 #[cfg(test)]

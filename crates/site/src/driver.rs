@@ -300,6 +300,7 @@ impl Driver {
                 Output::Erase { batch, pseudonyms } => self.disk.engine.erase(batch, pseudonyms),
                 Output::Compare(patients) => self.compare(patients),
                 Output::SetAside(changes) => self.disk.engine.set_aside(changes),
+                Output::Reprieve(patients) => self.disk.engine.reprieve(patients),
                 Output::Attested(pseudonyms) => self.disk.engine.attested(&pseudonyms),
                 Output::Install {
                     version,

@@ -14,6 +14,7 @@ use tamsin_records::{Row, Stay};
 use tamsin_store::{Chart, Disk, Folders, Frame, Secret, SystemDisk};
 
 use crate::checkpoint::file::{encode, label_in, state_in};
+use crate::checkpoint::label::Label;
 use crate::checkpoint::{digest_of, noise_seed};
 use crate::error::Error;
 use crate::placement::Placement;
@@ -34,6 +35,13 @@ pub struct Inspection {
     pub rows: u64,
     /// The newest frame of each patient in the wanted shards.
     frames: BTreeMap<Pseudonym, Frame>,
+    /// The patients whom retraining leaves out.
+    left_out: BTreeSet<Pseudonym>,
+    /// By shard, those of them whom it takes in all the same.
+    exceptions: BTreeMap<ShardId, BTreeSet<Pseudonym>>,
+    /// What the site's checkpoints say of themselves, if its members serve while retraining. A label
+    /// only tells what to retrain on, so one that lies can make the audit fail but never pass.
+    labels: Vec<(ShardId, Label)>,
     site: SiteId,
     secret: Secret,
     contribute: bool,
@@ -108,6 +116,7 @@ impl Inspection {
     ) -> Result<Self, Error> {
         let secret = Secret(settings.secret);
         let checkpoints = Self::checkpoints_on(&*disk, settings)?;
+        let labels = labels_on(&*disk, settings, &plan)?;
 
         let (mut rows, mut stray_bytes, mut frames) =
             (BTreeMap::new(), 0, BTreeMap::<Pseudonym, Frame>::new());
@@ -148,6 +157,9 @@ impl Inspection {
             lengths_bytes,
             checkpoints,
             frames,
+            left_out: BTreeSet::new(),
+            exceptions: BTreeMap::new(),
+            labels,
             site: settings.site,
             contribute: settings.contribute,
             secret,
@@ -157,10 +169,38 @@ impl Inspection {
 
     /// Leaves these patients out of all retraining, as a site does that has set them aside.
     pub fn without(mut self, set_aside: impl IntoIterator<Item = Pseudonym>) -> Self {
-        for pseudonym in set_aside {
-            self.frames.remove(&pseudonym);
+        self.left_out.extend(set_aside);
+        self
+    }
+
+    /// Has each member's retraining take in those of the `reprieved` whom its `committed` checkpoint
+    /// says that it has seen. The base gets no such exception.
+    pub fn with_reprieves(
+        mut self,
+        reprieved: &[Pseudonym],
+        committed: impl Fn(ShardId) -> Option<ShardHead>,
+    ) -> Self {
+        for (shard, label) in &self.labels {
+            if matches!(shard, ShardId::Member(_)) && committed(*shard) == Some(label.head) {
+                let seen = reprieved.iter().filter(|&id| label.seen.contains(id));
+                self.exceptions.insert(*shard, seen.copied().collect());
+            }
         }
         self
+    }
+
+    /// Turns to the runs that were under way. Returns the shards that have any of the `unexplained`
+    /// checkpoints, and has each one's retraining take in whom the longest of those has seen.
+    pub fn turn_to_runs(&mut self, unexplained: &BTreeSet<Digest>) -> Vec<ShardId> {
+        self.labels
+            .retain(|(_, label)| unexplained.contains(&label.head.checkpoint));
+        self.labels.sort_by_key(|(_, label)| label.head.slices);
+        let longest = BTreeMap::from_iter(self.labels.iter().map(|(shard, label)| (*shard, label)));
+        for (&shard, label) in &longest {
+            let seen = self.left_out.iter().filter(|&id| label.seen.contains(id));
+            self.exceptions.insert(shard, seen.copied().collect());
+        }
+        longest.into_keys().collect()
     }
 
     /// The length of each frame that is not its patient's newest. Retraining never reads such a
@@ -232,6 +272,9 @@ impl Inspection {
             lengths_bytes: BTreeMap::new(),
             checkpoints,
             frames,
+            left_out: BTreeSet::new(),
+            exceptions: BTreeMap::new(),
+            labels: Vec::new(),
             site: SiteId(1),
             contribute: true,
             secret,
@@ -251,7 +294,9 @@ impl Inspection {
 
     /// The stays in the wanted shards, in order of pseudonym.
     pub fn stays(&self) -> impl Iterator<Item = (Pseudonym, Vec<Row>)> {
-        self.frames.values().flat_map(|frame| {
+        let frames = self.frames.values();
+        let frames = frames.filter(|frame| !self.left_out.contains(&frame.pseudonym));
+        frames.flat_map(|frame| {
             frame
                 .chart()
                 .stays
@@ -278,10 +323,16 @@ impl Inspection {
         let (site, plan, shard) = (&self.site, base.as_ref().unwrap_or(&self.plan), id.number());
         let (mut state, mut heads, mut rows) = (plan.start(*site, shard)?, Vec::new(), 0);
         let mut run = plan.run(*site, shard);
+        let is_taken_in = |pseudonym: &Pseudonym| {
+            let exceptions = self.exceptions.get(&id);
+            !self.left_out.contains(pseudonym)
+                || exceptions.is_some_and(|all| all.contains(pseudonym))
+        };
         for at in (0..plan.layout.slices).map(|slice| Placement { shard, slice }) {
             let patients: Vec<Frame> = self
                 .frames
                 .range(at.pseudonyms(plan.layout))
+                .filter(|(pseudonym, _)| is_taken_in(pseudonym))
                 .map(|(_, frame)| frame.clone())
                 .collect();
             run.attribute(patients.iter().map(|frame| frame.pseudonym));
@@ -328,4 +379,34 @@ impl Inspection {
         let parts = tally.parts(noise_seed(&self.secret, &heads));
         Ok(Portion::new(heads, parts, self.contribute))
     }
+}
+
+/// See [`Inspection::labels`].
+fn labels_on(
+    disk: &dyn Disk,
+    settings: &Settings,
+    plan: &TrainingPlan,
+) -> Result<Vec<(ShardId, Label)>, Error> {
+    let (secret, mut labels) = (Secret(settings.secret), Vec::new());
+    let Some(base) = plan
+        .base()
+        .filter(|_| plan.spec.serve_while_retraining_ms() > 0)
+    else {
+        return Ok(labels);
+    };
+    let [of_members, of_base] = [plan, &base].map(|plan| (plan.spec.trained(), plan.layout));
+    for folder in [settings.checkpoint_folder(), settings.contributed_folder()] {
+        for name in disk.list(&folder)? {
+            match label_in(&secret, &disk.read_all(&folder.join(name))?) {
+                Some(label) if (label.spec, label.layout) == of_members => {
+                    labels.push((ShardId::Member(label.shard), label))
+                }
+                Some(label) if (label.spec, label.layout) == of_base => {
+                    labels.push((ShardId::Base(label.shard), label))
+                }
+                _ => {}
+            }
+        }
+    }
+    Ok(labels)
 }

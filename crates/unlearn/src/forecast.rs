@@ -1,10 +1,13 @@
 //! What erasures will cost a model that is too slow to try them on: the production [`ReplayQueue`]
 //! on simulated time.
 //!
-//! Only completion is forecast, because neither the fence nor the purge waits for a replay.
+//! Only completion is forecast. Under the strict rule neither the fence nor the purge waits for a
+//! replay, and if members serve while retraining, both come with the completion or before it.
 //! Hospitals are alike and slices are equally large. Loads are left out, since they take at most
 //! a tenth of the slices from erasures. `tests/forecast.rs` holds all this against the whole
 //! scheduler.
+
+mod reprieves;
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
@@ -14,6 +17,7 @@ use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
 use tamsin_protocol::Layout;
 
+use self::reprieves::Reprieves;
 use crate::placement::Placement;
 use crate::train::replay_queue::{PendingId, ReplayQueue};
 
@@ -30,6 +34,9 @@ pub struct Scenario {
     /// Whether the members serve over a base. A shard is then whole or out of service, whereas
     /// without one it serves from its last clean checkpoint.
     pub has_base: bool,
+    /// For how long after a request a member that saw its patient may serve while it is retrained.
+    /// Zero is the strict rule, which also holds wherever there is no base.
+    pub serve_while_retraining_hours: f64,
     /// How many shards each hospital trains at once, on however many machines.
     pub cores: u32,
     /// How long one core takes to train all of a hospital's records.
@@ -105,6 +112,7 @@ impl Scenario {
             slices: 50,
         },
         has_base: true,
+        serve_while_retraining_hours: 0.0,
         cores: 1,
         full_retrain_hours: 72.0,
         full_read_hours: 0.0,
@@ -202,8 +210,11 @@ impl Scenario {
     }
 
     /// How many of a shard's slices are in service.
-    fn served(&self, queue: &ReplayQueue, shard: u32) -> u64 {
-        let kept = queue.kept(shard);
+    fn served(&self, queue: &ReplayQueue, reprieves: &Reprieves, shard: u32) -> u64 {
+        let kept = match reprieves.has_member(shard) {
+            true => self.layout.slices,
+            false => queue.kept(shard),
+        };
         u64::from(kept) * u64::from(!self.has_base || kept == self.layout.slices)
     }
 
@@ -217,26 +228,41 @@ impl Scenario {
         let mut queue = ReplayQueue::new(self.layout, |_| self.layout.slices);
         let mut cores = Cores::new(self);
         let mut service = Service::new(self);
+        let mut reprieves = Reprieves::new(self, requests);
         loop {
-            let arrival = arrivals.pop_front_if(|&mut id| request(id).hour <= cores.next_end());
-            let event = arrival.map(request).map(|it| (it.hour, it.at.shard));
+            let ending = reprieves
+                .next_end()
+                .filter(|&(hour, _)| hour < cores.next_end());
+            let next_hour = ending.map_or(cores.next_end(), |(hour, _)| hour);
+            let arrival = arrivals.pop_front_if(|&mut id| request(id).hour <= next_hour);
+            let event = arrival
+                .map(request)
+                .map(|new| (new.hour, new.at.shard))
+                .or(ending);
             let Some((now, shard)) = event.or_else(|| cores.end()) else {
                 break;
             };
-            let before = self.served(&queue, shard);
+            let before = self.served(&queue, &reprieves, shard);
+            let mut retrained = Vec::new();
             if let Some(pending_id) = arrival {
-                queue.roll_back(request(pending_id).at);
+                reprieves.roll_back(&mut queue, pending_id);
                 queue.await_replay(request(pending_id).at, pending_id);
+            } else if ending.is_some() {
+                reprieves.end_oldest(&mut queue, shard);
             } else {
                 let trained = queue.finish(shard);
                 cores.is_carried[shard as usize] = trained.continues;
                 totals.slices_trained += 1;
-                for pending_id in trained.cleared {
-                    let wait = &mut totals.waits_hours[pending_id as usize];
-                    *wait = wait.max(now - request(pending_id).hour);
+                if !trained.cleared.is_empty() {
+                    reprieves.replace_member(shard);
                 }
+                retrained = trained.cleared;
             }
-            let served = service.served + self.served(&queue, shard) - before;
+            for pending_id in retrained.into_iter().chain(reprieves.take_fenced()) {
+                let wait = &mut totals.waits_hours[pending_id as usize];
+                *wait = wait.max(now - request(pending_id).hour);
+            }
+            let served = service.served + self.served(&queue, &reprieves, shard) - before;
             service.change(now, served, totals);
             cores.fill(&mut queue, now);
         }

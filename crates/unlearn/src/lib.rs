@@ -19,6 +19,8 @@
 //! 6. `scheduler/` reports a contribution that is made of clean checkpoints only, at a time that
 //!    its pacing chooses, and then [`Report::Retrained`]. The site attests both reports.
 //!
+//! If the patient has a [reprieve](Engine::reprieve), step 4 waits until no member or run has seen them.
+//!
 //! Records come in by `load`. Two modules stand apart from a running engine: `audit` retrains from
 //! a site's files, and `forecast` predicts what erasures will cost a slow model.
 

@@ -10,7 +10,8 @@ pub enum Report {
     /// What the site's shards can serve now.
     Contribution {
         /// The number of a call of [`Engine::erase`](crate::Engine::erase). No patient of that
-        /// call, or of an earlier one, has any part in the contribution.
+        /// call, or of an earlier one, has any part in the contribution, but for those whom
+        /// it names as [reprieved](Contribution::reprieved).
         batch: u64,
         /// The contribution, which may be the same as the last.
         contribution: Arc<Contribution>,

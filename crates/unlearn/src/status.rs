@@ -47,7 +47,8 @@ pub struct Status {
 pub enum ShardState {
     /// All its slices.
     Serving,
-    /// Its clean prefix, or nothing if there is a base, while it waits for a thread.
+    /// Its clean prefix while it waits for a thread. Over a base that is nothing, or else the whole of
+    /// a member that serves while it is retrained.
     RolledBack,
     /// The same, while it is being trained.
     Retraining,

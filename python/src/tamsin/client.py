@@ -11,7 +11,7 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, field
-from datetime import date, datetime
+from datetime import date, datetime, timedelta
 from pathlib import Path
 from typing import Any, Literal, Protocol
 from urllib.parse import urlencode
@@ -122,6 +122,8 @@ class Erasure:
     """Holders that turned up after it was complete. They change neither its state nor its outcome."""
     unsure_sites: list[str] = field(default_factory=list)
     """Hospitals that had lost records when it became complete, and could not say whose."""
+    serve_while_retraining: timedelta | None = timedelta(0)
+    """For how long after the request a member that saw the patient may serve. None if a lost ledger took that along."""
 
 
 @dataclass(frozen=True)
@@ -579,6 +581,7 @@ def verify(certificate: bytes, trust: str | Path, *, program: str | Path = "tams
 
 
 def _erasure(found: Any) -> Erasure:
+    rule_ms = found.get("serve_while_retraining_ms", 0)
     return Erasure(
         found["id"],
         found["state"],
@@ -601,6 +604,7 @@ def _erasure(found: Any) -> Erasure:
             for late in found.get("addenda", [])
         ],
         found.get("unsure_sites", []),
+        None if rule_ms is None else timedelta(milliseconds=rule_ms),
     )
 
 

@@ -141,6 +141,9 @@ pub(super) struct Federation {
     /// The members' share of the model, from 0 to 1
     #[arg(long, value_name = "SHARE", conflicts_with = "no_base")]
     weight: Option<String>,
+    /// Let a member that saw an erased patient serve until it is retrained, for at most this long
+    #[arg(long, value_name = "DURATION")]
+    serve_while_retraining: Option<String>,
     /// Shards at each site
     #[arg(long)]
     shards: Option<String>,
@@ -163,6 +166,7 @@ impl Federation {
             learner,
             no_base,
             weight,
+            serve_while_retraining,
             shards,
             slices,
             checkpoints,
@@ -175,6 +179,7 @@ impl Federation {
             ),
             ("learner", learner),
             ("weight", weight),
+            ("serve-while-retraining", serve_while_retraining),
             ("shards", shards),
             ("slices", slices),
             ("checkpoints", checkpoints),

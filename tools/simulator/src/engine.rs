@@ -1,7 +1,7 @@
 //! Runs a production [`Scheduler`] as its threads do, with the seed deciding when each stage of
 //! each job happens.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -109,7 +109,7 @@ impl Engine {
     }
 
     pub fn erase(&mut self, disk: &Disk, batch: u64, pseudonyms: Vec<Pseudonym>) {
-        self.inspector.erasing(&pseudonyms, disk);
+        self.inspector.erasing(batch, &pseudonyms, disk);
         self.wake().erase(batch, pseudonyms);
     }
 
@@ -121,6 +121,11 @@ impl Engine {
             }
         }
         self.wake().set_aside(changes);
+    }
+
+    pub fn reprieve(&mut self, patients: BTreeSet<Pseudonym>) {
+        self.inspector.reprieved = patients.iter().copied().collect();
+        self.wake().reprieve(patients);
     }
 
     pub fn attested(&mut self, pseudonyms: &[Pseudonym]) {
@@ -230,6 +235,7 @@ impl Engine {
             verdict = verdict.and_then(|()| self.inspector.at_rest(plan, disk));
         }
         env.oracle.violation = env.oracle.violation.take().or(verdict.err());
+        env.counts.reprieved_members += std::mem::take(&mut self.inspector.reprieved_members);
         step.reports
     }
 

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tamsin_protocol::{Contribution, Digest, Pseudonym, Purge};
+use tamsin_protocol::{Contribution, Digest, Part, Pseudonym, Purge};
 use tamsin_unlearn::{Inspection, Report, Settings, TrainingPlan};
 
 use crate::disk::Disk;
@@ -24,6 +24,12 @@ pub(crate) struct Inspector {
     purged: Patients,
     /// Whom the engine has been told to leave out of the model.
     pub set_aside: Patients,
+    /// Whom each batch has erased.
+    batches: BTreeMap<u64, Patients>,
+    /// Who has a reprieve now.
+    pub reprieved: Patients,
+    /// How many contributions have used one.
+    pub reprieved_members: u64,
 }
 
 impl Inspector {
@@ -38,6 +44,9 @@ impl Inspector {
             pending,
             purged,
             set_aside: Patients::default(),
+            batches: BTreeMap::new(),
+            reprieved: Patients::default(),
+            reprieved_members: 0,
         }
     }
 
@@ -51,7 +60,9 @@ impl Inspector {
 
     /// An erasure must retire what saw the patient, of what is on the disk now and of the last
     /// contribution.
-    pub fn erasing(&mut self, pseudonyms: &[Pseudonym], disk: &Disk) {
+    pub fn erasing(&mut self, batch: u64, pseudonyms: &[Pseudonym], disk: &Disk) {
+        self.batches
+            .insert(batch, pseudonyms.iter().copied().collect());
         self.pending |= pseudonyms.iter().copied().collect();
         let new = Vec::from_iter(
             pseudonyms
@@ -87,10 +98,13 @@ impl Inspector {
 
     pub fn reported(&mut self, report: &Report, disk: &Disk) -> Result<(), Violation> {
         match report {
-            Report::Contribution { contribution, .. } => {
+            Report::Contribution {
+                batch,
+                contribution,
+            } => {
                 self.is_audited &= self.contribution.as_ref() == Some(contribution);
                 self.contribution = Some(contribution.clone());
-                Ok(())
+                self.judge_contribution(*batch, contribution)
             }
             Report::Purged(purges) => purges.iter().try_for_each(|purge| self.judge(purge, disk)),
             Report::Retrained(purges) => purges.iter().try_for_each(|purge| {
@@ -98,6 +112,30 @@ impl Inspector {
                 self.judge(purge, disk)
             }),
             Report::Damaged(_) => Ok(()),
+        }
+    }
+
+    /// Only members may have seen an erased patient, and only one who has a reprieve and is named.
+    fn judge_contribution(
+        &mut self,
+        batch: u64,
+        contribution: &Contribution,
+    ) -> Result<(), Violation> {
+        let union = |all: Patients, some: Patients| all | some;
+        let erased = self
+            .batches
+            .range(..=batch)
+            .map(|(_, &some)| some)
+            .fold(Patients::default(), union);
+        let erased_in = |parts: &[Part]| erased & Patients::in_parts(parts.iter());
+        let (base, members) = contribution.parts.shared.split_at(contribution.base_parts);
+        let in_members = erased_in(members) | erased_in(&contribution.parts.home);
+        self.reprieved_members += u64::from(!in_members.is_empty());
+        let excused = self.reprieved & contribution.reprieved.iter().copied().collect();
+        let wrong = erased_in(base) | (in_members - excused);
+        match wrong.is_empty() {
+            true => Ok(()),
+            false => Err(Violation::ContributesErased(self.settings.site, wrong)),
         }
     }
 

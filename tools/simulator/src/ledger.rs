@@ -85,7 +85,10 @@ impl Ledger {
                     entry.events
                 ));
                 crate::leases::count(&entry, &env.oracle.ledger, &mut env.counts);
-                env.oracle.committed(&entry, &mut env.counts);
+                let oracle = &mut env.oracle;
+                oracle.time_limits.accept(&oracle.ledger, &entry, env.now);
+                oracle.committed(&entry, &mut env.counts);
+                oracle.time_limits.follow(&oracle.ledger, env.now);
                 self.entries.push(entry);
             }
             _ => return false,

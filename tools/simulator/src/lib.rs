@@ -33,6 +33,7 @@ mod oracle;
 mod patients;
 mod persons;
 mod recovery_log;
+mod reprieves;
 mod rollback;
 mod scenario;
 mod site;
@@ -49,6 +50,7 @@ pub use leases::FIRST_LEASES_SEED;
 pub use oracle::Violation;
 pub use patients::Patients;
 pub use persons::LinkViolation;
+pub use reprieves::FIRST_REPRIEVES_SEED;
 pub use scenario::{FIRST_CHARTS_SEED, FIRST_KEEPERS_SEED, Scenario};
 use world::World;
 
@@ -119,6 +121,8 @@ pub struct Counts {
     pub returned_fences: u64,
     /// Writes that began while a touch was in flight, and may have overtaken it.
     pub writes_beside_a_touch: u64,
+    /// Contributions with a member that served while it was retrained.
+    pub reprieved_members: u64,
     /// Erasures completed.
     pub erasures: u64,
 }
@@ -156,6 +160,7 @@ impl std::ops::AddAssign for Counts {
         self.fence_holds += other.fence_holds;
         self.returned_fences += other.returned_fences;
         self.writes_beside_a_touch += other.writes_beside_a_touch;
+        self.reprieved_members += other.reprieved_members;
         self.erasures += other.erasures;
     }
 }

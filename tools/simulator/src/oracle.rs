@@ -16,6 +16,7 @@ use crate::completions::{self, Completions};
 use crate::disk::Disk;
 use crate::keepers::{Copies, Guarded};
 use crate::persons::{LinkViolation, Persons};
+use crate::reprieves::TimeLimits;
 use crate::{Counts, Patients, Scenario};
 
 /// A broken promise.
@@ -26,6 +27,10 @@ pub enum Violation {
     ServesFenced(SiteId, Patients),
     #[error("{0} can answer from a model of {1:?}, who wait in the draft of a fenced erasure")]
     ServesWaiting(SiteId, Patients),
+    #[error("{0} can answer from a model of {1:?}, whose time of serving while retraining is over")]
+    ServesTooLong(SiteId, Patients),
+    #[error("{0} has the erased {1:?} in its base, or in a member without a reprieve")]
+    ContributesErased(SiteId, Patients),
     #[error("{0} has records or checkpoints of {1:?}, who are said to be purged")]
     KeepsErased(SiteId, Patients),
     #[error("{0} serves or contributes before purging {1:?}, who came back with a backup")]
@@ -200,6 +205,7 @@ pub(crate) struct Oracle {
     /// What the witness of the last rollback knew, until the ledger resumes.
     pub owed_configuration: Option<Configuration>,
     pub persons: Persons,
+    pub time_limits: TimeLimits,
     pub rolled_back: bool,
     /// A site that knows of a rollback which the ledger has yet to learn all of. Faults spare it.
     pub witness: Option<usize>,
@@ -242,6 +248,7 @@ impl Oracle {
             given_up: vec![false; scenario.sites],
             owed_configuration: None,
             persons: Persons::new(scenario.charts),
+            time_limits: TimeLimits::default(),
             rolled_back: false,
             witness: None,
             violation: None,
@@ -315,6 +322,7 @@ impl Oracle {
             self.persons.note_joined();
             self.apply(entry);
         }
+        self.time_limits.roll_back(&self.ledger);
     }
 
     pub fn committed(&mut self, entry: &Entry, counts: &mut Counts) {

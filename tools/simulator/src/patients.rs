@@ -46,7 +46,10 @@ impl Patients {
         assert_eq!(members.unreadable, [], "all sites seal honestly");
         let own =
             (members.own.iter()).flat_map(|own| own.parts.shared.iter().chain(&own.parts.home));
-        let parts = own.chain(members.others.iter().flat_map(|(_, parts)| &parts[..]));
+        Self::in_parts(own.chain(members.others.iter().flat_map(|(_, parts)| &parts[..])))
+    }
+
+    pub(crate) fn in_parts<'a>(parts: impl Iterator<Item = &'a Part>) -> Self {
         // The header of a bundle is shorter than any set.
         let sets = parts.filter(|part| part.bytes().len() >= size_of::<u64>());
         let seen = |part: &Part| {

@@ -11,6 +11,7 @@ use tamsin_protocol::{Genesis, Layout, Millis, ModelSpec, Signer, TrainingPlan};
 use crate::Fault;
 use crate::dice::Dice;
 use crate::leases::LEASES_SEEDS;
+use crate::reprieves::REPRIEVES_SEEDS;
 
 const SITES_MAX: usize = 12;
 /// The seeds from this one on aim their faults at the keepers.
@@ -68,6 +69,8 @@ pub struct Scenario {
     pub fault_ms: Millis,
     /// Whether a site that has begun to serve must never stop.
     pub always_serving: bool,
+    /// For how long members serve while retraining under each of the three plans, if ever.
+    pub serve_while_retraining_ms: Option<[Millis; 3]>,
 }
 
 impl Scenario {
@@ -75,6 +78,8 @@ impl Scenario {
     pub fn of(seed: u64) -> Self {
         if LEASES_SEEDS.contains(&seed) {
             return Self::about_leases(seed);
+        } else if REPRIEVES_SEEDS.contains(&seed) {
+            return Self::about_reprieves(seed);
         }
         let mut dice = Dice::new(seed, 0);
         let sites = dice.pick(&[1, 2, 2, 3, 3, 4, 5]);
@@ -108,6 +113,7 @@ impl Scenario {
             fault_gap_ms: dice.pick(&[1_000, 4_000, 10_000]),
             fault_ms: dice.pick(&[1_000, 6_000, 12_000]),
             always_serving: false,
+            serve_while_retraining_ms: None,
         };
         let scenario = match scenario.charts {
             true => Self {
@@ -227,6 +233,9 @@ impl Scenario {
 
     /// One of the three training plans that an operator moves between.
     pub(crate) fn plan(&self, number: u64) -> TrainingPlan {
+        if let Some(durations_ms) = self.serve_while_retraining_ms {
+            return self.plan_with_duration(number, durations_ms[number as usize]);
+        }
         let (shards, slices) = [(2, 3), (1, 4), (3, 1)][number as usize % 3];
         let mut layout = Layout { shards, slices };
         let mut spec = ModelSpec {

@@ -475,6 +475,7 @@ impl SiteProcess {
             Output::Compare(patients) => {
                 self.soon(env, env.scenario.brief_work_ms, Input::Compare(patients))
             }
+            Output::Reprieve(patients) => self.engine.reprieve(patients),
             Output::SetAside(changes) => self.engine.set_aside(changes),
             Output::Attested(pseudonyms) => self.engine.attested(&pseudonyms),
             Output::Install {

@@ -194,6 +194,10 @@ impl<'t> World<'t> {
                 .map(|process| process.exposed(&self.env))
                 .unwrap_or_default();
             self.env.oracle.watch(site, exposed, disk);
+            let overdue = exposed & self.env.oracle.time_limits.overdue(self.env.now);
+            if !overdue.is_empty() {
+                return Err(Violation::ServesTooLong(site_id(site), overdue));
+            }
             if self.env.scenario.always_serving
                 && process
                     .as_ref()

@@ -5,8 +5,8 @@ use std::mem::discriminant;
 use std::ops::Range;
 
 use tamsin_simulator::{
-    Counts, FIRST_CHARTS_SEED, FIRST_KEEPERS_SEED, FIRST_LEASES_SEED, Fault, Scenario, Violation,
-    run, run_seeds,
+    Counts, FIRST_CHARTS_SEED, FIRST_KEEPERS_SEED, FIRST_LEASES_SEED, FIRST_REPRIEVES_SEED, Fault,
+    Scenario, Violation, run, run_seeds,
 };
 
 fn run_all(seeds: Range<u64>) -> Counts {
@@ -117,6 +117,15 @@ fn clean_stops_and_changes_of_the_lease_keep_every_promise() {
         counts.lease_changes > 500
             && counts.fences_after_shortening > 500
             && counts.recoveries > 100,
+        "{counts:?}"
+    );
+}
+
+#[test]
+fn members_that_serve_while_retraining_keep_every_promise() {
+    let counts = run_all(FIRST_REPRIEVES_SEED + 9_000..FIRST_REPRIEVES_SEED + 11_000);
+    assert!(
+        counts.reprieved_members > 2_000 && counts.kept_waiting > 100 && counts.recoveries > 100,
         "{counts:?}"
     );
 }

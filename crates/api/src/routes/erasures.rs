@@ -240,6 +240,7 @@ pub fn shown(app: &App, status: &ErasureStatus) -> Erasure {
         waiting_for: status.waiting_for.iter().map(ToString::to_string).collect(),
         reason: reasons.reduce(|first, second| format!("{first}; {second}")),
         accepted_at: Timestamp(status.accepted_ms),
+        serve_while_retraining_ms: status.serve_while_retraining_ms,
         fenced_at: status.fenced_ms.map(Timestamp),
         completed_at: status.completed_ms.map(Timestamp),
         earlier_completed_at: status

@@ -265,6 +265,7 @@ mod tests {
             waiting_for: Vec::new(),
             reason: None,
             accepted_at: Timestamp(accepted_ms),
+            serve_while_retraining_ms: Some(0),
             fenced_at: Some(Timestamp(accepted_ms)),
             completed_at: wait_ms.map(|wait_ms| Timestamp(accepted_ms + wait_ms)),
             earlier_completed_at: None,

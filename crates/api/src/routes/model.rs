@@ -83,10 +83,13 @@ pub async fn propose(
     }
 }
 
-/// Whether `plan` is the candidate with another weight, and so can replace it with no training lost.
+/// Whether `plan` is the candidate with another weight or duration, and so can replace it with no
+/// training lost.
 fn is_reweighted(candidate: &NamedPlan, plan: &tamsin_protocol::TrainingPlan) -> bool {
     let mut candidate = tamsin_protocol::TrainingPlan::from(candidate.plan.clone());
     candidate.spec = candidate.spec.with_weight(plan.spec.weight());
+    let duration_ms = plan.spec.serve_while_retraining_ms();
+    candidate.spec = candidate.spec.serving_while_retraining(duration_ms);
     candidate == *plan
 }
 

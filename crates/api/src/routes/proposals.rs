@@ -200,13 +200,20 @@ fn roster_warning(leaving: &overview::Standing) -> Option<&'static str> {
 fn summary(standing: &Standing, label: impl Fn(SiteId) -> String) -> (ProposalKind, String) {
     let model = |name: &Digest| match &standing.plan {
         Some(TrainingPlan { spec, layout, .. }) => format!(
-            "{:.80}, seed {}, {} x {}{}",
+            "{:.80}, seed {}, {} x {}{}{}",
             Identity::in_spec(spec).map_or(spec.learner.clone(), |identity| identity.label()),
             spec.seed,
             layout.shards,
             layout.slices,
             spec.weight()
-                .map_or(String::new(), |weight| format!(", at a weight of {weight}"))
+                .map_or(String::new(), |weight| format!(", at a weight of {weight}")),
+            match spec.serve_while_retraining_ms() {
+                0 => String::new(),
+                duration_ms => format!(
+                    ", with members that go on serving for up to {} after one of their patients is erased",
+                    humantime::format_duration(std::time::Duration::from_millis(duration_ms))
+                ),
+            }
         ),
         None => format!("plan {name:?}"),
     };

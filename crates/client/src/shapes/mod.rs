@@ -263,6 +263,10 @@ pub struct Erasure {
     pub reason: Option<String>,
     /// When it became durable.
     pub accepted_at: Timestamp,
+    /// The rule under which it was accepted: for how many milliseconds from then on a member that saw
+    /// the patient may serve while it is retrained. 0 is the strict rule, under which the member stops
+    /// at once. It is null if a lost ledger has taken that knowledge with it.
+    pub serve_while_retraining_ms: Option<u64>,
     /// When it was fenced.
     pub fenced_at: Option<Timestamp>,
     /// When it became complete.

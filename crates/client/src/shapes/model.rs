@@ -17,7 +17,8 @@ pub struct TrainingPlan {
     pub settings: String,
     /// The settings of the `ridge` base that the learner's members are served over, as TOML.
     /// Without them the learner serves alone. A first line such as `members_weight = 0.25` gives the
-    /// members that weight, from 0 to 1.
+    /// members that weight, from 0 to 1. A next line such as `serve_while_retraining_ms = 172800000`
+    /// lets a member that saw an erased patient serve for that long while it is retrained.
     #[serde(default)]
     pub base: Option<String>,
     /// Shards at each site that has not chosen its own layout.

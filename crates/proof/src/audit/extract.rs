@@ -58,6 +58,11 @@ pub struct Annex {
     pub held: Vec<Pseudonym>,
     /// Those of them that wait in drafts, and that it must not train on, in order.
     pub set_aside: Vec<Pseudonym>,
+    /// Those of them whom it must not train on because they are erased. They are listed only if members
+    /// serve while retraining, since otherwise their records are gone within moments.
+    pub unpurged: Vec<Pseudonym>,
+    /// Those of either kind whom its members may still have seen.
+    pub reprieved: Vec<Pseudonym>,
     /// The patients that it has attested are gone from its files, retrained or not, in order.
     pub erased: Vec<Pseudonym>,
 }
@@ -116,8 +121,12 @@ impl UnsignedExtract {
             .member(site)?
             .slot_at(state.last_index())
             .and_then(|(log_index, name)| Some((log_index, name?)));
-        let (mut held, mut erased) = (Vec::new(), Vec::new());
+        let (mut held, mut erased, mut unpurged) = (Vec::new(), Vec::new(), Vec::new());
+        let purges_may_wait = state.plans().serving.spec.serve_while_retraining_ms() > 0;
         for (pseudonym, listing) in state.listings(site) {
+            if purges_may_wait && listing == RosterStatus::Owed {
+                unpurged.push(pseudonym);
+            }
             match listing {
                 RosterStatus::Held(_) | RosterStatus::Owed => held.push(pseudonym),
                 RosterStatus::Purged | RosterStatus::Attested => erased.push(pseudonym),
@@ -134,6 +143,11 @@ impl UnsignedExtract {
             membership: state.governance().membership_records(),
             held,
             set_aside: state.set_aside_at(site),
+            unpurged,
+            reprieved: state
+                .reprieves_at(site)
+                .map(|reprieve| reprieve.pseudonym)
+                .collect(),
             erased,
         };
         let (head, time_ms) = (state.head(), state.time_ms(state.last_index())?);

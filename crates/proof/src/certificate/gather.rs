@@ -45,6 +45,7 @@ struct SupplementEntries {
     late_holdings: Vec<LateEntries>,
     /// The times of the erasure's status.
     times: Times,
+    serve_while_retraining_ms: Option<u64>,
 }
 
 struct LateEntries {
@@ -93,6 +94,7 @@ impl SupplementEntries {
             unsure: status.unsure,
             addenda: status.addenda,
             late_holdings,
+            serve_while_retraining_ms: status.serve_while_retraining_ms,
         })
     }
 
@@ -113,6 +115,7 @@ impl SupplementEntries {
             outcome: self.outcome,
             unsure: self.unsure.clone(),
             addenda: self.addenda.clone(),
+            serve_while_retraining_ms: self.serve_while_retraining_ms,
             late_holders: late_holders.collect::<Result<_, _>>()?,
             reported_times,
         })
@@ -180,6 +183,7 @@ impl ErasureEntries {
         let needs_supplement = !(supplement.addenda.is_empty()
             && supplement.unsure.is_empty()
             && supplement.late_holdings.is_empty())
+            || supplement.serve_while_retraining_ms != Some(0)
             || supplement.outcome != plain_outcome(!holdings.is_empty(), &left);
         Some(Self {
             own: accepted.remove(0),

@@ -80,6 +80,18 @@ pub struct Summary {
     /// The hospitals that had lost records at the time of the completion, and could not say whose.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unsure_sites: Vec<String>,
+    /// For how long after the request the hospitals had allowed members that saw the patient to go on
+    /// serving. It is left out under the strict rule, and is null if a lost ledger took it along.
+    #[serde(default = "strict_rule", skip_serializing_if = "is_strict_rule")]
+    pub serve_while_retraining_ms: Option<u64>,
+}
+
+fn strict_rule() -> Option<u64> {
+    Some(0)
+}
+
+fn is_strict_rule(duration_ms: &Option<u64>) -> bool {
+    *duration_ms == strict_rule()
 }
 
 /// What the ledger and the sites say of one erasure.
@@ -446,6 +458,12 @@ impl Evidence {
             outcome,
             addenda: self.addenda().map(Into::into).collect(),
             unsure_sites: names(unsure),
+            serve_while_retraining_ms: self
+                .supplement
+                .as_ref()
+                .map_or(strict_rule(), |supplement| {
+                    supplement.serve_while_retraining_ms
+                }),
             identifiers: requests().count() as u32,
             identifiers_remain: !(left.drafts.is_empty() && left.unfinished.is_empty()),
             accepted_at: timestamp(accepted_ms),
@@ -473,6 +491,8 @@ pub struct Supplement {
     /// The proofs of the complete addenda, unless the ledger has lost them; and those of holders
     /// that did their part in time, and signed again after the ledger had lost that.
     late_holders: Vec<LateHolder>,
+    /// See [`Summary::serve_while_retraining_ms`].
+    serve_while_retraining_ms: Option<u64>,
     /// The times of the erasure's status, if the ledger has lost the entries that had them.
     reported_times: Option<Times>,
 }

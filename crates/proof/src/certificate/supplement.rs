@@ -1,8 +1,10 @@
-//! What a certificate says beside the completion: the holders that turned up later, and the
-//! hospitals that may yet do so.
+//! What a certificate says beside the completion: the holders that turned up later, the
+//! hospitals that may yet do so, and any rule of serving other than the strict one.
 //!
 //! Few certificates have any of this. The others keep format 4 byte for byte, so that the verifiers
 //! of earlier releases go on accepting them, and refuse those that they would misread.
+
+use std::time::Duration;
 
 use tamsin_protocol::{Addendum, Pseudonym, SiteId};
 
@@ -70,12 +72,31 @@ impl Certificate {
                 unsure.join(", ")
             )
         });
-        addenda.chain(unsure).collect()
+        let rule = match self.summary.serve_while_retraining_ms {
+            Some(0) => None,
+            Some(duration_ms) => Some(format!(
+                "The hospitals had approved serving while retraining, so members of the model that \
+                 had seen the patient could go on serving for up to {} after the request. None has \
+                 served since {}.",
+                humantime::format_duration(Duration::from_millis(duration_ms)),
+                self.summary.fenced_at
+            )),
+            None => Some(
+                "The hospitals have approved serving while retraining at some time. Whether that \
+                 applied to this request was lost with the ledger."
+                    .into(),
+            ),
+        };
+        addenda.chain(unsure).chain(rule).collect()
     }
 
     pub(super) fn explain_supplement(&self, checked: &mut Vec<String>, trusted: &mut Vec<String>) {
         let evidence = &self.evidence;
         trusted.extend(evidence.explain_reported_times());
+        if self.summary.serve_while_retraining_ms > Some(0) {
+            trusted
+                .push("The hub signed for how long members could serve while retraining.".into());
+        }
         for LateHolder { holder, .. } in evidence.late_holders() {
             let work = holder.explain(holder.identifier != evidence.id);
             let occasion = match evidence.has_addendum(holder.site, holder.identifier) {

@@ -29,6 +29,7 @@ mod reach;
 mod reconfiguring;
 mod recovery;
 mod relay;
+mod reprieves;
 mod restoring;
 mod roster_snapshot;
 mod sent_versions;

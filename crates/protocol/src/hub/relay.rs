@@ -19,6 +19,8 @@ const PROOF_BYTES: usize = 700;
 /// A contribution that owes nothing to its site's pending erasures up to `applied`.
 pub(super) struct Offer {
     pub(super) applied: LogIndex,
+    /// The same, but for the patients who have a [reprieve](crate::Reprieve).
+    pub(super) taken_in: LogIndex,
     pub(super) name: Digest,
     pub(super) manifest: Manifest,
     /// What a hub can see of its members' cost. The room for a base is not charged.
@@ -35,6 +37,7 @@ impl Offer {
     pub(super) fn new(
         site: SiteId,
         applied: LogIndex,
+        taken_in: LogIndex,
         contribution: &SealedContribution,
         keyring: Arc<KeyringTree>,
     ) -> Option<Self> {
@@ -56,6 +59,7 @@ impl Offer {
             |heads: &[ShardHead], slices| heads.iter().all(|head| head.slices == slices);
         is_possible.then(|| Self {
             applied,
+            taken_in,
             name,
             manifest: manifest.clone(),
             cost: Budget::relaying(bytes.saturating_sub(Budget::BASE_BYTES)),

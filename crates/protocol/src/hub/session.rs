@@ -43,6 +43,8 @@ pub(super) struct Session {
     pub(super) told: LogIndex,
     /// The last [`ToSite::Awaiting`](crate::ToSite::Awaiting) sent.
     pub(super) told_awaited: Vec<SiteId>,
+    /// The last [`ToSite::ReprievesEnded`](crate::ToSite::ReprievesEnded) sent.
+    pub(super) told_reprieves_ended: LogIndex,
     /// Whether [`ToSite::Whole`](crate::ToSite::Whole) was sent.
     pub(super) told_whole: bool,
     /// As its hello said.
@@ -66,6 +68,7 @@ impl Session {
             attesting: BTreeSet::new(),
             told: 0,
             told_awaited: Vec::new(),
+            told_reprieves_ended: 0,
             told_whole: false,
         }
     }

@@ -1,9 +1,18 @@
 //! What a hub is configured with.
 
-use crate::{Genesis, Millis, ReceiptKey, Signer};
+use crate::{Genesis, Millis, ReceiptKey, Signer, State};
 
 /// How long silence lasts before it is acted on: a holder's by the hub, the leader's by other hubs.
 pub(super) const GRACE_MS: Millis = 1_000;
+
+/// An erasure that no version is clean of is *overdue* after this many times [`State::away_after_ms`].
+/// Nothing then keeps leases alive around a slow entry any more, so that buys one more lease at most.
+pub(super) const OVERDUE_FACTOR: Millis = 2;
+
+/// How long leases may go on covering a patient whose erasure has been accepted.
+pub(super) fn time_limit_ms(state: &State) -> Millis {
+    OVERDUE_FACTOR * state.away_after_ms() + GRACE_MS
+}
 
 /// What a hub is told when it starts.
 pub struct Settings {

@@ -9,7 +9,8 @@ use super::pace::Pace;
 use super::quota::{OVERHEAD_BYTES, Purpose, Quotas};
 use super::recovery::HeldBack;
 use super::relay::{Offer, Place, Readers, Relay};
-use super::settings::GRACE_MS;
+use super::reprieves::ReprieveTimers;
+use super::settings::{GRACE_MS, OVERDUE_FACTOR, time_limit_ms};
 use crate::{
     Attestation, Claim, Digest, Event, LogIndex, Member, Millis, Publication, SiteId, SlotChange,
     State, encoded_bytes,
@@ -21,14 +22,6 @@ use crate::{
 pub(super) const PATIENCE_MS: Millis = 10_000;
 /// How long sites have to answer when all of them are asked for a new offer.
 const CALL_MS: Millis = 3 * GRACE_MS;
-/// An erasure that no version is clean of is *overdue* after this many times [`State::away_after_ms`].
-/// Nothing then keeps leases alive around a slow entry any more, so that buys one more lease at most.
-const OVERDUE_FACTOR: Millis = 2;
-
-/// How long leases may go on covering a patient whose erasure has been accepted.
-fn time_limit_ms(state: &State) -> Millis {
-    OVERDUE_FACTOR * state.away_after_ms() + GRACE_MS
-}
 
 #[derive(Clone, Copy)]
 struct Pending {
@@ -59,7 +52,7 @@ struct SiteProgress {
     taken_at: Option<Millis>,
     /// When it joined, if that was under this leader.
     admitted_at: Option<Millis>,
-    /// The site's pending erasures that its slot is not yet clean of.
+    /// The site's pending erasures that its slot has not [taken in](Offer::taken_in) yet.
     pending: VecDeque<Pending>,
     /// Held back until the offers that came before them are published, so that by the time an
     /// erasure is complete, its retrained shard is in a version.
@@ -92,10 +85,11 @@ impl SiteProgress {
         let Some(taken) = taken.filter(|taken| taken.has_key_of(waiting) && is_fit(taken)) else {
             return Some(Urgency::Immediate);
         };
-        if waiting.applied == taken.applied && !self.attests_waiting_offer() {
+        let is_as_clean = (waiting.applied, waiting.taken_in) == (taken.applied, taken.taken_in);
+        if is_as_clean && !self.attests_waiting_offer() {
             return Some(Urgency::Refresh);
         }
-        let oldest = self.oldest_pending(taken.applied);
+        let oldest = self.oldest_pending(taken.taken_in);
         let is_late = oldest.is_some_and(|oldest| now >= oldest.written_at + state.away_after_ms());
         Some(match is_late || now >= self.heard_at + GRACE_MS {
             true => Urgency::Immediate,
@@ -106,7 +100,7 @@ impl SiteProgress {
     /// Whether the site has attested a retraining that only its waiting offer may have. If the taken
     /// offer has every shard, then it or the offer that fences the erasure has the retrained ones.
     fn attests_waiting_offer(&self) -> bool {
-        let lacks_shards = |taken: &Offer| !taken.is_whole;
+        let lacks_shards = |taken: &Offer| !taken.is_whole || taken.applied < taken.taken_in;
         !self.attestations.is_empty()
             && self.waiting.is_some()
             && self.offer.as_ref().is_some_and(lacks_shards)
@@ -160,6 +154,8 @@ struct Next {
     relay: Relay,
     /// The manifests that are not in the ledger yet.
     descriptions: Vec<Event>,
+    /// The slots that will have [taken in](Offer::taken_in) more than they are clean of, and how much.
+    taken_in: Vec<(SiteId, LogIndex)>,
 }
 
 /// The leading hub's contributions and version. They live in memory only.
@@ -180,6 +176,7 @@ pub(super) struct Slots {
     /// Whose attestation was written last. Sites take turns.
     last_attester: SiteId,
     pub(super) held_back: HeldBack,
+    pub(super) reprieves: ReprieveTimers,
 }
 
 impl Slots {
@@ -208,6 +205,7 @@ impl Slots {
             late_since: None,
             last_attester: SiteId(0),
             held_back: HeldBack::default(),
+            reprieves: ReprieveTimers::default(),
         }
     }
 
@@ -223,6 +221,19 @@ impl Slots {
         };
         let left_ms = state.erasures().oldest_uncleared().and_then(left_ms);
         self.inherited_due_at = left_ms.map(|left_ms| now + left_ms);
+        self.reprieves.take_over(state, now, quiet_ms.unwrap_or(0));
+    }
+
+    /// A holder has one lease in which to restart. After that, its erasures are fenced without it.
+    pub(super) fn end_reprieves_of_the_silent(&mut self, state: &State, now: Millis) {
+        let heard_at = |site| {
+            self.sites
+                .get(&site)
+                .map_or(0, |progress| progress.heard_at)
+        };
+        let is_gone = |site| now >= heard_at(site) + state.lease_ms().max(GRACE_MS);
+        self.reprieves
+            .end_where(now, |site| is_gone(site) || !state.belongs(site));
     }
 
     fn progress(&mut self, site: SiteId) -> &mut SiteProgress {
@@ -302,10 +313,11 @@ impl Slots {
         let mut room_bytes = self.pace.advance(now);
         let (is_fit, mut refreshes) = (fitness(state, &self.readers), Vec::new());
         for (&site, progress) in &mut self.sites {
+            let has_ended_reprieves = || self.reprieves.ended_through(site, now) > 0;
             match progress.urgency(state, now, |offer| is_fit(site, offer)) {
                 None => {}
                 Some(Urgency::Refresh) => refreshes.push((site, progress)),
-                Some(Urgency::Erasure) if !self.pace.has_turn(site) => {}
+                Some(Urgency::Erasure) if !self.pace.has_turn(site) && !has_ended_reprieves() => {}
                 Some(Urgency::Erasure | Urgency::Immediate) => {
                     let taken_bytes = progress.take_offer(quotas, now, site, Purpose::Offer);
                     if taken_bytes.is_some() {
@@ -346,18 +358,19 @@ impl Slots {
         self.take_offers(state, quotas, now);
         let spec = state.plans().serving.spec.name();
         let is_fit = fitness(state, &self.readers);
-        let (mut choices, mut withheld) = (Vec::new(), Vec::new());
+        let (mut choices, mut withheld, mut taken_in) = (Vec::new(), Vec::new(), Vec::new());
         // A cover does not name its model spec, and two specs can train the same members.
         let mut changed = (self.current.as_ref()).is_none_or(|relay| relay.spec != spec);
         for (site, member) in state.members() {
             let is_fit = |offer: &Offer| is_fit(site, offer);
-            let (offer, clean_through) = match self.judge(state, now, site, member, is_fit) {
+            let verdict = self.judge(state, now, site, member, is_fit);
+            let (offer, clean_through) = match verdict {
                 Verdict::Include(offer) if self.held_back.is_at(site) => {
                     withheld.push(site);
                     (None, offer.applied)
                 }
                 Verdict::Include(offer) => (Some(offer), offer.applied),
-                Verdict::Withdraw => (None, state.erasures().last_erasure(site)),
+                Verdict::Withdraw => (None, self.reprieves.clean_once_emptied(state, site, now)),
                 Verdict::StayEmpty => (None, member.slot.clean_through),
                 Verdict::Wait => return None,
             };
@@ -365,17 +378,24 @@ impl Slots {
                 clean_through >= member.slot.clean_through,
                 "invariant 8: the log index that a slot is clean through never goes back"
             );
+            let base_through = match verdict {
+                Verdict::Include(offer) => offer.taken_in,
+                Verdict::Withdraw => state.erasures().last_erasure(site),
+                Verdict::StayEmpty | Verdict::Wait => clean_through,
+            };
+            taken_in.extend((base_through > clean_through).then_some((site, base_through)));
             changed |= (self.current.as_ref()).is_some_and(|relay| !relay.has(site, offer));
             changed |= clean_through != member.slot.clean_through;
             choices.push((site, member, offer, clean_through));
         }
         drop(is_fit);
         if !changed {
+            self.note_taken_in(&taken_in);
             self.attesters()
                 .for_each(|progress| progress.released.append(&mut progress.attestations));
             return None;
         }
-        let (next, mut excluded) = assemble(spec, choices);
+        let (next, mut excluded) = assemble(spec, choices, taken_in);
 
         // These offers are sound, and return once nothing is held back.
         excluded.retain(|site| !withheld.contains(site));
@@ -386,7 +406,7 @@ impl Slots {
             let clean_through = state.erasures().last_erasure(site);
             let tainted = progress
                 .waiting
-                .take_if(|offer| offer.applied < clean_through);
+                .take_if(|offer| offer.taken_in < clean_through);
             let is_dropped = progress.offer.take().or(tainted).is_some();
             is_dropped && progress.waiting.is_none()
         });
@@ -447,7 +467,7 @@ impl Slots {
                 && let Some(oldest) = progress.oldest_pending(member.slot.clean_through)
             {
                 let newest = progress.waiting.as_ref().or(progress.offer.as_ref());
-                let has_offered = newest.is_some_and(|offer| offer.applied >= oldest.log_index);
+                let has_offered = newest.is_some_and(|offer| offer.taken_in >= oldest.log_index);
                 *by_entry.entry(oldest.log_index).or_insert(true) &= has_offered;
             }
         }
@@ -500,8 +520,9 @@ impl Slots {
             .as_ref()
             .filter(|offer| offer.applied >= slot.clean_through && is_fit(offer));
         let clean_through = offer.map_or(slot.clean_through, |offer| offer.applied);
+        let taken_in = offer.map_or(slot.clean_through, |offer| offer.taken_in);
         let holds_up_ms = progress
-            .oldest_pending(clean_through)
+            .oldest_pending(taken_in)
             .map(|oldest| now.saturating_sub(oldest.written_at + oldest.excused_ms));
         let silence_ms = now.saturating_sub(progress.heard_at);
         let silent = silence_ms >= GRACE_MS;
@@ -514,7 +535,10 @@ impl Slots {
         };
         if gone
             || holds_up_ms.is_some_and(|waited_ms| silent || waited_ms >= patience_ms)
-            || progress.is_out_of_time(clean_through, state, now)
+            || progress.is_out_of_time(taken_in, state, now)
+            || self
+                .reprieves
+                .is_out_of_time(state, site, clean_through, now)
         {
             return Verdict::Withdraw;
         }
@@ -558,6 +582,15 @@ impl Slots {
             .map(|attestation| Event::Attest { site, attestation })
     }
 
+    /// The version in service owes these erasures no more than their reprieves allow. From now on, only
+    /// the timers of those reprieves hurry the holders.
+    fn note_taken_in(&mut self, taken_in: &[(SiteId, LogIndex)]) {
+        for &(site, through) in taken_in {
+            let pending = &mut self.progress(site).pending;
+            pending.retain(|erasure| erasure.log_index > through);
+        }
+    }
+
     /// The publication is in the ledger. Returns how many bytes of it a site lacks that has the last.
     pub(super) fn published(&mut self, state: &State) -> usize {
         for (site, member) in state.members() {
@@ -565,7 +598,10 @@ impl Slots {
                 .pending
                 .retain(|erasure| erasure.log_index > member.slot.clean_through);
         }
-        let relay = self.next.take().map(|next| next.relay);
+        let relay = self.next.take().map(|next| {
+            self.note_taken_in(&next.taken_in);
+            next.relay
+        });
         let before = self.current.take().map(|relay| relay.outline);
         self.current = relay.map(|relay| relay.published_at(state.last_index()));
         let bytes = |relay: &mut Relay| relay.update_since(&before.unwrap_or_default()).bytes;
@@ -595,7 +631,11 @@ fn fitness(state: &State, readers: &Readers) -> impl Fn(SiteId, &Offer) -> bool 
 type Choice<'a> = (SiteId, &'a Member, Option<&'a Offer>, LogIndex);
 
 /// The version that `choices` make, and the sites left out of it.
-fn assemble(spec: Digest, choices: Vec<Choice>) -> (Next, Vec<SiteId>) {
+fn assemble(
+    spec: Digest,
+    choices: Vec<Choice>,
+    taken_in: Vec<(SiteId, LogIndex)>,
+) -> (Next, Vec<SiteId>) {
     let (mut changes, mut descriptions, mut slots, mut excluded) = (vec![], vec![], vec![], vec![]);
     for (site, member, offer, clean_through) in choices {
         let contribution = offer.map(|offer| (offer.name, &offer.manifest));
@@ -618,6 +658,7 @@ fn assemble(spec: Digest, choices: Vec<Choice>) -> (Next, Vec<SiteId>) {
         changes,
         relay: Relay::new(spec, &slots),
         descriptions,
+        taken_in,
     };
     (next, excluded)
 }

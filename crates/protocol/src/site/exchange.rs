@@ -16,6 +16,8 @@ const OFFERS_KEPT: usize = 32;
 struct Offered {
     /// The last pending erasure that it is clean of.
     applied: LogIndex,
+    /// The same, but for the patients who have a reprieve.
+    taken_in: LogIndex,
     name: Digest,
     contribution: Arc<Contribution>,
     parcels: Parcels,
@@ -41,7 +43,7 @@ impl Exchange {
         &mut self,
         settings: &Settings,
         others: BTreeMap<SiteId, VerifyingKey>,
-        applied: LogIndex,
+        (applied, taken_in): (LogIndex, LogIndex),
         contribution: Arc<Contribution>,
     ) -> impl Iterator<Item = ToHub> + use<> {
         if self.sealer.take_if(|it| !it.is_for(&others)).is_some() {
@@ -54,12 +56,14 @@ impl Exchange {
         let (sealed, parcels) = sealer.seal(settings.credentials(), &contribution);
         let offer = ToHub::Offer {
             applied,
+            taken_in,
             contribution: Arc::new(sealed),
         };
         let name = contribution.manifest.name(settings.incarnation.site);
         self.offered.retain(|old| old.name != name);
         self.offered.push_back(Offered {
             applied,
+            taken_in,
             name,
             contribution,
             parcels,
@@ -88,9 +92,10 @@ impl Exchange {
         included: Option<&Arc<Contribution>>,
         last_erasure: LogIndex,
     ) {
+        let cleanest = self.offered.back().map_or(0, |offer| offer.applied);
         let superseded = self.offered.iter().position(|offer| match included {
             Some(included) => Arc::ptr_eq(included, &offer.contribution),
-            None => offer.applied >= last_erasure,
+            None => offer.taken_in >= last_erasure && offer.applied >= cleanest.min(last_erasure),
         });
         self.offered
             .drain(..superseded.unwrap_or(self.offered.len()));
@@ -108,7 +113,12 @@ mod tests {
         let (mut exchange, settings) = (Exchange::default(), settings(1));
         let offers = [contribution(1, &["tainted"]), contribution(1, &["clean"])];
         for (applied, offer) in [0, 7].into_iter().zip(&offers) {
-            _ = exchange.offer(&settings, BTreeMap::new(), applied, Arc::clone(offer));
+            _ = exchange.offer(
+                &settings,
+                BTreeMap::new(),
+                (applied, applied),
+                Arc::clone(offer),
+            );
         }
         exchange.drop_superseded(None, 7);
         assert_eq!(offers.each_ref().map(Arc::strong_count), [1, 2]);
@@ -119,14 +129,14 @@ mod tests {
         let (mut exchange, settings) = (Exchange::default(), settings(1));
         let paid = contribution(1, &["paid for"]);
         let name = paid.manifest.name(SiteId(1));
-        _ = exchange.offer(&settings, BTreeMap::new(), 0, paid);
+        _ = exchange.offer(&settings, BTreeMap::new(), (0, 0), paid);
         for number in 0..2 * OFFERS_KEPT {
             let included = exchange.find(name);
             assert!(included.is_some(), "after {number} more offers");
             exchange.drop_superseded(included.as_ref(), 0);
             let mut unpaid = Contribution::clone(&contribution(1, &[]));
             unpaid.manifest.home = Part::new(number.to_string()).digest();
-            _ = exchange.offer(&settings, BTreeMap::new(), 0, unpaid.into());
+            _ = exchange.offer(&settings, BTreeMap::new(), (0, 0), unpaid.into());
         }
     }
 }

@@ -1,5 +1,6 @@
 //! What passes between the rules and their driver.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use itertools::Itertools;
@@ -153,6 +154,9 @@ pub enum Output {
     /// Leaves patients out of the model (true), or takes them back (false). Their records stay. The
     /// contribution that answers the next [`Output::Erase`] must show that.
     SetAside(Vec<(Pseudonym, bool)>),
+    /// From the next [`Output::Erase`] on, these patients have a [reprieve](crate::Reprieve), and no
+    /// others. A contribution [names](crate::Contribution::reprieved) those that training is using.
+    Reprieve(BTreeSet<Pseudonym>),
     /// The purges of these patients need not be remembered any more.
     Attested(Vec<Pseudonym>),
     /// Serves new predictions from this version, leased until then. Once nothing can answer from it

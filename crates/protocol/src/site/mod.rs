@@ -13,6 +13,7 @@ mod interface;
 mod leaving;
 mod memory;
 mod recovery;
+mod reprieves;
 mod requests;
 mod samples;
 mod serving;

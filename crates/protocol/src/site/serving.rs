@@ -16,6 +16,8 @@ pub(super) struct Serving {
     leased_until: Millis,
     /// The version from which on the last lease runs until `leased_until`.
     leased_from: LogIndex,
+    /// Until when the newest installed version is leased.
+    newest_until: Millis,
 }
 
 impl Serving {
@@ -46,6 +48,7 @@ impl Serving {
         watermark: LogIndex,
     ) {
         self.newest = Some(version.log_index);
+        self.newest_until = self.leased_until;
         self.in_use.push(version.log_index);
         outputs.push(Output::Install {
             version,
@@ -68,10 +71,17 @@ impl Serving {
         self.leased_until = self
             .leased_until
             .max(asked_at + lease_ms - lease_ms / DRIFT_DIVISOR);
+        if self.newest >= Some(watermark) {
+            self.newest_until = self.leased_until;
+        }
         outputs.push(Output::Extend {
             watermark,
             until: self.leased_until,
         });
+    }
+
+    pub(super) fn newest_until(&self) -> Millis {
+        self.newest_until
     }
 
     pub(super) fn is_leased(&self, now: Millis) -> bool {

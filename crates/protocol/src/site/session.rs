@@ -9,6 +9,7 @@ use super::core::Core;
 use super::holdings::CatchUp;
 use super::interface::{Disk, Output, Recalled, Trouble, Verdict};
 use super::recovery::{History, Restoring};
+use super::reprieves::Reprieves;
 use crate::hub::CALL_PATIENTS_MAX;
 use crate::{
     Attestation, Call, CallId, Claim, Contribution, Digest, LogIndex, Millis, Pseudonym, Purge,
@@ -55,6 +56,7 @@ pub(super) struct Session {
     /// Each batch of erasures handed to training, with the log index of the last erasure that it
     /// covers. Nothing from an older batch can be offered.
     batches: VecDeque<(u64, LogIndex)>,
+    reprieves: Reprieves,
     unsent_offer: Option<(u64, Arc<Contribution>)>,
     /// Purges whose retraining may yet overtake them, oldest first, and when each is due.
     unsent_purges: VecDeque<(Millis, Vec<Purge>)>,
@@ -82,6 +84,7 @@ impl Session {
             halted,
             last_erasure,
             set_aside,
+            reprieves,
             ..
         } = welcome;
         let configuration = core.memory.configuration.as_ref();
@@ -100,6 +103,7 @@ impl Session {
             asked_at: None,
             consented_after: None,
             batches: VecDeque::new(),
+            reprieves: Reprieves::default(),
             unsent_offer: None,
             unsent_purges: VecDeque::new(),
             unsent_retrained: Vec::new(),
@@ -115,6 +119,7 @@ impl Session {
         core.outputs
             .extend([Output::Follow(plans), Output::Attested(catch_up.attested)]);
         core.reset_set_aside(set_aside, &catch_up.to_erase);
+        session.reprieves.welcome(reprieves);
         session.batch(core, last_erasure, catch_up.to_erase);
         if removed {
             session.leave(core);
@@ -184,6 +189,15 @@ impl Session {
                 requests,
             } => self.erase(core, log_index, requests),
             ToSite::SetAside(changes) => core.change_set_aside(changes),
+            ToSite::Reprieves(reprieves) => {
+                for reprieve in reprieves {
+                    self.reprieves.add(reprieve, self.last_erasure());
+                }
+            }
+            ToSite::ReprievesEnded { through } => {
+                self.reprieves.end_through(through);
+                self.batch(core, self.last_erasure(), Vec::new());
+            }
             ToSite::Receipts(requests) => core.save_receipts(requests),
             ToSite::Page { .. } if !self.awaits_page => return Err(None),
             ToSite::Page { page, replaces_all } => {
@@ -231,7 +245,8 @@ impl Session {
                     core.outputs.push(Output::Follow(plans));
                 }
                 // The answer to a batch is an offer, under a new key if the membership has changed.
-                if is_new_plan || others != core.others() {
+                let loses_reprieves = core.is_removed() && self.allows_reprieves();
+                if is_new_plan || others != core.others() || loses_reprieves {
                     self.batch(core, self.last_erasure(), Vec::new());
                 }
                 if core.is_removed() && !self.removed {
@@ -311,8 +326,18 @@ impl Session {
                 .open(now, settings, &others, offers, last_erasure)?;
         }
         let (site, watermark) = (core.settings.incarnation.site, self.head().watermark);
-        core.versions
-            .install(now, site, watermark, &mut core.serving, &mut core.outputs);
+        let reserve_ms = match self.allows_reprieves() {
+            true => core.lease_ms() / 2,
+            false => Millis::MAX,
+        };
+        core.versions.install(
+            now,
+            site,
+            watermark,
+            reserve_ms,
+            &mut core.serving,
+            &mut core.outputs,
+        );
         if let Some(fetch) = core.versions.next_fetch(now) {
             core.send(ToHub::Fetch(fetch));
         }
@@ -403,7 +428,17 @@ impl Session {
         id
     }
 
+    /// Whether the hospitals have approved reprieves. If not, no hub can give one.
+    fn allows_reprieves(&self) -> bool {
+        self.plans.serving.spec.serve_while_retraining_ms() > 0
+    }
+
     fn batch(&mut self, core: &mut Core, last_erasure: LogIndex, pseudonyms: Vec<Pseudonym>) {
+        if !self.allows_reprieves() || core.is_removed() {
+            self.reprieves.end_through(LogIndex::MAX);
+        }
+        core.outputs
+            .extend(self.reprieves.take_news().map(Output::Reprieve));
         core.last_batch += 1;
         self.batches.push_back((core.last_batch, last_erasure));
         core.outputs.push(Output::Erase {
@@ -437,8 +472,21 @@ impl Session {
         let covered = self.batches.partition_point(|&(given, _)| given <= batch);
         if covered > 0 {
             self.batches.drain(..covered - 1);
-            let (others, applied) = (core.others(), self.batches[0].1);
-            let messages = (core.exchange).offer(&core.settings, others, applied, contribution);
+            let (others, taken_in) = (core.others(), self.batches[0].1);
+            let Some(applied) = self
+                .reprieves
+                .clean_through(taken_in, &contribution.reprieved)
+            else {
+                // A reprieve has ended since this was made. The answer to a later batch will show that.
+                if batch == core.last_batch {
+                    self.batch(core, taken_in, Vec::new());
+                }
+                return;
+            };
+            self.reprieves.end_through(applied);
+            let exchange = &mut core.exchange;
+            let messages =
+                exchange.offer(&core.settings, others, (applied, taken_in), contribution);
             messages.for_each(|message| core.send(message));
         }
     }

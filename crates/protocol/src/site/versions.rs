@@ -2,6 +2,9 @@
 //!
 //! A version brings its bases along, so it can serve as soon as it has arrived. If an erasure needs it,
 //! it is installed at once, with the members that are at hand, and again as more of them arrive.
+//!
+//! Where members serve while retraining, every replacement comes in such a version. That one may wait
+//! for its members too, on what is left of the old version's lease. The fence waits with it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -140,11 +143,14 @@ impl Versions {
     }
 
     /// Installs what has arrived, if that is due. `watermark` is the highest that the site has seen.
+    /// If an erasure needs the version, it waits only while the old one has more than `reserve_ms` of
+    /// its lease left.
     pub(super) fn install(
         &mut self,
         now: Millis,
         site: SiteId,
         watermark: LogIndex,
+        reserve_ms: Millis,
         serving: &mut Serving,
         outputs: &mut Vec<Output>,
     ) {
@@ -152,7 +158,8 @@ impl Versions {
         let (Some(version), Some(since)) = (&session.opened, session.waiting_since) else {
             return;
         };
-        let is_needed = serving.is_outdated(watermark);
+        let is_lease_short = serving.newest_until() <= now.saturating_add(reserve_ms);
+        let is_needed = serving.is_outdated(watermark) && is_lease_short;
         if !serving.may_install(version, watermark) || (!is_needed && now < session.due_at) {
             return;
         }

@@ -31,6 +31,8 @@ mod readable;
 mod receipts;
 mod recovery;
 mod reports;
+mod reprieves;
+mod reprieving;
 mod retractions;
 mod set_aside;
 mod timeline;
@@ -60,6 +62,8 @@ use member::Invited;
 pub use member::Member;
 use paged::Map;
 pub(crate) use pair::Pair;
+pub(crate) use reprieves::Allowance;
+use reprieves::Reprieves;
 use serde::{Deserialize, Serialize};
 use tamsin_transparency::{Branch, Hash, Head, Shelf, Spool, Tree, root_of};
 use timeline::as_of;
@@ -131,6 +135,7 @@ pub struct State {
     /// The links that wait in drafts, by site, position and ends.
     drafts: Map<(SiteId, Position, [Pseudonym; 2]), ()>,
     set_aside: SetAside,
+    reprieves: Reprieves,
     /// No link or request is ahead of this.
     last_position: Position,
     versions: Versions,
@@ -189,6 +194,7 @@ impl State {
             has_removed_unheard: false,
             drafts: Map::default(),
             set_aside: SetAside::default(),
+            reprieves: Reprieves::default(),
             last_position: Position::default(),
             versions: Versions::default(),
             watermark: 0,
@@ -227,7 +233,11 @@ impl State {
         let mut rosters = self.header.map(|header| header.rosters);
         self.set_aside.begin_entry();
         self.erasures.sweep(SWEPT_AN_ENTRY);
+        let mut to_reprieve = Vec::new();
         for event in &entry.events {
+            if let Event::Erase { requests, .. } = event {
+                to_reprieve.extend(self.holders_to_reprieve(requests));
+            }
             if matches!(
                 event,
                 Event::Enrol { .. } | Event::Admit(_) | Event::Reinstate(_)
@@ -238,6 +248,7 @@ impl State {
             self.guards.note(log_index, event);
         }
         self.settle_set_aside(log_index);
+        self.settle_reprieves(log_index, to_reprieve);
         if self.erasures.unknown_rosters().len() != rosters_unknown_before {
             self.confirm_addenda(now);
         }
@@ -540,6 +551,7 @@ impl State {
                 self.watermark = log_index;
                 self.erasures.clear(log_index, site, slot.clean_through);
                 self.set_aside.clear(log_index, site, slot.clean_through);
+                self.reprieves.clear(site, slot.clean_through);
             }
         }
     }

@@ -103,6 +103,7 @@ impl State {
     pub(super) fn halt(&mut self, log_index: LogIndex, epoch: u32) {
         assert!(epoch > self.epoch(), "an epoch never recurs in one history");
         self.epochs.push((log_index, epoch));
+        self.reprieves.end_all();
         self.halt = Some(BTreeSet::new());
         self.guards.dismiss();
         // The halt takes over the wait for every member, and operators can excuse some from that.

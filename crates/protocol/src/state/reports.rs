@@ -165,6 +165,7 @@ impl State {
             unknown,
             waiting_for,
             accepted_ms: erasure.accepted_ms,
+            serve_while_retraining_ms: self.serve_while_retraining_ms(erased),
             fenced_ms: fenced_ms.map(|ms| earlier.map_or(ms, |times| times.fenced_ms)),
             purged_ms: purged_ms.map(|ms| earlier.map_or(ms, |times| times.purged_ms)),
             completed_ms: completed_ms.map(|ms| earlier.map_or(ms, |times| times.completed_ms)),

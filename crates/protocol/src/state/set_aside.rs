@@ -90,7 +90,12 @@ impl State {
             }
             let (group, erased) = self.waiting_with(start);
             let mut orders = BTreeSet::new();
-            for pseudonym in self.note_behind_draft(&group, !erased.is_empty()) {
+            let behind = self.note_behind_draft(&group, !erased.is_empty());
+            if self.reprieves.duration_ms() > 0 && !erased.is_empty() {
+                let causes = &mut self.set_aside.causes;
+                causes.push((&group | &behind, erased.clone()));
+            }
+            for pseudonym in behind {
                 orders.extend(self.put_aside(log_index, pseudonym));
             }
             for pseudonym in group {

@@ -22,6 +22,9 @@ pub(super) struct SetAside {
     pub(super) touched: BTreeSet<Pseudonym>,
     /// What the last entry changed at each holder: true for set aside, and false for taken back.
     pub(super) changes: BTreeMap<SiteId, BTreeMap<Pseudonym, bool>>,
+    /// The identifiers that the entry being applied has set aside, in groups, each with the erased
+    /// identifiers that it is linked to. They are noted only if they may get reprieves.
+    pub(super) causes: Vec<(BTreeSet<Pseudonym>, BTreeSet<Pseudonym>)>,
 }
 
 /// One holder's way to the fence.

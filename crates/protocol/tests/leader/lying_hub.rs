@@ -78,6 +78,7 @@ fn welcome(script: &Script, shown: Configuration) -> Welcome {
         last_erasure: 0,
         set_aside: Vec::new(),
         quotas_used_up: Vec::new(),
+        reprieves: Vec::new(),
         roster: Vec::new(),
         endorsement: None,
         omitted: Default::default(),

@@ -39,6 +39,7 @@ mod reach;
 mod real_site;
 mod recovery;
 mod relay;
+mod reprieves;
 mod rounds;
 mod script;
 mod set_aside;

@@ -119,6 +119,7 @@ pub fn offer(readers: &[u16], applied: LogIndex, content: &str, shards: usize) -
     });
     let offer = ToHub::Offer {
         applied,
+        taken_in: applied,
         contribution,
     };
     [ToHub::Keys(Arc::new(keyring)), offer]

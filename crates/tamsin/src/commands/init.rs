@@ -143,6 +143,11 @@ pub fn run(args: Args) -> Result<()> {
     if let Some(weight) = options.spec.weight() {
         println!("  weight   {weight}");
     }
+    if let Some(duration) = super::training_plan::time_serving_while_retraining(&options.spec) {
+        println!(
+            "  erasure  a member that saw an erased patient serves until it is retrained, for up to {duration}"
+        );
+    }
     match ids {
         IdScope::Shared => println!("  ids      shared: an id is one person at every hospital"),
         IdScope::Local => println!("  ids      local: each hospital numbers its own patients"),

@@ -11,7 +11,7 @@ use tamsin_worker::Identity;
 
 use super::proposals::made;
 use super::score::{self, ScoreArgs};
-use super::training_plan::PlanArgs;
+use super::training_plan::{PlanArgs, time_serving_while_retraining};
 use crate::exit::Exit;
 use crate::progress;
 use crate::target::{PATIENCE, Target};
@@ -43,7 +43,7 @@ enum Action {
     Status(Target),
     /// Start to train a candidate. What you do not name stays as it is in the model that serves
     ///
-    /// If there is a candidate already, --weight changes that candidate's weight.
+    /// If there is a candidate already, --weight and --serve-while-retraining change that candidate.
     Propose {
         #[command(flatten)]
         target: Target,
@@ -108,7 +108,7 @@ pub async fn run(args: Args) -> Result<()> {
             let network: Network = retry(PATIENCE, || site.get("/v1/network")).await?;
             let sites = network.sites.iter();
             let hospitals = sites.filter(|site| site.state != Presence::Removed).count();
-            let reweighted = now.candidate.filter(|_| plan.has_weight());
+            let reweighted = now.candidate.filter(|_| plan.has_serving_terms());
             let present = reweighted.unwrap_or(now.serving).plan;
             let plan = plan.plan(Some(present.into()), hospitals)?.into();
             made(retry(PATIENCE, || site.propose(&plan)).await?, args.json)?
@@ -229,9 +229,12 @@ fn describe(named: &NamedPlan) -> String {
         (Some(_), None) => " over the base".into(),
         (None, None) => String::new(),
     };
+    let rule = time_serving_while_retraining(&spec).map_or(String::new(), |duration| {
+        format!(", serving while retraining for up to {duration}")
+    });
     let learner = Identity::in_spec(&spec).map_or(spec.learner, |identity| identity.label());
     format!(
-        "{:?}  {learner}{over}, seed {}, {} x {}",
+        "{:?}  {learner}{over}, seed {}, {} x {}{rule}",
         named.spec, spec.seed, layout.shards, layout.slices
     )
 }

@@ -1,6 +1,7 @@
 //! The flags that say what to train.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tamsin_client::shapes;
@@ -35,6 +36,15 @@ pub struct PlanArgs {
     /// grows with the records in a shard, to 0.5 at most [default: auto]
     #[arg(long, value_name = "SHARE", value_parser = weight_choice, conflicts_with = "no_base")]
     weight: Option<WeightChoice>,
+    /// Let a member that saw an erased patient serve until its replacement is ready, for at most this
+    /// long after the request was accepted, such as 48h. Erasures are then fenced and purged that much
+    /// later. Changing it trains nothing. With 0s, such a member stops at once [default: 0s]
+    // Off by default. With it, a model of three core-days a hospital keeps all its members through a
+    // storm, which otherwise takes every one. It is off because an erased patient then goes on
+    // influencing predictions for hours, which the hospitals must choose to allow. Turn it on if the
+    // members add more than about a point to the base. See journal/serving-while-retraining.md.
+    #[arg(long, value_name = "DURATION", value_parser = whole_milliseconds)]
+    serve_while_retraining: Option<u64>,
     /// The root of all randomness in training [default: 1]
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
@@ -78,9 +88,25 @@ fn weight_choice(text: &str) -> Result<WeightChoice, &'static str> {
     }
 }
 
+fn whole_milliseconds(text: &str) -> Result<u64> {
+    let duration = humantime::parse_duration(text)?;
+    anyhow::ensure!(
+        duration <= Duration::from_hours(366 * 24),
+        "it can be a year at most"
+    );
+    Ok(duration.as_millis() as u64)
+}
+
+/// For how long a model's members serve while they are retrained, unless they stop at once.
+pub fn time_serving_while_retraining(spec: &ModelSpec) -> Option<humantime::FormattedDuration> {
+    let duration = Duration::from_millis(spec.serve_while_retraining_ms());
+    (!duration.is_zero()).then(|| humantime::format_duration(duration))
+}
+
 impl PlanArgs {
-    pub fn has_weight(&self) -> bool {
-        self.weight.is_some()
+    /// Whether they say how the members serve, which can change with no training lost.
+    pub fn has_serving_terms(&self) -> bool {
+        self.weight.is_some() || self.serve_while_retraining.is_some()
     }
 
     /// These changes to `present`, or to the defaults. Another learner brings its own settings and
@@ -116,6 +142,7 @@ impl PlanArgs {
         self.settle_base(&mut spec, present.as_ref().map(|it| &it.spec), hospitals)?;
         amend(&mut spec.settings, &self.settings)?;
         let spec = self.weighted(&spec, present.as_ref().map(|plan| &plan.spec))?;
+        let spec = self.with_duration(&spec, present.as_ref().map(|plan| &plan.spec))?;
         let alike = present
             .as_ref()
             .filter(|it| it.spec.learner == spec.learner);
@@ -162,6 +189,16 @@ impl PlanArgs {
             "this model has no members over a base, so --weight has nothing to weigh; add members with --learner mlp or --worker"
         );
         Ok(spec.with_weight(weight))
+    }
+
+    /// The present duration stays, as long as there are members over a base.
+    fn with_duration(&self, spec: &ModelSpec, present: Option<&ModelSpec>) -> Result<ModelSpec> {
+        anyhow::ensure!(
+            spec.base.is_some() || self.serve_while_retraining.unwrap_or(0) == 0,
+            "--serve-while-retraining is for members over a base, and this model has none; add members with --learner mlp or --worker, and leave out --no-base"
+        );
+        let so_far_ms = present.map_or(0, ModelSpec::serve_while_retraining_ms);
+        Ok(spec.serving_while_retraining(self.serve_while_retraining.unwrap_or(so_far_ms)))
     }
 
     /// A learner that is named gets a base. Whatever the present model has of one is kept as it is,

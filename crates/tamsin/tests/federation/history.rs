@@ -152,6 +152,7 @@ impl Liar {
             last_erasure: 0,
             set_aside: Vec::new(),
             quotas_used_up: Vec::new(),
+            reprieves: Vec::new(),
             roster: Vec::new(),
             endorsement: None,
             omitted: Default::default(),

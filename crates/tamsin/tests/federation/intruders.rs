@@ -310,6 +310,7 @@ async fn bad_contributions_are_rejected_and_reported(name: &str) -> Result<()> {
         outbox
             .send(ToHub::Offer {
                 applied: 0,
+                taken_in: 0,
                 contribution,
             })
             .await?;

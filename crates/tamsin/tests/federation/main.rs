@@ -40,6 +40,7 @@ mod office;
 mod own_hospital;
 mod recovery;
 mod registers;
+mod reprieves;
 mod resharding;
 mod scoring;
 mod sealing;

@@ -84,6 +84,8 @@ pub(crate) struct Recovered {
     by_place: BTreeMap<(Digest, u32, u64), (Digest, u64)>,
     /// The layouts that they were trained under.
     pub layouts: Vec<Layout>,
+    /// The patients in the store who have a [reprieve](tamsin_protocol::Reprieve).
+    pub reprieved: BTreeSet<Pseudonym>,
 }
 
 impl Recovered {
@@ -97,16 +99,26 @@ impl Recovered {
     }
 
     /// The newest checkpoint after this many slices of the chain from `origin`, whatever records it
-    /// was trained on, provided that it saw only patients whom `index` has and has not set aside.
+    /// was trained on. This does not claim it.
+    pub fn newest(&self, origin: Ancestry, slices: u32) -> Option<Checkpoint> {
+        let place = (origin.name, slices, 0)..=(origin.name, slices, u64::MAX);
+        let (_, &(name, rows)) = self.by_place.range(place).next_back()?;
+        let stored = self.by_name.get(&name)?;
+        Some(Checkpoint {
+            ancestry: origin.outdated(name, slices, rows),
+            label: stored.file.label.clone()?,
+            body: Body::Disk(stored.clone()),
+        })
+    }
+
+    /// Claims that one, provided that it saw only patients whom `index` has and has not set aside.
     pub fn claim_outdated(
         &mut self,
         origin: Ancestry,
         slices: u32,
         index: &Index,
     ) -> Option<Checkpoint> {
-        let place = (origin.name, slices, 0)..=(origin.name, slices, u64::MAX);
-        let (_, &(name, rows)) = self.by_place.range(place).next_back()?;
-        let checkpoint = self.claim(origin.outdated(name, slices, rows))?;
+        let checkpoint = self.claim(self.newest(origin, slices)?.ancestry)?;
         let is_held = |pseudonym: &Pseudonym| index.trainable(*pseudonym).is_some();
         let is_clean = checkpoint.label.seen.iter().all(is_held);
         is_clean.then_some(checkpoint)

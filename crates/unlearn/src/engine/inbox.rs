@@ -1,5 +1,6 @@
 //! How other threads reach the scheduler, and how it answers. Requests merge rather than queue.
 
+use std::collections::BTreeSet;
 use std::sync::mpsc::{self, SyncSender};
 use std::time::{Duration, Instant};
 
@@ -34,6 +35,7 @@ pub(crate) struct Requests {
     pub plans: Option<TrainingPlans>,
     pub queued: Option<ErasureBatch>,
     pub set_aside: Vec<(Pseudonym, bool)>,
+    pub reprieved: Option<BTreeSet<Pseudonym>>,
     pub attested: Vec<Pseudonym>,
     /// The store lets one load commit at a time.
     pub commit: Option<Commit>,

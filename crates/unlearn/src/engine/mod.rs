@@ -118,6 +118,17 @@ impl Engine {
             .post(|requests| requests.set_aside.extend(changes));
     }
 
+    /// These patients have a [reprieve](tamsin_protocol::Reprieve) now, and no others. Say so before they
+    /// are erased or set aside.
+    ///
+    /// A member that saw such a patient then stays in the contributions until it is replaced, and
+    /// their purge waits for that. Each contribution names those for whom that is so. The engine does
+    /// not save who they are, so each process must be told.
+    pub fn reprieve(&self, patients: BTreeSet<Pseudonym>) {
+        self.inbox
+            .post(|requests| requests.reprieved = Some(patients));
+    }
+
     /// The ledger has these patients' purges. Until then, erasing them again reports the same
     /// retired checkpoints, even after a crash.
     ///
@@ -248,6 +259,7 @@ impl Engine {
         let (patients, records) = (index.patients, index.rows);
         let set_aside = index.set_aside.iter();
         let set_aside = set_aside.filter(|pseudonym| index.entries.contains_key(pseudonym));
+        let set_aside = set_aside.filter(|pseudonym| !index.suppressed.contains(pseudonym));
         Status {
             too_small_to_hide: status.too_small_to_hide
                 || plan.is_some_and(|plan| plan.is_too_small(records)),

@@ -24,6 +24,7 @@ pub(crate) fn run(scheduler: Scheduler, inbox: &Inbox, report: &dyn Fn(Report)) 
                 plans,
                 queued,
                 set_aside,
+                reprieved,
                 attested,
                 commit,
                 finished,
@@ -40,6 +41,9 @@ pub(crate) fn run(scheduler: Scheduler, inbox: &Inbox, report: &dyn Fn(Report)) 
             plans
                 .into_iter()
                 .for_each(|plans| scheduler.follow(plans.serving, plans.candidate));
+            if let Some(patients) = reprieved {
+                scheduler.reprieve(patients);
+            }
             scheduler.attested(&attested);
             // Before the commit, which may have the first records of one of these patients.
             scheduler.set_aside(set_aside);

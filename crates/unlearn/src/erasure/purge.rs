@@ -211,6 +211,11 @@ impl Purger {
             (patients.iter().flatten()).all(|pseudonym| !index.entries.contains_key(pseudonym)),
             "invariant 10: the store holds nothing of a patient who is reported purged"
         );
+        let mut finished = erasures.iter().flat_map(|erasure| &erasure.pseudonyms);
+        assert!(
+            finished.all(|pseudonym| !index.entries.contains_key(pseudonym)),
+            "invariant 10: the store holds nothing of a patient who is reported retrained"
+        );
         let purged = patients.map(|it| pending.tracker.purges(&Vec::from_iter(it), &[]));
         let retrained: Vec<_> = erasures
             .into_iter()

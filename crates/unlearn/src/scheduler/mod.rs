@@ -9,6 +9,7 @@ pub(crate) mod batch;
 mod cluster;
 pub(crate) mod jobs;
 mod pacing;
+mod reprieves;
 mod set_aside;
 
 use std::collections::{BTreeMap, HashSet};
@@ -23,6 +24,7 @@ use tamsin_store::{AsOf, Disk, Entry, Scrub, Secret, Store};
 use self::batch::ErasureBatch;
 use self::jobs::{Finished, Job, Outcome};
 use self::pacing::{Pacing, Situation};
+use self::reprieves::Reprieves;
 use crate::Timestamp;
 use crate::checkpoint::contributed::ContributedLabels;
 use crate::checkpoint::store::{CheckpointStore, Recovered};
@@ -88,6 +90,7 @@ pub struct Scheduler {
     queued: Option<ErasureBatch>,
     /// Whom the next batch sets aside (true), and whom it takes back.
     set_aside_changes: BTreeMap<Pseudonym, bool>,
+    reprieves: Reprieves,
     /// Patients dropped for damage. Checkpoints may have seen them although the store has nothing.
     lost: HashSet<Pseudonym>,
     /// Patients long gone of whom the store has a frame after all. They join the next batch.
@@ -134,6 +137,7 @@ impl Scheduler {
             batch: 0,
             queued: None,
             set_aside_changes: BTreeMap::new(),
+            reprieves: Reprieves::default(),
             lost: HashSet::new(),
             strays: Vec::new(),
             turn: 0,
@@ -221,6 +225,7 @@ impl Scheduler {
             return take(&mut self.next);
         };
         self.take_in(&mut lineages, now);
+        self.settle_reprieves(&mut lineages);
         let is_overdue = self.pacing.is_batch_overdue(now, self.queued.is_some());
         // Before new erasures taint the shards again.
         if self.pacing.owes_batch() || is_overdue {
@@ -232,6 +237,7 @@ impl Scheduler {
             && let Some(queued) = self.queued.take()
         {
             self.take_batch(&mut lineages, queued, now);
+            self.settle_reprieves(&mut lineages);
         }
         let contribution_due = self.contribute_if_due(&mut lineages, now);
         self.hand_out_jobs(&mut lineages, now);
@@ -316,6 +322,8 @@ impl Scheduler {
     /// erasures.
     fn resume(&mut self) -> Option<Lineages> {
         let plans = self.plans.take_if(|_| self.queued.is_some())?;
+        let erased = self.queued.as_ref()?.pseudonyms.clone();
+        self.resume_reprieves(&erased);
         Some(Lineages::new(
             self.resources.clone(),
             self.keep,
@@ -372,18 +380,31 @@ impl Scheduler {
             .any(|lineage| lineage.trainer.wants_old_records());
         batch.pseudonyms.sort_unstable();
         batch.pseudonyms.dedup();
+        let new = self.erasures.keep_new(batch.pseudonyms.clone());
+        for &pseudonym in &new {
+            if self.begin_reprieve(lineages, pseudonym) {
+                self.reprieves.unpurged.insert(pseudonym);
+            }
+        }
+        let unpurged = &self.reprieves.unpurged;
+        batch
+            .pseudonyms
+            .retain(|pseudonym| !unpurged.contains(pseudonym));
         self.purger.purge(&batch.pseudonyms);
         let mut were_set_aside = HashSet::new();
         let remove = |pseudonym| {
             // Records that cannot be read cannot be subtracted, and the shard is then trained
             // afresh.
             let records = wants_records.then(|| store.read(pseudonym).ok().flatten());
-            let entry = store.index.write().remove(pseudonym);
-            self.purger
-                .erased
-                .extend(entry.as_ref().map(|entry| entry.extent));
-            let was_held = self.lost.remove(&pseudonym) || entry.is_some();
-            let was_set_aside = store.index.write().set_aside.remove(&pseudonym);
+            let mut index = store.index.write();
+            let (was_held, was_set_aside) = if unpurged.contains(&pseudonym) {
+                (true, !index.set_aside.insert(pseudonym))
+            } else {
+                let entry = index.remove(pseudonym);
+                let was_held = self.lost.remove(&pseudonym) || entry.is_some();
+                self.purger.erased.extend(entry.map(|entry| entry.extent));
+                (was_held, index.set_aside.remove(&pseudonym))
+            };
             were_set_aside.extend((was_set_aside && was_held).then_some(pseudonym));
             let before = match records.flatten() {
                 // The lineages have been told to take the patient out, and must not do so twice.
@@ -394,7 +415,6 @@ impl Scheduler {
             };
             Change { pseudonym, before }
         };
-        let new = self.erasures.keep_new(batch.pseudonyms);
         let changes = new.into_iter().map(remove).collect();
         self.erasures.open(changes, &were_set_aside, lineages);
         self.take_set_aside_changes(lineages, wants_records);
@@ -457,7 +477,10 @@ impl Scheduler {
             return Some(due);
         }
         // No fence waits for the bytes of members that have come back. They follow on their own.
-        let has_newcomers = lineages.base().is_some() && lineages.leading().has_newcomers();
+        // If members serve while retraining, that would only leave a gap between two of them.
+        let is_strict = lineages.leading().plan.spec.serve_while_retraining_ms() == 0;
+        let has_newcomers =
+            is_strict && lineages.base().is_some() && lineages.leading().has_newcomers();
         if self.pacing.owes_batch() && has_newcomers {
             self.contribute(lineages, Admit::Known, now);
             self.pacing.fenced();
@@ -471,6 +494,8 @@ impl Scheduler {
 
     fn contribute(&mut self, lineages: &mut Lineages, admit: Admit, now: Timestamp) {
         let contribution = lineages.contribute(admit, &mut self.erasures.tracker, now);
+        // Making it may have found that a member's file is damaged.
+        self.settle_reprieves(lineages);
         let serving = self.erasures.tracker.serving();
         self.contributed
             .save(&serving, &self.resources.checkpoint_store);

@@ -28,6 +28,12 @@ impl Scheduler {
         let changes = std::mem::take(&mut self.set_aside_changes);
         let (store, contributing) = (&self.resources.store, lineages.contributing().len());
         for (pseudonym, is_aside) in changes {
+            if self.reprieves.unpurged.contains(&pseudonym) {
+                continue;
+            }
+            if is_aside {
+                self.begin_reprieve(lineages, pseudonym);
+            }
             let mut index = store.index.write();
             let is_news = match is_aside {
                 true => index.set_aside.insert(pseudonym),

@@ -1,7 +1,7 @@
 //! The forecast, alone and against the whole scheduler with a learner whose slices take a known
 //! time.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -91,6 +91,25 @@ fn a_three_day_model_needs_small_shards_or_more_cores() {
 }
 
 #[test]
+fn serving_while_retraining_keeps_every_member_if_it_lasts_two_runs() {
+    let lasting = |serve_while_retraining_hours| {
+        let scenario = Scenario {
+            cores: 4,
+            serve_while_retraining_hours,
+            ..consortium(4, 50)
+        };
+        scenario.forecast()
+    };
+    let (strict, short, long) = (lasting(0.0), lasting(27.0), lasting(37.0));
+    assert!(strict.mean_serving < 0.05, "{strict:?}");
+    assert!((0.5..0.95).contains(&short.mean_serving), "{short:?}");
+    assert!(
+        long.least_serving == 1.0 && long.longest_wait_hours < 36.1,
+        "{long:?}"
+    );
+}
+
+#[test]
 fn the_scheduler_does_as_forecast() {
     let scenarios = [
         hospital(20, 10, 1),
@@ -104,6 +123,14 @@ fn the_scheduler_does_as_forecast() {
             slices_grow: true,
             ..hospital(20, 10, 8)
         },
+        Scenario {
+            serve_while_retraining_hours: 48.0,
+            ..hospital(8, 20, 8)
+        },
+        Scenario {
+            serve_while_retraining_hours: 5.0,
+            ..hospital(20, 10, 8)
+        },
     ];
     scenarios.into_iter().for_each(|it| check(it, 0.001));
     // The forecast takes slices to be equally large, and these are not.
@@ -115,10 +142,10 @@ fn the_scheduler_does_as_forecast() {
 }
 
 fn check(scenario: Scenario, tolerance: f64) {
-    let (forecast, mut site) = (scenario.forecast(), Site::run(scenario));
-    site.waits_hours.sort_by(f64::total_cmp);
-    let waits = &site.waits_hours;
-    assert_eq!(waits.len(), scenario.requests().len());
+    let (forecast, site) = (scenario.forecast(), Site::run(scenario));
+    let mut waits = Vec::from_iter(site.waits_hours.values().copied());
+    waits.sort_by(f64::total_cmp);
+    assert_eq!(site.retrained, scenario.requests().len());
     let mean_serving = 1.0 - site.unserved_hours / (24.0 * scenario.days);
     for (name, forecast, real) in [
         (
@@ -158,8 +185,13 @@ struct Site {
     /// When each batch, and each patient, was asked for.
     batches: VecDeque<(u64, Duration)>,
     asked: HashMap<Pseudonym, Duration>,
+    /// The patients whom a contribution may still have, oldest first.
+    unfenced: VecDeque<(u64, Pseudonym)>,
+    batch: u64,
     purged: usize,
-    waits_hours: Vec<f64>,
+    /// Until each patient is both fenced and retrained.
+    waits_hours: HashMap<Pseudonym, f64>,
+    retrained: usize,
     serving: f64,
     unserved_hours: f64,
 }
@@ -172,6 +204,8 @@ impl Site {
         setup.toy.keeps_made.store(true, Ordering::SeqCst);
         if scenario.has_base {
             setup.plan.spec.base = Some(String::new());
+            let duration_ms = duration(scenario.serve_while_retraining_hours).as_millis();
+            setup.plan.spec = setup.plan.spec.serving_while_retraining(duration_ms as u64);
             setup.plan.learner = blend::over(Toy::new(true), setup.toy.clone());
         }
         let mut unused = BTreeMap::<Placement, Vec<Person>>::new();
@@ -199,7 +233,10 @@ impl Site {
             batches: VecDeque::new(),
             asked: HashMap::new(),
             purged: 0,
-            waits_hours: Vec::new(),
+            unfenced: VecDeque::new(),
+            batch: 1,
+            waits_hours: HashMap::new(),
+            retrained: 0,
             serving: 0.0,
             unserved_hours: 0.0,
         };
@@ -210,13 +247,26 @@ impl Site {
         site.work_until(Duration::ZERO);
         site.now = Some(Duration::ZERO);
         site.step();
-        for (batch, (time, person)) in (2..).zip(requests) {
+        let reprieve = duration(scenario.serve_while_retraining_hours);
+        let ends = requests.iter().filter(|_| !reprieve.is_zero());
+        let mut events = Vec::from_iter(ends.map(|&(time, person)| (time + reprieve, person)));
+        events.extend(requests);
+        events.sort_by_key(|&(time, _)| time);
+        let mut reprieved = BTreeSet::new();
+        for (time, person) in events {
             site.work_until(time);
             site.pass(time);
-            site.batches.push_back((batch, time));
-            site.asked.insert(pseudonym(person), time);
-            site.stays -= patient(person, 0).stays.len();
-            site.scheduler.erase(batch, vec![pseudonym(person)]);
+            site.batch += 1;
+            site.batches.push_back((site.batch, time));
+            let erased = (!reprieved.remove(&pseudonym(person))).then(|| pseudonym(person));
+            if let Some(erased) = erased {
+                site.asked.insert(erased, time);
+                site.unfenced.push_back((site.batch, erased));
+                site.stays -= patient(person, 0).stays.len();
+            }
+            reprieved.extend(erased.filter(|_| !reprieve.is_zero()));
+            site.scheduler.reprieve(reprieved.clone());
+            site.scheduler.erase(site.batch, Vec::from_iter(erased));
             site.step();
         }
         site.work_until(Duration::MAX);
@@ -289,7 +339,7 @@ impl Site {
 
     fn hear(&mut self, report: Report) {
         let now = self.now.unwrap_or_default();
-        let is_prompt = |asked: Duration| now - asked <= Duration::from_secs(1);
+        let is_prompt = |asked: Duration| now.saturating_sub(asked) <= Duration::from_secs(1);
         match report {
             Report::Contribution {
                 batch,
@@ -299,6 +349,13 @@ impl Site {
                 let Layout { shards, slices } = self.scenario.layout;
                 let served: u32 = heads.map(|head| head.slices).sum();
                 self.serving = f64::from(served) / f64::from(shards * slices);
+                let is_clean = |(first, erased): &mut (u64, Pseudonym)| {
+                    *first <= batch && !contribution.reprieved.contains(erased)
+                };
+                while let Some((_, fenced)) = self.unfenced.pop_front_if(is_clean) {
+                    self.waits_hours
+                        .insert(fenced, hours(now - self.asked[&fenced]));
+                }
                 while let Some((_, asked)) = self.batches.pop_front_if(|it| it.0 <= batch) {
                     assert!(is_prompt(asked), "a fence waited for a replay");
                 }
@@ -306,7 +363,10 @@ impl Site {
             Report::Purged(purges) => {
                 for pseudonym in purges.iter().flat_map(|purge| &purge.pseudonyms) {
                     assert!(
-                        is_prompt(self.asked[pseudonym]),
+                        is_prompt(
+                            self.asked[pseudonym]
+                                + duration(self.scenario.serve_while_retraining_hours)
+                        ),
                         "a purge waited for a replay"
                     );
                     self.purged += 1;
@@ -314,7 +374,11 @@ impl Site {
             }
             Report::Retrained(purges) => {
                 let pseudonyms = purges.iter().flat_map(|purge| &purge.pseudonyms);
-                (self.waits_hours).extend(pseudonyms.map(|it| hours(now - self.asked[it])));
+                for pseudonym in pseudonyms {
+                    self.waits_hours
+                        .insert(*pseudonym, hours(now - self.asked[pseudonym]));
+                    self.retrained += 1;
+                }
             }
             Report::Damaged(_) => {}
         }

@@ -17,6 +17,7 @@ mod mirror;
 mod purge;
 mod records;
 mod replay;
+mod reprieves;
 mod restart;
 mod retirement;
 mod rig;

@@ -33,6 +33,7 @@ pub struct Stepped {
     pub purged: BTreeSet<Person>,
     pub purges: BTreeMap<Person, Purge>,
     pub erased: BTreeSet<Person>,
+    pub reprieved: BTreeSet<Person>,
     /// The first batch of this process that had each of them.
     batches: BTreeMap<Person, u64>,
     /// Those who are set aside, each with the first batch that must be without them.
@@ -68,6 +69,7 @@ impl Stepped {
             purged: BTreeSet::new(),
             purges: BTreeMap::new(),
             erased: BTreeSet::new(),
+            reprieved: BTreeSet::new(),
             batches: BTreeMap::new(),
             set_aside: BTreeMap::new(),
             saw: BTreeMap::new(),
@@ -109,6 +111,7 @@ impl Stepped {
             .keys()
             .map(|&person| (pseudonym(person), true));
         self.scheduler.set_aside(set_aside);
+        self.reprieve(self.reprieved.clone());
         let erased = std::mem::take(&mut self.erased);
         self.erase(erased);
     }
@@ -139,6 +142,23 @@ impl Stepped {
             self.scheduler.set_aside([(pseudonym(person), is_aside)]);
         }
         self.erase([]);
+    }
+
+    pub fn reprieve(&mut self, people: BTreeSet<Person>) {
+        self.scheduler
+            .reprieve(people.iter().copied().map(pseudonym).collect());
+        self.reprieved = people;
+    }
+
+    /// Runs the brief jobs and lets time pass, until only bulk training is left to do.
+    pub fn run_all_but_replays(&mut self) {
+        loop {
+            match self.jobs.iter().position(|job| !job.bulk) {
+                Some(job) => self.advance(job),
+                None if self.wait() => {}
+                None => return,
+            }
+        }
     }
 
     pub fn erase(&mut self, people: impl IntoIterator<Item = Person>) {
@@ -278,7 +298,17 @@ impl Stepped {
                     contribution,
                 } => {
                     let Parts { shared, home } = &contribution.parts;
-                    let mut seen = shared.iter().chain(home).flat_map(|it| marked(it.bytes()));
+                    let is_reprieved = |person: &Person| {
+                        self.reprieved.contains(person)
+                            && contribution.reprieved.contains(&pseudonym(*person))
+                    };
+                    let (base, members) = shared.split_at(contribution.base_parts);
+                    let members = members
+                        .iter()
+                        .chain(home)
+                        .flat_map(|part| marked(part.bytes()));
+                    let base = base.iter().flat_map(|part| marked(part.bytes()));
+                    let mut seen = base.chain(members.filter(|person| !is_reprieved(person)));
                     let is_fenced = |person: &_| {
                         let firsts = [self.batches.get(person), self.set_aside.get(person)];
                         firsts.into_iter().flatten().any(|&first| first <= batch)

@@ -70,6 +70,8 @@ pub(crate) struct Lineage {
     aggregate: Option<Aggregate>,
     /// The heads of the last contribution.
     contributed: Vec<ShardHead>,
+    /// The patients whose reprieves it was using then.
+    pub reprieved: Vec<Pseudonym>,
     /// Whether the log has said that the site is too small to hide its patients.
     has_warned: bool,
     /// The patients of [`Self::forget`] of whom something may be left.
@@ -103,12 +105,13 @@ impl Lineage {
             unfinished,
             aggregate,
             contributed,
+            reprieved: Vec::new(),
             has_warned: false,
             forgetting,
         };
         lineage.unfinished = lineage
             .shards()
-            .filter(|&shard| !lineage.serves_all_of(shard))
+            .filter(|&shard| !lineage.has_member(shard))
             .collect();
         lineage
     }
@@ -286,7 +289,7 @@ impl Lineage {
                 }
             }
         }
-        if self.serves_all_of(shard) {
+        if self.has_member(shard) {
             self.unfinished.retain(|&other| other != shard);
             // The aggregate would otherwise keep the old head's file until the next contribution.
             let member = self
@@ -308,6 +311,7 @@ impl Lineage {
         let serving = (self.shards()).filter_map(|shard| self.in_service(shard, admit));
         let labels = serving.map(|head| head.label.clone()).collect();
         self.contributed = self.heads(admit).collect();
+        self.reprieved = self.trainer.reprieved();
         self.warn_if_too_small();
         let aggregate = self.aggregate.as_mut().expect("it was just updated");
         aggregate.portion.take_if(|it| it.heads != self.contributed);
@@ -346,10 +350,10 @@ impl Lineage {
     /// told to. One that does not contribute keeps nothing of this for a later erasure to find.
     pub fn sample(&mut self, now: Timestamp) -> Option<Portion> {
         let is_ready = self.forgetting.is_empty() && self.shards().all(|it| self.serves_all_of(it));
-        let contributed = self.contributed.clone();
+        let (contributed, reprieved) = (self.contributed.clone(), self.reprieved.clone());
         let portion = is_ready.then(|| self.contribute(Admit::All, now).0);
         self.aggregate.take_if(|_| contributed.is_empty());
-        self.contributed = contributed;
+        (self.contributed, self.reprieved) = (contributed, reprieved);
         portion
     }
 
@@ -361,6 +365,7 @@ impl Lineage {
     /// Whether a contribution would differ from the last.
     pub fn has_news(&self) -> bool {
         !self.heads(Admit::All).eq(self.contributed.iter().copied())
+            || self.trainer.reprieved() != self.reprieved
     }
 
     /// Whether it has contributed, and has members now that it did not have then.
@@ -376,7 +381,11 @@ impl Lineage {
 
     pub fn rows_serving(&self) -> u64 {
         self.shards()
-            .filter_map(|shard| self.trainer.serving(shard))
+            .filter_map(|shard| {
+                self.trainer
+                    .incumbent(shard)
+                    .or(self.trainer.serving(shard))
+            })
             .map(|head| head.ancestry.rows)
             .sum()
     }
@@ -435,6 +444,7 @@ impl Lineage {
         let is_known = |head| self.contributed.get(shard as usize) == Some(&head);
         self.serving(shard)
             .filter(|_| self.plan.spec.base.is_none() || self.serves_all_of(shard))
+            .or(self.trainer.incumbent(shard))
             .filter(|checkpoint| admit == Admit::All || is_known(checkpoint.head()))
     }
 
@@ -446,7 +456,10 @@ impl Lineage {
     /// Whether a shard's head has seen no record, and there is more to train. Such a head stands
     /// for an empty shard, which this one may no longer be.
     fn is_untrained(&self, shard: u32) -> bool {
-        let head = self.trainer.serving(shard);
+        let head = self
+            .trainer
+            .incumbent(shard)
+            .or(self.trainer.serving(shard));
         head.is_some_and(|head| head.ancestry.rows == 0) && self.trainer.is_behind(shard)
     }
 
@@ -457,6 +470,11 @@ impl Lineage {
 
     fn serves_all_of(&self, shard: u32) -> bool {
         self.serving(shard).is_some_and(|head| self.is_last(head))
+    }
+
+    /// Whether a shard has a whole member, if only one that serves while it is retrained.
+    fn has_member(&self, shard: u32) -> bool {
+        self.serves_all_of(shard) || self.trainer.incumbent(shard).is_some()
     }
 
     fn is_last(&self, checkpoint: &Checkpoint) -> bool {

@@ -124,8 +124,8 @@ impl Lineages {
         let rest = self.contributing().len()..;
         (self.leaving).extend(self.active.extract_if(rest, |it| !is_wanted(it)));
         self.leaving.iter_mut().for_each(Lineage::stop);
-        // Neither the budget nor the members' weight is part of any checkpoint, so a lineage outlives
-        // a change of them. The weight is all that the two model specs can differ in here.
+        // Neither the budget nor how the members serve is part of any checkpoint, so a lineage outlives
+        // a change of them. The latter is all that the two model specs can differ in here.
         let (leading, serving) = (&mut self.active[0], &self.plans.serving);
         if (&leading.plan.spec, leading.plan.budget) != (&serving.spec, serving.budget) {
             (leading.plan.spec, leading.plan.budget) = (serving.spec.clone(), serving.budget);
@@ -211,9 +211,10 @@ impl Lineages {
         let mut portions = portions.into_iter();
         let members = portions.next().expect("one lineage leads");
         let plan = &self.active[0].plan;
-        let contribution;
+        let mut contribution;
         (contribution, self.trimmed) =
             plan.contribution(&self.resources.secret, members, portions.next());
+        contribution.reprieved.clone_from(&self.leading().reprieved);
         contribution
     }
 

@@ -5,6 +5,7 @@
 //! back to its last clean slice and retrains from there in the order that `replay_queue` gives;
 //! `subtract` takes the patient out of a checkpoint that is a sum. Both give the same bytes.
 
+mod incumbent;
 pub(crate) mod lineage;
 pub(crate) mod lineages;
 pub(crate) mod replay;

@@ -6,14 +6,15 @@
 //! A checkpoint for which the disk has no room stays in memory until the next one is made, and is
 //! then dropped. So a full disk costs later replays a longer way, and holds up none.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tamsin_learn::Stop;
-use tamsin_protocol::ShardHead;
+use tamsin_protocol::{Pseudonym, ShardHead};
 
+use super::incumbent::Incumbent;
 use super::replay_queue::{PendingId, ReplayQueue};
 use super::trainer::{Before, Change, Ended, Made, Outlook, Task, Trainer, Urgency};
 use crate::Timestamp;
@@ -38,6 +39,7 @@ struct Shard {
     trail: Vec<ShardHead>,
     /// The slice that is being trained, and since when.
     training: Option<(u32, Timestamp)>,
+    incumbent: Incumbent,
 }
 
 pub(crate) struct Replay {
@@ -66,10 +68,15 @@ impl Replay {
             let mut slots = Vec::from_iter(plan.contents(&index, shard).iter().map_while(claim));
             // Those that loads have outdated serve until a run overwrites them, as they did before.
             let current = slots.len() as u32;
+            let last = recovered.newest(origin, plan.layout.slices);
             let later = current + 1..=plan.layout.slices;
             slots.extend(later.map_while(|it| recovered.claim_outdated(origin, it, &index)));
+            let has_gap = slots.len() < plan.layout.slices as usize;
+            let last = last.filter(|_| has_gap && plan.spec.serve_while_retraining_ms() > 0);
+            let incumbent = last.map(|last| Incumbent::of(last, &index, &recovered.reprieved));
             let shard = Shard {
                 slots,
+                incumbent: incumbent.unwrap_or_default(),
                 ..Shard::default()
             };
             (shard, current)
@@ -110,6 +117,16 @@ impl Replay {
     fn roll_back(&mut self, to: Placement) {
         let to = self.resume_point(to);
         self.replay_queue.roll_back(to);
+        self.empty_slots(to);
+    }
+
+    fn roll_back_reprieved(&mut self, to: Placement) {
+        let to = self.resume_point(to);
+        self.replay_queue.roll_back_reprieved(to);
+        self.empty_slots(to);
+    }
+
+    fn empty_slots(&mut self, to: Placement) {
         self.shards[to.shard as usize]
             .slots
             .truncate(to.slice as usize);
@@ -117,6 +134,9 @@ impl Replay {
     }
 
     fn release_ended_run(&mut self, shard: u32) {
+        if !self.replay_queue.is_reprieved(shard) {
+            self.shards[shard as usize].incumbent.read_by_run.clear();
+        }
         if !self.replay_queue.is_running(shard) {
             let shard = &mut self.shards[shard as usize];
             (shard.carried, shard.run) = (None, None);
@@ -129,13 +149,23 @@ impl Replay {
         Made { checkpoint, stored }: Made,
     ) -> Vec<(PendingId, Vec<ShardHead>)> {
         let trained = self.replay_queue.finish(at.shard);
+        let warn = |error: &Error| tracing::warn!(%error, "keeping a checkpoint in memory");
+        let stored = stored.filter(|_| trained.keep || trained.is_reprieved);
+        let stored = stored.and_then(|stored| stored.inspect_err(warn).ok());
+        if at.slice + 1 == self.plan.layout.slices {
+            // The run's erasures are cleared now, so the old member goes even if it has no successor.
+            let incumbent = &mut self.shards[at.shard as usize].incumbent;
+            let read = std::mem::take(incumbent).read_by_run;
+            if trained.is_reprieved {
+                let member = stored.as_ref().unwrap_or(&checkpoint).clone();
+                *incumbent = Incumbent::of(member, &self.resources.store.index.read(), &read);
+            }
+        }
         self.release_ended_run(at.shard);
         let shard = &mut self.shards[at.shard as usize];
         shard.trail.push(checkpoint.head());
         shard.carried = trained.continues.then(|| checkpoint.clone());
         if trained.keep {
-            let warn = |error: &Error| tracing::warn!(%error, "keeping a checkpoint in memory");
-            let stored = stored.and_then(|stored| stored.inspect_err(warn).ok());
             put(&mut shard.slots, at.slice, stored.unwrap_or(checkpoint));
             let previous = shard.slots[..at.slice as usize].last_mut();
             if let Some(unsaved) = previous.filter(|slot| matches!(slot.body, Body::Memory(_))) {
@@ -156,15 +186,65 @@ impl Trainer for Replay {
     }
 
     fn load(&mut self, change: &Change) {
-        self.replay_queue
-            .change(Placement::of(change.pseudonym, self.plan.layout));
+        let at = Placement::of(change.pseudonym, self.plan.layout);
+        self.replay_queue.change(at);
+        self.shards[at.shard as usize]
+            .incumbent
+            .take_back(change.pseudonym);
+    }
+
+    fn reprieve(&mut self, pseudonym: Pseudonym) {
+        let at = Placement::of(pseudonym, self.plan.layout);
+        let Shard {
+            slots, incumbent, ..
+        } = &mut self.shards[at.shard as usize];
+        incumbent.reprieve(pseudonym, slots.get(self.plan.layout.slices as usize - 1));
+        if self.replay_queue.has_read(at) {
+            incumbent.read_by_run.insert(pseudonym);
+        }
+        self.roll_back_reprieved(at);
+    }
+
+    fn reprieved(&self) -> Vec<Pseudonym> {
+        let shards = self.shards.iter();
+        shards
+            .flat_map(|shard| shard.incumbent.patients())
+            .collect()
+    }
+
+    fn limit_reprieves(&mut self, allowed: &BTreeSet<Pseudonym>) {
+        for pseudonym in self
+            .reprieved()
+            .into_iter()
+            .filter(|id| !allowed.contains(id))
+        {
+            let shard = Placement::of(pseudonym, self.plan.layout).shard;
+            let incumbent = &mut self.shards[shard as usize].incumbent;
+            incumbent.retire_if_seen(pseudonym);
+            if incumbent.read_by_run.contains(&pseudonym) {
+                self.replay_queue.bar_run(shard);
+                self.release_ended_run(shard);
+            }
+        }
+    }
+
+    fn incumbent(&self, shard: u32) -> Option<&Checkpoint> {
+        self.shards[shard as usize].incumbent.member()
     }
 
     fn erase(&mut self, shard: u32, changes: &[Change], pending_id: Option<PendingId>) {
         let layout = self.plan.layout;
         let place = |change: &Change| Placement::of(change.pseudonym, layout);
-        let held = changes
+        let incumbent = &mut self.shards[shard as usize].incumbent;
+        let strict = changes
             .iter()
+            .filter(|change| !incumbent.uses(change.pseudonym));
+        let strict = Vec::from_iter(strict);
+        for change in &strict {
+            incumbent.retire_if_seen(change.pseudonym);
+        }
+        let held = strict
+            .into_iter()
             .filter(|change| !matches!(change.before, Before::Nothing))
             .map(place)
             .min();
@@ -183,6 +263,9 @@ impl Trainer for Replay {
     }
 
     fn lose(&mut self, shard: u32) {
+        if self.shards[shard as usize].incumbent.retire() {
+            return;
+        }
         self.roll_back(Placement {
             shard,
             slice: self.replay_queue.kept(shard).saturating_sub(1),
@@ -214,13 +297,15 @@ impl Trainer for Replay {
         let begin = || Arc::new(Mutex::new(self.plan.run(self.resources.site, at.shard)));
         let run = Arc::clone(shard.run.get_or_insert_with(begin));
         shard.training = Some((at.slice, now));
+        let is_last = at.slice + 1 == self.plan.layout.slices;
+        let is_unwanted = self.replay_queue.is_reprieved(at.shard) && !is_last;
         Some(Task {
             shard: at.shard,
             bulk: true,
             train: Box::new(move |resources, plan, stop| {
                 train_slice(resources, plan, at, base, &mut run.lock(), stop)
             }),
-            store_from_bytes: 0,
+            store_from_bytes: if is_unwanted { u64::MAX } else { 0 },
         })
     }
 
@@ -332,20 +417,18 @@ fn train_slice(
             Arc::new(plan.start(resources.site, at.shard)?),
         ),
     };
-    let read = |slice| {
-        let pseudonyms = Placement { slice, ..at }.pseudonyms(plan.layout);
-        resources.store.read_range(pseudonyms)
-    };
+    let pseudonyms_in = |slice| Placement { slice, ..at }.pseudonyms(plan.layout);
     // A run that resumes has the earlier slices to read first. Patients who have joined those since
     // are left to the run that their load calls for, so a checkpoint sees nobody whom neither its
-    // parent nor its own slice has.
+    // parent nor its own slice has. One who gets a reprieve meanwhile is still read, or no audit could
+    // repeat the run.
     for slice in run.slices_read()..at.slice {
         stop.check()?;
-        let mut patients = read(slice)?;
-        patients.retain(|patient| seen.contains(&patient.pseudonym));
-        run.read(&patients);
+        let known = seen.range(pseudonyms_in(slice));
+        let patients = known.filter_map(|&pseudonym| resources.store.read(pseudonym).transpose());
+        run.read(&patients.collect::<Result<Vec<_>, _>>()?);
     }
-    let patients = read(at.slice)?;
+    let patients = resources.store.read_range(pseudonyms_in(at.slice))?;
     let with_records = patients.iter().filter(|patient| patient.summary.rows > 0);
     seen.extend(with_records.map(|patient| patient.pseudonym));
     resources.count_trained(run.read(&patients));

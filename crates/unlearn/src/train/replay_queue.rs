@@ -8,7 +8,9 @@
 //!
 //! Erasures that the run has yet to reach join it. One that it has passed waits for the next run,
 //! and this one goes on for the sake of those it carries, though its output is not kept. An erasure
-//! thus waits for two runs of its shard at most, however many others keep arriving.
+//! thus waits for two runs of its shard at most, however many others keep arriving. If the
+//! patients that a run has passed all have a [reprieve](tamsin_protocol::Reprieve), its last checkpoint
+//! may serve until the next run has ended.
 //!
 //! Erasures come before loads, but do not starve them: see [`ERASURE_SLICES_A_LOAD_SLICE`].
 
@@ -32,10 +34,22 @@ pub(crate) struct Trained {
     /// Whether its checkpoint goes in its slot. If not, it has seen a patient who was erased
     /// meanwhile.
     pub keep: bool,
+    /// Whether all such patients have a reprieve, and there are some.
+    pub is_reprieved: bool,
     /// Whether the run goes on from this checkpoint.
     pub continues: bool,
     /// The erasures that are retrained as of this slice.
     pub cleared: Vec<PendingId>,
+}
+
+/// Whether a run has read a patient who is now erased.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Taint {
+    Clean,
+    /// It has, but each of them has a reprieve.
+    Reprieved,
+    /// Nothing that it makes may serve.
+    Barred,
 }
 
 /// A pass from some slice to a shard's last.
@@ -45,8 +59,7 @@ struct Run {
     busy: bool,
     /// The erasures that it is for; none if it is only for loads.
     pending_ids: Vec<PendingId>,
-    /// It has read a patient who is now erased.
-    tainted: bool,
+    taint: Taint,
     /// It has read records that have since changed.
     outdated: bool,
 }
@@ -54,6 +67,11 @@ struct Run {
 impl Run {
     fn has_read(&self, slice: u32) -> bool {
         slice < self.slice + u32::from(self.busy)
+    }
+
+    /// Whether it goes on to the end, whatever erasures arrive.
+    fn is_awaited(&self) -> bool {
+        !self.pending_ids.is_empty() || self.taint == Taint::Reprieved
     }
 }
 
@@ -93,7 +111,7 @@ impl Shard {
             slice: first,
             busy: false,
             pending_ids,
-            tainted: false,
+            taint: Taint::Clean,
             outdated: first > self.current,
         }
     }
@@ -171,20 +189,38 @@ impl ReplayQueue {
 
     /// The checkpoints from this slice on are gone, or must go.
     pub fn roll_back(&mut self, to: Placement) {
-        self.change(to);
-        self.update(to.shard, |shard| {
-            shard.kept = shard.kept.min(to.slice);
+        self.taint(to, Taint::Barred);
+    }
+
+    /// The same for a patient who has a reprieve, so that the run under way may still serve.
+    pub fn roll_back_reprieved(&mut self, to: Placement) {
+        self.taint(to, Taint::Reprieved);
+    }
+
+    /// The reprieve of a patient whom a shard's run has read has ended.
+    pub fn bar_run(&mut self, shard: u32) {
+        self.update(shard, |shard| {
             shard
                 .run
                 .iter_mut()
-                .for_each(|run| run.tainted |= run.has_read(to.slice));
+                .for_each(|run| run.taint = Taint::Barred)
+        });
+    }
+
+    fn taint(&mut self, to: Placement, taint: Taint) {
+        self.change(to);
+        self.update(to.shard, |shard| {
+            shard.kept = shard.kept.min(to.slice);
+            if let Some(run) = shard.run.as_mut().filter(|run| run.has_read(to.slice)) {
+                run.taint = run.taint.max(taint);
+            }
         });
     }
 
     /// Has an erasure cleared by the first run to read this slice from now on and reach the end.
     pub fn await_replay(&mut self, at: Placement, pending_id: PendingId) {
         self.update(at.shard, |shard| match &mut shard.run {
-            Some(run) if !run.pending_ids.is_empty() && !run.has_read(at.slice) => {
+            Some(run) if run.is_awaited() && !run.has_read(at.slice) => {
                 run.pending_ids.push(pending_id)
             }
             _ => shard.waiting.push(pending_id),
@@ -223,22 +259,23 @@ impl ReplayQueue {
     /// The slice that was begun has been trained.
     pub fn finish(&mut self, number: u32) -> Trained {
         let slices = self.slices;
-        let (keep, ended) = self.update(number, |shard| {
+        let (taint, ended) = self.update(number, |shard| {
             let run = shard
                 .run
                 .as_mut()
                 .expect("a slice is finished only after it was begun");
             (run.busy, run.slice) = (false, run.slice + 1);
-            if !run.tainted {
+            if run.taint == Taint::Clean {
                 shard.kept = shard.kept.max(run.slice);
             }
             if !run.outdated {
                 shard.current = run.slice;
             }
-            (!run.tainted, shard.run.take_if(|run| run.slice == slices))
+            (run.taint, shard.run.take_if(|run| run.slice == slices))
         });
         Trained {
-            keep,
+            keep: taint == Taint::Clean,
+            is_reprieved: taint == Taint::Reprieved,
             continues: self.is_running(number),
             cleared: ended.map_or(Vec::new(), |run| run.pending_ids),
         }
@@ -264,7 +301,9 @@ impl ReplayQueue {
         let result = change(shard);
         // A run that is only for loads gives way to erasures between two slices.
         shard.run.take_if(|run| {
-            !run.busy && run.pending_ids.is_empty() && (run.tainted || !shard.waiting.is_empty())
+            !run.busy
+                && !run.is_awaited()
+                && (run.taint == Taint::Barred || !shard.waiting.is_empty())
         });
         if shard.run.is_none() && !was_queued {
             self.turns += 1;
@@ -300,7 +339,19 @@ impl ReplayQueue {
         self.shards[shard as usize]
             .run
             .as_ref()
-            .is_some_and(|run| run.tainted)
+            .is_some_and(|run| run.taint > Taint::Clean)
+    }
+
+    /// Whether it is, and all such patients have a reprieve.
+    pub fn is_reprieved(&self, shard: u32) -> bool {
+        let run = self.shards[shard as usize].run.as_ref();
+        run.is_some_and(|run| run.taint == Taint::Reprieved)
+    }
+
+    /// Whether the run under way has read this slice.
+    pub fn has_read(&self, at: Placement) -> bool {
+        let run = self.shards[at.shard as usize].run.as_ref();
+        run.is_some_and(|run| run.has_read(at.slice))
     }
 
     /// Whether every checkpoint is there and matches the present records.

@@ -1,5 +1,6 @@
 //! What the two ways of keeping a lineage up to date have in common.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tamsin_learn::Stop;
@@ -97,7 +98,24 @@ pub(crate) trait Trainer: Send {
     /// is cleared once no checkpoint that saw them is left and the shard has been retrained.
     fn erase(&mut self, shard: u32, changes: &[Change], pending_id: Option<PendingId>);
 
-    /// Whether the task under way has read someone who is now erased, and will be of no use.
+    /// The next [`Self::erase`] takes out this patient, who has a [reprieve](tamsin_protocol::Reprieve).
+    /// A trainer that subtracts has no use for that.
+    fn reprieve(&mut self, _pseudonym: Pseudonym) {}
+
+    /// The patients whose reprieves it is using, in order: a member or a run has seen each.
+    fn reprieved(&self) -> Vec<Pseudonym> {
+        Vec::new()
+    }
+
+    /// Retires for good whatever has seen one of those who is not `allowed`.
+    fn limit_reprieves(&mut self, _allowed: &BTreeSet<Pseudonym>) {}
+
+    /// The whole member that may serve while a shard is retrained, thanks to reprieves.
+    fn incumbent(&self, _shard: u32) -> Option<&Checkpoint> {
+        None
+    }
+
+    /// Whether the task under way has read someone who is now erased.
     fn is_task_tainted(&self, shard: u32) -> bool;
 
     /// Whether an erased patient has yet to be subtracted from a checkpoint that is being kept.
@@ -105,7 +123,7 @@ pub(crate) trait Trainer: Send {
         false
     }
 
-    /// What [`Self::serving`] gave cannot be used.
+    /// What [`Self::incumbent`] gave, or else [`Self::serving`], cannot be used.
     fn lose(&mut self, shard: u32);
 
     /// The next task among the shards that are `ready`.

@@ -51,6 +51,7 @@ impl LeaderState {
         self.announce_wait(state, outputs);
         if !written.events.is_empty() {
             self.gathering.note_entry(state, written.events, now);
+            self.slots.reprieves.follow(state, self.built_at, now);
             // Pending erasures go first: they start the longest work.
             self.announce_erasures(written, outputs);
             dispatch(outputs);
@@ -113,6 +114,7 @@ impl LeaderState {
         }
         for (site, requests) in state.erasures().pending_at(log_index) {
             self.slots.assign(now, site, log_index);
+            self.tell_new_reprieves(state, outputs, site);
             if let Some(changes) = state.set_aside_changes(site) {
                 self.tell(state, outputs, site, ToSite::SetAside(changes));
             }
@@ -241,7 +243,7 @@ impl LeaderState {
                 self.tell_if_whole(state, outputs, site);
                 ToSite::Grant {
                     asked_at,
-                    lease_ms: state.granted_lease_ms(),
+                    lease_ms: self.slots.reprieves.lease_ms(state, now),
                     watermark: state.leased_from(),
                     hubs_voting,
                 }
@@ -253,7 +255,7 @@ impl LeaderState {
                     link,
                     ToSite::Renewal {
                         asked_at,
-                        lease_ms: state.granted_lease_ms(),
+                        lease_ms: self.slots.reprieves.lease_ms(state, now),
                         watermark,
                     },
                 ));

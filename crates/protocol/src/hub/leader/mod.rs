@@ -6,6 +6,7 @@ mod gathering;
 mod meanwhile;
 mod next_entry;
 mod receive;
+mod reprieves;
 mod side_touch;
 mod stopping;
 mod versions;
@@ -207,6 +208,7 @@ impl LeaderState {
         }
         self.serve_keepers(state, outputs, now);
         self.fetch_members(outputs, now);
+        self.tell_ended_reprieves(state, outputs, now);
     }
 
     /// Call this only when a write may begin, so that the version has every offer that has come by then.

@@ -42,6 +42,7 @@ impl LeaderState {
             self.deferred.is_empty(),
             "invariant 5: a reply waits for the write that follows its request, and no other"
         );
+        self.slots.reprieves.inherit(state, now, wall_ms);
         self.deferred.extend(
             self.ungreeted
                 .drain(..)

@@ -130,10 +130,11 @@ impl LeaderState {
             }
             ToHub::Offer {
                 applied,
+                taken_in,
                 contribution,
             } => (session.keyring.clone())
-                .filter(|_| applied <= state.erasures().last_erasure(site))
-                .and_then(|keyring| Offer::new(site, applied, &contribution, keyring))
+                .filter(|_| applied <= taken_in && taken_in <= state.erasures().last_erasure(site))
+                .and_then(|keyring| Offer::new(site, applied, taken_in, &contribution, keyring))
                 .map(|offer| self.slots.offer(site, offer))
                 .is_some(),
             ToHub::Cosign(cosigned) => {

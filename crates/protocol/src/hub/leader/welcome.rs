@@ -39,6 +39,9 @@ impl LeaderState {
         let is_news = shown.is_none_or(|shown| shown.configuration != configuration.configuration);
         let listings = state.listings(site);
         let (roster, omitted) = hello.roster.abridge(&listings);
+        let ended_through = self.slots.reprieves.ended_through(site, now);
+        let reprieves = state.reprieves_at(site);
+        let reprieves = reprieves.filter(|reprieve| reprieve.log_index > ended_through);
         let welcome = Welcome {
             head,
             proof: state.tree().consistency(known, head.head.size),
@@ -51,6 +54,7 @@ impl LeaderState {
             omitted,
             set_aside: state.set_aside_at(site),
             quotas_used_up: self.quotas.used_up(site),
+            reprieves: reprieves.collect(),
             endorsement: endorsement
                 .map(|it| (it, state.tree().consistency(it.head.size, head.head.size))),
         };

@@ -7,6 +7,9 @@
 //!
 //! Being at rest is the site's own word, so it never decides whether a check is made. Where something
 //! differs at a site that denies it, the audit gives no verdict or a pass in part.
+//!
+//! Where members serve while retraining, a site is seldom at rest and need not be. It keeps the records
+//! of everyone whom its members and runs have seen, so the audit can repeat both.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -165,6 +168,18 @@ impl Auditor<'_> {
                 replays
                     .retain(|replay| reading.agrees(replay) && reading.files.faults().is_empty());
                 reading.replays = replays;
+                // Waiting for rest is no way to complete such an audit, so it is begun again.
+                let is_thorough =
+                    reading.contribution.is_some() && reading.files.stray_checkpoints.is_some();
+                let may_never_rest = plan.spec.serve_while_retraining_ms() > 0;
+                if may_never_rest
+                    && scope == Scope::All
+                    && shards.len() == plan.shards().len()
+                    && !is_thorough
+                    && !is_last_try
+                {
+                    reading.replays.clear();
+                }
                 // Only a site that is purging an old backup may have erased patients, and not for
                 // long.
                 if is_last_try && standing == Standing::KeepsErased {
@@ -263,7 +278,10 @@ impl Auditor<'_> {
         let erased = before.annex.erased.iter().copied().collect();
         let tainted = Inspection::tainted_checkpoints(&settings, &erased);
         let (after, inspection, survey) = (self.challenge(false).await?, inspection?, survey?);
-        let inspection = inspection.without(before.annex.set_aside.iter().copied());
+        let left_out = before.annex.set_aside.iter().chain(&before.annex.unpurged);
+        let committed = |shard| before.extract.extract.committed(shard);
+        let inspection = inspection.without(left_out.copied());
+        let mut inspection = inspection.with_reprieves(&before.annex.reprieved, committed);
         // A site wipes superseded frames before it answers a challenge. Only a frame that was
         // superseded before the answer, and is still there after it, has been kept.
         let mut kept = inspection.superseded();
@@ -292,13 +310,17 @@ impl Auditor<'_> {
             && unchanged
             && extract.slot == after.extract.extract.slot;
 
-        let mut retrained = retrain_all(
-            &inspection,
-            &*plan.learner,
-            shards,
-            |rows| progress.inc(rows),
-            || self.places_for_erasures(),
-        )?;
+        let retrain = |inspection: &Inspection, shards: &[ShardId]| {
+            let places = || self.places_for_erasures();
+            retrain_all(
+                inspection,
+                &*plan.learner,
+                shards,
+                |rows| progress.inc(rows),
+                places,
+            )
+        };
+        let mut retrained = retrain(&inspection, shards)?;
         retrained.sort_by_key(|retrained| retrained.shard);
         let replay = |&Retrained {
                           shard,
@@ -333,6 +355,15 @@ impl Auditor<'_> {
             .collect();
         let tainted = tainted?;
         let mut strays = &inspection.checkpoints - &genuine;
+        let under_retraining = inspection.turn_to_runs(&strays);
+        if sees_all && !at_rest && !under_retraining.is_empty() {
+            for head in retrain(&inspection, &under_retraining)?
+                .iter()
+                .flat_map(|run| &run.heads)
+            {
+                strays.remove(&head.checkpoint);
+            }
+        }
         // A candidate's checkpoints, or those of work in progress, look like any other strays.
         let judges_all = sees_all && (strays.is_empty() || at_rest && !before.annex.has_candidate);
         let retired = match &self.choice {

@@ -228,6 +228,15 @@ fn line(erasure: &Erasure, names: &BTreeMap<String, String>, is_for_person: bool
         line += &format!(", waiting for {}", hospitals(&erasure.waiting_for, names));
     }
     line.extend(erasure.reason.as_ref().map(|reason| format!(" ({reason})")));
+    if let Some(duration_ms @ 1..) = erasure.serve_while_retraining_ms
+        && erasure.state == State::Accepted
+        && !erasure.waiting_for.is_empty()
+    {
+        let duration = humantime::format_duration(std::time::Duration::from_millis(duration_ms));
+        line += &format!(
+            "; members that saw the patient may serve while retraining, for up to {duration}"
+        );
+    }
     let mut cases = erasure.later_requests.iter().rev();
     if let Some((case, who)) =
         cases.find_map(|later| Some((later.reference.as_ref()?, &later.requested_by)))

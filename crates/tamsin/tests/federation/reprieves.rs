@@ -1,0 +1,94 @@
+//! Members that serve while they are retrained, with a worker that stalls when it is told to.
+
+use std::fs;
+
+use anyhow::{Result, ensure};
+use serde_json::Value;
+use tamsin_client::retry;
+use tamsin_client::shapes::State;
+use tamsin_testbed::{PATIENCE, complete, erase, eventually};
+
+use crate::support::{Region, fenced, tamsin};
+use crate::workers::Flaky;
+
+/// Two hospitals of one shard each, whose training stands still from now on.
+async fn stalled(flaky: &Flaky) -> Result<Region> {
+    let flags = ["--shards=1", "--slices=3", "--serve-while-retraining=1h"];
+    let region = Region::launch(flaky.spec(2).with(flags)).await?;
+    fs::write(flaky.file("fault"), "start slowly")?;
+    Ok(region)
+}
+
+async fn until_members_serve(region: &Region, count: u64) -> Result<()> {
+    eventually(format!("{count} members to serve"), PATIENCE, || async {
+        let rows = region.population.held_out(0).rows;
+        let prediction = region.site(2).predict(&rows).await?;
+        ensure!(prediction.shards_serving == count, "{prediction:?}");
+        Ok(())
+    })
+    .await
+}
+
+#[tokio::test]
+#[ignore = "needs the Python environment that scripts/test makes"]
+async fn a_member_serves_through_an_audit_and_a_restart_until_it_is_replaced() -> Result<()> {
+    let flaky = Flaky::new()?;
+    let region = stalled(&flaky).await?;
+    // A holder has one lease in which to restart.
+    region.decide("lease site-1 10m").await?;
+    let (site, patients) = (region.site(2), &region.held_by(&[1])[..5]);
+    let before = region.answers(site).await?;
+    let ids = erase(site, patients).await?;
+    eventually("the base to be subtracted", PATIENCE, || async {
+        ensure!(region.answers(site).await? != before);
+        Ok(())
+    })
+    .await?;
+    until_members_serve(&region, 2).await?;
+    tamsin(region.dir(), "audit site-1").succeeds();
+
+    region.kill("site-1");
+    until_members_serve(&region, 1).await?;
+    region.start("site-1")?;
+    until_members_serve(&region, 2).await?;
+    let open = retry(PATIENCE, || site.erasure(ids[0])).await?;
+    assert_eq!((open.state, open.purged_at), (State::Accepted, None));
+    assert_eq!(open.serve_while_retraining_ms, Some(3_600_000));
+
+    fs::remove_file(flaky.file("fault"))?;
+    complete(site, &ids).await?;
+    let twin = region.twin_without(patients).await?;
+    assert_eq!(twin.settle().await?, region.settle().await?);
+    let path = format!("/v1/erasures/{}/certificate", ids[0]);
+    let mut certificate: Value = retry(PATIENCE, || site.get(&path)).await?;
+    let verify = |certificate: &Value| {
+        fs::write(region.scratch().join("proof.json"), certificate.to_string()).unwrap();
+        tamsin(region.dir(), "verify ../proof.json --trust trust.json")
+    };
+    verify(&certificate).fails(0, "could go on serving for up to 1h");
+    certificate = serde_json::from_str(&certificate.to_string().replace(":3600000", ":1000"))?;
+    assert_eq!(verify(&certificate).code, 1);
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs the Python environment that scripts/test makes"]
+async fn a_shorter_duration_fences_and_purges_although_the_training_hangs() -> Result<()> {
+    let flaky = Flaky::new()?;
+    let region = stalled(&flaky).await?;
+    let site = region.site(2);
+    let ids = erase(site, &region.held_by(&[1])[..1]).await?;
+    region
+        .decide("model propose site-1 --serve-while-retraining 3s")
+        .await?;
+    region.decide("model switch site-1 --wait").await?;
+    fenced(site, ids[0]).await?;
+    until_members_serve(&region, 1).await?;
+    eventually("the purge", PATIENCE, || async {
+        ensure!(site.erasure(ids[0]).await?.purged_at.is_some());
+        Ok(())
+    })
+    .await?;
+    fs::remove_file(flaky.file("fault"))?;
+    complete(site, &ids).await.map(drop)
+}

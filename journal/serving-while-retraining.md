@@ -1,0 +1,37 @@
+# How can a member serve after its patient is erased, without a false fence?
+
+A nonlinear model stays within a point of pooled training only in large shards. A hospital gets 65 erasures a day, so a large shard that retrains slowly is always tainted.
+Under the strict rule, the forecast for a model of three core-days in 4 shards has a member serving 0% of the time, and a storm takes every member of any layout.
+So the hospitals may now [let a member serve until it is replaced](../docs/guides/serve-while-retraining.md). The danger is a `fenced` that is not true.
+
+## Where the rule lives
+
+| option | why not, or why |
+|---|---|
+| Two fences, one for the base and one for the members | Every rule, entry and proof about fences would exist twice |
+| The leader holds erasures back until a holder's run begins | The base would wait too, and a holder would go on taking the patient's records |
+| Rounds: a site takes in all its waiting erasures, retrains, and takes the next lot | With fewer cores than shards, a late run would train on people who had asked before it began |
+| **An offer says how far it is clean, and that is less than it has taken in** | Chosen. `clean_through` keeps its meaning, so the fence, the watermark, the entries and the certificate's checks did not change by a line |
+
+None of the first three was built. The ledger has no new kind of event: reprieves follow from the erasures and the plan.
+
+A slot is clean through one log index, so a hospital's erasures are fenced in order. One whose own shard was quick waits for an earlier one's. That lengthens the median wait, and not the longest.
+
+The engine never sees a log index. It names the patients whom its members and runs have seen, and the session looks up each one's index in what this leader told it. If one is missing, it sends no offer.
+So a restart, a backup or a new leader can only shorten a reprieve, unless the ledger still has it.
+
+A run counts as well as a member. Otherwise an erasure would be fenced while only a run had seen its patient, that run could never serve, and under a steady stream no member would ever return.
+
+## The time limit
+
+The first idea was to end each reprieve one lease early. With the default lease, a duration of 30 s would then have been no time at all. Instead, no lease is granted past the limit, which needs nothing from any holder.
+Ending early only keeps those leases from running out. Each reprieve has its own timer on the leader's steady clock. One offset between the two clocks would have been simpler, but a single jump of the wall clock would have ended every later reprieve.
+
+## What was not obvious
+
+- **A restart looked like an unreachable holder.** Emptying a slot used to clear it, which fences, and so disqualifies the member for good. A restart of six seconds would have cost a hospital its members for a whole run.
+  The slot is still emptied at once, but is cleared only after one lease of silence. The fence had to wait that long for the holder's own lease anyway.
+- **Every replacement raises the watermark,** and a site installs such a version at once, with the members that it has. That is never the new one. So under this rule a site goes on with the old version until the new member has arrived, for ten seconds or half a lease at most.
+- **A resumed run reads the earlier slices again.** A patient who left the index just then was in the checkpoint but not in the run, and no audit could have repeated it. Runs now read by their checkpoint's label.
+- **Charts in drafts** get the time of the erasure that caused the draft. Otherwise each draft would cost a hospital with one shard its member for two runs. A chart that is erased later gets no new time, since a backup could then bring back a member that the first fence had ended.
+- **A lost ledger may have fenced anyone,** so a halt ends all reprieves.
