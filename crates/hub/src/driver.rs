@@ -10,21 +10,19 @@ use tamsin_ledger::{Backend, Ledger};
 use tamsin_node::{HubConfig, clock};
 use tamsin_protocol::hub::{Hub, LinkId, Output, Settings, Write};
 use tamsin_protocol::{Genesis, LogIndex, Millis, Query, State, ToSite, Vocabulary};
-use tamsin_transparency::Shelf;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::answers::Question;
 use crate::changeover::Reports;
+use crate::database::Database;
 use crate::health::Bulletin;
 use crate::input::{INPUTS_MAX, Input};
 use crate::peer::{self, Peer};
 use crate::prover::ProofQueue;
 use crate::pulse::Pulse;
 use crate::readers::Readers;
-use crate::shelf::FileShelf;
-use crate::snapshots::{self, SnapshotWriter};
 use crate::tally::Tally;
 use crate::{Error, ledger_io};
 
@@ -44,8 +42,7 @@ pub(crate) struct Driver {
     bulletin: Bulletin,
     proofs: ProofQueue,
     readers: Readers,
-    snapshot_writer: SnapshotWriter,
-    shelf: Arc<dyn Shelf>,
+    database: Database,
     data_dir: PathBuf,
     /// Stamps that folder, from when a restart need no longer take it for a copy.
     stamping: JoinSet<()>,
@@ -96,14 +93,11 @@ impl Driver {
             signer: Box::new(config.signing_key.clone()),
         };
         let ledger = ledger_io::open(config.ledger.clone(), config.witness.clone()).await?;
-        let snapshot = snapshots::path(&config.data_dir);
-        let shelf: Arc<dyn Shelf> = Arc::new(FileShelf::new(config.data_dir.clone()));
-        let restoring =
-            ledger_io::restore(Arc::clone(&ledger), snapshot.clone(), Arc::clone(&shelf));
+        let restoring = ledger_io::restore(Arc::clone(&ledger), config.data_dir.clone());
         let mut rules = Hub::new(settings, state, clock::now());
         rules.take_precautions(config.precautions.clone());
         let driver = Self {
-            snapshot_writer: SnapshotWriter::new(snapshot, Arc::clone(&ledger)),
+            database: Database::new(config.data_dir.clone(), Arc::clone(&ledger)),
             rules,
             origin: config.trust.origin.clone(),
             proofs: ProofQueue::open(
@@ -113,7 +107,6 @@ impl Driver {
             )?,
             readers: Readers::new(inputs.clone()),
             ledger,
-            shelf,
             inputs: inputs.clone(),
             peers: HashMap::new(),
             reports: Reports::default(),
@@ -173,10 +166,10 @@ impl Driver {
             Input::Disconnected(link) => self.close(link),
             Input::Message(link, message, _room) => self.rules.receive(now, link, *message),
             Input::Arriving(link) => self.rules.arriving(now, link),
-            Input::Restored(state) => {
-                state
-                    .into_iter()
-                    .for_each(|state| self.rules.restore(*state));
+            Input::Restored(found) => {
+                if let Some(found) = found {
+                    self.rules.restore(self.database.resume(*found));
+                }
                 self.reading = false;
                 return Ok(());
             }
@@ -220,8 +213,7 @@ impl Driver {
             Input::Failed(error) => return Err(error),
         }
         if self.rules.state().last_index() > log_index {
-            self.rules.shelve(&self.shelf);
-            self.snapshot_writer.applied_since(start);
+            self.database.applied_since(start, &mut self.rules);
         }
         Ok(())
     }
@@ -288,16 +280,14 @@ impl Driver {
         {
             self.begin(write);
         }
-        if self.rules.is_following() && !self.reading {
+        let must_pause = !self.caught_up && self.database.is_behind();
+        if self.rules.is_following() && !self.reading && !must_pause {
             self.reading = true;
             self.spawn(ledger_io::read(
                 Arc::clone(&self.ledger),
                 self.rules.state().last_index() + 1,
                 self.caught_up,
             ));
-        }
-        if self.caught_up {
-            self.snapshot_writer.advance(self.rules.state());
         }
         if !self.rules.is_unmarked_copy() && self.stamping.is_empty() {
             self.stamping
@@ -318,6 +308,7 @@ impl Driver {
             self.send(link, ToSite::Reply(call, refusal));
         }
         self.carry_out();
+        self.database.advance(&mut self.rules, Hub::state);
         self.advance_stop();
     }
 

@@ -2,10 +2,11 @@
 
 use ed25519_dalek::VerifyingKey;
 use tamsin_protocol::hub::{Hub, LinkId};
-use tamsin_protocol::{CallId, Entry, LogIndex, Reply, State, ToHub, ToSite};
+use tamsin_protocol::{CallId, Entry, LogIndex, Reply, ToHub, ToSite};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
 use crate::Error;
+use crate::database::StoredState;
 
 /// Inputs beyond this many make links wait.
 pub(crate) const INPUTS_MAX: usize = 4_096;
@@ -20,8 +21,8 @@ pub(crate) enum Input {
     Message(LinkId, Box<ToHub>, OwnedSemaphorePermit),
     /// More of a long message has arrived.
     Arriving(LinkId),
-    /// The state in the hub's snapshot, if it has one that the ledger agrees with.
-    Restored(Option<Box<State>>),
+    /// The state in the hub's database, if it has one that the ledger agrees with.
+    Restored(Option<Box<StoredState>>),
     Read {
         entries: Vec<Entry>,
         length: LogIndex,

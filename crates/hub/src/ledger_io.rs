@@ -9,14 +9,13 @@ use bytes::Bytes;
 use tamsin_ledger::{Dialect, Error, Ledger, Outcome, Settings, WitnessFile};
 use tamsin_node::clock;
 use tamsin_protocol::hub::Write;
-use tamsin_protocol::{Entry, Event, LogIndex, State, Vocabulary};
-use tamsin_transparency::{Shelf, shelving_while_reading};
+use tamsin_protocol::{Entry, Event, LogIndex, Vocabulary};
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
+use crate::database::StoredState;
 use crate::input::Input;
-use crate::snapshots::Snapshot;
 
 /// How often a follower reads. `Ledger` offers no way to wait for a change.
 const POLL: Duration = Duration::from_millis(50);
@@ -55,32 +54,31 @@ fn epoch_begun_by(entry: &[u8]) -> Option<u32> {
     epochs.max()
 }
 
-/// The state in the hub's snapshot, if the ledger has the very entries that it was made from.
+/// The state in the hub's database, if the ledger has the very entries that it was made from.
 pub(crate) async fn restore(
     ledger: Arc<dyn Ledger>,
-    path: PathBuf,
-    shelf: Arc<dyn Shelf>,
-) -> Result<Option<State>, crate::Error> {
-    let loaded = spawn_blocking(move || shelving_while_reading(&shelf, || Snapshot::load(&path)))
+    data_dir: PathBuf,
+) -> Result<Option<StoredState>, crate::Error> {
+    let found = spawn_blocking(move || StoredState::open(&data_dir))
         .await
         .expect("a panic ends the process");
-    let Some(Snapshot { state, fingerprint }) = loaded else {
+    let Some(found) = found else {
         return Ok(None);
     };
-    let log_index = state.last_index();
+    let log_index = found.state.last_index();
     let agrees = persist(|| ledger.read(log_index + 1)).await?.length >= log_index
         && ledger
             .fingerprint(log_index)
-            .is_ok_and(|found| found == fingerprint);
+            .is_ok_and(|fingerprint| fingerprint == found.fingerprint);
     if agrees {
-        tracing::info!(log_index, "starting from this hub's snapshot");
+        tracing::info!(log_index, "starting from this hub's database");
     } else {
         tracing::warn!(
             log_index,
-            "passing over this hub's snapshot, which the ledger does not agree with"
+            "the ledger does not agree with this hub's database, so that is rebuilt"
         );
     }
-    Ok(agrees.then_some(state))
+    Ok(agrees.then_some(found))
 }
 
 pub(crate) async fn read(

@@ -1,11 +1,12 @@
 //! The hub daemon: thin I/O around [`tamsin_protocol::hub`].
 //!
 //! One thread, the `driver`, owns the rules. Around it, `links` checks what sites send, `ledger_io`
-//! reads and writes the ledger, `prover` makes proofs and `snapshots` saves
+//! reads and writes the ledger, `prover` makes proofs and `database` saves
 //! the state, so that none holds up another.
 
 mod answers;
 mod changeover;
+mod database;
 mod driver;
 mod error;
 mod health;
@@ -17,13 +18,12 @@ mod prover;
 mod pulse;
 mod readers;
 mod samples;
-mod shelf;
-mod snapshots;
 mod tally;
 
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use database::StoredState;
 use driver::Driver;
 pub use error::Error;
 use health::Bulletin;

@@ -12,13 +12,11 @@ use tokio::sync::{Semaphore, mpsc};
 use crate::answers::Question;
 use crate::input::Input;
 
-/// Each snapshot keeps alive the pages that change meanwhile. The driver answers any further queries
+/// Each snapshot may cost a copy of the rows that are not saved. The driver answers any further queries
 /// itself, which slows those who ask.
 const SNAPSHOTS_MAX: usize = 4;
 /// The driver answers for fewer patients than this in under a millisecond.
 const NAMED_MIN: usize = 512;
-/// A snapshot takes time in proportion to all rosters: for this many rows, a quarter of one status.
-const ROSTER_ROWS_FOR_EACH_NAMED: usize = 256;
 
 pub(crate) struct Readers {
     turns: Arc<Semaphore>,
@@ -33,11 +31,7 @@ impl Readers {
 
     /// Has another thread answer `question`, or gives it back if that would not spare the driver.
     pub(crate) fn take(&self, state: &State, link: LinkId, question: Question) -> Option<Question> {
-        let Some(surplus) = question.patients_named().checked_sub(NAMED_MIN) else {
-            return Some(question);
-        };
-        let rows: usize = state.members().map(|(_, member)| member.roster.len()).sum();
-        if surplus < rows / ROSTER_ROWS_FOR_EACH_NAMED {
+        if question.patients_named() < NAMED_MIN {
             return Some(question);
         }
         let Ok(turn) = Arc::clone(&self.turns).try_acquire_owned() else {

@@ -212,7 +212,7 @@ impl Story {
     /// The same for either claim. An early purge names other checkpoints than the retraining.
     pub fn claim(&mut self, site: SiteId, claim: Claim) {
         let erasures = self.state.erasures();
-        let all = erasures.all().iter().map(|&(pseudonym, _)| pseudonym);
+        let all = erasures.all().iter().map(|(pseudonym, _)| pseudonym);
         let owed: Vec<Pseudonym> = all
             .filter(|&pseudonym| erasures.listing(site, pseudonym).awaits(claim))
             .collect();

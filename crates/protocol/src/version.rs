@@ -37,6 +37,13 @@ impl Version {
         some
     }
 
+    /// The least name of any version whose base or subset could be served as `served`.
+    pub(crate) fn least_name_behind(served: Digest) -> Digest {
+        let mut least = Self::name_of_base(served);
+        least.0[TRACED_BYTES..].fill(0);
+        least
+    }
+
     /// Whether `served` names the version `name`, its base, or some of its members.
     pub fn is_served_as(name: Digest, served: Digest) -> bool {
         served == name || served.0[..TRACED_BYTES] == Self::name_of_base(name).0[..TRACED_BYTES]

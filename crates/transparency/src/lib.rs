@@ -8,12 +8,10 @@ mod head;
 mod note;
 mod roster;
 pub mod signature;
-mod spool;
 mod tree;
 
 pub use hash::{Hash, leaf_hash};
 pub use head::Head;
 pub use note::{NoteKey, signed_note, tlog_proof};
 pub use roster::{Roster, RosterProof};
-pub use spool::{Shelf, Spool, Ticket, shelving_while_reading};
 pub use tree::{Branch, Tree, root_of, verify_consistency, verify_inclusion};

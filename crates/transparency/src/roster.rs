@@ -4,9 +4,12 @@
 //! none is left. A pseudonym has one possible path, so no root can prove it both present and
 //! absent.
 
+use std::borrow::Cow;
+use std::fmt;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tamsin_tables::{Map, tables};
 
 use crate::hash::{Hash, leaf_hash, node_hash};
 
@@ -16,27 +19,46 @@ type Pseudonym = [u8; 16];
 /// and has no effect on the commitment.
 const BUCKET_PSEUDONYMS: usize = 16;
 
-/// The pseudonyms that one site has enrolled. Clones share their memory, and cost nothing.
+/// A hub has hundreds of rosters, so each keeps few of its saved nodes in memory.
+const KEPT_NODES: usize = 1 << 10;
+
+/// The pseudonyms that one site has enrolled. A clone costs what that of a [`Map`] does.
 ///
 /// It is stored with its hashes, which are not checked on reading: read only what this node wrote.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Roster {
     site: u16,
-    top: Arc<Node>,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-struct Node {
-    hash: Hash,
+    root: Hash,
     len: usize,
-    below: Below,
+    nodes: Map<Place, Node, KEPT_NODES>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
-enum Below {
+tables!(Roster: nodes);
+
+/// Where a subtree is in the trie. Each place sorts after all those below it, so the first place at or
+/// after a pseudonym is that of its bucket.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Place {
+    /// The greatest pseudonym that belongs there.
+    last: Pseudonym,
+    /// In how many of their last bits the pseudonyms there may differ.
+    height: u8,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+enum Node {
     /// In order.
-    Bucket(Box<[Pseudonym]>),
-    Fork([Arc<Node>; 2]),
+    Bucket(Arc<[Pseudonym]>),
+    /// The roots of its halves.
+    Fork([Hash; 2]),
+}
+
+/// What some further pseudonyms change in a roster.
+#[derive(Default)]
+struct Growth {
+    nodes: Vec<(Place, Node)>,
+    /// How many of them were not enrolled.
+    new: usize,
 }
 
 /// The path that a pseudonym takes through a roster, and what lies at its end.
@@ -51,34 +73,51 @@ pub struct RosterProof {
 impl Roster {
     /// The empty roster of `site`, whose root is [`Hash::EMPTY`].
     pub fn new(site: u16) -> Self {
+        let mut nodes = Map::default();
+        nodes.insert(Place::TOP, Node::Bucket(Arc::default()));
         Self {
             site,
-            top: Node::new(site, &[], 0),
+            root: Hash::EMPTY,
+            len: 0,
+            nodes,
         }
     }
 
     /// Whether the pseudonym is enrolled.
     pub fn contains(&self, pseudonym: &Pseudonym) -> bool {
-        self.bucket(pseudonym, |_| ()).contains(pseudonym)
+        let bucket = self.buckets_from(*pseudonym).next();
+        bucket
+            .expect("every pseudonym has a bucket")
+            .contains(pseudonym)
     }
 
     /// The pseudonyms, in order.
-    pub fn iter(&self) -> impl Iterator<Item = &Pseudonym> {
-        let mut pending = vec![&*self.top];
-        let buckets = std::iter::from_fn(move || {
-            loop {
-                match &pending.pop()?.below {
-                    Below::Bucket(pseudonyms) => return Some(pseudonyms),
-                    Below::Fork([zeros, ones]) => pending.extend([&**ones, &**zeros]),
-                }
-            }
+    pub fn iter(&self) -> impl Iterator<Item = Pseudonym> {
+        self.starting_at(Pseudonym::default())
+    }
+
+    /// The pseudonyms from `least` on, in order.
+    pub fn starting_at(&self, least: Pseudonym) -> impl Iterator<Item = Pseudonym> {
+        self.buckets_from(least)
+            .flat_map(|bucket| (0..bucket.len()).map(move |index| bucket[index]))
+            .skip_while(move |&pseudonym| pseudonym < least)
+    }
+
+    /// The bucket where `pseudonym` belongs, and all later ones.
+    fn buckets_from(&self, pseudonym: Pseudonym) -> impl Iterator<Item = Arc<[Pseudonym]>> {
+        let nodes = self.nodes.starting_at(Place {
+            last: pseudonym,
+            height: 0,
         });
-        buckets.flatten()
+        nodes.filter_map(|(_, node)| match node {
+            Node::Bucket(pseudonyms) => Some(pseudonyms),
+            Node::Fork(_) => None,
+        })
     }
 
     /// How many pseudonyms.
     pub fn len(&self) -> usize {
-        self.top.len
+        self.len
     }
 
     /// Whether there are no pseudonyms.
@@ -88,25 +127,43 @@ impl Roster {
 
     /// The commitment. It depends on the set, not on the order of enrolment.
     pub fn root(&self) -> Hash {
-        self.top.hash
+        self.root
     }
 
     /// The commitment that enrolling `pseudonyms` would give.
     pub fn root_with(&self, pseudonyms: &[Pseudonym]) -> Hash {
-        let mut roster = self.clone();
-        roster.extend(pseudonyms);
-        roster.root()
+        self.grown(pseudonyms).0
+    }
+
+    /// The same, unless any of them repeats or is enrolled already.
+    pub fn root_with_new(&self, pseudonyms: &[Pseudonym]) -> Option<Hash> {
+        let (root, growth) = self.grown(pseudonyms);
+        (growth.new == pseudonyms.len()).then_some(root)
     }
 
     /// Enrols `pseudonyms`, which may repeat or be enrolled already.
     pub fn extend(&mut self, pseudonyms: &[Pseudonym]) {
-        self.top = self.top.with(self.site, &ordered(pseudonyms.to_vec()), 0);
+        let (root, growth) = self.grown(pseudonyms);
+        (self.root, self.len) = (root, self.len + growth.new);
+        for (place, node) in growth.nodes {
+            self.nodes.insert(place, node);
+        }
     }
 
     /// Proves that the pseudonym is enrolled, or that it is not.
     pub fn prove(&self, pseudonym: &Pseudonym) -> RosterProof {
-        let mut path = Vec::new();
-        let mut rest = self.bucket(pseudonym, |passed| path.push(passed));
+        let (mut path, mut place) = (Vec::new(), Place::TOP);
+        let bucket = loop {
+            match self.node(place).into_owned() {
+                Node::Bucket(pseudonyms) => break pseudonyms,
+                Node::Fork(roots) => {
+                    let side = bit(pseudonym, place.depth());
+                    path.push(roots[1 - side]);
+                    place = place.half(side);
+                }
+            }
+        };
+        let mut rest = &*bucket;
         while rest.len() > 1 {
             let depth = path.len();
             let (halves, side) = (split(rest, depth), bit(pseudonym, depth));
@@ -119,19 +176,40 @@ impl Roster {
         }
     }
 
-    /// Finds the bucket where `pseudonym` belongs, and tells `pass` of each subtree passed by.
-    fn bucket(&self, pseudonym: &Pseudonym, mut pass: impl FnMut(Hash)) -> &[Pseudonym] {
-        let (mut node, mut depth) = (&self.top, 0);
-        loop {
-            match &node.below {
-                Below::Bucket(pseudonyms) => return pseudonyms,
-                Below::Fork(halves) => {
-                    let side = bit(pseudonym, depth);
-                    pass(halves[1 - side].hash);
-                    (node, depth) = (&halves[side], depth + 1);
-                }
+    fn node(&self, place: Place) -> Cow<'_, Node> {
+        self.nodes.find(place).expect("a fork has both its halves")
+    }
+
+    fn grown(&self, pseudonyms: &[Pseudonym]) -> (Hash, Growth) {
+        let mut growth = Growth::default();
+        let root = self.grow(Place::TOP, &ordered(pseudonyms.to_vec()), &mut growth);
+        (root, growth)
+    }
+
+    /// The root of the subtree at `place` with the ordered pseudonyms `added`. It reads only the
+    /// paths that they take.
+    fn grow(&self, place: Place, added: &[Pseudonym], growth: &mut Growth) -> Hash {
+        match &*self.node(place) {
+            Node::Bucket(enrolled) => {
+                let all = ordered([enrolled, added].concat());
+                growth.new += all.len() - enrolled.len();
+                growth.build(self.site, place, &all)
+            }
+            Node::Fork(roots) => {
+                let added = split(added, place.depth());
+                let roots = [0, 1].map(|side| match added[side] {
+                    [] => roots[side],
+                    added => self.grow(place.half(side), added, growth),
+                });
+                growth.fork(place, roots)
             }
         }
+    }
+}
+
+impl fmt::Debug for Roster {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "Roster({}, {:?})", self.len, self.root)
     }
 }
 
@@ -160,43 +238,44 @@ impl RosterProof {
     }
 }
 
-impl Node {
-    fn new(site: u16, pseudonyms: &[Pseudonym], depth: usize) -> Arc<Self> {
+impl Place {
+    const TOP: Self = Self {
+        last: [u8::MAX; 16],
+        height: 128,
+    };
+
+    fn depth(self) -> usize {
+        usize::from(Self::TOP.height - self.height)
+    }
+
+    /// The half whose next bit is `side`.
+    fn half(self, side: usize) -> Self {
+        let (mut last, depth) = (self.last, self.depth());
+        if side == 0 {
+            last[depth / 8] &= !(0x80 >> (depth % 8));
+        }
+        Self {
+            last,
+            height: self.height - 1,
+        }
+    }
+}
+
+impl Growth {
+    /// Makes a subtree of the ordered `pseudonyms` at `place`, and returns its root.
+    fn build(&mut self, site: u16, place: Place, pseudonyms: &[Pseudonym]) -> Hash {
         if pseudonyms.len() > BUCKET_PSEUDONYMS {
-            return Self::fork(
-                split(pseudonyms, depth).map(|half| Self::new(site, half, depth + 1)),
-            );
+            let halves = split(pseudonyms, place.depth());
+            let roots = [0, 1].map(|side| self.build(site, place.half(side), halves[side]));
+            return self.fork(place, roots);
         }
-        let hash = subtree(site, pseudonyms, depth);
-        Arc::new(Self {
-            hash,
-            len: pseudonyms.len(),
-            below: Below::Bucket(pseudonyms.into()),
-        })
+        self.nodes.push((place, Node::Bucket(pseudonyms.into())));
+        subtree(site, pseudonyms, place.depth())
     }
 
-    fn fork(halves: [Arc<Self>; 2]) -> Arc<Self> {
-        let [zeros, ones] = &halves;
-        let (hash, len) = (node_hash(zeros.hash, ones.hash), zeros.len + ones.len);
-        Arc::new(Self {
-            hash,
-            len,
-            below: Below::Fork(halves),
-        })
-    }
-
-    /// Copies only the paths that the ordered pseudonyms `added` take.
-    fn with(self: &Arc<Self>, site: u16, added: &[Pseudonym], depth: usize) -> Arc<Self> {
-        match &self.below {
-            _ if added.is_empty() => Arc::clone(self),
-            Below::Bucket(pseudonyms) => {
-                Self::new(site, &ordered([pseudonyms, added].concat()), depth)
-            }
-            Below::Fork(halves) => {
-                let added = split(added, depth);
-                Self::fork([0, 1].map(|side| halves[side].with(site, added[side], depth + 1)))
-            }
-        }
+    fn fork(&mut self, place: Place, roots: [Hash; 2]) -> Hash {
+        self.nodes.push((place, Node::Fork(roots)));
+        node_hash(roots[0], roots[1])
     }
 }
 
@@ -263,10 +342,7 @@ mod tests {
         }
         assert_eq!((roster.root(), roster.len()), (expected, 300));
         assert_eq!(expected, subtree(7, &ordered(pseudonyms.clone()), 0));
-        assert_eq!(
-            roster.iter().copied().collect::<Vec<_>>(),
-            ordered(pseudonyms)
-        );
+        assert_eq!(roster.iter().collect::<Vec<_>>(), ordered(pseudonyms));
         let stored: Roster = postcard::from_bytes(&postcard::to_stdvec(&roster).unwrap()).unwrap();
         assert_eq!(stored.root(), expected);
     }

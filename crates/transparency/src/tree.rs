@@ -4,24 +4,25 @@
 //! tree.
 
 use std::fmt;
-use std::sync::Arc;
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
+use tamsin_tables::{List, tables};
 use tlog_tiles::HashReader;
 
 use crate::hash::{Hash, node_hash};
-use crate::spool::{Shelf, Spool, read_list};
 
-/// A log's tree: 64 bytes a leaf, in memory or on a shelf, any root or proof in logarithmic time,
+/// A log's tree: 64 bytes a leaf, in memory or in a database, any root or proof in logarithmic time,
 /// and cheap to clone.
 ///
 /// Asking about a size that the tree has not reached is the caller's bug, and panics.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Tree {
     len: u64,
     /// The roots of all full subtrees, in the order in which they filled up.
-    hashes: Spool<Hash>,
+    hashes: List<Hash>,
 }
+
+tables!(Tree: hashes);
 
 /// The way from a leaf up to a root, for trees whose size nobody signs. An inclusion proof would
 /// have to state that size, and could state others just as well.
@@ -53,11 +54,6 @@ impl Tree {
             self.hashes.push(hash.into());
         }
         self.len += 1;
-    }
-
-    /// See [`Spool::shelve`].
-    pub fn shelve(&mut self, shelf: &Arc<dyn Shelf>) {
-        self.hashes.shelve(shelf);
     }
 
     fn stored(&self, index: u64) -> Hash {
@@ -189,19 +185,6 @@ impl Eq for Tree {}
 impl fmt::Debug for Tree {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         write!(formatter, "Tree({}, {:?})", self.len, self.root())
-    }
-}
-
-impl Serialize for Tree {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let leaf = |index| self.stored(tlog_tiles::stored_hash_index(0, index as u64));
-        serializer.collect_seq((0..self.len as usize).map(leaf))
-    }
-}
-
-impl<'de> Deserialize<'de> for Tree {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        read_list(deserializer, Self::push, Self::shelve)
     }
 }
 

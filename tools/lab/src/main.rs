@@ -3,6 +3,7 @@
 
 mod bench;
 mod chaos;
+mod history;
 mod program;
 mod simulate;
 
@@ -24,6 +25,7 @@ struct Cli {
 enum Command {
     Bench(bench::Args),
     Chaos(chaos::Args),
+    History(history::Args),
     Simulate(simulate::Args),
 }
 
@@ -32,6 +34,7 @@ fn main() -> ExitCode {
     tamsin_terminal::run(cli.logging, || match cli.command {
         Command::Bench(args) => bench::run(args),
         Command::Chaos(args) => chaos::run(args),
+        Command::History(args) => history::run(args),
         Command::Simulate(args) => simulate::run(args),
     })
 }

@@ -110,7 +110,7 @@ pub(crate) fn qualify(told: &mut Told, ledger: &State, statuses: &[ErasureStatus
     for status in statuses.iter().filter(|status| status.purged_ms.is_some()) {
         let patient: Patients = [status.pseudonym].into_iter().collect();
         let members = || erasures.members(status.pseudonym);
-        let is_member = |id: &Pseudonym| members().any(|(member, _)| member == id);
+        let is_member = |id: &Pseudonym| members().any(|(member, _)| member == *id);
         let has_open_addendum = status.addenda.iter().any(|addendum| {
             addendum.completed_ms.is_none() && addendum.identifiers.iter().any(is_member)
         });
@@ -135,7 +135,7 @@ pub(crate) fn qualify(told: &mut Told, ledger: &State, statuses: &[ErasureStatus
             told.complete -= patient;
         }
         let is_fenced = erasures.is_resolved(status.pseudonym)
-            && members().all(|&(member, _)| erasures.stage(member) >= Some(Stage::Fenced));
+            && members().all(|(member, _)| erasures.stage(member) >= Some(Stage::Fenced));
         if is_growing && !is_fenced {
             told.fenced -= patient;
         }

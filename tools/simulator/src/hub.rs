@@ -3,6 +3,7 @@
 use tamsin_protocol::hub::{Allowance, Hub, LinkId, Output, Settings, Write};
 use tamsin_protocol::{Answer, Entry, LogIndex, Millis, Query, Reply, State, ToHub, ToSite};
 
+use crate::database::Database;
 use crate::env::{Env, Event, Node, Process};
 use crate::ledger::Request;
 use crate::recovery_log::RECEIPT_KEY;
@@ -37,6 +38,7 @@ pub(crate) enum Input {
 pub(crate) struct HubProcess {
     process: Process,
     hub: Hub,
+    database: Option<Database>,
     /// The log index that the read in flight starts after.
     reading: Option<LogIndex>,
     /// The write in flight, and when it began.
@@ -70,6 +72,7 @@ impl HubProcess {
         Self {
             process,
             hub: Hub::new(settings, state, env.clock(process.node)),
+            database: Database::for_seed(env.scenario.seed),
             reading: None,
             writing: None,
             is_slow: false,
@@ -168,6 +171,9 @@ impl HubProcess {
         }
         if let (Node::Hub(hub), true) = (node, !self.hub.is_unmarked_copy()) {
             env.restored[hub] = false;
+        }
+        if let Some(database) = &mut self.database {
+            database.advance(&mut self.hub);
         }
         // Answering a query gives further outputs.
         while let outputs = self.hub.take_outputs()

@@ -12,6 +12,7 @@
 mod charts;
 mod chronology;
 mod completions;
+mod database;
 mod dice;
 mod disk;
 mod disk_faults;

@@ -274,7 +274,7 @@ impl Oracle {
             }
         }
         let erasures = self.ledger.erasures().all().iter();
-        let statuses = Vec::from_iter(erasures.filter_map(|&(id, _)| self.ledger.status(id)));
+        let statuses = Vec::from_iter(erasures.filter_map(|(id, _)| self.ledger.status(id)));
         self.in_ledger = Told::of(statuses.iter());
         let fenced_earlier = statuses
             .iter()

@@ -234,13 +234,8 @@ impl EntryBuilder<'_> {
         let additions: Vec<[u8; 16]> = pseudonyms.iter().map(|pseudonym| pseudonym.0).collect();
         // Every enrolment lengthens the roster, so that a bound on the roster is a bound on the
         // writing.
-        let all_new = additions
-            .iter()
-            .filter(|pseudonym| !roster.contains(pseudonym))
-            .collect::<BTreeSet<_>>()
-            .len();
         let matches =
-            all_new == additions.len().max(1) && roster.root_with(&additions) == commitment.root;
+            !additions.is_empty() && roster.root_with_new(&additions) == Some(commitment.root);
         if !matches || !self.enrolling.insert(site) {
             return Err(Reply::Unavailable(
                 "the commitment does not match the roster".into(),

@@ -53,7 +53,7 @@ pub use recovery::Precautions;
 pub use roster_snapshot::{RosterSnapshot, SiteRoster};
 use settings::GRACE_MS;
 pub use settings::Settings;
-use tamsin_transparency::Shelf;
+use tamsin_tables::tables;
 use vacancy::{Stopping, Vacancy};
 
 use crate::overview::{Keepers, Overview};
@@ -107,6 +107,8 @@ pub struct Hub {
     outputs: Vec<Output>,
 }
 
+tables!(Hub: state);
+
 impl Hub {
     /// A follower that has read the ledger as far as `state`.
     pub fn new(settings: Settings, state: State, now: Millis) -> Self {
@@ -139,11 +141,6 @@ impl Hub {
     /// What the ledger adds up to, as far as this hub has read.
     pub fn state(&self) -> &State {
         &self.state
-    }
-
-    /// See [`State::shelve`].
-    pub fn shelve(&mut self, shelf: &Arc<dyn Shelf>) {
-        self.state.shelve(shelf);
     }
 
     /// Whether this hub believes that it leads.

@@ -294,7 +294,7 @@ impl<'a> Overview<'a> {
             .len()
             .saturating_sub(offset.saturating_sub(open.len())))
             .rev()
-            .map(|place| completed[place] as usize);
+            .map(|place| completed.at(place) as usize);
         let page = pressing
             .chain(finished)
             .take(limit.min(PAGE_MAX) as usize)
@@ -331,7 +331,7 @@ impl<'a> Overview<'a> {
                 let places = (start..completed.len()).take(limit);
                 (
                     start,
-                    places.map(|place| completed[place] as usize).collect(),
+                    places.map(|place| completed.at(place) as usize).collect(),
                 )
             }
             Feed::AddendumOpened | Feed::AddendumComplete => {
@@ -375,7 +375,7 @@ impl<'a> Overview<'a> {
             .erasures()
             .completed_indexes()
             .get(bookmark.place);
-        found.is_some_and(|&found| found as usize == index)
+        found.is_some_and(|found| found as usize == index)
             && self.at(index).1.completed <= bookmark.head.size
     }
 
@@ -428,7 +428,7 @@ impl<'a> Overview<'a> {
             .rev()
             .take(RECENT_MAX);
         let recent: Vec<(u64, Millis)> = latest
-            .map(|&index| {
+            .map(|index| {
                 let (pseudonym, erasure) = self.at(index as usize);
                 let completed_ms = self.state.completed_ms(pseudonym).unwrap_or(0);
                 (
@@ -466,7 +466,7 @@ impl<'a> Overview<'a> {
     }
 
     fn at(&self, index: usize) -> (Pseudonym, Erasure) {
-        self.state.erasures().all()[index]
+        self.state.erasures().all().at(index)
     }
 
     fn status(&self, index: usize) -> ErasureStatus {

@@ -138,7 +138,7 @@ impl Holdings {
                 RosterStatus::Held(confirmed.map(|holding| holding.seal(&self.secret)))
             }
         };
-        let pseudonyms = self.roster.iter().map(|bytes| Pseudonym(*bytes));
+        let pseudonyms = self.roster.iter().map(Pseudonym);
         pseudonyms
             .map(|pseudonym| (pseudonym, status(pseudonym)))
             .collect()

@@ -7,8 +7,8 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+use tamsin_tables::{Map, tables};
 
-use super::paged::Map;
 use crate::Pseudonym;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -19,9 +19,11 @@ pub(super) struct BehindDrafts {
     by_behind: Map<[Pseudonym; 2], ()>,
 }
 
+tables!(BehindDrafts: by_waiting, by_behind);
+
 fn seconds(pairs: &Map<[Pseudonym; 2], ()>, first: Pseudonym) -> impl Iterator<Item = Pseudonym> {
-    let pairs = pairs.starting_at([first, Pseudonym::default()]);
-    pairs.map_while(move |([found, second], ())| (found == first).then_some(second))
+    let pairs = pairs.group([first, Pseudonym::default()], |[first, _]| first);
+    pairs.map(|([_, second], ())| second)
 }
 
 impl BehindDrafts {

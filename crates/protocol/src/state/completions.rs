@@ -266,7 +266,7 @@ impl State {
                 }
                 continue;
             }
-            let members = self.erasures.members(erasure).map(|&(member, _)| member);
+            let members = self.erasures.members(erasure).map(|(member, _)| member);
             self.open_addenda_among(now, erasure, &members.collect_vec());
         }
     }
@@ -327,7 +327,7 @@ impl State {
         }
         let Some(earlier) = self.earlier_completion(erasure) else {
             let mut person = self.erasures.covered_members(erasure);
-            return person.any(|(id, _)| *id == identifier);
+            return person.any(|(id, _)| id == identifier);
         };
         let is_of_earlier_request = other.accepted_ms < own.accepted_ms;
         let receipt = self.earlier_completions.times.get((identifier, Some(site)));
@@ -355,7 +355,7 @@ impl State {
         let times = receipt.zip(self.completed_ms(erasure));
         let mut person = self.erasures.covered_members(erasure);
         times.is_some_and(|(receipt, completed_ms)| receipt.completed_ms <= completed_ms)
-            && person.any(|(member, _)| *member == identifier)
+            && person.any(|(member, _)| member == identifier)
     }
 
     /// The holders that have listed the person of a complete erasure again, after the ledger had lost
@@ -365,7 +365,7 @@ impl State {
         erasure: Pseudonym,
     ) -> Option<Vec<(SiteId, Pseudonym, super::Fence)>> {
         let (completed, mut returned) = (self.erasures.get(erasure)?.completed, Vec::new());
-        for &(identifier, _) in self.erasures.covered_members(erasure) {
+        for (identifier, _) in self.erasures.covered_members(erasure) {
             let attested = self.erasures.attestations(identifier);
             let since = attested.filter_map(|(site, at)| (at > completed).then_some(site));
             for site in since.chain(self.erasures.waiting_for(identifier)) {

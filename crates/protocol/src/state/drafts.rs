@@ -106,10 +106,9 @@ impl State {
         start: Position,
     ) -> impl Iterator<Item = WaitingLink> {
         let filed_at_one = |site| {
-            let keys = self.drafts.starting_at((site, start, Default::default()));
-            keys.map_while(move |((whose, position, ends), ())| {
-                (whose == site).then_some((position, ends))
-            })
+            let first = (site, start, Default::default());
+            let keys = self.drafts.group(first, |(whose, ..)| whose);
+            keys.map(|((_, position, ends), ())| (position, ends))
         };
         let links = sites.map(filed_at_one).kmerge().dedup();
         links.filter_map(|(position, ends)| {

@@ -2,8 +2,8 @@
 
 use imbl::Vector;
 use serde::{Deserialize, Serialize};
+use tamsin_tables::{Map, tables};
 
-use super::paged::Map;
 use crate::{CompletionTimes, Era, Finding, LogIndex, Pseudonym, SiteId, Steps};
 
 /// What the ledger keeps of an [`Account`](crate::Account) besides its request.
@@ -30,6 +30,8 @@ pub(super) struct EarlierCompletions {
     /// The open erasures whose purges this halt has taken back. Their holders are checked at its end.
     pub(super) unchecked_purges: Vector<Pseudonym>,
 }
+
+tables!(EarlierCompletions: times, accounts, unsure, purges);
 
 impl EarlierCompletions {
     /// The unsure sites of a lost completion, as far as the entries `through` a log index show them.

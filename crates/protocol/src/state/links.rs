@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use imbl::{OrdMap, OrdSet, Vector};
+use imbl::{OrdMap, OrdSet};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
+use tamsin_tables::{List, Map, tables};
 
-use super::paged::Map;
 use super::pair::Pair;
 use crate::{
     Author, Evidence, LinkState, ListMark, LogIndex, PairRemark, PatientLink, Position, Pseudonym,
@@ -36,7 +36,7 @@ pub(crate) struct Links {
     /// When a list was last taken back from any pair of an identifier.
     retracted_lists: Map<(Pseudonym, [u8; 4]), Position>,
     /// Those not withdrawn, once from each end, and whether each [joins](Pair::joins) its ends.
-    neighbours: Map<[Pseudonym; 2], bool>,
+    neighbours: Map<[Pseudonym; 2], bool, { 1 << 20 }>,
     /// What each number is to the charts that have ever had it.
     carriers: Map<CarrierKey, Relation>,
     /// Each chart with each number that it has ever had, and with itself.
@@ -44,8 +44,21 @@ pub(crate) struct Links {
     /// Whether any word has been [limited](Remark::Limited).
     has_limited: bool,
     /// Where each changed, oldest first.
-    changes: Vector<(LogIndex, [Pseudonym; 2])>,
+    changes: List<(LogIndex, [Pseudonym; 2])>,
 }
+
+tables!(
+    Links:
+    by_ends,
+    words,
+    remarks,
+    cancelled,
+    retracted_lists,
+    neighbours,
+    carriers,
+    numbers,
+    changes,
+);
 
 fn details(link: PatientLink) -> Details {
     (
@@ -103,7 +116,7 @@ impl Links {
                 false => self.neighbours.remove(way),
             }
         }
-        self.changes.push_back((log_index, ends));
+        self.changes.push((log_index, ends));
     }
 
     pub(super) fn note(
@@ -136,28 +149,27 @@ impl Links {
             self.neighbours.insert([ends[1], ends[0]], true);
         }
         if remark.travels() {
-            self.changes.push_back((log_index, ends));
+            self.changes.push((log_index, ends));
         }
     }
 
     fn remarks(&self, ends: [Pseudonym; 2]) -> impl Iterator<Item = (Remark, LogIndex)> {
-        let remarks = self.remarks.starting_at((ends, Remark::LEAST));
-        remarks.map_while(move |((found, remark), at)| (found == ends).then_some((remark, at)))
+        let remarks = self.remarks.group((ends, Remark::LEAST), |(ends, _)| ends);
+        remarks.map(|((_, remark), at)| (remark, at))
     }
 
     /// The remarks on all the pairs whose lesser end this is.
     pub(super) fn remarks_from(&self, lesser: Pseudonym) -> impl Iterator<Item = PairRemark> {
         let first = ([lesser, Pseudonym::default()], Remark::LEAST);
-        let remarks = self.remarks.starting_at(first);
-        remarks.map_while(move |((ends, remark), _)| {
-            (ends[0] == lesser).then_some(PairRemark { ends, remark })
-        })
+        let remarks = self.remarks.group(first, |([lesser, _], _)| lesser);
+        remarks.map(|((ends, remark), _)| PairRemark { ends, remark })
     }
 
     /// The pairs of the cancelled draft at `position`, each with its list.
     fn cancelled_at(&self, position: Position) -> impl Iterator<Item = ([Pseudonym; 2], [u8; 4])> {
-        let all = self.cancelled.starting_at((position, Default::default()));
-        all.map_while(move |((draft, ends), list)| (draft == position).then_some((ends, list)))
+        let first = (position, Default::default());
+        let all = self.cancelled.group(first, |(draft, _)| draft);
+        all.map(|((_, ends), list)| (ends, list))
     }
 
     /// `link` waits. If another part of its list was a draft and was cancelled, the two drafts have
@@ -207,8 +219,8 @@ impl Links {
     }
 
     fn several_words(&self, ends: [Pseudonym; 2]) -> impl Iterator<Item = PatientLink> {
-        let words = self.words.starting_at((ends, 0));
-        words.map_while(move |((found, _), details)| (found == ends).then(|| link(ends, details)))
+        let words = self.words.group((ends, 0), |(ends, _)| ends);
+        words.map(move |(_, details)| link(ends, details))
     }
 
     pub(crate) fn pair(&self, ends: [Pseudonym; 2]) -> Pair {
@@ -240,14 +252,15 @@ impl Links {
 
     /// Each neighbour, and whether its pair [joins](Pair::joins) the two.
     fn ways(&self, of: Pseudonym) -> impl Iterator<Item = (Pseudonym, bool)> {
-        let ways = self.neighbours.starting_at([of, Pseudonym::default()]);
-        ways.map_while(move |([from, to], joins)| (from == of).then_some((to, joins)))
+        let first = [of, Pseudonym::default()];
+        let ways = self.neighbours.group(first, |[from, _]| from);
+        ways.map(|([_, to], joins)| (to, joins))
     }
 
     /// The pairs that changed at `log_index` or after it. One that changed twice comes twice.
     pub(crate) fn since(&self, log_index: LogIndex) -> impl Iterator<Item = [Pseudonym; 2]> {
         let changes = self.changes.iter().rev();
-        changes.map_while(move |&(changed, ends)| (changed >= log_index).then_some(ends))
+        changes.map_while(move |(changed, ends)| (changed >= log_index).then_some(ends))
     }
 
     /// How often a link has been made, withdrawn or restored.
@@ -257,7 +270,7 @@ impl Links {
 
     /// The pair of each change after the first `count`.
     pub(super) fn changed_after(&self, count: usize) -> impl Iterator<Item = [Pseudonym; 2]> {
-        (count..self.changes.len()).map(|change| self.changes[change].1)
+        (count..self.changes.len()).map(|change| self.changes.at(change).1)
     }
 
     pub(crate) fn graph(&self) -> Graph<'_> {

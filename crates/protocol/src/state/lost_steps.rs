@@ -82,7 +82,7 @@ impl State {
         let Some(account) = account else {
             return Vec::new();
         };
-        let members = self.erasures.members(erasure).map(|&(member, _)| member);
+        let members = self.erasures.members(erasure).map(|(member, _)| member);
         let is_same_person = PersonMark::from_iter(members.clone()) == account.steps.person;
         let is_covered = |&(identifier, site): &(Pseudonym, SiteId)| {
             let completion = self.earlier_completion(identifier);

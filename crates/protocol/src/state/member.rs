@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 
 use ed25519_dalek::VerifyingKey;
 use serde::{Deserialize, Serialize};
-use tamsin_transparency::{Roster, Spool};
+use tamsin_tables::tables;
+use tamsin_transparency::Roster;
 
-use super::timeline::as_of;
+use super::timeline::{Timeline, as_of};
 use crate::trail::{Deposited, TrailMark};
 use crate::{Commitment, Digest, Endorsement, LogIndex, SiteId, Slot};
 
@@ -28,7 +29,7 @@ pub struct Member {
     /// Its place in the newest version.
     pub slot: Slot,
     /// Each log index at which its slot changed, and the contribution in it from then on.
-    pub contributions: Spool<(LogIndex, Option<Digest>)>,
+    pub contributions: Timeline<Option<Digest>>,
     /// How far its audit trail had come when it last said so.
     pub trail: TrailMark,
     /// The [runs](crate::runs) that it has on other machines.
@@ -36,10 +37,12 @@ pub struct Member {
     /// How much of that trail the ledger keeps.
     pub deposited: Deposited,
     /// The log index of each of its deposits, and whether that may have requests to erase.
-    pub(super) deposits: Spool<(LogIndex, bool)>,
+    pub(super) deposits: Timeline<bool>,
     /// Its acceptance of the latest epoch that it has recovered into.
     pub endorsement: Option<Endorsement>,
 }
+
+tables!(Member: roster, contributions, deposits);
 
 impl Member {
     /// The last change to its slot up to `log_index`.

@@ -1,7 +1,8 @@
 //! Who is a site, and who may become one.
 
 use ed25519_dalek::VerifyingKey;
-use tamsin_transparency::{Roster, Spool};
+use tamsin_tables::List;
+use tamsin_transparency::Roster;
 
 use super::{Member, State};
 use crate::governance::{Ballot, Change, OpenProposal, Record};
@@ -77,11 +78,11 @@ impl State {
             has_every_spelling: false,
             commitment: None,
             slot,
-            contributions: Spool::default(),
+            contributions: List::default(),
             trail: Default::default(),
             runs: Default::default(),
             deposited: Default::default(),
-            deposits: Spool::default(),
+            deposits: List::default(),
             endorsement: None,
         });
         SiteId(self.members.len() as u16)

@@ -22,7 +22,6 @@ mod lost_leases;
 mod lost_steps;
 mod member;
 mod membership;
-mod paged;
 mod pair;
 mod persons;
 mod previews;
@@ -42,7 +41,6 @@ mod versions;
 mod waiting_charts;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 pub(crate) use crossing::Crossing;
 use earlier_completions::EarlierCompletions;
@@ -60,13 +58,13 @@ pub(crate) use links::{Carrier, Graph, ends};
 pub(crate) use lost_leases::lease_witnesses;
 use member::Invited;
 pub use member::Member;
-use paged::Map;
 pub(crate) use pair::Pair;
 pub(crate) use reprieves::Allowance;
 use reprieves::Reprieves;
 use serde::{Deserialize, Serialize};
-use tamsin_transparency::{Branch, Hash, Head, Shelf, Spool, Tree, root_of};
-use timeline::as_of;
+use tamsin_tables::{List, Map, tables};
+use tamsin_transparency::{Branch, Hash, Head, Tree, root_of};
+use timeline::{Timeline, as_of};
 use unsure::UnknownLosses;
 use versions::Versions;
 use waiting_charts::SetAside;
@@ -95,7 +93,8 @@ enum Survey {
 
 /// The fold of the ledger. A clone shares almost all of its memory.
 ///
-/// Hubs keep snapshots of it: a change to any field needs a new format number there.
+/// Whatever grows with the patients or the years is a [`Map`] or a [`List`], and is named in its owner's
+/// [`tables!`]. Hubs store it all, so a change to any field needs a new format number there.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct State {
     governance: Governance,
@@ -142,7 +141,7 @@ pub struct State {
     watermark: LogIndex,
     fenced_watermark: LogIndex,
     /// Each log index at which an epoch began, and its number.
-    epochs: Spool<(LogIndex, u32)>,
+    epochs: Timeline<u32>,
     /// During a halt, the sites that it still waits for.
     halt: Option<BTreeSet<SiteId>>,
     /// The survey that a leader has begun, and that whoever leads must finish.
@@ -154,13 +153,29 @@ pub struct State {
     guards: Guards,
     unknown_losses: UnknownLosses,
     tree: Tree,
-    times_ms: Spool<u64>,
+    times_ms: List<u64>,
     /// Each log index at which [`Header::rosters`] changed, and to what.
-    rosters_roots: Spool<(LogIndex, Hash)>,
+    rosters_roots: Timeline<Hash>,
     header: Option<Header>,
     /// The entry that published the newest version, and the way to its name among the facts.
     publication: Option<(Header, Branch)>,
 }
+
+tables!(
+    State:
+    members,
+    erasures,
+    earlier_completions,
+    held_earlier,
+    links,
+    drafts,
+    set_aside,
+    versions,
+    epochs,
+    tree,
+    times_ms,
+    rosters_roots,
+);
 
 impl State {
     /// The state before any entry.
@@ -199,7 +214,7 @@ impl State {
             versions: Versions::default(),
             watermark: 0,
             fenced_watermark: 0,
-            epochs: Spool::default(),
+            epochs: List::default(),
             halt: None,
             survey: None,
             unheard_at: 0,
@@ -207,8 +222,8 @@ impl State {
             guards: Guards::default(),
             unknown_losses: UnknownLosses::default(),
             tree: Tree::default(),
-            times_ms: Spool::default(),
-            rosters_roots: Spool::default(),
+            times_ms: List::default(),
+            rosters_roots: List::default(),
             header: None,
             publication: None,
         };
@@ -283,18 +298,6 @@ impl State {
             .any(|event| self.is_reconfigured_by(event))
         {
             self.configured = self.head();
-        }
-    }
-
-    /// Moves out of memory what grows with every entry, whether or not anybody is erased.
-    pub fn shelve(&mut self, shelf: &Arc<dyn Shelf>) {
-        self.tree.shelve(shelf);
-        self.times_ms.shelve(shelf);
-        self.rosters_roots.shelve(shelf);
-        self.versions.shelve(shelf);
-        for member in &mut self.members {
-            member.contributions.shelve(shelf);
-            member.deposits.shelve(shelf);
         }
     }
 
@@ -516,7 +519,7 @@ impl State {
         ends.into_iter().filter(|&end| {
             self.erasures
                 .get(end)
-                .is_some_and(|&Erasure { position, .. }| {
+                .is_some_and(|Erasure { position, .. }| {
                     let is_news = |seen| {
                         after.is_surely_followed_at(position, seen)
                             && !before.is_surely_followed_at(position, seen)

@@ -5,17 +5,17 @@
 //! Erasures are named here by their indexes in order of acceptance.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use imbl::Vector;
 use serde::{Deserialize, Serialize};
+use tamsin_tables::{List, Map, tables};
 
-use super::paged::Map;
 use crate::LogIndex;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Persons {
     /// Each [`Event::Person`](crate::Event::Person): where it is, and whom it lists.
-    all: Vector<(LogIndex, Vec<u32>)>,
+    all: List<(LogIndex, Arc<[u32]>)>,
     /// Each erasure's person, as an index in `all`.
     of: Map<u32, u32>,
     /// What that was at their completion, for the erasures whose persons have grown since.
@@ -28,6 +28,8 @@ pub(super) struct Persons {
     /// would take an identifier across a link that two absent members may know to be withdrawn.
     unresolved: BTreeSet<usize>,
 }
+
+tables!(Persons: all, of, covered, listings);
 
 impl Persons {
     pub(super) fn doubt(&mut self, index: usize) {
@@ -48,7 +50,7 @@ impl Persons {
             }
         }
         let members = members.iter().map(|&index| index as u32).collect();
-        self.all.push_back((log_index, members));
+        self.all.push((log_index, members));
     }
 
     /// Call this before a complete erasure is resolved again, to keep the person that it had.
@@ -71,7 +73,7 @@ impl Persons {
 
     /// Where the person with this number was written down.
     pub(super) fn written_at(&self, person: u32) -> LogIndex {
-        self.all[person as usize].0
+        self.all.at(person as usize).0
     }
 
     /// Whether any person lists this erasure.
@@ -90,10 +92,9 @@ impl Persons {
     }
 
     fn members_of(&self, person: Option<u32>, index: usize) -> impl Iterator<Item = usize> + Clone {
-        let members = person.map(|person| &self.all[person as usize].1);
-        let alone = members.is_none().then_some(index);
-        let members = members.into_iter().flatten();
-        members.map(|&member| member as usize).chain(alone)
+        let members = person.map(|person| self.all.at(person as usize).1);
+        let count = members.as_ref().map_or(1, |members| members.len());
+        (0..count).map(move |place| members.as_ref().map_or(index, |all| all[place] as usize))
     }
 
     /// The erasures that wait for any of these, themselves among them. Each person is gone through
@@ -101,14 +102,12 @@ impl Persons {
     pub(super) fn dependents(&self, indexes: impl Iterator<Item = usize>) -> BTreeSet<usize> {
         let mut dependents: BTreeSet<usize> = indexes.collect();
         let persons = dependents.iter().flat_map(|&index| {
-            let listings = self.listings.starting_at((index as u32, 0));
-            listings.map_while(move |((listed, person), ())| {
-                (listed as usize == index).then_some(person)
-            })
+            let listings = self.listings.group((index as u32, 0), |(listed, _)| listed);
+            listings.map(|((_, person), ())| person)
         });
         for person in persons.collect::<BTreeSet<u32>>() {
-            let members = self.all[person as usize].1.iter();
-            let members = members.map(|&member| member as usize);
+            let (_, members) = self.all.at(person as usize);
+            let members = members.iter().map(|&member| member as usize);
             dependents.extend(members.filter(|&member| self.number(member) == Some(person)));
         }
         dependents

@@ -153,7 +153,7 @@ impl State {
     pub(super) fn assign_restored(&mut self, now: Moment, count: usize) {
         let all = self.erasures.all();
         let waiting = all.len() - self.erasures.unassigned()..all.len();
-        let pseudonyms = Vec::from_iter(waiting.take(count).map(|index| all[index].0));
+        let pseudonyms = Vec::from_iter(waiting.take(count).map(|index| all.at(index).0));
         self.erasures.assign_some(now.log_index, count);
         self.find_late_holders(now, &pseudonyms);
     }

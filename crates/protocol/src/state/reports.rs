@@ -98,7 +98,7 @@ impl State {
     /// What is left of the person whom the erasure of `pseudonym` belongs to.
     pub fn remainder(&self, pseudonym: Pseudonym) -> Remainder {
         let members = self.erasures.covered_members(pseudonym);
-        let mut members = members.map(|&(member, _)| member);
+        let mut members = members.map(|(member, _)| member);
         let mut remainder = Remainders::new(self).of(members.clone());
         // Its holders may have lost their disks together with the ledger.
         remainder.found |= members.any(|member| self.was_held_earlier(member));
@@ -201,7 +201,7 @@ impl State {
             .into_iter()
             .flat_map(|member| member.roster.iter());
         pseudonyms
-            .map(|bytes| Pseudonym(*bytes))
+            .map(Pseudonym)
             .map(|pseudonym| (pseudonym, self.erasures.listing(site, pseudonym)))
             .collect()
     }

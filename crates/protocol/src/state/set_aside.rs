@@ -23,9 +23,8 @@ impl State {
     /// The identifiers that `site` holds and must not train on, in order.
     pub fn set_aside_at(&self, site: SiteId) -> Vec<Pseudonym> {
         let first = (site, Pseudonym::default());
-        let held = self.set_aside.held.starting_at(first);
-        held.map_while(|((holder, pseudonym), _)| (holder == site).then_some(pseudonym))
-            .collect()
+        let held = self.set_aside.held.group(first, |(holder, _)| holder);
+        held.map(|((_, pseudonym), _)| pseudonym).collect()
     }
 
     /// What the last entry changed of those: true for set aside, and false for taken back.

@@ -37,7 +37,7 @@ impl State {
         let total = if self.is_halted() { start } else { assigned };
         let searched = total.min(start + SEARCHED_MAX);
         let item = |(index, is_held)| {
-            let (pseudonym, erasure): (Pseudonym, Erasure) = all[index];
+            let (pseudonym, erasure): (Pseudonym, Erasure) = all.at(index);
             let is_own = erasure.asked_at == site;
             TrailItem {
                 pseudonym,

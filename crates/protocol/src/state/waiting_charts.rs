@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
+use tamsin_tables::{Map, tables};
 
 use super::behind_drafts::BehindDrafts;
-use super::paged::Map;
 use crate::{LogIndex, Pseudonym, SiteId};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -26,6 +26,8 @@ pub(super) struct SetAside {
     /// identifiers that it is linked to. They are noted only if they may get reprieves.
     pub(super) causes: Vec<(BTreeSet<Pseudonym>, BTreeSet<Pseudonym>)>,
 }
+
+tables!(SetAside: identifiers, held, behind_drafts);
 
 /// One holder's way to the fence.
 #[derive(Clone, Default, Serialize, Deserialize)]

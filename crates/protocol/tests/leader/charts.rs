@@ -319,7 +319,7 @@ fn a_drafted_chart_that_is_asked_for_is_not_made_one_person_with_the_erased_char
     script.check_erasing(10, &[10], &[1, 20]);
     script.call(1, Call::erase([id(20)]));
     let state = script.hub.state();
-    let person = Vec::from_iter(state.erasures().members(id(20)).map(|(member, _)| *member));
+    let person = Vec::from_iter(state.erasures().members(id(20)).map(|(member, _)| member));
     assert!(
         person.contains(&id(2)) && !person.contains(&id(10)),
         "{person:?}"

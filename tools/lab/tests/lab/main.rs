@@ -3,6 +3,7 @@
 
 mod bench;
 mod chaos;
+mod history;
 
 use std::path::{Path, PathBuf};
 use std::process::Command;

@@ -14,13 +14,13 @@ impl Erasures {
         restored: bool,
     ) {
         if let Some(index) = self.indexes.get(request.pseudonym) {
-            self.changes.push_back(index);
+            self.changes.push(index);
             return self.accept_again(log_index, index as usize, request);
         }
         let index = self.all.len();
         self.indexes.insert(
             request.pseudonym,
-            u32::try_from(index).expect("memory runs out long before indexes"),
+            u32::try_from(index).expect("there are fewer than four billion erasures"),
         );
         let erasure = Erasure {
             taken_at,
@@ -41,7 +41,7 @@ impl Erasures {
         };
         self.all.push((request.pseudonym, erasure));
         self.note_asker(index);
-        self.changes.push_back(index as u32);
+        self.changes.push(index as u32);
         self.set_open(log_index, index);
         if request.linked {
             self.doubt_person(index);
@@ -49,7 +49,7 @@ impl Erasures {
     }
 
     fn note_asker(&mut self, index: usize) {
-        let asked = self.asked_by.entry(self.all[index].1.asked_at);
+        let asked = self.asked_by.entry(self.all.at(index).1.asked_at);
         asked.or_default().insert(index as u32, ());
     }
 
@@ -57,7 +57,7 @@ impl Erasures {
     fn accept_again(&mut self, log_index: LogIndex, index: usize, request: ErasureRequest) {
         self.open_by_age.remove(&self.age(index));
         self.aging.remove(&self.age(index));
-        let erasure = &mut self.all[index].1;
+        let erasure = &mut self.all.at_mut(index).1;
         // Only earlier releases wrote an earlier time here, and what they then reported must stand.
         erasure.accepted_ms = request.accepted_ms.min(erasure.accepted_ms);
         let is_newly_asked = request.asked && !std::mem::replace(&mut erasure.asked, true);
@@ -65,7 +65,7 @@ impl Erasures {
             self.open_linked.remove(&index);
             self.set_open(log_index, index);
         } else if is_newly_asked {
-            self.completed.push_back(index as u32);
+            self.completed.push(index as u32);
         }
     }
 
@@ -82,16 +82,16 @@ impl Erasures {
         } = *account;
         let index = self.index_of(request.pseudonym);
         let is_rival = !self.request(index).is_same_as(request);
-        if self.all[index].1.completed != 0 {
-            let outcome = &mut self.all[index].1.outcome;
+        if self.all.at(index).1.completed != 0 {
+            let outcome = &mut self.all.at_mut(index).1.outcome;
             *outcome = account.ending.map(|(_, found)| found).or(*outcome);
-            self.completions.push_back(index as u32);
+            self.completions.push(index as u32);
         }
         if !is_rival {
             return false;
         }
         let age = self.age(index);
-        let erasure = &mut self.all[index].1;
+        let erasure = &mut self.all.at_mut(index).1;
         erasure.accepted_ms = request.accepted_ms;
         erasure.asked_at = request.asked_at.unwrap_or(site);
         erasure.requester = origin.map(|origin| origin.requester);
@@ -121,7 +121,7 @@ impl Erasures {
             .iter()
             .flat_map(|&(count, origin)| repeat_n(origin, count));
         for (index, origin) in (0..self.all.len()).rev().zip(origins.rev()) {
-            let erasure = &mut self.all[index].1;
+            let erasure = &mut self.all.at_mut(index).1;
             erasure.requester = origin.map(|origin| origin.requester);
             // One list can name two identifiers of a person. It has then asked for each.
             let is_named_too = erasure.asked && !erasure.restored;
@@ -144,7 +144,7 @@ impl Erasures {
     pub(crate) fn origin(&self, key: impl ErasureKey) -> Option<Origin> {
         let index = key.index_in(self)?;
         Some(Origin {
-            requester: self.all[index as usize].1.requester?,
+            requester: self.all.at(index as usize).1.requester?,
             erased_with: self.causes.get(index),
         })
     }
@@ -167,13 +167,13 @@ impl Erasures {
             return origin.erased_with;
         }
         // Earlier releases did not record it, but accepted a request ahead of those that it took.
-        let accepted_ms = self.all[index].1.accepted_ms;
+        let accepted_ms = self.all.at(index).1.accepted_ms;
         let asked = self.persons.members(index).filter(|&member| {
-            let (_, erasure) = &self.all[member];
+            let (_, erasure) = self.all.at(member);
             erasure.asked && erasure.accepted_ms == accepted_ms
         });
         let first = asked.min().filter(|&first| first != index)?;
-        Some(self.all[first].0)
+        Some(self.all.at(first).0)
     }
 
     /// The request that erases `pseudonym`, if one was accepted.
@@ -182,7 +182,7 @@ impl Erasures {
     }
 
     pub(super) fn request(&self, index: usize) -> ErasureRequest {
-        let (pseudonym, erasure) = self.all[index];
+        let (pseudonym, erasure) = self.all.at(index);
         ErasureRequest {
             pseudonym,
             accepted_ms: erasure.accepted_ms,

@@ -8,7 +8,7 @@ use crate::{Finding, LogIndex, Pseudonym, Stage};
 impl Erasures {
     pub(in crate::state) fn set_outcome(&mut self, erased: Located, outcome: Finding) {
         let index = erased.index as usize;
-        self.all[index].1.outcome.get_or_insert(outcome);
+        self.all.at_mut(index).1.outcome.get_or_insert(outcome);
     }
 
     /// These identifiers have taken a step, which may be the last of their persons. Each person is
@@ -31,14 +31,14 @@ impl Erasures {
                 Some(person) => *verdicts.entry(person).or_insert_with(judge),
                 None => judge(),
             };
-            if is_done && self.all[index].1.completed == 0 {
+            if is_done && self.all.at(index).1.completed == 0 {
                 self.open_set(index).remove(&index);
                 self.open_by_age.remove(&self.age(index));
                 self.aging.remove(&self.age(index));
-                self.all[index].1.completed = log_index;
-                self.completions.push_back(index as u32);
+                self.all.at_mut(index).1.completed = log_index;
+                self.completions.push(index as u32);
                 self.completed
-                    .extend(self.all[index].1.asked.then_some(index as u32));
+                    .extend(self.all.at(index).1.asked.then_some(index as u32));
             }
         }
     }
@@ -54,7 +54,7 @@ impl Erasures {
 
     /// Whether nothing is left to do for this one identifier.
     fn is_done(&self, index: usize) -> bool {
-        let is_fenced = self.all[index].1.fenced != 0
+        let is_fenced = self.all.at(index).1.fenced != 0
             && !self.tainted_slots.contains_key(&index)
             && !self.is_fence_held(index)
             && !self.fence_delays.contains_key(&index);
@@ -68,11 +68,11 @@ impl Erasures {
     pub fn stage(&self, key: impl ErasureKey) -> Option<Stage> {
         let sure = 1..self.lacks_links_since.unwrap_or(LogIndex::MAX);
         let is_fenced = |member: usize| {
-            sure.contains(&self.all[member].1.first_fenced)
+            sure.contains(&self.all.at(member).1.first_fenced)
                 && !self.fence_delays.contains_key(&member)
         };
         let index = key.index_in(self)? as usize;
-        Some(if self.all[index].1.completed != 0 {
+        Some(if self.all.at(index).1.completed != 0 {
             Stage::Complete
         } else if self.persons.members(index).all(is_fenced)
             && self.is_resolved(self.located(index))

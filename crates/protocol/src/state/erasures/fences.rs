@@ -15,7 +15,7 @@ impl Erasures {
                 .expect("each uncleared erasure is counted");
             *slots -= 1;
             if *slots == 0 {
-                self.all[index].1.cleared = log_index;
+                self.all.at_mut(index).1.cleared = log_index;
                 self.unfenced.push_back(index);
             }
         }
@@ -25,7 +25,7 @@ impl Erasures {
         let mut fenced = Vec::new();
         while let Some(index) = self
             .unfenced
-            .pop_front_if(|index| self.all[*index].1.cleared <= watermark)
+            .pop_front_if(|index| self.all.at(*index).1.cleared <= watermark)
         {
             // One that has gained a holder since it was cleared comes by again.
             if self.tainted_slots.get(&index) == Some(&0) {
@@ -48,7 +48,7 @@ impl Erasures {
             held.insert(index);
             return;
         }
-        let (pseudonym, erasure) = &mut self.all[index];
+        let (pseudonym, erasure) = self.all.at_mut(index);
         erasure.fence(log_index);
         self.newly_fenced.push(*pseudonym);
         self.stepped.push(index);
@@ -67,7 +67,7 @@ impl Erasures {
         }
         let members = self.members(pseudonym);
         let unfenced = members.filter(|(_, erasure)| erasure.first_fenced == 0);
-        let unfenced = unfenced.map(|&(member, _)| member);
+        let unfenced = unfenced.map(|(member, _)| member);
         Some(
             unfenced
                 .max_by_key(|&member| member == pseudonym)
@@ -92,7 +92,7 @@ impl Erasures {
             if let Some(delays @ 2..) = self.fence_delays.remove(&index) {
                 self.fence_delays.insert(index, delays - 1);
             } else if index < self.assigned && !self.tainted_slots.contains_key(&index) {
-                let erasure = self.all[index].1;
+                let erasure = self.all.at(index).1;
                 if erasure.fenced < erasure.cleared {
                     self.mark_fenced(log_index, index);
                 }
@@ -124,7 +124,7 @@ impl Erasures {
     pub(super) fn current_fence(&self, index: usize) -> Option<Fence> {
         let Erasure {
             cleared, fenced, ..
-        } = self.all[index].1;
+        } = self.all.at(index).1;
         let stands = fenced != 0 && cleared <= fenced && !self.tainted_slots.contains_key(&index);
         stands.then_some(Fence { cleared, fenced })
     }

@@ -37,7 +37,7 @@ impl Erasures {
             }
         }
         let erasures = self.persons.dependents(gained.into_iter());
-        erasures.iter().map(|&index| self.all[index].0).collect()
+        erasures.iter().map(|&index| self.all.at(index).0).collect()
     }
 
     pub(in crate::state) fn confirm(&mut self, site: SiteId, pseudonym: Pseudonym, seal: Seal) {
@@ -60,13 +60,13 @@ impl Erasures {
     pub(in crate::state) fn assign_some(&mut self, log_index: LogIndex, count: usize) {
         let indexes = self.assigned..self.assigned + count.min(self.unassigned());
         for index in indexes.clone() {
-            let (pseudonym, _) = self.all[index];
+            let (pseudonym, _) = self.all.at(index);
             let holders = Vec::from_iter(by_site(&self.holders, pseudonym).map(|(site, _)| site));
             for &site in &holders {
                 self.add_pending(log_index, site, index);
             }
             if holders.is_empty() {
-                self.all[index].1.cleared = log_index;
+                self.all.at_mut(index).1.cleared = log_index;
                 self.fence_unless_delayed(log_index, index);
             }
         }
@@ -79,7 +79,7 @@ impl Erasures {
     pub(in crate::state) fn sweep(&mut self, erasures_max: usize) {
         let end = self.assigned.min(self.swept + erasures_max);
         for index in std::mem::replace(&mut self.swept, end)..end {
-            let (pseudonym, _) = self.all[index];
+            let (pseudonym, _) = self.all.at(index);
             for (site, _) in Vec::from_iter(by_site(&self.holders, pseudonym)) {
                 self.holders.remove((pseudonym, site));
             }

@@ -3,15 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use imbl::Vector;
 use itertools::Itertools;
+use tamsin_tables::List;
 
 use super::{Age, Erasure, Erasures, Located};
 use crate::{LogIndex, Pseudonym, SiteId};
 
 impl Erasures {
     pub(super) fn set_open(&mut self, log_index: LogIndex, index: usize) {
-        if self.all[index].1.asked {
+        if self.all.at(index).1.asked {
             self.open_by_age.insert(self.age(index), log_index);
             self.aging.insert(self.age(index));
         }
@@ -35,11 +35,11 @@ impl Erasures {
     }
 
     pub(super) fn age(&self, index: usize) -> Age {
-        (self.all[index].1.accepted_ms, index)
+        (self.all.at(index).1.accepted_ms, index)
     }
 
     pub(super) fn open_set(&mut self, index: usize) -> &mut BTreeSet<usize> {
-        match self.all[index].1.asked {
+        match self.all.at(index).1.asked {
             true => &mut self.open,
             false => &mut self.open_linked,
         }
@@ -51,7 +51,7 @@ impl Erasures {
         log_index: LogIndex,
     ) -> impl Iterator<Item = Pseudonym> {
         let open = self.open.union(&self.open_linked);
-        let open = open.map(|&index| self.all[index]);
+        let open = open.map(|&index| self.all.at(index));
         open.map_while(move |(id, erasure)| (erasure.accepted <= log_index).then_some(id))
     }
 
@@ -66,7 +66,7 @@ impl Erasures {
     }
 
     /// The indexes of those complete, in order of completion.
-    pub(crate) fn completed_indexes(&self) -> &Vector<u32> {
+    pub(crate) fn completed_indexes(&self) -> &List<u32> {
         &self.completed
     }
 
@@ -88,17 +88,16 @@ impl Erasures {
         if !had_keepers {
             return;
         }
-        let is_open = |&index: &usize| self.all[index].1.completed == 0;
+        let is_open = |&index: &usize| self.all.at(index).1.completed == 0;
         let may_matter = |index: &usize| is_open(index) || self.persons.is_listed(*index);
         let mut amended = self
             .persons
             .dependents(stepped.into_iter().filter(may_matter));
-        amended.retain(|&index| self.all[index].1.has_taken_a_step());
+        amended.retain(|&index| self.all.at(index).1.has_taken_a_step());
         // A purge also rests on the holders of the person's identifiers that earlier requests erased.
-        let purged = amended
-            .iter()
-            .copied()
-            .filter(|&index| self.all[index].1.purged != 0 && self.persons.number(index).is_some());
+        let purged = amended.iter().copied().filter(|&index| {
+            self.all.at(index).1.purged != 0 && self.persons.number(index).is_some()
+        });
         let persons = purged.unique_by(|&index| self.persons.number(index));
         let members = persons
             .flat_map(|index| self.persons.members(index))
@@ -111,12 +110,13 @@ impl Erasures {
 
     /// The erasures whose requests were accepted or amended after the first `count`.
     pub(in crate::state) fn changed_after(&self, count: usize) -> impl Iterator<Item = Located> {
-        (count..self.changes.len()).map(|change| self.located(self.changes[change] as usize))
+        (count..self.changes.len()).map(|change| self.located(self.changes.at(change) as usize))
     }
 
     /// The identifiers of the completions after the first `count`.
     pub(in crate::state) fn completed_after(&self, count: usize) -> impl Iterator<Item = Located> {
-        (count..self.completions.len()).map(|place| self.located(self.completions[place] as usize))
+        (count..self.completions.len())
+            .map(|place| self.located(self.completions.at(place) as usize))
     }
 
     /// Those of the assigned erasures in a range of indexes that `site` took the request for or is a
@@ -134,16 +134,13 @@ impl Erasures {
             let indexes = rows.map(|(index, ())| index as usize);
             indexes.take_while(move |&index| index < end)
         });
-        let asked = asked.filter(move |&index| self.all[index].1.asked_at == site);
+        let asked = asked.filter(move |&index| self.all.at(index).1.asked_at == site);
         let both = held.merge_join_by(asked, usize::cmp);
         both.map(|found| (found.clone().into_left(), found.has_left()))
     }
 
     /// Those asked for and not complete, in order of acceptance.
-    pub fn open(&self) -> impl ExactSizeIterator<Item = (&Pseudonym, &Erasure)> {
-        self.open
-            .iter()
-            .map(|&index| &self.all[index])
-            .map(|(pseudonym, erasure)| (pseudonym, erasure))
+    pub fn open(&self) -> impl ExactSizeIterator<Item = (Pseudonym, Erasure)> {
+        self.open.iter().map(|&index| self.all.at(index))
     }
 }

@@ -48,13 +48,13 @@ impl Erasures {
     }
 
     pub(super) fn located(&self, index: usize) -> Located {
-        let (pseudonym, index) = (self.all[index].0, index as u32);
+        let (pseudonym, index) = (self.all.at(index).0, index as u32);
         Located { pseudonym, index }
     }
 
     /// The erasure that was found.
-    pub(crate) fn at(&self, erased: Located) -> &Erasure {
-        &self.all[erased.index as usize].1
+    pub(crate) fn at(&self, erased: Located) -> Erasure {
+        self.all.at(erased.index as usize).1
     }
 
     /// The request of the erasure that was found.

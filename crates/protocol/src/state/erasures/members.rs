@@ -13,20 +13,20 @@ impl Erasures {
 
     pub(super) fn doubt_person(&mut self, index: usize) {
         self.persons.doubt(index);
-        let position = self.all[index].1.position;
+        let position = self.all.at(index).1.position;
         self.unresolved_in_order.insert((position, index));
     }
 
     pub(in crate::state) fn resolve(&mut self, log_index: LogIndex, identifiers: &[Pseudonym]) {
         let members: Vec<usize> = identifiers.iter().map(|&id| self.index_of(id)).collect();
         for &index in &members {
-            if self.all[index].1.completed != 0 {
+            if self.all.at(index).1.completed != 0 {
                 self.persons.keep_covered(index);
             }
         }
         self.persons.resolve(log_index, &members);
         for &index in &members {
-            let position = self.all[index].1.position;
+            let position = self.all.at(index).1.position;
             self.unresolved_in_order.remove(&(position, index));
         }
         self.stepped.extend(&members);
@@ -37,7 +37,7 @@ impl Erasures {
     /// ledger lists them; nothing if it was erased alone.
     pub fn person(&self, pseudonym: Pseudonym) -> Option<(LogIndex, Vec<Pseudonym>)> {
         let written_at = self.persons.written_at(self.covered_number(pseudonym)?);
-        let identifiers = self.covered_members(pseudonym).map(|&(member, _)| member);
+        let identifiers = self.covered_members(pseudonym).map(|(member, _)| member);
         Some((written_at, identifiers.collect()))
     }
 
@@ -45,10 +45,10 @@ impl Erasures {
     pub(in crate::state) fn covered_members(
         &self,
         pseudonym: Pseudonym,
-    ) -> impl Iterator<Item = &(Pseudonym, Erasure)> + Clone {
+    ) -> impl Iterator<Item = (Pseudonym, Erasure)> + Clone {
         let index = self.indexes.get(pseudonym).into_iter();
         let members = index.flat_map(|index| self.persons.covered_members(index as usize));
-        members.map(|index| &self.all[index])
+        members.map(|index| self.all.at(index))
     }
 
     /// Tells apart the lists that [`Self::covered_members`] gives.
@@ -74,8 +74,8 @@ impl Erasures {
     pub fn members(
         &self,
         key: impl ErasureKey,
-    ) -> impl Iterator<Item = &(Pseudonym, Erasure)> + Clone {
-        self.member_indexes(key).map(|index| &self.all[index])
+    ) -> impl Iterator<Item = (Pseudonym, Erasure)> + Clone {
+        self.member_indexes(key).map(|index| self.all.at(index))
     }
 
     /// Whether all the person's identifiers and holders are known, but for unknown rosters.
@@ -89,10 +89,10 @@ impl Erasures {
     }
 
     /// The erasure of `pseudonym`, if the leader has yet to follow its links.
-    pub(in crate::state) fn unresolved(&self, pseudonym: Pseudonym) -> Option<&Erasure> {
+    pub(in crate::state) fn unresolved(&self, pseudonym: Pseudonym) -> Option<Erasure> {
         let index = self.indexes.get(pseudonym)? as usize;
         let is_unresolved = self.persons.unresolved().contains(&index);
-        is_unresolved.then(|| &self.all[index].1)
+        is_unresolved.then(|| self.all.at(index).1)
     }
 
     /// The erasures whose links the leader has yet to follow, by position and index, from `start` on.
@@ -103,6 +103,6 @@ impl Erasures {
         start: (Position, usize),
     ) -> impl Iterator<Item = ((Position, usize), Pseudonym, Erasure)> {
         let places = self.unresolved_in_order.range(start..);
-        places.map(|&place| (place, self.all[place.1].0, self.all[place.1].1))
+        places.map(|&place| (place, self.all.at(place.1).0, self.all.at(place.1).1))
     }
 }

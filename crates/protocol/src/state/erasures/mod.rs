@@ -16,12 +16,12 @@ mod rosters;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
-use imbl::{OrdSet, Vector};
+use imbl::OrdSet;
 pub use located::ErasureKey;
 pub(crate) use located::Located;
 use serde::{Deserialize, Serialize};
+use tamsin_tables::{Key, List, Map, Value, tables};
 
-use super::paged::{List, Map};
 use super::persons::Persons;
 use crate::{Finding, LogIndex, Position, Pseudonym, Seal, SiteId, Tag};
 
@@ -95,6 +95,9 @@ impl Erasure {
 /// recovery accepts requests again in the order in which the sites return.
 pub(crate) type Age = (u64, usize);
 
+/// A set of indexes in `Erasures::all`. Every site has two, so each keeps few rows in memory.
+type IndexesOfSite = Map<u32, (), { 1 << 12 }>;
+
 /// The erasures that name one site.
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct PendingErasures {
@@ -102,12 +105,14 @@ struct PendingErasures {
     /// How many there have ever been.
     count: u64,
     /// The indexes of all of those.
-    held: Map<u32, ()>,
+    held: IndexesOfSite,
     /// Those that the site's slot may still owe something to, oldest first.
     uncleared: VecDeque<(LogIndex, usize)>,
     /// The indexes in `Erasures::all` of those that the site has not attested.
     owed: BTreeSet<usize>,
 }
+
+tables!(PendingErasures: held);
 
 /// Every erasure ever accepted, and who holds whom.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -115,7 +120,7 @@ pub struct Erasures {
     /// In order of acceptance.
     all: List<(Pseudonym, Erasure)>,
     /// Where each is in `all`.
-    indexes: Map<Pseudonym, u32>,
+    indexes: Map<Pseudonym, u32, { 1 << 19 }>,
     /// How many of `all` have been assigned to their holders.
     assigned: usize,
     /// The indexes in `all` of those that were asked for, and are not complete.
@@ -125,9 +130,9 @@ pub struct Erasures {
     /// The indexes of the incomplete erasures that were not asked for.
     open_linked: BTreeSet<usize>,
     /// The indexes of those that were asked for and are complete, in order of completion.
-    completed: Vector<u32>,
+    completed: List<u32>,
     /// The index of each erasure that became complete or whose addenda changed, oldest first.
-    completions: Vector<u32>,
+    completions: List<u32>,
     /// Those of `open_by_age` that may not have been complete in a lost history. After a recovery,
     /// the others are nearly all, and counting the overdue must not go through them.
     aging: BTreeSet<Age>,
@@ -137,10 +142,10 @@ pub struct Erasures {
     /// The [`Origin::erased_with`] of those that have one.
     causes: Map<u32, Pseudonym>,
     /// The index of each request that was accepted or amended, oldest first.
-    changes: Vector<u32>,
+    changes: List<u32>,
     /// Who may hold whom, and what they last confirmed. A patient's rows mean nothing once the erasure
     /// is assigned, and are then [swept](Self::sweep) away.
-    holders: Map<(Pseudonym, SiteId), Option<Seal>>,
+    holders: Map<(Pseudonym, SiteId), Option<Seal>, { 1 << 20 }>,
     /// How many of `all` have no rows left in `holders`.
     swept: usize,
     /// The holders of each assigned erasure that have yet to retrain. A storm's rows lie side by side
@@ -152,7 +157,7 @@ pub struct Erasures {
     purges: Map<(u32, SiteId), LogIndex>,
     pending: BTreeMap<SiteId, PendingErasures>,
     /// For each site, the indexes of the erasures that it has asked for, in any account of them.
-    asked_by: BTreeMap<SiteId, Map<u32, ()>>,
+    asked_by: BTreeMap<SiteId, IndexesOfSite>,
     /// The sites whose rosters may lack somebody. Each counts as a holder of everyone, so nothing
     /// completes.
     unknown_rosters: BTreeSet<SiteId>,
@@ -186,6 +191,24 @@ pub struct Erasures {
     pub(in crate::state) judges_in_steps: bool,
 }
 
+tables!(
+    Erasures:
+    all,
+    indexes,
+    completed,
+    completions,
+    persons,
+    causes,
+    changes,
+    holders,
+    debtors,
+    attestations,
+    purges,
+    pending,
+    asked_by,
+    earlier_fences,
+);
+
 impl Erasures {
     pub(crate) fn index_of(&self, pseudonym: Pseudonym) -> usize {
         self.indexes
@@ -194,8 +217,9 @@ impl Erasures {
     }
 
     /// The erasure of `key`, if one was accepted.
-    pub fn get(&self, key: impl ErasureKey) -> Option<&Erasure> {
-        key.index_in(self).map(|index| &self.all[index as usize].1)
+    pub fn get(&self, key: impl ErasureKey) -> Option<Erasure> {
+        key.index_in(self)
+            .map(|index| self.all.at(index as usize).1)
     }
 
     /// All of them, in order of acceptance.
@@ -212,10 +236,10 @@ impl Erasures {
 }
 
 /// Every site's entry for `key`.
-fn by_site<K: Ord + Copy, V: Copy>(
-    map: &Map<(K, SiteId), V>,
+fn by_site<K: Key, V: Value, const KEPT: usize>(
+    map: &Map<(K, SiteId), V, KEPT>,
     key: K,
 ) -> impl Iterator<Item = (SiteId, V)> {
-    let entries = map.starting_at((key, SiteId(0)));
-    entries.map_while(move |((found, site), value)| (found == key).then_some((site, value)))
+    let entries = map.group((key, SiteId(0)), |(key, _)| key);
+    entries.map(|((_, site), value)| (site, value))
 }

@@ -48,7 +48,7 @@ impl Erasures {
             .filter(|&index| self.is_purged(index));
         let mut verdicts = BTreeMap::new();
         for index in self.persons.dependents(purged) {
-            if self.all[index].1.purged != 0 {
+            if self.all.at(index).1.purged != 0 {
                 continue;
             }
             let judge = || {
@@ -62,7 +62,7 @@ impl Erasures {
                 None => judge(),
             };
             if let Some(last) = verdict {
-                let erasure = &mut self.all[index].1;
+                let erasure = &mut self.all.at_mut(index).1;
                 erasure.purged = last.unwrap_or(erasure.accepted);
                 self.stepped.push(index);
             }
@@ -75,11 +75,11 @@ impl Erasures {
         pseudonym: Pseudonym,
     ) -> Vec<(Pseudonym, SiteId)> {
         let index = self.index_of(pseudonym);
-        let (purged, mut late) = (self.all[index].1.purged, Vec::new());
+        let (purged, mut late) = (self.all.at(index).1.purged, Vec::new());
         for member in self.persons.members(index).take_while(|_| purged != 0) {
             let holders = self.purges(member);
             let since = holders.filter(|(_, at)| at.is_none_or(|at| at > purged));
-            late.extend(since.map(|(site, _)| (self.all[member].0, site)));
+            late.extend(since.map(|(site, _)| (self.all.at(member).0, site)));
         }
         late
     }

@@ -1,0 +1,178 @@
+//! One tree of `lsm-tree`, which is the storage engine of the database fjall.
+//!
+//! The ledger is its write-ahead log, so it needs none of its own. Each commit writes its sorted rows
+//! straight into new files, which count from the moment that the list of files is replaced.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::Path;
+use std::sync::{Arc, Mutex, MutexGuard, mpsc};
+use std::time::Duration;
+
+use lsm_tree::compaction::Leveled;
+use lsm_tree::config::PinningPolicy;
+use lsm_tree::{AbstractTree, AnyIngestion, AnyTree, Cache, Config, SequenceNumberCounter};
+use tamsin_tables::{Batch, Snapshot};
+
+use super::checksums::{self, UncheckedFiles};
+use super::snapshot::{Folder, TreeSnapshot, into_io_error};
+
+/// The cache of blocks. The system's own cache of files lies behind it.
+const CACHE_BYTES: u64 = if cfg!(test) { 0 } else { 384 << 20 };
+/// Each file is synced whole, and the ledger's own syncs may queue behind that.
+const FILE_BYTES: u64 = 32 << 20;
+/// Every read looks into each commit that has not been merged, so a commit waits when there are so many.
+const UNMERGED_COMMITS_MAX: usize = 12;
+/// A start checks whole files for this long, and leaves the rest to the thread that merges.
+const CHECKING_AT_START: Duration = Duration::from_secs(2);
+
+pub(super) struct Engine {
+    shared: Arc<Shared>,
+    /// Wakes the thread that merges, which ends when this is dropped.
+    wake: mpsc::SyncSender<()>,
+}
+
+struct Shared {
+    tree: AnyTree,
+    commits: SequenceNumberCounter,
+    /// The snapshot of the last commit.
+    newest: Mutex<Arc<TreeSnapshot>>,
+    /// Held for each merge.
+    merging: Mutex<()>,
+    /// It comes last, so that it stays locked until the tree has let go of its files.
+    folder: Arc<Folder>,
+}
+
+impl Engine {
+    /// Opens the tree in `path`, if there is one.
+    pub(super) fn open(path: &Path) -> io::Result<Option<Self>> {
+        if !path.try_exists()? {
+            return Ok(None);
+        }
+        let folder = Folder::lock(path)?;
+        checksums::check_list_of_files(path)?;
+        Self::start(folder).map(Some)
+    }
+
+    /// Makes an empty tree in `path`, in place of whatever is there.
+    pub(super) fn create(path: &Path) -> io::Result<Self> {
+        fs::create_dir_all(path)?;
+        let folder = Folder::lock(path)?;
+        for entry in fs::read_dir(path)? {
+            let entry = entry?;
+            match entry.file_type()?.is_dir() {
+                true => fs::remove_dir_all(entry.path())?,
+                false => fs::remove_file(entry.path())?,
+            }
+        }
+        File::open(path)?.sync_all()?;
+        Self::start(folder)
+    }
+
+    fn start(folder: Arc<Folder>) -> io::Result<Self> {
+        let commits = SequenceNumberCounter::default();
+        // Indexes and filters are read in small parts through the cache, or they would fill the memory.
+        // Files stay open, so that no read fails for lack of a descriptor.
+        let tree = Config::new(folder.path(), commits.clone(), Default::default())
+            .use_cache(Arc::new(Cache::with_capacity_bytes(CACHE_BYTES)))
+            .use_descriptor_table(None)
+            .index_block_partitioning_policy(PinningPolicy::all(true))
+            .filter_block_partitioning_policy(PinningPolicy::all(true))
+            .open()
+            .map_err(into_io_error)?;
+        commits.set(tree.get_highest_seqno().map_or(1, |last| last + 1));
+        let newest = TreeSnapshot::new(&tree, &folder);
+        let mut unchecked = UncheckedFiles::of(&newest)?;
+        unchecked.check_for(CHECKING_AT_START)?;
+        let shared = Arc::new(Shared {
+            tree,
+            commits,
+            newest: Mutex::new(newest),
+            merging: Mutex::default(),
+            folder,
+        });
+        let (wake, woken) = mpsc::sync_channel(1);
+        let upkeep = Arc::clone(&shared);
+        std::thread::Builder::new()
+            .name("merging".into())
+            .spawn(move || upkeep.keep_up(&woken, unchecked))?;
+        Ok(Self { shared, wake })
+    }
+
+    /// The rows of the last commit.
+    pub(super) fn snapshot(&self) -> Arc<dyn Snapshot> {
+        locked(&self.shared.newest).clone()
+    }
+
+    /// Commits all the rows that `write` puts, or none.
+    pub(super) fn commit(
+        &self,
+        write: impl FnOnce(&mut dyn Batch) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let Shared {
+            tree,
+            newest,
+            folder,
+            ..
+        } = &*self.shared;
+        while tree.l0_run_count() >= UNMERGED_COMMITS_MAX && self.shared.merge()? {}
+        let mut batch = NewFiles(tree.ingestion().map_err(into_io_error)?);
+        write(&mut batch)?;
+        let mut newest = locked(newest);
+        batch.0.finish().map_err(into_io_error)?;
+        *newest = TreeSnapshot::new(tree, folder);
+        _ = self.wake.try_send(());
+        Ok(())
+    }
+}
+
+impl Shared {
+    fn keep_up(&self, woken: &mpsc::Receiver<()>, mut unchecked: UncheckedFiles) {
+        loop {
+            let has_merged = self.merge().unwrap_or_else(|error| {
+                tracing::warn!(%error, "cannot merge the files of this hub's database");
+                false
+            });
+            let has_checked = unchecked.check_next();
+            let has_checked = has_checked.unwrap_or_else(|error| self.folder.give_up(error));
+            let is_wanted = match has_merged || has_checked {
+                true => woken.try_recv() != Err(mpsc::TryRecvError::Disconnected),
+                false => woken.recv().is_ok(),
+            };
+            if !is_wanted {
+                return;
+            }
+        }
+    }
+
+    /// Merges some files, and says whether any were due.
+    fn merge(&self) -> io::Result<bool> {
+        let _merging = locked(&self.merging);
+        let before = self.tree.current_version().id();
+        let strategy = Leveled::default().with_table_target_size(FILE_BYTES);
+        // Snapshots hold on to their files, so a merge need not keep any replaced row for them.
+        match self.tree.compact(Arc::new(strategy), self.commits.get()) {
+            Ok(()) => {}
+            Err(lsm_tree::Error::Io(error)) => return Err(error),
+            Err(damage) => self.folder.give_up(into_io_error(damage)),
+        }
+        locked(&self.newest).use_files_of(&self.tree);
+        Ok(self.tree.current_version().id() != before)
+    }
+}
+
+fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic ends the process")
+}
+
+struct NewFiles<'a>(AnyIngestion<'a>);
+
+impl Batch for NewFiles<'_> {
+    fn put(&mut self, key: &[u8], value: Option<&[u8]>) -> io::Result<()> {
+        let written = match value {
+            Some(value) => self.0.write(key, value),
+            None => self.0.write_tombstone(key),
+        };
+        written.map_err(into_io_error)
+    }
+}

@@ -1,0 +1,28 @@
+//! Ordered tables whose rows can lie in a database, for whatever grows with the years.
+//!
+//! A [`Map`] or a [`List`] that is never saved is an ordinary collection, and does no I/O. A hub
+//! saves all the tables of its state together, in three steps of which only the second is slow:
+//!
+//! 1. [`freeze`] sets the changed rows apart. The state goes on changing, and a clone of it goes to
+//!    another thread.
+//! 2. That thread calls [`write`], commits the batch, and calls [`attach`] with a new [`Snapshot`].
+//! 3. The state [adopts](adopt) the saved rows from the clone, and forgets the frozen ones.
+//!
+//! A clone reads from the snapshot that it was made with, so later saves never change its answers.
+
+mod encoding;
+mod list;
+mod map;
+mod memory;
+mod saved;
+mod saving;
+#[cfg(test)]
+mod tests;
+
+pub use encoding::{Key, Value};
+pub use list::List;
+pub use map::Map;
+pub use memory::MemoryDatabase;
+pub use saving::{
+    Batch, RawRow, Snapshot, Table, TableId, Tables, adopt, attach, freeze, unsaved_rows, write,
+};

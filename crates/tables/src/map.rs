@@ -1,0 +1,210 @@
+//! An ordered map in three layers: the newest changes, those being saved, and the saved rows.
+
+use std::any::Any;
+use std::borrow::Cow;
+use std::io;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::encoding::{encode_key, encode_value};
+use crate::saved::{Changes, Saved};
+use crate::{Batch, Key, Snapshot, Table, TableId, Tables, Value};
+
+/// An ordered map. Of its saved rows, the last `KEPT` stay in memory too.
+///
+/// A clone costs nothing. The next change while it lives copies the rows that are not saved.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(bound = "K: Key, V: Value")]
+pub struct Map<K, V, const KEPT: usize = { 1 << 17 }> {
+    id: Option<TableId>,
+    unsaved: Arc<Changes<K, V>>,
+    #[serde(skip)]
+    frozen: Option<Arc<Changes<K, V>>>,
+    #[serde(skip)]
+    saved: Option<Arc<Saved<K, V>>>,
+}
+
+impl<K, V, const KEPT: usize> Default for Map<K, V, KEPT> {
+    fn default() -> Self {
+        Self {
+            id: None,
+            unsaved: Arc::default(),
+            frozen: None,
+            saved: None,
+        }
+    }
+}
+
+impl<K: Key, V: Value, const KEPT: usize> Map<K, V, KEPT> {
+    /// The value of `key`.
+    #[inline]
+    pub fn get(&self, key: K) -> Option<V> {
+        self.find(key).map(Cow::into_owned)
+    }
+
+    /// The same, without copying a value that is in memory.
+    #[inline]
+    pub fn find(&self, key: K) -> Option<Cow<'_, V>> {
+        let change = self.unsaved.get(&key).or_else(|| self.frozen_change(key));
+        match change {
+            Some(value) => value.as_ref().map(Cow::Borrowed),
+            None => self.saved()?.get(key),
+        }
+    }
+
+    /// The value of `key`, to be changed.
+    pub(crate) fn get_mut(&mut self, key: K) -> Option<&mut V> {
+        if !self.unsaved.contains_key(&key) {
+            self.insert(key, self.get(key)?);
+        }
+        Arc::make_mut(&mut self.unsaved).get_mut(&key)?.as_mut()
+    }
+
+    /// Sets the value of `key`.
+    pub fn insert(&mut self, key: K, value: V) {
+        Arc::make_mut(&mut self.unsaved).insert(key, Some(value));
+    }
+
+    /// Removes the row of `key`, if there is one.
+    pub fn remove(&mut self, key: K) {
+        let is_only_here = self.frozen_change(key).is_none()
+            && self.saved().is_none_or(|saved| saved.surely_lacks(key));
+        let unsaved = Arc::make_mut(&mut self.unsaved);
+        match is_only_here {
+            true => unsaved.remove(&key),
+            false => unsaved.insert(key, None),
+        };
+    }
+
+    /// The rows from `least` on, in order.
+    ///
+    /// To find the next row it passes over all that were lately removed. So prefer [`Self::group`]
+    /// in a table that loses rows.
+    #[inline]
+    pub fn starting_at(&self, least: K) -> impl Iterator<Item = (K, V)> {
+        self.group(least, |_| ())
+    }
+
+    /// The rows from `least` on whose keys begin as `least` does, in order. `prefix_of` must give the
+    /// first fields of a key, as in `holders.group((patient, SiteId(0)), |key| key.0)`.
+    #[inline]
+    pub fn group<P: PartialEq + Serialize>(
+        &self,
+        least: K,
+        prefix_of: impl Fn(K) -> P,
+    ) -> impl Iterator<Item = (K, V)> {
+        let prefix = prefix_of(least);
+        let mut unsaved = self.unsaved.range(least..);
+        let mut frozen = self.frozen.as_ref().map(|frozen| frozen.range(least..));
+        let mut saved = self.saved().map(|saved| saved.starting_at(least, &prefix));
+        let mut next_unsaved = unsaved.next();
+        let mut next_frozen = frozen.as_mut().and_then(Iterator::next);
+        let mut next_saved = saved.as_mut().and_then(Iterator::next);
+        std::iter::from_fn(move || {
+            loop {
+                let changed = lesser(
+                    next_unsaved.map(|(key, _)| key),
+                    next_frozen.map(|(key, _)| key),
+                );
+                let key = *lesser(changed, next_saved.as_ref().map(|(key, _)| key))?;
+                if prefix_of(key) != prefix {
+                    return None;
+                }
+                // Each layer overrules the one before it.
+                let mut value = None;
+                if let Some((_, found)) = next_saved.take_if(|(found, _)| *found == key) {
+                    (value, next_saved) = (Some(found), saved.as_mut().and_then(Iterator::next));
+                }
+                if let Some((_, found)) = next_frozen.filter(|(found, _)| **found == key) {
+                    (value, next_frozen) =
+                        (found.clone(), frozen.as_mut().and_then(Iterator::next));
+                }
+                if let Some((_, found)) = next_unsaved.filter(|(found, _)| **found == key) {
+                    (value, next_unsaved) = (found.clone(), unsaved.next());
+                }
+                if let Some(value) = value {
+                    return Some((key, value));
+                }
+            }
+        })
+    }
+
+    #[inline]
+    fn frozen_change(&self, key: K) -> Option<&Option<V>> {
+        self.frozen.as_ref()?.get(&key)
+    }
+
+    #[inline]
+    fn saved(&self) -> Option<&Saved<K, V>> {
+        assert!(
+            self.saved.is_some() || self.id.is_none() || self.frozen.is_some(),
+            "a table that was deserialized must be attached to its database"
+        );
+        self.saved.as_deref()
+    }
+}
+
+#[inline]
+fn lesser<T: Ord>(one: Option<T>, other: Option<T>) -> Option<T> {
+    match (one, other) {
+        (Some(one), Some(other)) => Some(one.min(other)),
+        (one, other) => one.or(other),
+    }
+}
+
+impl<K: Key, V: Value, const KEPT: usize> Table for Map<K, V, KEPT> {
+    fn id(&self) -> Option<TableId> {
+        self.id
+    }
+
+    fn unsaved_rows(&self) -> usize {
+        self.unsaved.len()
+    }
+
+    fn freeze(&mut self, last_id: &mut TableId) {
+        self.id.get_or_insert_with(|| {
+            *last_id += 1;
+            *last_id
+        });
+        let unsaved = std::mem::take(&mut self.unsaved);
+        match &mut self.frozen {
+            Some(frozen) => Arc::make_mut(frozen).extend(Arc::unwrap_or_clone(unsaved)),
+            None => self.frozen = Some(unsaved),
+        }
+    }
+
+    fn write(&self, batch: &mut dyn Batch) -> io::Result<()> {
+        let frozen = self.id.zip(self.frozen.as_ref());
+        let (id, frozen) = frozen.expect("a table is frozen before it is written");
+        frozen.iter().try_for_each(|(key, value)| {
+            let value = value.as_ref().map(encode_value);
+            batch.put(&encode_key(id, key), value.as_deref())
+        })
+    }
+
+    fn attach(&mut self, snapshot: &Arc<dyn Snapshot>) -> io::Result<()> {
+        // An earlier release may not have listed this table, and then saved its rows with its owner.
+        let Some(id) = self.id else { return Ok(()) };
+        let earlier = self.saved.as_deref().zip(self.frozen.as_deref());
+        self.saved = Some(Arc::new(Saved::new(id, snapshot, KEPT, earlier)?));
+        self.frozen = None;
+        Ok(())
+    }
+
+    fn adopt(&mut self, clone: &dyn Any) {
+        let clone: &Self = clone.downcast_ref().expect("one number names one table");
+        assert!(clone.frozen.is_none(), "the clone has not been attached");
+        (self.frozen, self.saved) = (None, clone.saved.clone());
+    }
+
+    fn as_any(&self) -> &dyn Any {
+        self
+    }
+}
+
+impl<K: Key, V: Value, const KEPT: usize> Tables for Map<K, V, KEPT> {
+    fn list_tables<'a>(&'a mut self, found: &mut Vec<&'a mut dyn Table>) {
+        found.push(self);
+    }
+}

@@ -1,0 +1,187 @@
+//! The rows of one table in one snapshot of the database.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use itertools::{EitherOrBoth, Itertools};
+use serde::Serialize;
+
+use crate::encoding::{decode_row, decode_value, encode_key};
+use crate::{Key, Snapshot, TableId, Value};
+
+/// The new value of each row that has changed, or nothing for one that was removed.
+pub(crate) type Changes<K, V> = BTreeMap<K, Option<V>>;
+
+pub(crate) struct Saved<K, V> {
+    table: TableId,
+    snapshot: Arc<dyn Snapshot>,
+    tail: Arc<Tail<K, V>>,
+    /// What the database has answered lately. The rules ask for one row many times in a step.
+    recent: Mutex<BTreeMap<K, Option<V>>>,
+    recent_max: usize,
+}
+
+/// A copy in memory of the last rows of a table. Those are all the rows of a small table, and the
+/// busy ones of a table that is ordered by time.
+struct Tail<K, V> {
+    rows: Vec<(K, V)>,
+    /// The greatest key that may be in the database and not in `rows`.
+    floor: Option<K>,
+}
+
+impl<K: Key, V: Value> Tail<K, V> {
+    fn read(snapshot: &dyn Snapshot, table: TableId, kept: usize) -> io::Result<Self> {
+        let prefix = encode_key(table, &());
+        let last = snapshot.scan(&prefix, &prefix).rev().take(kept + 1);
+        let mut rows: Vec<(K, V)> = last.map(decode_row).try_collect()?;
+        rows.reverse();
+        Ok(Self::last_of(rows, None, kept))
+    }
+
+    fn with(&self, changes: &Changes<K, V>, kept: usize) -> Self {
+        let changes = changes.iter().filter(|&(&key, _)| self.covers(key));
+        let both = (self.rows.iter()).merge_join_by(changes, |old, new| old.0.cmp(new.0));
+        let rows = both.filter_map(|row| match row {
+            EitherOrBoth::Left(old) => Some(old.clone()),
+            EitherOrBoth::Right((&key, new)) | EitherOrBoth::Both(_, (&key, new)) => {
+                Some((key, new.clone()?))
+            }
+        });
+        Self::last_of(rows.collect(), self.floor, kept)
+    }
+
+    fn last_of(mut rows: Vec<(K, V)>, floor: Option<K>, kept: usize) -> Self {
+        let last_dropped = rows.drain(..rows.len().saturating_sub(kept)).next_back();
+        let floor = last_dropped.map(|(key, _)| key).or(floor);
+        rows.shrink_to_fit();
+        Self { rows, floor }
+    }
+
+    fn covers(&self, key: K) -> bool {
+        self.floor.is_none_or(|floor| floor < key)
+    }
+
+    fn starting_at(&self, least: K) -> &[(K, V)] {
+        match self.rows.last() {
+            Some((last, _)) if least <= *last => {
+                &self.rows[self.rows.partition_point(|(key, _)| *key < least)..]
+            }
+            _ => &[],
+        }
+    }
+
+    fn get(&self, key: K) -> Option<&V> {
+        let (found, value) = self.starting_at(key).first()?;
+        (*found == key).then_some(value)
+    }
+}
+
+impl<K: Key, V: Value> Saved<K, V> {
+    /// The rows of `table` in `snapshot`, of which the last `kept` stay in memory. If `earlier` is
+    /// given, they are its rows with its changes.
+    pub(crate) fn new(
+        table: TableId,
+        snapshot: &Arc<dyn Snapshot>,
+        kept: usize,
+        earlier: Option<(&Self, &Changes<K, V>)>,
+    ) -> io::Result<Self> {
+        let kept = kept.min(snapshot.kept_rows_max());
+        let tail = earlier.map(|(earlier, changes)| match changes.is_empty() {
+            true => Arc::clone(&earlier.tail),
+            false => Arc::new(earlier.tail.with(changes, kept)),
+        });
+        // A tail that removals have halved is filled up again.
+        let tail = match tail.filter(|tail| tail.floor.is_none() || 2 * tail.rows.len() >= kept) {
+            Some(tail) => tail,
+            None => Arc::new(Tail::read(&**snapshot, table, kept)?),
+        };
+        Ok(Self {
+            table,
+            snapshot: Arc::clone(snapshot),
+            tail,
+            recent: Mutex::default(),
+            recent_max: kept / 4,
+        })
+    }
+
+    #[inline]
+    pub(crate) fn get(&self, key: K) -> Option<Cow<'_, V>> {
+        match self.tail.covers(key) {
+            true => self.tail.get(key).map(Cow::Borrowed),
+            false => self.read(key).map(Cow::Owned),
+        }
+    }
+
+    #[inline(never)]
+    fn read(&self, key: K) -> Option<V> {
+        if let Some(value) = locked(&self.recent).get(&key) {
+            return value.clone();
+        }
+        let bytes = self.snapshot.get(&encode_key(self.table, &key));
+        let value = bytes.and_then(|bytes| bytes.as_deref().map(decode_value).transpose());
+        let value: Option<V> = value.unwrap_or_else(|error| self.snapshot.give_up(error));
+        let mut recent = locked(&self.recent);
+        if recent.len() > self.recent_max {
+            recent.clear();
+        }
+        recent.insert(key, value.clone());
+        value
+    }
+
+    /// Whether memory alone shows that there is no row with this key.
+    pub(crate) fn surely_lacks(&self, key: K) -> bool {
+        self.tail.covers(key) && self.tail.get(key).is_none()
+    }
+
+    /// The rows from `least` on that begin with `prefix`, and perhaps some later ones.
+    #[inline]
+    pub(crate) fn starting_at(&self, least: K, prefix: &impl Serialize) -> SavedRows<'_, K, V> {
+        SavedRows {
+            stored: (!self.tail.covers(least)).then(|| self.scan(least, prefix)),
+            kept: self.tail.starting_at(least).iter(),
+        }
+    }
+
+    /// The rows from `least` on that begin with `prefix` and come before the tail.
+    #[inline(never)]
+    fn scan(&self, least: K, prefix: &impl Serialize) -> Box<dyn Iterator<Item = (K, V)> + '_> {
+        let (least, prefix) = (
+            encode_key(self.table, &least),
+            encode_key(self.table, prefix),
+        );
+        assert!(
+            least.starts_with(&prefix),
+            "a group is named by the first fields of its keys"
+        );
+        let rows = self.snapshot.scan(&least, &prefix).map(decode_row);
+        let rows = rows.map(|row| row.unwrap_or_else(|error| self.snapshot.give_up(error)));
+        Box::new(rows.take_while(|&(key, _)| !self.tail.covers(key)))
+    }
+}
+
+fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// Saved rows in order: first from the database, and then from the tail.
+pub(crate) struct SavedRows<'a, K, V> {
+    stored: Option<Box<dyn Iterator<Item = (K, V)> + 'a>>,
+    kept: std::slice::Iter<'a, (K, V)>,
+}
+
+impl<K: Key, V: Value> Iterator for SavedRows<'_, K, V> {
+    type Item = (K, V);
+
+    #[inline]
+    fn next(&mut self) -> Option<(K, V)> {
+        if let Some(stored) = &mut self.stored {
+            match stored.next() {
+                None => self.stored = None,
+                row => return row,
+            }
+        }
+        self.kept.next().cloned()
+    }
+}

@@ -1,0 +1,159 @@
+//! Measures what years of patients and requests cost a hub.
+//!
+//! It writes a long history straight into the ledger of a lone hub. A real hub process then replays
+//! that, is killed, and starts again. No site runs, so the hub's folder is at last opened in this
+//! process, which checks its answers and times old certificates and a storm.
+
+mod entries;
+mod questions;
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use entries::History;
+pub use questions::Answers;
+use serde::Serialize;
+use tamsin_client::Client;
+use tamsin_ledger::Outcome;
+use tamsin_node::{HubConfig, Node};
+use tamsin_protocol::{Genesis, LogIndex};
+use tamsin_testbed::{Cluster, Spec, Usage, files_below};
+
+const HUB: &str = "hub-1";
+const POLL: Duration = Duration::from_millis(50);
+
+/// The history to write.
+#[derive(Clone, Copy, Serialize)]
+pub struct Shape {
+    /// How many hospitals.
+    pub sites: u16,
+    /// How many identifiers they hold.
+    pub identifiers: u64,
+    /// How many links there are between further identifiers.
+    pub links: u64,
+    /// How many of the held identifiers are erased.
+    pub requests: u64,
+    /// How many requests share their three entries.
+    pub batch: u64,
+    /// How many hospitals sign each fence.
+    pub signers: u16,
+    /// How many more are erased at once at the end.
+    pub storm: u64,
+}
+
+/// What was measured.
+#[derive(Serialize)]
+pub struct Report {
+    /// The history.
+    pub shape: Shape,
+    /// How many entries it has.
+    pub entries: LogIndex,
+    /// The hub's first start, in which it replays them all.
+    pub replay: Start,
+    /// Its start after it was killed.
+    pub restart: Start,
+    /// The size of its ledger.
+    pub ledger_bytes: u64,
+    /// The size of its database.
+    pub database_bytes: u64,
+    /// How long it takes to answer.
+    #[serde(flatten)]
+    pub answers: Answers,
+}
+
+/// One start of the hub, until it is ready.
+#[derive(Serialize)]
+pub struct Start {
+    /// By the clock.
+    pub seconds: f64,
+    /// Over all its threads.
+    pub cpu_seconds: f64,
+    /// The most memory that it had used by the end of each tenth of that time.
+    pub peak_mb: [u64; 10],
+}
+
+/// Writes a history of this `shape` in a temporary folder, and measures the hub of `program` on it.
+pub async fn measure(program: &Path, shape: Shape) -> Result<Report> {
+    ensure!(
+        (shape.requests + shape.storm).max(1) <= shape.identifiers
+            && shape.identifiers.max(shape.links) <= 1_000_000_000,
+        "the identifiers must be at least as many as the requests and the storm together, and neither \
+         they nor the links can be over a billion"
+    );
+    ensure!(shape.batch > 0, "a batch needs at least one request");
+    let spec = Spec {
+        print_logs: false,
+        ..Spec::new(shape.sites.into())
+    };
+    let cluster = Cluster::init(program, spec)?;
+    let Node::Hub(config) = Node::open(&cluster.dir().join(HUB))? else {
+        bail!("{HUB} is not a hub");
+    };
+    let genesis = Genesis {
+        origin: config.trust.origin.clone(),
+        sites: config.trust.sites.clone(),
+        plan: config.plan.clone(),
+        lease_ms: config.lease.as_millis() as u64,
+        approvals: config.trust.terms.approvals,
+    };
+    let history = History { shape, genesis };
+    let entries = write(&config, &history).await?;
+    tracing::info!(entries, "the ledger is written");
+    let replay = start_and_kill(&cluster).await?;
+    tracing::info!(replay.seconds, ?replay.peak_mb, "the hub has replayed it");
+    let restart = start_and_kill(&cluster).await?;
+    let ledger_bytes = bytes_below(&config.ledger.dir);
+    Ok(Report {
+        shape,
+        entries,
+        replay,
+        restart,
+        ledger_bytes,
+        database_bytes: bytes_below(&config.data_dir) - ledger_bytes,
+        answers: questions::ask(&config, &history).await?,
+    })
+}
+
+async fn write(config: &HubConfig, history: &History) -> Result<LogIndex> {
+    let ledger = tamsin_ledger::open(config.ledger.clone()).await?;
+    let mut log_index = 0;
+    for entry in history.entries() {
+        log_index += 1;
+        let outcome = ledger.append(log_index, entry.to_bytes().into()).await?;
+        ensure!(outcome == Outcome::Written, "the ledger was not empty");
+    }
+    Ok(log_index)
+}
+
+async fn start_and_kill(cluster: &Cluster) -> Result<Start> {
+    let (hub, start) = (Client::named(cluster.dir(), HUB)?, Instant::now());
+    cluster.start(HUB)?;
+    let mut samples = Vec::new();
+    let readiness = async {
+        loop {
+            let is_ready = hub.get_bytes("/readyz").await.is_ok();
+            samples.extend(cluster.pid(HUB).and_then(Usage::of_process));
+            if is_ready {
+                return Ok(start.elapsed());
+            }
+            tokio::time::sleep(POLL).await;
+        }
+    };
+    let time = cluster.watching(readiness).await?;
+    cluster.kill(HUB);
+    let last = samples.last().context("cannot read the hub's memory")?;
+    let peak_mb = |tenth: usize| {
+        samples[((tenth + 1) * samples.len()).div_ceil(10) - 1].peak_bytes / 1_000_000
+    };
+    Ok(Start {
+        seconds: time.as_secs_f64(),
+        cpu_seconds: last.cpu_seconds,
+        peak_mb: std::array::from_fn(peak_mb),
+    })
+}
+
+fn bytes_below(folder: &Path) -> u64 {
+    let files = files_below(folder).into_iter().flat_map(std::fs::metadata);
+    files.map(|file| file.len()).sum()
+}
