@@ -78,6 +78,7 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [Whom does an erasure erase?](whom-an-erasure-erases.md) What was shown, and the links that came first. It overturns part of the entry above.
 - [When was an erasure complete, if the ledger has lost that?](when-a-recovered-erasure-was-complete.md) Receipts bring back the times.
 - [Welcoming in turns](welcoming-in-turns.md): why no new leader lasted at 400 hospitals.
+- [How can a site be welcomed without its roster?](welcoming-with-digests.md) Both sides keep digests, which an unheard erasure does not spoil.
 - [How can a version arrive without its bytes?](members-travel-apart.md) Bases go with it, and members are fetched at a pace that builds no queue.
 - [How often should a version be published?](the-pace-of-versions.md) In rounds, on half of the leader's line.
 - [Large persons](large-persons.md): a short call that names many identifiers, and what it cost the leader.

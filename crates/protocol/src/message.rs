@@ -70,6 +70,8 @@ pub enum ToHub {
     Fetch(Fetch),
     /// Answers [`ToSite::Fetch`].
     Pieces(Vec<Piece>),
+    /// Answers [`ToSite::RosterPart`], and asks for the next.
+    RosterPartReceived,
 }
 
 impl ToHub {
@@ -94,7 +96,7 @@ impl ToHub {
             Self::Call(_, Call::Reconfigure(change)) => change.is_by(site, key, origin),
             // Only the ledger knows whose signature an application needs.
             Self::Apply(_) => true,
-            Self::Kept(_) | Self::Ended(_) => true,
+            Self::Kept(_) | Self::Ended(_) | Self::RosterPartReceived => true,
             Self::Holds(_) | Self::Received(_) | Self::Fetch(_) | Self::Pieces(_) => true,
             Self::Ping | Self::Ask { .. } | Self::Renew { .. } | Self::Keys(_) | Self::Call(..) => {
                 true
@@ -122,7 +124,7 @@ pub struct Hello {
     pub witnessed: Option<SignedHead>,
     /// See [`Memory::may_have_forgotten`](crate::site::Memory).
     pub may_have_forgotten: bool,
-    /// The roster that it expects, from what its last session told it.
+    /// The roster that it expects, from what its last session told it or else from its disk.
     pub roster: RosterSummary,
 }
 
@@ -315,6 +317,9 @@ pub enum ToSite {
     Reprieves(Vec<Reprieve>),
     /// The site must make an offer that is clean through this log index.
     ReprievesEnded { through: LogIndex },
+    /// Ahead of a welcome, some of a [`Welcome::roster`] that would be too long. If a patient is listed
+    /// twice, the later listing counts.
+    RosterPart(Vec<(Pseudonym, RosterStatus)>),
 }
 
 impl ToSite {
@@ -350,7 +355,8 @@ pub struct Welcome {
     pub configuration: Option<Arc<SignedConfiguration>>,
     /// The log index of the site's last pending erasure.
     pub last_erasure: LogIndex,
-    /// Every pseudonym that the site has ever enrolled, except those in the `omitted` buckets.
+    /// Every pseudonym that the site has ever enrolled, except those in the `omitted` buckets or in a
+    /// [`ToSite::RosterPart`]. It always has the erasures that the site owes.
     pub roster: Vec<(Pseudonym, RosterStatus)>,
     /// The parts of the roster that are just as the hello expected.
     pub omitted: OmittedBuckets,

@@ -1,134 +1,134 @@
 //! Sending a site only those parts of its roster that are not as it expects.
 //!
-//! Every session begins with the site's whole roster, and after a change of leader all the rosters
-//! would cross the new leader's link at once. So the site divides the roster that it expects into
-//! *buckets*, by pseudonym, and sends a hash of each. The leader leaves out the buckets whose hashes
-//! are right, and the site puts those back. The result is the very list that the leader would have
-//! sent, so a wrong expectation costs bytes and nothing else.
+//! A roster is divided into *buckets* by pseudonym. The ledger and the site each keep a digest of every
+//! bucket, and update it with each change. A hello carries the site's digests. The welcome leaves out
+//! the buckets whose digests are right, and the site fills those in from what it knows. The result is
+//! the very list that the ledger has, so a wrong expectation costs time and nothing else.
+//!
+//! A digest says whether a patient is erased, but not how far that erasure has come. Every welcome
+//! therefore lists the erasures that the site has yet to attest.
 
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::encode;
-use crate::{Pseudonym, RosterStatus};
+use crate::{Pseudonym, RosterStatus, Seal};
 
-/// A listing takes about 60 bytes and a hash takes 8. With this many in a bucket, the hashes are a
-/// thirtieth of the roster, and a storm that changes a tenth of it spoils a third of the buckets.
-const LISTINGS_PER_BUCKET: usize = 4;
+/// Digests are kept for this many buckets, which is 600 patients each on a roster of 2.5 million.
+pub(crate) const BUCKETS_MAX: usize = 4_096;
+/// A hello joins neighbouring buckets until each has about this many patients.
+const PATIENTS_PER_BUCKET: usize = 256;
+/// A small roster has buckets of four patients instead, until it has this many.
+const SMALL_BUCKETS_MAX: usize = 64;
 /// This keeps a hello within what a hub accepts from a site whose admission it has not read yet.
-const BUCKETS_MAX: usize = 1 << 16;
+pub(crate) const UNSURE_MAX: usize = 25_000;
 
-type Listing = (Pseudonym, RosterStatus);
+pub(crate) type Listing = (Pseudonym, RosterStatus);
 
-/// A hash for each bucket of the roster that a site expects. It is empty if the site expects nothing.
+/// Which of `count` buckets has `pseudonym`. The count is a power of two.
+pub(crate) fn bucket_of(Pseudonym([high, low, ..]): Pseudonym, count: usize) -> usize {
+    (usize::from(u16::from_be_bytes([high, low])) * count) >> 16
+}
+
+/// The least pseudonym that belongs in one of `count` buckets.
+pub(crate) fn start_of(bucket: usize, count: usize) -> Pseudonym {
+    let prefix = (bucket << 16) / count;
+    Pseudonym(((prefix as u128) << 112).to_be_bytes())
+}
+
+/// What one listing adds to the digest of its bucket.
+pub(crate) fn fingerprint((pseudonym, status): Listing) -> u64 {
+    let held = match status {
+        RosterStatus::Held(seal) => Some(seal),
+        RosterStatus::Owed | RosterStatus::Purged | RosterStatus::Attested => None,
+    };
+    let mut buffer = [0; size_of::<(Pseudonym, Seal)>() + 2];
+    let bytes = postcard::to_slice(&(pseudonym.0, held), &mut buffer);
+    let hash = blake3::hash(bytes.expect("a seal is no longer encoded than it is in memory"));
+    u64::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index]))
+}
+
+/// For each bucket, the exclusive or of its listings' fingerprints.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct RosterDigests(pub(crate) Vec<u64>);
+
+impl Default for RosterDigests {
+    fn default() -> Self {
+        Self(vec![0; BUCKETS_MAX])
+    }
+}
+
+impl RosterDigests {
+    /// Adds a listing, or takes it out again.
+    pub(crate) fn toggle(&mut self, listing: Listing) {
+        let bucket = bucket_of(listing.0, self.0.len());
+        self.0[bucket] ^= fingerprint(listing);
+    }
+
+    /// The digests of the same roster in fewer buckets.
+    pub(crate) fn joined(&self, count: usize) -> Self {
+        let join = |digests: &[u64]| digests.iter().fold(0, |all, digest| all ^ digest);
+        Self(self.0.chunks(self.0.len() / count).map(join).collect())
+    }
+}
+
+/// The roster that a site expects. The default expects nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RosterSummary(Vec<[u8; 8]>);
+pub struct RosterSummary {
+    /// One for each bucket. They leave out the `unsure` patients.
+    digests: Vec<[u8; 8]>,
+    /// The patients of the loads under way, which the ledger may or may not have taken. The welcome
+    /// lists those that are on the roster. Otherwise, one large load would spoil every bucket.
+    pub(crate) unsure: Vec<Pseudonym>,
+}
 
-/// One bit for each bucket of a [`RosterSummary`], which is set if the welcome leaves that bucket out.
+impl RosterSummary {
+    /// Summarizes a roster of so many `patients`.
+    pub(crate) fn new(digests: &RosterDigests, patients: usize, unsure: Vec<Pseudonym>) -> Self {
+        let small = patients.div_ceil(4).min(SMALL_BUCKETS_MAX);
+        let count = small.max(patients / PATIENTS_PER_BUCKET).min(BUCKETS_MAX);
+        let RosterDigests(digests) = digests.joined(count.next_power_of_two());
+        Self {
+            digests: digests.into_iter().map(u64::to_le_bytes).collect(),
+            unsure,
+        }
+    }
+
+    /// Nothing if there are none, or if no honest site would have sent so many.
+    pub(crate) fn digests(&self) -> Option<RosterDigests> {
+        let digests = self.digests.iter().copied().map(u64::from_le_bytes);
+        let is_possible = digests.len().is_power_of_two() && digests.len() <= BUCKETS_MAX;
+        is_possible.then(|| RosterDigests(digests.collect()))
+    }
+
+    /// Whether the site must fill in `pseudonym` itself, unless the welcome lists it as owed.
+    /// The `unsure` patients must be in order.
+    pub(crate) fn is_omitted(&self, omitted: &OmittedBuckets, pseudonym: Pseudonym) -> bool {
+        omitted.has(bucket_of(pseudonym, self.digests.len()))
+            && self.unsure.binary_search(&pseudonym).is_err()
+    }
+
+    /// Whether every bucket was as expected.
+    pub(crate) fn is_confirmed_by(&self, omitted: &OmittedBuckets) -> bool {
+        (0..self.digests.len().max(1)).all(|bucket| omitted.has(bucket))
+    }
+}
+
+/// One bit for each bucket of a [`RosterSummary`], which is set if that bucket was not sent.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OmittedBuckets(Vec<u8>);
 
-impl RosterSummary {
-    /// Summarizes the roster that a site expects, which is in the order of its pseudonyms.
-    pub fn of(expected: &[Listing]) -> Self {
-        let mut hashes = vec![[0; 8]; bucket_count(expected)];
-        for (number, bucket) in buckets(expected, hashes.len()) {
-            hashes[number] = hash(bucket);
-        }
-        Self(hashes)
-    }
-
-    /// The listings of the true `roster` that must be sent, and the buckets that need not be.
-    pub fn abridge(&self, roster: &[Listing]) -> (Vec<Listing>, OmittedBuckets) {
-        let (mut to_send, mut bits) = (Vec::new(), vec![0; self.0.len().div_ceil(8)]);
-        for (number, bucket) in buckets(roster, self.0.len()) {
-            if self
-                .0
-                .get(number)
-                .is_some_and(|expected| *expected == hash(bucket))
-            {
-                bits[number / 8] |= 1 << (number % 8);
-            } else {
-                to_send.extend_from_slice(bucket);
-            }
-        }
-        (to_send, OmittedBuckets(bits))
-    }
-}
-
 impl OmittedBuckets {
-    /// The whole roster, from the listings that were `sent` and those that the site had `expected`.
-    pub fn restore(&self, mut sent: Vec<Listing>, expected: &[Listing]) -> Vec<Listing> {
-        for (number, bucket) in buckets(expected, bucket_count(expected)) {
-            let bits = self.0.get(number / 8);
-            if bits.is_some_and(|bits| bits & (1 << (number % 8)) != 0) {
-                sent.extend_from_slice(bucket);
-            }
+    pub(crate) fn all(count: usize) -> Self {
+        Self(vec![u8::MAX; count.div_ceil(8)])
+    }
+
+    pub(crate) fn remove(&mut self, bucket: usize) {
+        if let Some(bits) = self.0.get_mut(bucket / 8) {
+            *bits &= !(1 << (bucket % 8));
         }
-        sent.sort_by_key(|&(pseudonym, _)| pseudonym);
-        sent
-    }
-}
-
-fn hash(bucket: &[Listing]) -> [u8; 8] {
-    let hash = blake3::hash(&encode(&bucket));
-    std::array::from_fn(|index| hash.as_bytes()[index])
-}
-
-fn bucket_count(expected: &[Listing]) -> usize {
-    BUCKETS_MAX.min(expected.len().div_ceil(LISTINGS_PER_BUCKET))
-}
-
-/// Those of `count` buckets that are not empty, each with its number.
-fn buckets(roster: &[Listing], count: usize) -> impl Iterator<Item = (usize, &[Listing])> {
-    let number = move |(Pseudonym([a, b, c, d, ..]), _): &Listing| {
-        ((u64::from(u32::from_be_bytes([*a, *b, *c, *d])) * count as u64) >> 32) as usize
-    };
-    roster
-        .chunk_by(move |left, right| number(left) == number(right))
-        .map(move |bucket| (number(&bucket[0]), bucket))
-}
-
-#[cfg(test)]
-mod tests {
-    use std::collections::BTreeMap;
-
-    use proptest::prelude::*;
-
-    use super::*;
-    use crate::Holding;
-
-    fn status() -> impl Strategy<Value = RosterStatus> {
-        let sealed = |secret| RosterStatus::Held(Some(Holding::default().seal(&[secret; 32])));
-        let unsealed = [
-            RosterStatus::Held(None),
-            RosterStatus::Owed,
-            RosterStatus::Attested,
-        ];
-        proptest::sample::select([&unsealed[..], &[sealed(1), sealed(2)]].concat())
     }
 
-    fn listings(roster: &BTreeMap<u8, RosterStatus>) -> Vec<Listing> {
-        let listing = |(&byte, &status)| (Pseudonym([byte; 16]), status);
-        roster.iter().map(listing).collect()
-    }
-
-    proptest! {
-        #[test]
-        fn a_site_ends_with_the_true_roster_whatever_it_expected(
-            mut roster in proptest::collection::btree_map(any::<u8>(), status(), 0..100),
-            changes in proptest::collection::vec((any::<u8>(), proptest::option::of(status())), 0..20),
-        ) {
-            let expected = listings(&roster);
-            for (patient, status) in changes {
-                match status {
-                    Some(status) => roster.insert(patient, status),
-                    None => roster.remove(&patient),
-                };
-            }
-            let truth = listings(&roster);
-            let (sent, omitted) = RosterSummary::of(&expected).abridge(&truth);
-            prop_assert!(expected != truth || sent.is_empty());
-            prop_assert_eq!(omitted.restore(sent, &expected), truth);
-        }
+    fn has(&self, bucket: usize) -> bool {
+        let bits = self.0.get(bucket / 8);
+        bits.is_some_and(|bits| bits & (1 << (bucket % 8)) != 0)
     }
 }

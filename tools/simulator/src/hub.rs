@@ -230,6 +230,12 @@ impl HubProcess {
                 if matches!(message, ToSite::Grant { .. }) {
                     env.oracle.hub_acts();
                 }
+                if matches!(message, ToSite::Welcome(_))
+                    && let Some(site) = env.network.site_at(link)
+                {
+                    let roster = self.hub.state().listings(crate::oracle::site_id(site));
+                    env.oracle.welcomed_with.insert(link, roster);
+                }
                 env.send_to_site(link, message);
             }
             Output::Close(link) => env.close(link),

@@ -106,6 +106,8 @@ pub struct Counts {
     pub misordered_restorations: u64,
     /// Erasures that were purged everywhere before they were complete.
     pub early_purges: u64,
+    /// Welcomes that left out some of the roster, because the site's digests were right.
+    pub short_welcomes: u64,
     /// Sites that stopped cleanly, and heard that the leader knew it.
     pub farewells: u64,
     /// Sites that crashed, and whose next process gave up their lease.
@@ -153,6 +155,7 @@ impl std::ops::AddAssign for Counts {
         self.misordered_drafts += other.misordered_drafts;
         self.misordered_restorations += other.misordered_restorations;
         self.early_purges += other.early_purges;
+        self.short_welcomes += other.short_welcomes;
         self.farewells += other.farewells;
         self.restarts_in_place += other.restarts_in_place;
         self.resignations += other.resignations;

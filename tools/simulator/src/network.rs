@@ -105,6 +105,11 @@ impl Network {
             .all(|&until| until <= now)
     }
 
+    /// The index of the site at one end of `link`.
+    pub fn site_at(&self, link: LinkId) -> Option<usize> {
+        self.links.get(&link).map(|link| link.route.0)
+    }
+
     pub fn is_open(&self, link: LinkId) -> bool {
         self.links.get(&link).is_some_and(|link| !link.closed)
     }

@@ -7,9 +7,10 @@
 use std::collections::BTreeMap;
 
 use tamsin_protocol::governance::{Change, Record, Unsound};
+use tamsin_protocol::hub::LinkId;
 use tamsin_protocol::{
-    Claim, Configuration, Entry, ErasureRequest, ErasureStatus, Event, Genesis, Pseudonym, SiteId,
-    Stage, State,
+    Claim, Configuration, Entry, ErasureRequest, ErasureStatus, Event, Genesis, Pseudonym,
+    RosterStatus, SiteId, Stage, State,
 };
 
 use crate::completions::{self, Completions};
@@ -85,6 +86,8 @@ pub enum Violation {
     AmbiguousName(SiteId),
     #[error("{0} took an honest version for forged: {1}")]
     RefusedVersion(SiteId, &'static str),
+    #[error("{0} took a welcome to show another roster than the ledger had")]
+    WrongRoster(SiteId),
     #[error(transparent)]
     Link(#[from] LinkViolation),
     #[error("the faults are long over, but {0}")]
@@ -157,6 +160,8 @@ impl Told {
 pub(crate) struct Oracle {
     /// The fold of the ledger as it is now.
     pub ledger: State,
+    /// For each welcome on its way, the site's whole roster as the leader had it then.
+    pub welcomed_with: BTreeMap<LinkId, Vec<(Pseudonym, RosterStatus)>>,
     /// What it says of each erasure.
     in_ledger: Told,
     /// The open erasures that it calls fenced because a lost history had fenced them.
@@ -222,6 +227,7 @@ impl Oracle {
     pub fn new(scenario: &Scenario) -> Self {
         Self {
             ledger: State::new(&scenario.genesis()),
+            welcomed_with: BTreeMap::new(),
             in_ledger: Told::default(),
             fenced_earlier: Patients::default(),
             completions: Completions::default(),

@@ -270,7 +270,7 @@ impl SiteProcess {
         env.note(format_args!("{node:?} gets on {link}: {message:?}"));
         if self.greeted_by == Some(link) {
             env.counts.farewells += u64::from(message == ToSite::Farewell);
-            let lost = self.shown_lost_by(&message);
+            let lost = self.check_welcome(env, link, &message);
             self.site.receive(env.clock(node), message, &self.engine);
             if self.site.trouble() != Some(&Trouble::Forked) && self.site.leaving().is_none() {
                 self.shown_lost |= lost;
@@ -284,12 +284,19 @@ impl SiteProcess {
         }
     }
 
-    fn shown_lost_by(&self, message: &ToSite) -> Patients {
+    /// Checks that the site makes the ledger's own roster of a welcome. Returns the patients whose
+    /// records that shows it to have lost.
+    fn check_welcome(&self, env: &mut Env, link: LinkId, message: &ToSite) -> Patients {
         let ToSite::Welcome(welcome) = message else {
             return Patients::default();
         };
-        let (sent, expected) = (welcome.roster.clone(), self.site.expected_roster());
-        let roster = welcome.omitted.restore(sent, expected);
+        let roster = self.site.roster_shown_by(welcome);
+        let truth = env.oracle.welcomed_with.remove(&link);
+        if truth.is_some_and(|truth| truth != roster) {
+            let violation = Violation::WrongRoster(site_id(self.index));
+            env.oracle.violation.get_or_insert(violation);
+        }
+        env.counts.short_welcomes += u64::from(welcome.roster.len() < roster.len());
         let lost = roster.iter().filter(|&&(pseudonym, status)| {
             matches!(status, RosterStatus::Held(Some(_)))
                 && self.engine.holding(pseudonym).is_none()

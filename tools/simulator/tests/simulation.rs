@@ -63,6 +63,7 @@ fn ten_thousand_seeds_keep_every_promise() {
             && counts.intrusions > 1_000,
         "{counts:?}"
     );
+    assert!(counts.short_welcomes > 10_000, "{counts:?}");
     assert!(counts.joint_decisions > 1_000, "{counts:?}");
     assert!(
         counts.fence_holds > 100 && counts.returned_fences > 100,

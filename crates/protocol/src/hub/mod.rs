@@ -32,6 +32,7 @@ mod relay;
 mod reprieves;
 mod restoring;
 mod roster_snapshot;
+mod roster_transfer;
 mod sent_versions;
 mod session;
 mod settings;

@@ -180,7 +180,7 @@ impl Quotas {
     }
 }
 
-/// A welcome lists a site's whole roster, and the leader does nothing else meanwhile. A site that
+/// A welcome may list much of a site's roster, and the leader does nothing else meanwhile. A site that
 /// says hello again and again therefore waits, for about ten times as long as its welcomes took.
 #[derive(Default)]
 pub(super) struct Welcomes {

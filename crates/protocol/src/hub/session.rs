@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use super::output::LinkId;
+use super::roster_transfer::RosterTransfer;
 use super::sent_versions::SentVersions;
 use crate::sealing::KeyringTree;
 use crate::{
@@ -25,6 +26,7 @@ pub(super) struct Session {
     pub(super) incarnation: Incarnation,
     /// Until it is answered.
     pub(super) hello: Option<Hello>,
+    pub(super) roster: RosterTransfer,
     /// The head that it showed.
     pub(super) shown: Option<SignedHead>,
     /// The newest request for a lease that no write has followed yet.
@@ -52,8 +54,9 @@ pub(super) struct Session {
 }
 
 impl Session {
-    pub(super) fn new(link: LinkId, hello: Hello) -> Self {
+    pub(super) fn new(link: LinkId, mut hello: Hello) -> Self {
         Self {
+            roster: RosterTransfer::new(hello.incarnation.site, std::mem::take(&mut hello.roster)),
             link,
             incarnation: hello.incarnation,
             has_unnoted_records: hello.has_unnoted_records,

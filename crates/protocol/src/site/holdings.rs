@@ -7,13 +7,18 @@ use tamsin_transparency::{Hash, Roster};
 use super::expected::{Confirmations, Standing};
 use super::interface::Disk;
 use super::memory::Memory;
-use crate::{Claim, Holding, Pseudonym, RosterStatus, Seal, SiteId};
+use crate::roster_summary::{Listing, RosterDigests};
+use crate::{Claim, Holding, Pseudonym, RosterStatus, RosterSummary, Seal, SiteId};
 
-/// Built afresh from each welcome, because the disk may have been swapped since the last. It is
-/// kept until the next, since records can also be lost while no hub is in reach.
+/// Each welcome sets this against the ledger and the disk again, because either may have changed. It
+/// is kept until the next, since records can also be lost while no hub is in reach.
 pub(super) struct Holdings {
     secret: [u8; 32],
     roster: Roster,
+    /// The digests of the [expected](Self::expected) listings. Nothing until the first welcome.
+    digests: Option<RosterDigests>,
+    /// Whether the last welcome began an ordinary session with a ledger that had lost nothing.
+    pub(super) is_of_whole_ledger: bool,
     /// Pseudonyms that the ledger has told this site are erased.
     erased: BTreeSet<Pseudonym>,
     /// Pending erasures whose retraining is not attested in the ledger yet, each with the most
@@ -42,49 +47,72 @@ pub(super) struct CatchUp {
 }
 
 impl Holdings {
+    /// What a site knows before any welcome.
+    pub(super) fn remembered(site: SiteId, secret: [u8; 32], memory: &Memory) -> Self {
+        let mut this = Self::empty(site, secret);
+        this.digests = None;
+        this.reconcile(
+            None,
+            &[],
+            Vec::new(),
+            Vec::new(),
+            memory,
+            Standing::Diverged,
+        );
+        this
+    }
+
+    pub(super) fn empty(site: SiteId, secret: [u8; 32]) -> Self {
+        let (erased, owed, confirmed, doubted, forfeited) = Default::default();
+        Self {
+            secret,
+            roster: Roster::new(site.0),
+            digests: Some(RosterDigests::default()),
+            is_of_whole_ledger: false,
+            erased,
+            owed,
+            confirmed,
+            doubted,
+            forfeited,
+        }
+    }
+
+    /// Judges patients afresh by the ledger's `listings`, their frames and the `memory`. Those are
+    /// `only` the given ones, or else everyone, for which the holdings must be [empty](Self::empty).
     pub(super) fn reconcile(
-        site: SiteId,
-        secret: [u8; 32],
-        listings: &[(Pseudonym, RosterStatus)],
+        &mut self,
+        only: Option<&BTreeSet<Pseudonym>>,
+        listings: &[Listing],
         disk: Vec<(Pseudonym, Holding)>,
         rivals: Vec<(Pseudonym, Holding)>,
         memory: &Memory,
         ledger: Standing,
-    ) -> (Self, CatchUp) {
+    ) -> CatchUp {
+        let secret = self.secret;
+        for &pseudonym in only.into_iter().flatten() {
+            self.forget(pseudonym);
+        }
         let contested = BTreeSet::from_iter(rivals.iter().map(|&(pseudonym, _)| pseudonym));
         let mut frames = BTreeMap::<Pseudonym, Vec<Holding>>::new();
         for (pseudonym, holding) in disk.into_iter().chain(rivals) {
             let own = frames.entry(pseudonym);
             own.or_insert_with(|| Vec::with_capacity(1)).push(holding);
         }
-        let mut roster = Roster::new(site.0);
-        roster.extend(
-            &listings
-                .iter()
-                .map(|(pseudonym, _)| pseudonym.0)
-                .collect::<Vec<_>>(),
-        );
-        let (erased, owed, confirmed, doubted, forfeited) = Default::default();
-        let mut this = Self {
-            secret,
-            roster,
-            erased,
-            owed,
-            confirmed,
-            doubted,
-            forfeited,
-        };
+        let listed = listings.iter().map(|(pseudonym, _)| pseudonym.0);
+        let new = Vec::from_iter(listed.filter(|pseudonym| !self.roster.contains(pseudonym)));
+        self.roster.extend(&new);
         let mut catch_up = CatchUp::default();
         let mut in_ledger = BTreeMap::new();
         for &(pseudonym, listing) in listings {
+            self.toggle(Some((pseudonym, listing)));
             if let RosterStatus::Held(seal) = listing {
                 in_ledger.extend(seal.map(|seal| (pseudonym, seal)));
                 continue;
             }
-            this.erased.insert(pseudonym);
+            self.erased.insert(pseudonym);
             let is_owed = listing.awaits(Claim::Retrained);
             let claimed = (listing == RosterStatus::Purged).then_some(Claim::Purged);
-            this.owed.extend(is_owed.then_some((pseudonym, claimed)));
+            self.owed.extend(is_owed.then_some((pseudonym, claimed)));
             let list = if is_owed || frames.contains_key(&pseudonym) {
                 &mut catch_up.to_erase
             } else {
@@ -94,11 +122,15 @@ impl Holdings {
         }
         // These include strays, whom the site is about to put back on its roster.
         let losses = BTreeMap::from_iter(memory.losses.iter().copied());
-        let sealed = in_ledger.keys().chain(losses.keys());
-        let known = sealed.chain(memory.confirmed.keys()).chain(frames.keys());
-        for &pseudonym in BTreeSet::from_iter(known.copied()).difference(&this.erased) {
+        let known = only.cloned().unwrap_or_else(|| {
+            let sealed = in_ledger.keys().chain(losses.keys());
+            let known = sealed.chain(memory.confirmed.keys()).chain(frames.keys());
+            known.copied().collect()
+        });
+        for pseudonym in Vec::from_iter(known.difference(&self.erased).copied()) {
             let frames = frames.remove(&pseudonym).unwrap_or_default();
-            let in_ledger = in_ledger.get(&pseudonym).map(|seal| seal.open(&secret));
+            let listed = in_ledger.get(&pseudonym).copied();
+            let in_ledger = listed.map(|seal| seal.open(&secret));
             let confirmations = Confirmations {
                 in_ledger: in_ledger.clone(),
                 remembered: memory.confirmed.get(&pseudonym).cloned(),
@@ -111,15 +143,19 @@ impl Holdings {
             if expected != in_ledger.unwrap_or_default() {
                 let seal = expected.seal(&secret);
                 catch_up.unconfirmed.push((pseudonym, seal));
+                if self.roster.contains(&pseudonym.0) {
+                    self.toggle(Some((pseudonym, RosterStatus::Held(listed))));
+                    self.toggle(Some((pseudonym, RosterStatus::Held(Some(seal)))));
+                }
             }
             if contested.contains(&pseudonym) || frames.iter().any(|own| own.may_include(&expected))
             {
                 catch_up.to_compare.push(pseudonym);
             }
-            this.doubted.insert(pseudonym);
-            this.confirmed.insert(pseudonym, expected);
+            self.doubted.insert(pseudonym);
+            self.confirmed.insert(pseudonym, expected);
         }
-        (this, catch_up)
+        catch_up
     }
 
     /// Whether the ledger has told this site nothing about `pseudonym`.
@@ -127,21 +163,68 @@ impl Holdings {
         !self.roster.contains(&pseudonym.0) && !self.erased.contains(&pseudonym)
     }
 
-    /// The roster as the next welcome will probably list it. A mistake here only lengthens that welcome.
-    pub(super) fn expected_listings(&self) -> Vec<(Pseudonym, RosterStatus)> {
-        let status = |pseudonym| match self.owed.get(&pseudonym) {
-            Some(Some(Claim::Purged)) => RosterStatus::Purged,
-            Some(_) => RosterStatus::Owed,
-            None if self.erased.contains(&pseudonym) => RosterStatus::Attested,
-            None => {
-                let confirmed = self.confirmed.get(&pseudonym);
-                RosterStatus::Held(confirmed.map(|holding| holding.seal(&self.secret)))
-            }
-        };
+    /// How the ledger probably lists `pseudonym`, if that is on the roster. Every erasure counts as
+    /// attested, because a welcome names those that are not.
+    pub(super) fn expected(&self, pseudonym: Pseudonym) -> Option<Listing> {
+        if !self.roster.contains(&pseudonym.0) {
+            return None;
+        } else if self.erased.contains(&pseudonym) {
+            return Some((pseudonym, RosterStatus::Attested));
+        }
+        let confirmed = self.confirmed.get(&pseudonym);
+        let seal = confirmed.map(|holding| holding.seal(&self.secret));
+        Some((pseudonym, RosterStatus::Held(seal)))
+    }
+
+    pub(super) fn expected_listings(&self) -> Vec<Listing> {
         let pseudonyms = self.roster.iter().map(Pseudonym);
-        pseudonyms
-            .map(|pseudonym| (pseudonym, status(pseudonym)))
-            .collect()
+        pseudonyms.filter_map(|id| self.expected(id)).collect()
+    }
+
+    /// Summarizes those listings, but for the `unsure` patients. Nothing until the first welcome.
+    pub(super) fn summary(&self, unsure: Vec<Pseudonym>) -> Option<RosterSummary> {
+        let mut digests = self.digests.clone()?;
+        for listing in unsure.iter().filter_map(|&id| self.expected(id)) {
+            digests.toggle(listing);
+        }
+        Some(RosterSummary::new(&digests, self.roster.len(), unsure))
+    }
+
+    fn toggle(&mut self, listing: Option<Listing>) {
+        if let Some((digests, listing)) = self.digests.as_mut().zip(listing) {
+            digests.toggle(listing);
+        }
+    }
+
+    /// Changes what is known of one patient, and the digests with it.
+    fn change(&mut self, pseudonym: Pseudonym, change: impl FnOnce(&mut Self)) {
+        self.toggle(self.expected(pseudonym));
+        change(self);
+        self.toggle(self.expected(pseudonym));
+    }
+
+    /// Takes a patient out of everything but the roster, to be judged afresh.
+    fn forget(&mut self, pseudonym: Pseudonym) {
+        self.toggle(self.expected(pseudonym));
+        self.erased.remove(&pseudonym);
+        self.owed.remove(&pseudonym);
+        self.confirmed.remove(&pseudonym);
+        self.doubted.remove(&pseudonym);
+    }
+
+    /// The patients for whom something is left to do or to save, even if no ledger or disk has changed.
+    pub(super) fn unsettled<'a>(&'a self, memory: &'a Memory) -> impl Iterator<Item = Pseudonym> {
+        let unsaved = self.erased.difference(&memory.roster);
+        self.owed
+            .keys()
+            .chain(&self.doubted)
+            .chain(unsaved)
+            .copied()
+    }
+
+    /// What was last confirmed of each patient who is not erased, in order.
+    pub(super) fn all_confirmed(&self) -> impl Iterator<Item = (&Pseudonym, &Holding)> {
+        self.confirmed.iter()
     }
 
     pub(super) fn root(&self) -> Hash {
@@ -157,20 +240,22 @@ impl Holdings {
         )
     }
 
+    /// Adds patients whom the roster lacks.
     pub(super) fn enrol(&mut self, pseudonyms: &[Pseudonym]) {
-        self.roster.extend(
-            &pseudonyms
-                .iter()
-                .map(|pseudonym| pseudonym.0)
-                .collect::<Vec<_>>(),
-        );
+        let added = Vec::from_iter(pseudonyms.iter().map(|pseudonym| pseudonym.0));
+        self.roster.extend(&added);
+        for &pseudonym in pseudonyms {
+            self.toggle(self.expected(pseudonym));
+        }
     }
 
     /// The ledger would not enrol `pseudonyms`, because they are erased.
     pub(super) fn refuse(&mut self, pseudonyms: &[Pseudonym]) {
-        self.erased.extend(pseudonyms);
-        for pseudonym in pseudonyms {
-            self.confirmed.remove(pseudonym);
+        for &pseudonym in pseudonyms {
+            self.change(pseudonym, |this| {
+                this.erased.insert(pseudonym);
+                this.confirmed.remove(&pseudonym);
+            });
         }
     }
 
@@ -192,14 +277,16 @@ impl Holdings {
     /// Notes what the disk now holds, and returns the part that is news to the ledger.
     pub(super) fn confirm(&mut self, holdings: &[(Pseudonym, Holding)]) -> Vec<(Pseudonym, Seal)> {
         let mut seals = Vec::new();
-        for &(pseudonym, ref holding) in holdings
-            .iter()
-            .filter(|(pseudonym, _)| !self.erased.contains(pseudonym))
-        {
+        for &(pseudonym, ref holding) in holdings {
+            if self.erased.contains(&pseudonym) {
+                continue;
+            }
             let confirmed = self.confirmed.get(&pseudonym).cloned().unwrap_or_default();
             self.doubted.insert(pseudonym);
             if holding.supersedes(&confirmed) {
-                self.confirmed.insert(pseudonym, holding.clone());
+                self.change(pseudonym, |this| {
+                    this.confirmed.insert(pseudonym, holding.clone());
+                });
                 seals.push((pseudonym, holding.seal(&self.secret)));
             }
         }
@@ -207,9 +294,8 @@ impl Holdings {
     }
 
     pub(super) fn owe(&mut self, pseudonym: Pseudonym) {
-        self.erased.insert(pseudonym);
+        self.refuse(&[pseudonym]);
         self.owed.entry(pseudonym).or_default();
-        self.confirmed.remove(&pseudonym);
     }
 
     pub(super) fn is_owed(&self, pseudonym: Pseudonym) -> bool {

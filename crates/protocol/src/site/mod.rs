@@ -1,13 +1,14 @@
 //! A site's rules: what it may write, contribute and serve, and what it must save before it
 //! answers.
 //!
-//! A site does not trust its disk to be the latest. At the start of every session the hub tells it
-//! its whole roster, and it sets the disk against that; a restart, a wiped disk and an old backup
-//! are therefore one and the same case.
+//! A site does not trust its disk to be the latest. At the start of every session the hub confirms
+//! or corrects its whole roster, and it sets the disk against that; a restart, a wiped disk and an old
+//! backup are therefore one and the same case.
 
 mod core;
 mod exchange;
 mod expected;
+mod expected_roster;
 mod holdings;
 mod interface;
 mod leaving;
@@ -26,6 +27,7 @@ use std::sync::Arc;
 use self::core::Core;
 use self::exchange::Exchange;
 use self::expected::Standing;
+use self::expected_roster::ExpectedRoster;
 use self::holdings::Holdings;
 use self::interface::Verdict;
 pub use self::interface::{
@@ -40,7 +42,7 @@ use crate::governance::{Governance, Membership};
 use crate::systems::Declarations;
 use crate::{
     Bookmark, CallId, Contribution, Digest, Hello, Holding, LogIndex, Millis, Pseudonym, Purge,
-    Quota, RosterStatus, RosterSummary, SignedHead, SiteId, ToHub, ToSite, TrainingPlans, Welcome,
+    Quota, RosterStatus, SignedHead, SiteId, ToHub, ToSite, TrainingPlans, Welcome,
 };
 
 /// How often a site asks for a lease, which is also how the hub knows that it lives.
@@ -60,7 +62,7 @@ pub struct Site {
     core: Core,
     link: Link,
     /// The roster that the last hello summarized, until the welcome has come.
-    expected_roster: Vec<(Pseudonym, RosterStatus)>,
+    expected_roster: ExpectedRoster,
     asked_at: Option<Millis>,
     /// The time of the last [`Site::advance`].
     advanced_at: Millis,
@@ -78,16 +80,7 @@ impl Site {
             saved.and_then(|it| settings.founding.replay(&it.configuration.records).ok());
         memory.configuration.take_if(|_| replayed.is_none());
         memory.may_have_forgotten |= memory.head.is_none();
-        let (site, secret) = (settings.incarnation.site, settings.secret);
-        let (holdings, _) = Holdings::reconcile(
-            site,
-            secret,
-            &[],
-            Vec::new(),
-            Vec::new(),
-            &memory,
-            Standing::Diverged,
-        );
+        let holdings = Holdings::remembered(settings.incarnation.site, settings.secret, &memory);
         let core = Core {
             governance: replayed.unwrap_or_else(|| settings.founding.clone()),
             accepted: None,
@@ -118,7 +111,7 @@ impl Site {
         Self {
             core,
             link: Link::Down,
-            expected_roster: Vec::new(),
+            expected_roster: ExpectedRoster::default(),
             asked_at: None,
             advanced_at: 0,
             ended_runs: Vec::new(),
@@ -140,7 +133,7 @@ impl Site {
         if core.serving.is_leased(asked_at) {
             core.send(ToHub::Renew { asked_at });
         }
-        self.expected_roster = core.holdings.expected_listings();
+        self.expected_roster = ExpectedRoster::of(core);
         let hello = Hello {
             incarnation: core.settings.incarnation,
             head: core.memory.head,
@@ -149,7 +142,7 @@ impl Site {
             has_unnoted_records: core.has_unnoted_records.unwrap_or(true),
             witnessed: core.memory.witnessed,
             may_have_forgotten: core.memory.may_have_forgotten,
-            roster: RosterSummary::of(&self.expected_roster),
+            roster: self.expected_roster.summary.clone(),
         };
         core.send(ToHub::Hello(hello));
         let held = core.versions.held();
@@ -172,11 +165,14 @@ impl Site {
         }
         let verdict = match (&mut self.link, message) {
             (Link::Down, _) => return,
-            (Link::Greeted, ToSite::Welcome(mut welcome)) => {
+            (Link::Greeted, ToSite::RosterPart(listings)) => {
+                self.expected_roster.received.extend(listings);
+                return self.core.send(ToHub::RosterPartReceived);
+            }
+            (Link::Greeted, ToSite::Welcome(welcome)) => {
                 let expected = std::mem::take(&mut self.expected_roster);
-                welcome.roster = welcome.omitted.restore(welcome.roster, &expected);
                 self.core
-                    .begin(*welcome, disk)
+                    .begin(*welcome, expected, disk)
                     .map(|link| (self.link, self.asked_at) = (link, None))
             }
             (
@@ -212,9 +208,9 @@ impl Site {
         }
     }
 
-    /// The roster that the last hello summarized, from which [`Welcome::omitted`] is filled in.
-    pub fn expected_roster(&self) -> &[(Pseudonym, RosterStatus)] {
-        &self.expected_roster
+    /// The whole roster that the site would make of `welcome`, if that answered its last hello.
+    pub fn roster_shown_by(&self, welcome: &Welcome) -> Vec<(Pseudonym, RosterStatus)> {
+        self.expected_roster.whole(&self.core, welcome)
     }
 
     fn end_session(&mut self, trouble: Option<Trouble>) {
@@ -489,8 +485,23 @@ impl Site {
 
 impl Core {
     /// Begins the kind of session that a welcome calls for.
-    fn begin(&mut self, welcome: Welcome, disk: &dyn Disk) -> Verdict<Link> {
-        let (on_disk, rivals) = (disk.holdings(), disk.rivals());
+    fn begin(
+        &mut self,
+        mut welcome: Welcome,
+        expected: ExpectedRoster,
+        disk: &dyn Disk,
+    ) -> Verdict<Link> {
+        let (mut on_disk, rivals) = (disk.holdings(), disk.rivals());
+        // From here on, the roster and the disk have only the patients who must be judged afresh.
+        let only;
+        (only, welcome.roster) = match expected.changes(self, &welcome, &mut on_disk, &rivals) {
+            Some((changed, listings)) => {
+                on_disk.retain(|(pseudonym, _)| changed.contains(pseudonym));
+                (Some(changed), listings)
+            }
+            None => (None, expected.whole(self, &welcome)),
+        };
+        drop(expected);
         let has_head = self.memory.head.is_some();
         self.quotas_used_up.clone_from(&welcome.quotas_used_up);
         let stored = on_disk.iter().chain(&rivals);
@@ -505,10 +516,13 @@ impl Core {
             .iter()
             .map(|&(pseudonym, _)| pseudonym)
             .collect();
-        known.extend(&self.memory.roster);
+        if let Some(changed) = &only {
+            known.extend(changed.intersection(&self.memory.roster));
+        } else {
+            known.extend(&self.memory.roster);
+        }
         let (erased, strays): (Vec<Pseudonym>, Vec<_>) =
             (known.difference(&listed)).partition(|stray| self.erased_strays.contains(stray));
-        let (site, secret) = (self.settings.incarnation.site, self.settings.secret);
         let has_given_back = has_head && welcome.vouched && !welcome.halted && !self.is_removed();
         let ledger = Standing::of(
             history.is_consistent(),
@@ -516,10 +530,13 @@ impl Core {
             has_given_back,
             &self.memory,
         );
-        let roster = &welcome.roster;
-        let (holdings, mut catch_up) =
-            Holdings::reconcile(site, secret, roster, on_disk, rivals, &self.memory, ledger);
-        (self.holdings, self.losses_saved) = (holdings, false);
+        let (holdings, roster) = (&mut self.holdings, &welcome.roster);
+        if only.is_none() {
+            *holdings = Holdings::empty(self.settings.incarnation.site, self.settings.secret);
+        }
+        let mut catch_up =
+            holdings.reconcile(only.as_ref(), roster, on_disk, rivals, &self.memory, ledger);
+        (holdings.is_of_whole_ledger, self.losses_saved) = (false, false);
         self.save_losses(disk);
         let diverged = !history.is_consistent();
         let must_restore = match self.is_removed() {
@@ -538,6 +555,7 @@ impl Core {
             Link::Recovering(Box::new(recovery))
         } else {
             (self.recovery, self.has_unnoted_records) = (None, Some(false));
+            self.holdings.is_of_whole_ledger = ledger == Standing::Whole;
             // Only a removed hospital gets here with strays. It can enrol nobody, so it erases them,
             // and first saves that it will lack their records.
             self.holdings.forfeit(&strays, disk);

@@ -262,6 +262,7 @@ impl Session {
             ToSite::Greeting
             | ToSite::Renewal { .. }
             | ToSite::Welcome(_)
+            | ToSite::RosterPart(_)
             | ToSite::Awaiting(_)
             | ToSite::Diverged
             | ToSite::Farewell

@@ -324,6 +324,10 @@ fn a_removed_hospital_cannot_keep_the_leader_busy_with_listing_its_roster() {
     }
     script.decide(BYSTANDER, removal(HOLDER));
     let is_welcomed = |script: &mut Script| {
+        let is_part = |said: &mut (u16, ToSite)| matches!(said, (HOLDER, ToSite::RosterPart(_)));
+        while script.said.extract_if(.., is_part).count() > 0 {
+            script.say(HOLDER, ToHub::RosterPartReceived);
+        }
         script
             .said
             .drain(..)
@@ -361,7 +365,7 @@ fn a_new_leader_welcomes_large_rosters_a_write_apart_and_renews_the_leases_of_th
     let sites = [1, 2, 3];
     let mut before = Script::founded(3);
     for site in sites {
-        let pseudonyms = pseudonyms(site.into(), CALL_PATIENTS_MAX);
+        let pseudonyms = pseudonyms(site.into(), 10_000);
         let commitment = before.commitment(site, &pseudonyms);
         let enrol = Call::Enrol {
             pseudonyms,

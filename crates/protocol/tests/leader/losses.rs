@@ -6,7 +6,7 @@ use tamsin_protocol::*;
 
 use crate::script::*;
 
-const SECRET: [u8; 32] = [0; 32];
+pub const SECRET: [u8; 32] = [0; 32];
 
 struct WithThePatient;
 
@@ -20,7 +20,7 @@ impl Disk for WithThePatient {
     }
 }
 
-fn one_row() -> Holding {
+pub fn one_row() -> Holding {
     let after = &[RowHash {
         stay: 1,
         hour: 1,
@@ -35,7 +35,7 @@ fn one_row() -> Holding {
     .0
 }
 
-fn holder(script: &Script, memory: Memory) -> Site {
+pub fn holder(script: &Script, memory: Memory) -> Site {
     let settings = Settings {
         incarnation: script.memory(HOLDER).incarnation,
         origin: "test".into(),

@@ -40,6 +40,7 @@ mod real_site;
 mod recovery;
 mod relay;
 mod reprieves;
+mod rosters;
 mod rounds;
 mod script;
 mod set_aside;

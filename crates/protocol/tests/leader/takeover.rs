@@ -1,8 +1,7 @@
-//! Which hub takes over from a silent leader, and what it must send the sites.
+//! Which hub takes over from a silent leader.
 
 use tamsin_protocol::*;
 
-use crate::real_site::RealSite;
 use crate::script::*;
 
 /// After how long a silence hub `index` of three claims the lead.
@@ -57,38 +56,4 @@ fn a_write_that_etcds_election_commits_does_not_start_the_wait_for_the_leader_an
 fn a_slow_leader_has_a_whole_second_if_etcd_held_no_election_or_it_has_written_since() {
     assert_eq!(claims_at(&[900], 0), 1_900);
     assert_eq!(claims_at(&[650, 900], 600), 1_900);
-}
-
-/// Begins a session, and returns the listings that its welcome carried.
-fn reconnect(site: &mut RealSite, script: &mut Script) -> Vec<(Pseudonym, RosterStatus)> {
-    site.connect(script);
-    for output in site.rules.take_outputs() {
-        if let site::Output::Send(message) = output {
-            script.say(HOLDER, message);
-        }
-    }
-    let sent = script.said.iter().find_map(|said| match said {
-        (HOLDER, ToSite::Welcome(welcome)) => Some(welcome.roster.clone()),
-        _ => None,
-    });
-    site.step(script);
-    sent.unwrap()
-}
-
-#[test]
-fn a_running_site_is_sent_only_the_part_of_its_roster_that_has_changed() {
-    let mut script = Script::founded(2);
-    for byte in 0..=255 {
-        script.enrol(HOLDER, Pseudonym([byte; 16]));
-    }
-    let mut site = RealSite::remembering(&script, HOLDER);
-    assert_eq!(reconnect(&mut site, &mut script).len(), 256);
-    assert_eq!(reconnect(&mut site, &mut script), []);
-
-    script.erase();
-    let sent = reconnect(&mut site, &mut script);
-    assert!(sent.len() < 10 && sent.contains(&(PATIENT, RosterStatus::Owed)));
-    site.connect(&mut script);
-    let truth = script.hub.state().listings(SiteId(HOLDER));
-    assert_eq!(site.rules.expected_roster(), truth);
 }

@@ -25,10 +25,10 @@ const SCANS_MAX: usize = 64;
 /// One write answers no more lookups once they name this many erasures, at 5 to 10 µs each.
 const STATUSES_MAX: usize = 8_192;
 
-/// One write is followed by no more welcomes once they list this many patients, at about 3 µs each.
+/// One write is followed by no more welcomes once they list this many patients.
 /// A new leader that welcomed everyone at once would miss its heartbeats, and be deposed by a hub
 /// that would then do the same.
-const WELCOME_PATIENTS_MAX: usize = 50_000;
+const WELCOME_PATIENTS_MAX: usize = crate::hub::roster_transfer::PART_PATIENTS;
 
 impl LeaderState {
     /// The events of the next write, which may be none, or nothing if no write is due.
@@ -160,16 +160,19 @@ impl LeaderState {
     /// Takes as many hellos as one write has time for. Returns whether a site must still wait for
     /// its first welcome from this leader.
     fn add_welcomes(&mut self, state: &State, now: Millis) -> bool {
-        let welcomes = &self.welcomes;
+        let welcomes = &mut self.welcomes;
         let mut due: Vec<_> = (self.sessions.iter_mut())
             .filter(|(site, session)| session.hello.is_some() && welcomes.is_due(now, **site))
+            .filter(|(_, session)| !session.roster.is_part_under_way)
             .collect();
         // Every reply waits for the keepers, so they go first.
         due.sort_by_key(|(site, _)| (welcomes.repaid_at(**site), !state.keepers().contains(site)));
         let (mut listed, mut has_queue) = (0, false);
         for (&site, session) in due {
             if listed < WELCOME_PATIENTS_MAX {
-                listed += state.member(site).map_or(0, |member| member.roster.len());
+                let patients = session.roster.cost(state);
+                listed += patients;
+                welcomes.charge(now, site, patients);
                 // No grant can overtake the welcome, which may be long on its way.
                 let renewal = take_renewal(state, session).filter(|_| !state.is_halted());
                 self.deferred.extend(renewal.map(|it| (session.link, it)));
@@ -290,7 +293,7 @@ impl LeaderState {
         let would_grant = self.is_trusted(state) && state.leased_from() == state.watermark();
         let is_due = |session: &&mut Session| match session.is_welcomed() {
             true => would_grant,
-            false => has_queue,
+            false => has_queue || would_grant && session.roster.is_part_under_way,
         };
         for session in self.sessions.values_mut().filter(is_due) {
             let renewal = take_renewal(state, session);

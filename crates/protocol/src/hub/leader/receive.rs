@@ -94,6 +94,7 @@ impl LeaderState {
                 true
             }
             ToHub::Apply(_) => false,
+            ToHub::RosterPartReceived => std::mem::take(&mut session.roster.is_part_under_way),
             ToHub::Ended(runs) => self.end_runs(now, site, runs),
             ToHub::Holds(mut fingerprints) => {
                 fingerprints.truncate(state.members().count());

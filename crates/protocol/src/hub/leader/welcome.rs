@@ -2,6 +2,7 @@
 
 use super::LeaderState;
 use crate::hub::output::{LinkId, Output};
+use crate::hub::roster_transfer::Step;
 use crate::{Hello, Millis, State, ToSite, Welcome};
 
 impl LeaderState {
@@ -33,12 +34,17 @@ impl LeaderState {
         let Some(session) = self.sessions.get_mut(&site) else {
             return;
         };
+        let (roster, omitted) = match session.roster.next_step(state) {
+            Step::Last(roster, omitted) => (roster, omitted),
+            Step::Part(listings) => {
+                (session.hello, session.roster.is_part_under_way) = (Some(hello.clone()), true);
+                return outputs.push(Output::Send(link, ToSite::RosterPart(listings)));
+            }
+        };
         session.told = head.head.size;
         let known = known.filter(|_| !diverged).map_or(0, |known| known.size);
         let shown = hello.configuration.as_ref();
         let is_news = shown.is_none_or(|shown| shown.configuration != configuration.configuration);
-        let listings = state.listings(site);
-        let (roster, omitted) = hello.roster.abridge(&listings);
         let ended_through = self.slots.reprieves.ended_through(site, now);
         let reprieves = state.reprieves_at(site);
         let reprieves = reprieves.filter(|reprieve| reprieve.log_index > ended_through);
@@ -58,7 +64,6 @@ impl LeaderState {
             endorsement: endorsement
                 .map(|it| (it, state.tree().consistency(it.head.size, head.head.size))),
         };
-        self.welcomes.charge(now, site, listings.len());
         outputs.push(Output::Send(link, ToSite::Welcome(Box::new(welcome))));
         if state.has_unknown_loss(site) {
             outputs.push(Output::Send(link, ToSite::UnknownLoss));

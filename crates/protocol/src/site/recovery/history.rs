@@ -89,6 +89,12 @@ impl History {
         Ok(history)
     }
 
+    /// Whether a welcome extends the head that the site has.
+    pub(in crate::site) fn is_continued_by(core: &Core, welcome: &Welcome) -> bool {
+        let own = core.memory.head.map(|signed| signed.head);
+        own.is_some() && extends(own, welcome.head, &welcome.proof)
+    }
+
     pub(in crate::site) fn is_consistent(&self) -> bool {
         self.consistent
     }

@@ -24,6 +24,7 @@ impl Erasures {
             let Some(index) = self.assigned_index(pseudonym) else {
                 if self.holders.get((pseudonym, site)).is_none() {
                     self.holders.insert((pseudonym, site), None);
+                    self.toggle_listing(site, (pseudonym, RosterStatus::Held(None)));
                 }
                 continue;
             };
@@ -33,6 +34,7 @@ impl Erasures {
                     self.earlier_fences.insert(key, fence.cleared);
                 }
                 self.add_pending(log_index, site, index);
+                self.toggle_listing(site, (pseudonym, RosterStatus::Owed));
                 gained.push(index);
             }
         }
@@ -41,7 +43,8 @@ impl Erasures {
     }
 
     pub(in crate::state) fn confirm(&mut self, site: SiteId, pseudonym: Pseudonym, seal: Seal) {
-        if self.holders.get((pseudonym, site)).is_some() {
+        if let Some(before) = self.holders.get((pseudonym, site)) {
+            self.relist((pseudonym, site), before, RosterStatus::Held(Some(seal)));
             self.holders.insert((pseudonym, site), Some(seal));
         }
     }
@@ -80,10 +83,17 @@ impl Erasures {
         let end = self.assigned.min(self.swept + erasures_max);
         for index in std::mem::replace(&mut self.swept, end)..end {
             let (pseudonym, _) = self.all.at(index);
-            for (site, _) in Vec::from_iter(by_site(&self.holders, pseudonym)) {
-                self.holders.remove((pseudonym, site));
+            for (site, seal) in Vec::from_iter(by_site(&self.holders, pseudonym)) {
+                if self.debtors.get((index as u32, site)).is_none() {
+                    self.free_row((pseudonym, site), seal);
+                }
             }
         }
+    }
+
+    fn free_row(&mut self, key: (Pseudonym, SiteId), seal: Option<Seal>) {
+        self.holders.remove(key);
+        self.relist(key, seal, RosterStatus::Attested);
     }
 
     fn add_pending(&mut self, log_index: LogIndex, site: SiteId, index: usize) {
@@ -123,6 +133,11 @@ impl Erasures {
                     self.debtors.remove((index as u32, site));
                     self.attestations.insert((index as u32, site), log_index);
                     self.pending.entry(site).or_default().owed.remove(&index);
+                    if index < self.swept
+                        && let Some(seal) = self.holders.get((pseudonym, site))
+                    {
+                        self.free_row((pseudonym, site), seal);
+                    }
                     attested.push(index);
                 }
             }
@@ -188,7 +203,7 @@ impl Erasures {
     }
 
     /// Where the assigned erasure at `index` stands at `site`.
-    fn listing_at(&self, site: SiteId, index: usize) -> RosterStatus {
+    pub(super) fn listing_at(&self, site: SiteId, index: usize) -> RosterStatus {
         let key = (index as u32, site);
         match self.debtors.get(key) {
             Some(()) if self.purges.get(key).is_some() => RosterStatus::Purged,
@@ -242,7 +257,7 @@ mod tests {
     use crate::ErasureRequest;
 
     #[test]
-    fn a_sweep_frees_the_rows_of_erased_patients_and_changes_no_answer() {
+    fn a_sweep_frees_the_rows_of_attested_erasures_and_changes_no_answer() {
         let (mut erasures, site) = (Erasures::default(), SiteId(1));
         let patients = [1, 2, 3].map(|byte| Pseudonym([byte; 16]));
         erasures.enrol(1, site, &patients);
@@ -250,20 +265,38 @@ mod tests {
             erasures.accept(2, site, ErasureRequest::new(patient, 0), false);
         }
         erasures.assign(2);
-        for rows in [3, 2, 1, 1] {
-            let first = (Pseudonym::default(), site);
+        erasures.attest(3, site, &retrained(patients[0]));
+        let (digests, _) = erasures.roster_digests(site);
+        let first = (Pseudonym::default(), site);
+        for rows in [3, 2, 2, 2] {
             assert_eq!(erasures.holders.starting_at(first).count(), rows);
             assert_eq!(
                 patients.map(|patient| erasures.listing(site, patient)),
                 [
-                    RosterStatus::Owed,
+                    RosterStatus::Attested,
                     RosterStatus::Owed,
                     RosterStatus::Held(None)
                 ]
             );
             let is_held = |patient| erasures.waiting_for(patient).eq([site]);
-            assert!(patients.into_iter().all(is_held));
+            assert_eq!(patients.map(is_held), [false, true, true]);
+            assert_eq!(erasures.roster_digests(site).0, digests);
             erasures.sweep(1);
+        }
+        erasures.attest(4, site, &retrained(patients[1]));
+        assert_eq!(erasures.holders.starting_at(first).count(), 1);
+    }
+
+    fn retrained(patient: Pseudonym) -> Attestation {
+        Attestation {
+            claim: Claim::Retrained,
+            head: Default::default(),
+            root: tamsin_transparency::Hash::EMPTY,
+            purges: vec![crate::Attested {
+                pseudonyms: vec![patient],
+                work: crate::Work::Listed(Vec::new()),
+            }],
+            signature: [0; 64].into(),
         }
     }
 }

@@ -11,6 +11,7 @@ mod lists;
 mod located;
 mod members;
 mod purges;
+mod roster_digests;
 mod rosters;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -143,10 +144,12 @@ pub struct Erasures {
     causes: Map<u32, Pseudonym>,
     /// The index of each request that was accepted or amended, oldest first.
     changes: List<u32>,
-    /// Who may hold whom, and what they last confirmed. A patient's rows mean nothing once the erasure
-    /// is assigned, and are then [swept](Self::sweep) away.
+    /// Who may hold whom, and what they last confirmed. Once an erasure is assigned, only
+    /// `roster_digests` reads the patient's rows, until they are [swept](Self::sweep) away.
     holders: Map<(Pseudonym, SiteId), Option<Seal>, { 1 << 20 }>,
-    /// How many of `all` have no rows left in `holders`.
+    /// The digests of each site's roster, by the site and the number of the row.
+    roster_digests: Map<(SiteId, u16), [u64; roster_digests::DIGESTS_PER_ROW]>,
+    /// How many of `all` have no rows left in `holders`, except those of their debtors.
     swept: usize,
     /// The holders of each assigned erasure that have yet to retrain. A storm's rows lie side by side
     /// here, whereas `holders` has them scattered among those of every patient.
@@ -201,6 +204,7 @@ tables!(
     causes,
     changes,
     holders,
+    roster_digests,
     debtors,
     attestations,
     purges,

@@ -1,0 +1,78 @@
+//! The ledger's [digests](crate::roster_summary) of each site's roster.
+//!
+//! The stored digests count a patient as held for as long as the table of holders has the row, and as
+//! erased afterwards. A row goes only once the site has attested and the sweep has come by. So a storm
+//! pays nothing for digests, and the leader can work out what a site expects that has yet to hear of
+//! an erasure.
+
+use super::Erasures;
+use crate::roster_summary::{BUCKETS_MAX, Listing, RosterDigests, bucket_of, fingerprint};
+use crate::{Pseudonym, RosterStatus, Seal, SiteId};
+
+/// Each row of the table has so many digests, so that a welcome reads few rows.
+pub(super) const DIGESTS_PER_ROW: usize = 16;
+
+/// An erasure whose retraining a site has yet to attest.
+pub(crate) struct OwedListing {
+    pub(crate) listing: Listing,
+    /// What the digests count the patient as. That is what the site knew before the erasure.
+    pub(crate) counted: Listing,
+}
+
+impl Erasures {
+    /// The digests of the roster of `site`, and the erasures that it owes, oldest first.
+    pub(crate) fn roster_digests(&self, site: SiteId) -> (RosterDigests, Vec<OwedListing>) {
+        let mut digests = RosterDigests::default();
+        for ((_, number), row) in self.roster_digests.group((site, 0), |(owner, _)| owner) {
+            let first = usize::from(number) * DIGESTS_PER_ROW;
+            digests.0[first..first + DIGESTS_PER_ROW].copy_from_slice(&row);
+        }
+        let Some(pending) = self.pending.get(&site) else {
+            return (digests, Vec::new());
+        };
+        let listings = |index: usize| {
+            let (pseudonym, _) = self.all.at(index);
+            let row = self.holders.get((pseudonym, site));
+            let counted = row.map_or(RosterStatus::Attested, RosterStatus::Held);
+            OwedListing {
+                listing: (pseudonym, self.listing_at(site, index)),
+                counted: (pseudonym, counted),
+            }
+        };
+        for (index, ()) in pending.held.starting_at(self.swept as u32) {
+            if !pending.owed.contains(&(index as usize)) {
+                let unswept = listings(index as usize);
+                digests.toggle(unswept.counted);
+                digests.toggle(unswept.listing);
+            }
+        }
+        (
+            digests,
+            pending.owed.iter().copied().map(listings).collect(),
+        )
+    }
+
+    /// Adds a listing to the digests of `site`, or takes it out again.
+    pub(super) fn toggle_listing(&mut self, site: SiteId, listing: Listing) {
+        self.change_digest(site, listing.0, fingerprint(listing));
+    }
+
+    /// Counts a patient who was held under `seal` as having `status` from now on.
+    pub(super) fn relist(
+        &mut self,
+        (pseudonym, site): (Pseudonym, SiteId),
+        seal: Option<Seal>,
+        status: RosterStatus,
+    ) {
+        let before = fingerprint((pseudonym, RosterStatus::Held(seal)));
+        self.change_digest(site, pseudonym, before ^ fingerprint((pseudonym, status)));
+    }
+
+    fn change_digest(&mut self, site: SiteId, pseudonym: Pseudonym, change: u64) {
+        let bucket = bucket_of(pseudonym, BUCKETS_MAX);
+        let key = (site, (bucket / DIGESTS_PER_ROW) as u16);
+        let mut row = self.roster_digests.get(key).unwrap_or_default();
+        row[bucket % DIGESTS_PER_ROW] ^= change;
+        self.roster_digests.insert(key, row);
+    }
+}
