@@ -341,7 +341,7 @@ def names_holder(h):
 def times_agree(h):
     first = {}
     for e, p, r in h.said:
-        if r and "accepted_at" in r and not r.get("recovered"):
+        if r and "accepted_at" in r:
             accepted, fenced, purged, completed = (r.get(key) for key in TIMES)
             same = all(first.setdefault((p, h.epoch(e), key), r[key]) == r[key] for key in TIMES if r.get(key))
             ordered = not completed or bool(fenced and purged) and accepted <= min(fenced, purged) and max(fenced, purged) <= completed

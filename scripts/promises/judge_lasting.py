@@ -115,10 +115,15 @@ def own_line(h: History) -> Iterator:
 
 @promise(82)
 def acceptance_stands(h: History) -> Iterator:
-    first = {}
+    """A step may be taken again if a recovery has left out all who had saved it, which takes more than one hospital."""
+    first, steps = {}, {}
+    gaps = [e["t0"] for e in h.by_op["recover"] if len(e["without"]) > 1]
     for e, p, r in statuses(h):
         if r and e["op"] == "lookup":
             yield first.setdefault(p, r["accepted_at"]) == r["accepted_at"], e, f"{p} was accepted at {first[p]}, and now at {r['accepted_at']}"
+            for key in filter(r.get, ("fenced_at", "purged_at")):
+                since, time = steps.setdefault((p, key), (e["t0"], r[key]))
+                yield time == r[key] or any(since < gap < e["t1"] for gap in gaps), e, f"{p} had the {key} {time}, and now has {r[key]}"
 
 
 PLANTS[61] = lambda h: told(h, erased(h), completed_at="2100-01-01T00:00:00.000Z")
