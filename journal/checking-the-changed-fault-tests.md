@@ -120,6 +120,10 @@ Somebody who had written neither the product nor these changes read each beside 
 | 6980fd83: promise 19 | As strict. It goes by the lease at the start of the outage, and promise 80 judges the standby's answers. | Nothing. |
 | 6980fd83: the Python learner's digest | Stricter. The twin and the audit now see any difference in the rows, even one that the trees ignore. | Nothing. |
 | 6980fd83: the last batch is asked again | As strict. A standby's answer gets the 5 s that a 503 had, and one more try. The twin has no standby, so such an answer can never pass. | Nothing. |
+| The simulator's charts: a doubted hospital counts as left out after a halt | Looser, but sound. Its roster is as unknown as that of one that was left out. It concerns only contested numbers, ends when the hospital vouches, and the draft is still demanded. | Nothing. |
+| f9dffe8b and its two parents: the simulator, and the receipts of a removal | Stricter in the simulator, where a returned fence binds and fewer completions are excused. The test of a removal allows exactly one new receipt for each site. | Nothing. |
+| The same: the tests of a lost lease and of a lost fence | The first is as strict. The second now gives back the copies of the keeper that was connected, since the other could not have heard of the fence. | Nothing. |
+| 8cb9d56d: the simulator's reprieves | It only adds checks. After a rollback it forgets every time limit, even of erasures that the ledger still has, and then only the fence is judged. | Nothing. |
 
 Three leases of 14 s outlast most scenes that have one, so promise 18 says little there. Promises 17, 74 and 77 do the judging.
 None of these five tightenings has been seen to fail on a planted bug of the product.

@@ -300,6 +300,43 @@ In seed 71003, a fence took 0.46 s from a site's stop, 0.44 s from its crash and
 The corrections for promises 3 and 79 loosen their judges, and a second reader checked them. Seeds 71003 to 71006 were judged again after the corrections that concern them.
 The lies for the nine new promises were caught in the records of 71003 and 71005. The whole self-test was not run on a record with every fault.
 
+## A verdict on every promise
+
+None of seeds 71001 to 71010 had exited with 0, and our guess was that the overloaded machine had left promises untested. The logs say otherwise.
+Seven runs met the bug of promise 45. Seed 71008 was given no fault that tests 74, 75 or 77. The machine was to blame only for promise 69, in seed 71009 and very likely in 71010, which also lacked the faults for nine promises.
+Reading the scenes showed more places where a verdict depended on luck:
+
+| promises | what could go wrong | what the check does now |
+|---|---|---|
+| 69 | Requests took over a second before the keeper failed. | It first waits for three seconds without such a request, which also keeps the judge's allowance small. |
+| 77 | The original's lease ended before its copy had started. | It plays the scene again until the original wakes with a lease. Every try can fail, where such a try used not to be judged. |
+| 4, 51 | No clerk happened to ask during the outage. | The scene sends a request of its own. Even so, promise 51 had only two checks in seed 72001. |
+| 26 to 28, 49 | One slow recovery ended the run before its audits and its twin. | The failure is recorded after 40 s as before, and the run waits five minutes more to go on. |
+
+The report now names untested promises beside broken ones, and says whether the run stopped early or had only some faults.
+The machine had 32 cores and a load of 100 to 400. Neither of the first two runs needed a longer wait or a second try, so those paths have not run.
+
+| commit | seed | learner | hubs | sites | faults | requests | erasures | promises broken, and how often |
+|---|---|---|---|---|---|---|---|---|
+| ea19bbf7 | 72001 | `ridge` | 3 | 5 | all 69 | 555,111 | 9,176 | none; all 64 were tested in 26 minutes, and it exited with 0 |
+| 41019653 | 72002 | Python | 1 | 5 | 22 | 170,609 | 1,197 | 62 (71); all 63 that apply were tested |
+
+**The violations of promise 62 concern five erasures that were purged, but still open,** when a holder lost its disk together with the ledger. They completed without it, and named it as unsure.
+Its backup, which was from after the purge, then turned up, and each got an addendum. The judge takes only a backup from before the purge as a cause.
+The hospital did hold those patients, and its attestations were lost, so the addenda look right and the judge too strict. Only a slow learner leaves seconds between the purge and the completion. The judge does not excuse it.
+
+**Promises 7 and 82 are now judged more strictly,** since a recovered ledger keeps the times of fences and purges. A recovered certificate must have the status's times, and no erasure may get a second `fenced_at` or `purged_at`.
+The record of seed 72001 is from before that fix, and breaks them 378 and 90 times. That of 72002 keeps both.
+
+### Tracing in a chaos run
+
+`tamsin-lab chaos` traced every version so far before each recovery and removal. It now asks only for what is not yet in its record. It still asks for everything at the end, which is what `traceable` goes by.
+With that, `--hubs 3 --duration 3m --seed 770105` ran at be1a3fe9, at a load of 220 to 400. **It gave no verdict.** We stopped it after 11 minutes, in the eighth kind of fault, with 1.5M requests and 72,212 erasures.
+It had broken none of the promises that can be judged without the end.
+
+Tracing was still slow, so the repetition was not the whole cause. The first pass took about 70 s for 469 versions and 2,933 contributions, since a call took 0.6 s and 32 were under way.
+The sites make new contributions meanwhile, at nearly half that rate. There are now 256 under way, and what that gains at 40 hospitals has not been measured.
+
 ## Two mistakes of the check
 
 In the runs of c79a756, every violation but these began in `roll-back-past-request`.
@@ -322,9 +359,10 @@ and that erasing every such patient again could hide a lost request. Both are co
 - **FHIR** beyond who a Patient is: increments, CDS Hooks and units. It accepts any export's refusal, so it would not notice if ordinary exports stopped loading.
 - **The readers of lists and indexes,** the Python client, the console, webhooks, accuracy, and the runbooks' own commands.
 - **Who the trail names** for a linked id, and whether a limit counts a list that is sent in parts.
-- It excuses promise 21 at a removed hospital, and across a lost ledger for contributions and for a site whose disk was replaced or full, and it does not compare the times in a certificate that says that it was recovered.
+- It excuses promise 21 at a removed hospital, and across a lost ledger for contributions and for a site whose disk was replaced or full.
 - **Keepers** beyond promises 69 to 73: most of them lost together with the ledger, four replaced at once, and a recovery that leaves out a whole quorum. A reboot only takes a node's files in `/dev/shm`.
   The second of promise 69 counts on top of the slowest request just before the fault, and that a keeper counts for nothing until it has caught up shows only if a later loss depends on it.
 - **Leases** other than 1.5 and 14 s, and a recovery that leaves out every hospital which knew of the longer one. The clerks pause while a copy of a site runs.
+- **Serving while retraining,** and the erasure of a single stay.
 - **Which members a subset has.** It is judged as if it had all those of its version. Nor does the check try to train a standby on the federation's patients.
 - A lost withdrawal or load is staged while the clerks pause, so that it is told apart from a lost request. A request that no second member could save is never combined with `--without`.
