@@ -29,3 +29,9 @@ Its tries all used one nonce, so the ten-second timer of each earlier pause ende
 
 A third run failed in two Python tests. `test_a_damaged_deposit_hides_no_other_and_lifts_no_limit` found its deposit as the ledger's least compressible stretch, and a packed entry is now as incompressible. It now damages both, with the same assertions.
 And a pytest worker died of a segmentation fault in gRPC's own thread, during a test that does not use gRPC. That has been seen once, and is not fixed.
+
+## Beside eight builds
+
+One run shared its 32 cores with eight builds, and Linux gave each terminal an equal share, so the whole suite had about a ninth of the machine. Training runs at a lower priority than the rest of a site, and starved first.
+Two Rust tests and nine Python tests failed before we stopped the run. We read the two Rust failures: a site did not finish training in 120 s, and a Ray placer never joined within the test's limit of 5 s without a sign of work. We did not read the Python ones.
+No test was changed. `nice` had not helped in earlier runs because it ranks only the processes of one terminal. Giving the suite's own scheduling group a higher priority, through `/proc/self/autogroup`, is what works.
