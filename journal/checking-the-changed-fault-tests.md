@@ -126,6 +126,7 @@ Somebody who had written neither the product nor these changes read each beside 
 | 8cb9d56d: the simulator's reprieves | It only adds checks. After a rollback it forgets every time limit, even of erasures that the ledger still has, and then only the fence is judged. | Nothing. |
 
 Three leases of 14 s outlast most scenes that have one, so promise 18 says little there. Promises 17, 74 and 77 do the judging.
+With the two tightenings of the simulator, 13,000 seeds passed at 39d3e52e, among them 12656 and 200000477.
 None of these five tightenings has been seen to fail on a planted bug of the product.
 
 ## What this shows

@@ -320,6 +320,7 @@ The machine had 32 cores and a load of 100 to 400. Neither of the first two runs
 |---|---|---|---|---|---|---|---|---|
 | ea19bbf7 | 72001 | `ridge` | 3 | 5 | all 69 | 555,111 | 9,176 | none; all 64 were tested in 26 minutes, and it exited with 0 |
 | 41019653 | 72002 | Python | 1 | 5 | 22 | 170,609 | 1,197 | 62 (71); all 63 that apply were tested |
+| 8cb9d56d | 72003 | `ridge` | 3 | 5 | 5 that lose the ledger | 88,966 | 925 | none; it was for the stricter 7 and 82, and left 15 promises untested |
 
 **The violations of promise 62 concern five erasures that were purged, but still open,** when a holder lost its disk together with the ledger. They completed without it, and named it as unsure.
 Its backup, which was from after the purge, then turned up, and each got an addendum. The judge takes only a backup from before the purge as a cause.
@@ -336,6 +337,10 @@ It had broken none of the promises that can be judged without the end.
 
 Tracing was still slow, so the repetition was not the whole cause. The first pass took about 70 s for 469 versions and 2,933 contributions, since a call took 0.6 s and 32 were under way.
 The sites make new contributions meanwhile, at nearly half that rate. There are now 256 under way, and what that gains at 40 hospitals has not been measured.
+
+A smaller run reached its end at 41019653: `--sites 4 --records 200k --hubs 3 --lease 2s --rate 300 --storm 50 --duration 1m --seed 770105`, with 44 faults, 271,092 requests and 5,663 erasures.
+It **failed `never-early` 389 times,** and broke no other promise. Each case is a `purged_at` that was reported while a recovery had left a hospital out, and each is dated before the ledger was lost.
+Since f9dffe8b a recovered ledger keeps that time on purpose, whereas that judge demanded that there be none.
 
 ## Two mistakes of the check
 
