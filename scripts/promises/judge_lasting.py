@@ -31,7 +31,9 @@ def may_turn_up(h: History, site: str, patient: str, time: float) -> bool:
         return True
     backups = [e["t0"] for e in h.by_op["backup"] if e["node"] == site]
     restored = [max(taken for taken in backups if taken < disk["t0"]) for disk in h.disks if disk["node"] == site and disk["how"] != "empty" and disk["t0"] < time]
-    return site in h.sent_to[patient] and any(taken < h.purged[patient] for taken in restored)
+    # If the site lost its disks with the ledger while the erasure was open, the completion could not name it.
+    unnamed_since = [loss for lost, loss in h.forgetful if lost == site and loss < h.complete[patient]]
+    return site in h.sent_to[patient] and any(taken < max([h.purged[patient], *unnamed_since]) for taken in restored)
 
 
 @promise(62)
