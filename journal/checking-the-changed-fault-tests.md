@@ -124,6 +124,7 @@ Somebody who had written neither the product nor these changes read each beside 
 | f9dffe8b and its two parents: the simulator, and the receipts of a removal | Stricter in the simulator, where a returned fence binds and fewer completions are excused. The test of a removal allows exactly one new receipt for each site. | Nothing. |
 | The same: the tests of a lost lease and of a lost fence | The first is as strict. The second now gives back the copies of the keeper that was connected, since the other could not have heard of the fence. | Nothing. |
 | 8cb9d56d: the simulator's reprieves | It only adds checks. After a rollback it forgets every time limit, even of erasures that the ledger still has, and then only the fence is judged. | Nothing. |
+| Chaos, `never-early`: a purge from before the loss may be shown while a hospital is left out | Looser, but sound and needed. A new purge is still forbidden, and so is a date that any lookup contradicts. | Nothing. |
 
 Three leases of 14 s outlast most scenes that have one, so promise 18 says little there. Promises 17, 74 and 77 do the judging.
 With the two tightenings of the simulator, 13,000 seeds passed at 39d3e52e, among them 12656 and 200000477.
