@@ -21,6 +21,7 @@ impl Scenario {
         let mut dice = Dice::new(seed, 0);
         let first_seed = if dice.one_in(8) { FIRST_CHARTS_SEED } else { 0 };
         let mut scenario = Self::of(seed - FIRST_REPRIEVES_SEED + first_seed);
+        let is_rough = !scenario.always_serving;
         let added = [
             Fault::StopSite,
             Fault::StopHub,
@@ -29,7 +30,7 @@ impl Scenario {
         ];
         scenario
             .faults
-            .extend(added.into_iter().filter(|_| dice.one_in(3)));
+            .extend(added.into_iter().filter(|_| is_rough && dice.one_in(3)));
         let durations_ms = [
             dice.pick(&DURATIONS_MS[1..]),
             dice.pick(&DURATIONS_MS),
@@ -38,10 +39,9 @@ impl Scenario {
         Self {
             seed,
             serve_while_retraining_ms: Some(durations_ms),
-            reconfigures: scenario.reconfigures || dice.one_in(3),
+            reconfigures: scenario.reconfigures || (is_rough && dice.one_in(3)),
             training_ms: dice.pick(&[500, 3_000, 14_000, 14_000]),
-            narrow: dice.one_in(4),
-            always_serving: false,
+            narrow: is_rough && dice.one_in(4),
             ..scenario
         }
     }
