@@ -96,7 +96,8 @@ impl Bench<'_> {
         loads.join_all().await.into_iter().collect()
     }
 
-    /// Scores the model at the first fence, and then once a second.
+    /// Scores the model at the first fence, and then once a second. If that fence is slow to come, as
+    /// when members serve while retraining, it also scores every two seconds until then.
     ///
     /// The model is weakest at a fence, when all that saw the patients has been taken out and
     /// perhaps nothing is retrained yet. Scoring takes a site some tenths of a core-second, so more
@@ -107,8 +108,14 @@ impl Bench<'_> {
         erasures: &Erasures<'_>,
         over: &Cell<bool>,
     ) -> Result<Vec<f64>> {
-        erasures.first_fence().await;
-        let mut scores = Vec::from_iter(self.score(site).await?);
+        let mut scores = Vec::new();
+        while tokio::time::timeout(2 * ACCURACY_PAUSE, erasures.first_fence())
+            .await
+            .is_err()
+        {
+            scores.extend(self.score(site).await?);
+        }
+        scores.extend(self.score(site).await?);
         let mut scored = Instant::now();
         while !over.get() {
             if scored.elapsed() >= ACCURACY_PAUSE {
