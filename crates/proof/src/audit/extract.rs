@@ -58,8 +58,8 @@ pub struct Annex {
     pub held: Vec<Pseudonym>,
     /// Those of them that wait in drafts, and that it must not train on, in order.
     pub set_aside: Vec<Pseudonym>,
-    /// Those of them whom it must not train on because they are erased. They are listed only if members
-    /// serve while retraining, since otherwise their records are gone within moments.
+    /// Those of them whom it must not train on because they are erased, in order. They are listed only if
+    /// members serve while retraining, since otherwise their records are gone within moments.
     pub unpurged: Vec<Pseudonym>,
     /// Those of either kind whom its members may still have seen.
     pub reprieved: Vec<Pseudonym>,

@@ -103,6 +103,9 @@ pub struct Files {
     pub unaccounted: Vec<String>,
     /// Files that could hide records in another form than the site stores them in.
     pub on_trust: Vec<String>,
+    /// The erased patients whose purge waited, if there were any, because members serve while retraining.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unpurged_patients: Option<usize>,
 }
 
 /// One shard, retrained from nothing.
@@ -288,6 +291,14 @@ impl Report {
                 "Its record files hold {patients}, all filed under identifiers that are on its \
                  roster and that it has not erased, and no superseded records or other bytes."
             ));
+            checked.extend(last.files.unpurged_patients.map(|count| {
+                format!(
+                    "That includes {} whose erasure is open, and whose purge waits because members \
+                     serve while retraining. The base was retrained without them, and a member \
+                     only with those whom the ledger still allowed it to have seen.",
+                    counted(count, "patient")
+                )
+            }));
             let compared_checkpoints = last.files.stray_checkpoints.is_some();
             let is_of_erasure = matches!(self.scope, Scope::Erasure(_));
             let of_certificate = is_of_erasure.then_some((

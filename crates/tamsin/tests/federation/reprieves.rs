@@ -45,7 +45,7 @@ async fn a_member_serves_through_an_audit_and_a_restart_until_it_is_replaced() -
     })
     .await?;
     until_members_serve(&region, 2).await?;
-    tamsin(region.dir(), "audit site-1").succeeds();
+    tamsin(region.dir(), "audit site-1").fails(0, "includes 5 patients whose erasure is open");
 
     region.kill("site-1");
     until_members_serve(&region, 1).await?;

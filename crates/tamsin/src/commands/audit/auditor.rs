@@ -381,6 +381,7 @@ impl Auditor<'_> {
                 .filter(|pseudonym| test(pseudonym))
                 .count()
         };
+        let unpurged = count(&|pseudonym| before.annex.unpurged.binary_search(pseudonym).is_ok());
         let files = Files {
             patients: inspection.pseudonyms.len(),
             // Attesting follows the purge and enrolling precedes the write, so each is asked on its
@@ -391,6 +392,7 @@ impl Auditor<'_> {
             stray_checkpoints,
             unaccounted: survey.unaccounted,
             on_trust: survey.on_trust,
+            unpurged_patients: (unpurged > 0).then_some(unpurged),
         };
         let standing = if at_rest {
             Standing::AtRest
