@@ -3,6 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use tamsin_client::shapes::State;
+use tamsin_protocol::Pseudonym;
 
 use super::history::{History, Sighting};
 use super::knowledge::Milestone;
@@ -138,11 +139,15 @@ fn a_site_left_out_holds_everyone(history: &History, verdict: &mut Verdict) {
                 });
             }
         }
+        let earlier_purges = purges_before(history, rollback.at);
         for (site, span, id, standing) in &history.standings {
             if must_wait(id, *span) {
-                verdict.check(Promise::NeverEarly, standing.purged_at.is_none(), || {
-                    format!("site-{site} had {id} purged in {span:?}, after {rollback:?}")
-                });
+                let was_earlier = |purged_ms| earlier_purges.contains(&(*id, purged_ms));
+                verdict.check(
+                    Promise::NeverEarly,
+                    standing.purged_at.is_none_or(was_earlier),
+                    || format!("site-{site} had {id} purged in {span:?}, after {rollback:?}"),
+                );
             }
         }
         for (site, span, exchange) in &history.calls {
@@ -161,11 +166,33 @@ fn a_site_left_out_holds_everyone(history: &History, verdict: &mut Verdict) {
     }
 }
 
+/// The erasures that were purged before `lost_at`, each with its date. A date that no client saw by then
+/// is believed only if no later request found the erasure without one.
+fn purges_before(history: &History, lost_at: Micros) -> HashSet<(Pseudonym, u64)> {
+    let mut last_seen_unpurged = HashMap::new();
+    for (_, span, id, standing) in &history.standings {
+        if standing.purged_at.is_none() {
+            let last = last_seen_unpurged.entry(id).or_insert(0);
+            *last = span.0.max(*last);
+        }
+    }
+    let believed = history
+        .standings
+        .iter()
+        .filter_map(|(_, span, id, standing)| {
+            let purged_ms = standing.purged_at?;
+            let unpurged_ms = last_seen_unpurged.get(id).map_or(0, |at| at / 1_000);
+            let is_possible = unpurged_ms <= purged_ms && purged_ms * 1_000 < lost_at;
+            (span.1 < lost_at || is_possible).then_some((*id, purged_ms))
+        });
+    believed.collect()
+}
+
 /// How long the receipts for a completion may be on their way to the sites that keep them.
 const RECEIPTS_US: Micros = 3_000_000;
 
-/// A complete erasure was purged no later. The time is the same at every site. A lost ledger purges
-/// an open erasure again, but gives a complete one the time that it had.
+/// A complete erasure was purged no later. The time is the same at every site. A recovery without
+/// the keepers may purge an open erasure again, but gives a complete one the time that it had.
 fn purges_are_dated(history: &History, verdict: &mut Verdict) {
     let rollbacks = &history.knowledge.rollbacks;
     let (mut dates, mut final_dates) = (HashMap::new(), HashMap::new());

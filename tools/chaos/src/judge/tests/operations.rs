@@ -165,6 +165,32 @@ fn an_erasure_that_does_not_wait_for_a_site_that_was_left_out() {
 }
 
 #[test]
+fn while_a_site_is_left_out_only_a_purge_from_before_the_loss_is_shown() {
+    let open = [
+        lookup(60, Some("complete")),
+        lookup(101, Some("complete")),
+        certified(&[1], 1),
+    ];
+    let loss = json!({"rollback": {
+        "backup": [0, 0], "at": 4_500, "recovered": 4_501, "without": [3, [8_000, 8_001]]
+    }});
+    let check_dates = |before, after, broken: &[Promise]| {
+        let events = [
+            dated(2_500, "fenced", before),
+            loss.clone(),
+            dated(5_500, "fenced", Some(after)),
+            dated(9_000, "complete", Some(after)),
+        ];
+        check(&open, &events, broken);
+    };
+    check_dates(Some(1), 1, &[]);
+    check_dates(None, 3, &[]);
+    check_dates(None, 1, &[Promise::NeverEarly]);
+    check_dates(None, 5, &[Promise::NeverEarly]);
+    check_dates(Some(1), 5, &[Promise::NeverEarly]);
+}
+
+#[test]
 fn a_certificate_after_a_rollback_is_true_or_says_what_it_does_not_know() {
     check(
         &[],
