@@ -112,7 +112,13 @@ pub(crate) fn qualify(told: &mut Told, ledger: &State, statuses: &[ErasureStatus
         let members = || erasures.members(status.pseudonym);
         let is_member = |id: &Pseudonym| members().any(|(member, _)| member == *id);
         let has_open_addendum = status.addenda.iter().any(|addendum| {
-            addendum.completed_ms.is_none() && addendum.identifiers.iter().any(is_member)
+            // It may be open only for an identifier that another request is erasing.
+            let is_done = |id: &Pseudonym| {
+                let mut proven = ledger.proven_late_holdings(status.pseudonym).into_iter();
+                proven.any(|(late, _)| (late.site, late.identifier) == (addendum.site, *id))
+            };
+            let mut identifiers = addendum.identifiers.iter();
+            addendum.completed_ms.is_none() && identifiers.any(|id| is_member(id) && !is_done(id))
         });
         if status.stage < Stage::Complete {
             let is_purging = status
