@@ -7,6 +7,7 @@ import { follow, followDraft, requestCells, rowAndId } from "./follow.js";
 import { listFields, owner, preview, send } from "./list.js";
 import { receiptsButton } from "./receipts.js";
 import { attempt, hospitalName } from "./site.js";
+import { stayPage } from "./stay.js";
 
 const STEPS = ["Name the patients", "Review", "Follow"];
 
@@ -25,6 +26,7 @@ export const hasList = () => reached.size > 0 || [...form?.querySelectorAll("inp
 export const leaveReview = () => reached.delete(REVIEW);
 
 export function erasePage(signal) {
+  if (location.hash === "#erase/stay") return stayPage(signal);
   const steps = h("ol.steps");
   const body = h("div.stack", { tabindex: -1 });
   const step = (index, ...content) => {
@@ -64,7 +66,8 @@ function newForm() {
     h("label", { for: "reference" }, "Case reference"),
     h("p.note", { id: "reference-help" }, "Optional, such as DSR-42. It is kept for good, so it must not name a patient."),
     reference, fields.elements, message,
-    h("div.actions", h("button.primary", "Review"), h("span.note", "The look-up is recorded. Nothing is erased until you confirm.")));
+    h("div.actions", h("button.primary", "Review"), h("span.note", "The look-up is recorded. Nothing is erased until you confirm.")),
+    h("p.note", h("a", { href: "#erase/stay" }, "Remove only one stay of a patient")));
   return element;
 }
 

@@ -19,7 +19,8 @@ const STANDINGS = {
 /** A person of whom a linked identifier is still held is never shown as simply erased. */
 export function standing(erasure) {
   const { state, outcome, drafts, unfinished } = erasure;
-  const [tone, name] = STANDINGS[outcome ?? state];
+  const [tone, words] = STANDINGS[outcome ?? state];
+  const name = erasure.is_stay ? `One stay: ${words.toLowerCase()}` : words;
   const rest = drafts?.length ? "a linked id waits in a draft" : unfinished?.length ? "a linked id is still being erased" : caveat(erasure);
   return rest ? h("span.chip.warn", `${name}, but ${rest}`) : h(`span.chip.${tone}`, name);
 }
@@ -99,14 +100,15 @@ const nobodyHeld = () => callout("warn", "Nothing was erased",
   h("p", "No hospital had a record under this identifier, and none will be stored under it from now on. If the patient was " +
     "treated in the network, their records are still there."), notFoundHint());
 
-function steps({ accepted_at, fenced_at, purged_at, completed_at }) {
+function steps({ accepted_at, fenced_at, purged_at, completed_at, is_stay }) {
+  const what = is_stay ? "the stay" : "the patient";
   const step = (name, time, meaning) =>
     h(time ? "li.good" : "li.empty", h("strong", name), time ? moment(time) : "Not yet", h("span.note", meaning));
   return h("ol.timeline",
     step("Accepted", accepted_at, "Safely stored. It will not be lost."),
-    step("Out of use", fenced_at, "No new prediction, anywhere, owes anything to the patient."),
-    step("Records deleted", purged_at, "Every hospital that held the patient has signed that they are gone."),
-    step("Erased", completed_at, "The model has also been rebuilt without the patient."));
+    step("Out of use", fenced_at, `No new prediction, anywhere, owes anything to ${what}.`),
+    step("Records deleted", purged_at, `Every hospital that held ${what} has signed that they are gone.`),
+    step("Erased", completed_at, `The model has also been rebuilt without ${what}.`));
 }
 
 function delay({ waiting_for, reason }) {

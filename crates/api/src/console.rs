@@ -47,6 +47,7 @@ const FILES: &[(&str, &str, &str)] = &[
     embed!("search.js", SCRIPT),
     embed!("sign-in.js", SCRIPT),
     embed!("site.js", SCRIPT),
+    embed!("stay.js", SCRIPT),
     embed!("trail.js", SCRIPT),
 ];
 

@@ -124,6 +124,9 @@ impl Refusal {
             Self::Unknown(_) | Self::Site(Site::NotFound) | Self::Office(Office::UnknownDraft) => {
                 (StatusCode::NOT_FOUND, "unknown")
             }
+            Self::Site(Site::UnknownStay { .. }) => {
+                (StatusCode::UNPROCESSABLE_ENTITY, "unknown-stay")
+            }
             Self::WrongMethod => (StatusCode::METHOD_NOT_ALLOWED, "wrong-method"),
             Self::TooSlow => (StatusCode::REQUEST_TIMEOUT, "too-slow"),
             Self::Site(Site::NotComplete) => (StatusCode::CONFLICT, "not-complete"),
@@ -174,7 +177,9 @@ impl Refusal {
         let (row, column) = match &self {
             Self::Records(error) => (error.row(), error.column().map(String::from)),
             Self::Site(
-                tamsin_site::Error::Identifier { row, .. } | tamsin_site::Error::Link { row, .. },
+                tamsin_site::Error::Identifier { row, .. }
+                | tamsin_site::Error::Link { row, .. }
+                | tamsin_site::Error::UnknownStay { row },
             ) => (Some(*row as u64 + 1), None),
             Self::PatientCell { row, .. } => (Some(*row), Some(Column::Patient.to_string())),
             Self::AnotherHospitalsId { row } => (Some(*row), None),

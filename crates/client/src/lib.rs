@@ -7,6 +7,7 @@ mod office;
 mod proposals;
 mod registries;
 pub mod shapes;
+mod stays;
 mod systems;
 
 pub use client::Client;

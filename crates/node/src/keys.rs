@@ -54,7 +54,7 @@ impl PseudonymKey {
             .update(value.as_bytes())
             .finalize_xof()
             .fill(&mut pseudonym.0);
-        pseudonym
+        Pseudonym::of_patient(pseudonym.0)
     }
 
     /// Tells this key from any other, and gives nothing of it away.

@@ -205,6 +205,8 @@ impl Office {
     ) -> Result<Ruling, Error> {
         let mut event = patients.in_event(Event::new(Action::ErasureRequested, who));
         event.reference = reference;
+        let are_stays = patients.asked().first().is_some_and(|id| id.is_stay());
+        event.detail = are_stays.then(|| "of single stays".into());
         let mut register = lock(&self.register);
         if !register.needs_approval(who, &event.pseudonyms, event.at) {
             self.append(&mut register, event, Urgency::Awaited);

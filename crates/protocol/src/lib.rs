@@ -44,6 +44,7 @@ mod state;
 mod statement;
 mod status;
 mod status_list;
+mod stay_id;
 mod steps;
 pub mod systems;
 pub mod trail;

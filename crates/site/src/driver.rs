@@ -224,6 +224,7 @@ impl Driver {
                 self.rules.purged(clock::now(), purges);
             }
             Input::Report(Report::Retrained(purges)) => self.withheld.add(purges),
+            Input::Report(Report::StaysToRemove(stays)) => self.remove_stays(stays),
             Input::Report(Report::Damaged(pseudonyms)) => self.rules.damaged(pseudonyms),
             Input::Released(log_index) => self.rules.released(log_index),
             Input::Layout(layout) => {
@@ -345,6 +346,19 @@ impl Driver {
             _ = inputs.send(Input::With(Box::new(move |rules| {
                 rules.compared(&holdings)
             })));
+        });
+    }
+
+    /// Likewise has the engine rewrite the frames that have these erased stays.
+    fn remove_stays(&mut self, stays: Vec<Pseudonym>) {
+        let confirmed = self.rules.removing_stays(&stays);
+        let (engine, inputs) = (Arc::clone(&self.disk.engine), self.inputs.clone());
+        tokio::task::spawn_blocking(move || {
+            engine.remove_stays(stays, &confirmed, |holdings| {
+                _ = inputs.send(Input::With(Box::new(move |rules| {
+                    rules.compared(&holdings)
+                })));
+            });
         });
     }
 

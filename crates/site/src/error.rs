@@ -31,6 +31,16 @@ pub enum Error {
         /// The rule that it breaks.
         rule: String,
     },
+    /// A stay is neither stored nor erased at this site.
+    #[error(
+        "row {}: this hospital has no such stay, so nothing was erased; give the patient's id and the \
+         encounter's id exactly as they were loaded, at the hospital that loaded them",
+        row + 1
+    )]
+    UnknownStay {
+        /// Its index in the list of stays, from 0. The message counts from 1.
+        row: usize,
+    },
     /// A list of identifiers cannot be linked, or unlinked.
     #[error("row {}: {refusal}", row + 1)]
     Link {

@@ -35,6 +35,7 @@ mod served_log;
 mod serving;
 pub mod standby;
 mod status;
+mod stays;
 mod stopping;
 mod systems;
 mod withheld;

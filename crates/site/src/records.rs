@@ -29,7 +29,7 @@ pub struct LoadCounts {
     pub stored: u64,
     /// Held already.
     pub unchanged: u64,
-    /// Of erased patients.
+    /// Of erased patients and stays.
     pub suppressed: u64,
     /// Older than what the site has.
     pub left_out: u64,
@@ -48,17 +48,26 @@ pub struct LoadCounts {
 }
 
 impl LoadCounts {
-    /// `sent` has how many records of each patient the request had.
-    fn of(loaded: &StoredLoad, mut sent: BTreeMap<Pseudonym, u64>) -> Self {
+    /// `sent` has how many records of each patient the request had. `stays` has the first row and the
+    /// number of records of each of their stays.
+    fn of(
+        loaded: &StoredLoad,
+        mut sent: BTreeMap<Pseudonym, u64>,
+        stays: &BTreeMap<Pseudonym, Vec<(u64, u64)>>,
+    ) -> Self {
+        let erased = loaded.erased_stays.iter();
+        let of_erased_stays: u64 = erased
+            .map(|(pseudonym, stay)| stays[pseudonym][*stay].1)
+            .sum();
         let kept = loaded.holdings.iter();
         let held: u64 = kept
             .filter_map(|(pseudonym, _)| sent.remove(pseudonym))
             .sum();
         Self {
             stored: loaded.stored,
-            unchanged: held - loaded.stored - loaded.rows_left_out(),
+            unchanged: held - of_erased_stays - loaded.stored - loaded.rows_left_out(),
             left_out: loaded.rows_left_out(),
-            suppressed: sent.values().sum(),
+            suppressed: of_erased_stays + sent.values().sum::<u64>(),
             values_removed: loaded.values_removed,
             ..Self::default()
         }
@@ -77,22 +86,25 @@ impl Site {
         self.refuse_stays_of_standby(&batch)?;
         let mut patients: BTreeMap<Pseudonym, Vec<Stay>> = BTreeMap::new();
         let mut sent: BTreeMap<Pseudonym, u64> = BTreeMap::new();
-        // For each of a patient's stays, its first row in the request.
-        let mut first_rows: BTreeMap<Pseudonym, Vec<u64>> = BTreeMap::new();
+        // For each of a patient's stays, its first row in the request and how many rows it has.
+        let mut stay_rows: BTreeMap<Pseudonym, Vec<(u64, u64)>> = BTreeMap::new();
         let places = std::iter::zip(batch.first_rows(), batch.rows_sent());
         let stays = std::iter::zip(pseudonyms, batch.stays);
         for ((pseudonym, stay), (first_row, rows)) in stays.zip(places) {
             *sent.entry(pseudonym).or_default() += rows;
-            first_rows.entry(pseudonym).or_default().push(first_row);
+            stay_rows
+                .entry(pseudonym)
+                .or_default()
+                .push((first_row, rows));
             patients.entry(pseudonym).or_default().push(stay);
         }
         let loaded = self.store(patients, LoadMode::Rows, as_of).await?;
-        let mut counts = LoadCounts::of(&loaded, sent);
+        let mut counts = LoadCounts::of(&loaded, sent, &stay_rows);
         for (pseudonym, stay, _) in loaded.left_out {
-            counts.stays_left_out.push(first_rows[&pseudonym][stay]);
+            counts.stays_left_out.push(stay_rows[&pseudonym][stay].0);
         }
         for (pseudonym, stay, _) in loaded.duplicated {
-            counts.stays_duplicated.push(first_rows[&pseudonym][stay]);
+            counts.stays_duplicated.push(stay_rows[&pseudonym][stay].0);
         }
         counts.stays_left_out.sort_unstable();
         counts.stays_duplicated.sort_unstable();
@@ -149,7 +161,7 @@ impl Site {
         });
 
         let loaded = self.store(patients, mode, as_of).await?;
-        let mut counts = LoadCounts::of(&loaded, sent);
+        let mut counts = LoadCounts::of(&loaded, sent, &places);
         for (pseudonym, stay, refusal) in loaded.refused {
             let (row, records) = places[&pseudonym][stay];
             counts.refused.push(row);

@@ -59,6 +59,10 @@ impl Disputes {
         }
     }
 
+    pub(crate) fn forget_stay(&mut self, encounter: u128) {
+        self.hours.retain(|&(stay, _), _| stay != encounter);
+    }
+
     pub(crate) fn note_sent(&mut self, encounter: u128, sent: SentHour) {
         let is_replaced = |dropped: &DroppedHour| match sent.time_ms {
             Some(_) => sent.time_ms > dropped.known_ms,

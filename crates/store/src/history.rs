@@ -45,6 +45,43 @@ pub struct History {
     pub admitted: BTreeMap<u128, Day>,
 }
 
+impl History {
+    /// The stays of which anything is noted, some more than once.
+    pub(crate) fn noted_stays(&self) -> impl Iterator<Item = u128> {
+        let revised = self.versions.keys().map(|(stay, _)| stay);
+        revised
+            .chain(self.times.keys())
+            .chain(self.admitted.keys())
+            .copied()
+    }
+
+    pub(crate) fn forget_stay(&mut self, encounter: u128) {
+        // Every field is named, so that a new one cannot be overlooked.
+        let Self {
+            versions,
+            visits,
+            times,
+            since_loss,
+            sendings,
+            unvouched,
+            likenesses,
+            admitted,
+            disputes,
+        } = self;
+        versions.retain(|&(stay, _), _| stay != encounter);
+        unvouched.retain(|&(stay, _)| stay != encounter);
+        visits.remove(&encounter);
+        times.remove(&encounter);
+        sendings.remove(&encounter);
+        likenesses.remove(&encounter);
+        admitted.remove(&encounter);
+        disputes.forget_stay(encounter);
+        if let Some(since_loss) = since_loss {
+            since_loss.forget_stay(encounter);
+        }
+    }
+}
+
 /// What a whole stay would do to a chart. [`Chart::apply`] does it.
 #[derive(Default)]
 pub(crate) struct Revision {

@@ -34,6 +34,10 @@ pub struct Index {
     pub suppressed: HashSet<Pseudonym>,
     /// Patients whose records are kept like any others, but whom training leaves out.
     pub set_aside: HashSet<Pseudonym>,
+    /// The ids of the stays that are erased or being erased. Loads leave them out.
+    pub erased_stays: BTreeSet<Pseudonym>,
+    /// Those of them that may still be in a frame. Meanwhile training leaves their patients out.
+    pub stays_to_remove: BTreeSet<Pseudonym>,
     /// Entries of which no copy is intact.
     pub damaged: BTreeSet<Pseudonym>,
     /// Frames that could not be read, and may be sound. They count as damaged and leave the
@@ -61,19 +65,24 @@ impl Index {
             .cloned()
     }
 
-    /// A patient's entry, unless they are set aside.
-    pub fn trainable(&self, pseudonym: Pseudonym) -> Option<&Entry> {
-        let entry = self.entries.get(&pseudonym);
-        entry.filter(|_| !self.set_aside.contains(&pseudonym))
+    /// Whether training must pass over a patient, whose records are kept all the same.
+    pub fn is_left_out(&self, pseudonym: Pseudonym) -> bool {
+        self.set_aside.contains(&pseudonym) || self.has_stay_to_remove(pseudonym)
     }
 
-    /// The entries in a range that are not set aside, in order of pseudonym.
+    /// A patient's entry, unless they are left out.
+    pub fn trainable(&self, pseudonym: Pseudonym) -> Option<&Entry> {
+        let entry = self.entries.get(&pseudonym);
+        entry.filter(|_| !self.is_left_out(pseudonym))
+    }
+
+    /// The entries in a range that are not left out, in order of pseudonym.
     pub fn trainable_in(
         &self,
         pseudonyms: impl RangeBounds<Pseudonym>,
     ) -> impl Iterator<Item = (&Pseudonym, &Entry)> {
         let entries = self.entries.range(pseudonyms);
-        entries.filter(|(pseudonym, _)| !self.set_aside.contains(pseudonym))
+        entries.filter(|(pseudonym, _)| !self.is_left_out(**pseudonym))
     }
 
     /// Whether more than one patient has a stay with this likeness.

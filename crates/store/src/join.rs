@@ -56,6 +56,12 @@ impl SinceLoss {
             labelled: BTreeMap::new(),
         }
     }
+
+    pub(crate) fn forget_stay(&mut self, encounter: u128) {
+        self.hours.remove(&encounter);
+        self.replaced.remove(&encounter);
+        self.labelled.remove(&encounter);
+    }
 }
 
 impl Chart {

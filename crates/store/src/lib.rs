@@ -16,6 +16,7 @@
 //! - [`History`] lies beside the records, and remembers which of them were corrected or removed, and
 //!   as of when. By that, `intake` decides what a load may change, and `join` and `sendings` unite
 //!   rival charts. A [`Likeness`] recognises one stay under two patients.
+//! - `erased_stays` finds one stay by the id of its erasure, and takes it out of a chart.
 //! - [`Disk`] is every file call, and [`salvage`] works around blocks that cannot be read.
 //!
 //! Invariant: a frame leaves the index before it is wiped, so a reader that finds a bad frame under
@@ -24,6 +25,7 @@
 mod chart;
 mod disk;
 mod disputes;
+mod erased_stays;
 mod error;
 mod folders;
 mod frame;

@@ -122,6 +122,12 @@ impl Store {
         self.folders.ensure_room(1)
     }
 
+    /// Whether every disk would still have its slack after taking these frames.
+    pub fn ensure_room_for(&self, frames: &[Frame]) -> Result<(), Error> {
+        let bytes = frames.iter().map(|frame| frame.length_bytes() as u64);
+        self.folders.ensure_room(bytes.sum())
+    }
+
     /// Makes the frames of patients who are not suppressed durable, and calls `commit` to put them
     /// in the index or discard them. No purge runs in between, so none can miss them.
     pub fn append<T>(
@@ -133,8 +139,6 @@ impl Store {
         let index = self.index.read();
         frames.retain(|frame| !index.suppressed.contains(&frame.pseudonym));
         drop(index);
-        self.folders
-            .ensure_room(frames.iter().map(|frame| frame.length_bytes() as u64).sum())?;
         let extents = writer.append(&self.folders, &frames).inspect_err(|_| {
             self.writer_has_work.store(true, Ordering::SeqCst);
             self.has_leftovers.store(true, Ordering::SeqCst);

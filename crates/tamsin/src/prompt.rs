@@ -11,7 +11,12 @@ pub fn is_interactive() -> bool {
 
 /// Fails unless the person says yes.
 pub fn confirm_erasure() -> Result<()> {
-    print!("This cannot be undone, and none of these ids can be loaded again. Go on? [y/N] ");
+    confirm("This cannot be undone, and none of these ids can be loaded again.")
+}
+
+/// The same after another `warning`.
+pub fn confirm(warning: &str) -> Result<()> {
+    print!("{warning} Go on? [y/N] ");
     io::stdout().flush()?;
     let mut answer = String::new();
     io::stdin().read_line(&mut answer)?;

@@ -80,6 +80,18 @@ impl Target {
         Ok(self.sites()?.swap_remove(0))
     }
 
+    /// The site that was named, for a command that no other hospital could carry out in its place.
+    /// `question` says what a federation's folder leaves open.
+    pub fn named_site(&self, question: &str) -> Result<Client> {
+        let mut sites = self.sites()?;
+        ensure!(
+            sites.len() == 1,
+            "say {question}: name a hospital's folder, such as {}; nothing was sent",
+            self.folder().join("site-1").display()
+        );
+        Ok(sites.swap_remove(0))
+    }
+
     /// Where hospitals number their own patients, a bare id goes only to a site that was named.
     pub fn check_bare_ids(&self, has_bare_id: bool) -> Result<()> {
         if has_bare_id && self.sites()?.len() > 1 {

@@ -122,7 +122,7 @@ fn run(scenario: Scenario, hour: Duration) -> Result<Measured> {
                     .map(|it| time - asked[it]);
                 (measured.waits_hours).extend(waits.map(|wait| wait.div_duration_f64(hour)));
             }
-            Report::Damaged(_) => {}
+            Report::StaysToRemove(_) | Report::Damaged(_) => {}
         }
     }
     measured.waits_hours.sort_by(f64::total_cmp);

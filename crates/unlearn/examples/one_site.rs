@@ -175,7 +175,10 @@ impl Site {
                 Report::Contribution { batch, .. } if batch == self.batch => {
                     _ = contributed.get_or_insert(began.elapsed())
                 }
-                Report::Contribution { .. } | Report::Purged(_) | Report::Damaged(_) => {}
+                Report::Contribution { .. }
+                | Report::Purged(_)
+                | Report::StaysToRemove(_)
+                | Report::Damaged(_) => {}
                 Report::Retrained(purges) => {
                     purged += purges
                         .iter()

@@ -240,6 +240,32 @@ impl Inspection {
         Ok(tainted)
     }
 
+    /// How many of the stays among the `erased` are in any frame of any record file.
+    pub fn erased_stays(settings: &Settings, erased: &BTreeSet<Pseudonym>) -> Result<usize, Error> {
+        let stays = BTreeSet::from_iter(erased.iter().copied().filter(|id| id.is_stay()));
+        let folders = Folders::new(
+            Arc::new(SystemDisk),
+            Secret(settings.secret),
+            settings.record_folders(),
+        );
+        let mut found = BTreeSet::new();
+        for folder in folders.paths.iter().filter(|_| !stays.is_empty()) {
+            for segment in folders.segments(folder)? {
+                folders.scan(folder, segment, |_, frame| {
+                    if let Some(frame) = frame
+                        && stays
+                            .range(frame.pseudonym.patient_and_stays())
+                            .next()
+                            .is_some()
+                    {
+                        found.extend(&frame.stay_ids() & &stays);
+                    }
+                })?;
+            }
+        }
+        Ok(found.len())
+    }
+
     /// What a scan would find at a site that held these stays and had no checkpoints. For
     /// experiments.
     pub fn imagine<'a>(

@@ -20,6 +20,8 @@
 //!    its pacing chooses, and then [`Report::Retrained`]. The site attests both reports.
 //!
 //! If the patient has a [reprieve](Engine::reprieve), step 4 waits until no member or run has seen them.
+//! One stay is erased by the same steps, once `scheduler/stays.rs` has had its patient's frame
+//! rewritten without it.
 //!
 //! Records come in by `load`. Two modules stand apart from a running engine: `audit` retrains from
 //! a site's files, and `forecast` predicts what erasures will cost a slow model.
@@ -39,6 +41,7 @@ mod resources;
 mod scheduler;
 mod settings;
 mod status;
+mod stays;
 mod stored;
 mod train;
 mod training_plan;
@@ -59,6 +62,7 @@ pub use scheduler::jobs::{Finished, Job};
 pub use scheduler::{Scheduler, Step};
 pub use settings::Settings;
 pub use status::{ChainEntry, ShardState, ShardStatus, Status};
+pub use stays::StoredStay;
 pub use tamsin_protocol::Keep;
 pub use tamsin_store::{AsOf, Scrub, StayRefusal};
 pub use training_plan::TrainingPlan;

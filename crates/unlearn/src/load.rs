@@ -1,6 +1,6 @@
 //! Taking in records: merging them with what is held, and making them durable a portion at a time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
 use tamsin_protocol::holding::{Corrections, Load, RowHash};
@@ -42,7 +42,7 @@ pub struct Patient {
 }
 
 impl Patient {
-    /// A patient for [`LoadMode::Compare`].
+    /// A patient for [`LoadMode::Compare`] or [`LoadMode::RemoveErasedStays`].
     pub(crate) fn without_stays((pseudonym, confirmed): (Pseudonym, Option<Holding>)) -> Self {
         Self {
             pseudonym,
@@ -51,11 +51,13 @@ impl Patient {
         }
     }
 
-    /// Gives the chart the patient's stays, and says what became of them.
+    /// Gives the chart the patient's stays, and says what became of them. The `erased` ones are
+    /// entered too, for [`drop_erased_stays`] to hash.
     fn enter_into(
         &self,
         chart: &mut Chart,
         secret: &Secret,
+        erased: &BTreeSet<Pseudonym>,
         mode: LoadMode,
         as_of: AsOf,
     ) -> StoredLoad {
@@ -64,20 +66,27 @@ impl Patient {
             let encounter = secret.encounter(self.pseudonym, &stay.encounter);
             let (taken, rows_sent) = if mode.is_whole() {
                 let is_vouched_for = mode == LoadMode::ReplaceStays;
-                match chart.take_stay(encounter, &stay.rows, as_of, is_vouched_for) {
-                    Ok(taken) => (taken, stay.records_that_count()),
-                    Err(refusal) => {
-                        outcome.refused.push((self.pseudonym, index, refusal));
-                        continue;
-                    }
-                }
+                let taken = chart.take_stay(encounter, &stay.rows, as_of, is_vouched_for);
+                (taken, stay.records_that_count())
             } else {
                 let taken = chart.take_rows(encounter, &stay.rows, as_of);
-                (taken, stay.rows.len() as u64)
+                (Ok(taken), stay.rows.len() as u64)
             };
-            if let Some(day) = stay.admitted {
+            if let (Some(day), Ok(taken)) = (stay.admitted, taken) {
                 chart.take_date(encounter, day, taken, as_of);
             }
+            if erased.contains(&self.pseudonym.stay(encounter)) {
+                outcome.suppressed += rows_sent;
+                outcome.erased_stays.push((self.pseudonym, index));
+                continue;
+            }
+            let taken = match taken {
+                Ok(taken) => taken,
+                Err(refusal) => {
+                    outcome.refused.push((self.pseudonym, index, refusal));
+                    continue;
+                }
+            };
             if mode.is_whole() && chart.stays.contains_key(&encounter) {
                 chart.history.visits.insert(encounter, secret.visit(stay));
             }
@@ -108,7 +117,7 @@ pub struct StoredLoad {
     pub stored: u64,
     /// Held already.
     pub unchanged: u64,
-    /// Of erased patients.
+    /// Of erased patients and stays.
     pub suppressed: u64,
     /// Stored values that a load of whole stays took out.
     pub values_removed: u64,
@@ -118,6 +127,8 @@ pub struct StoredLoad {
     pub left_out: Vec<(Pseudonym, usize, u64)>,
     /// Likewise the stays that another patient seems to have too.
     pub duplicated: Vec<(Pseudonym, usize, Likeness)>,
+    /// Likewise the stays that are erased.
+    pub erased_stays: Vec<(Pseudonym, usize)>,
     /// What the disk now has of each patient who was not suppressed.
     pub holdings: Vec<(Pseudonym, Holding)>,
 }
@@ -132,6 +143,7 @@ impl StoredLoad {
         self.refused.extend(part.refused);
         self.left_out.extend(part.left_out);
         self.duplicated.extend(part.duplicated);
+        self.erased_stays.extend(part.erased_stays);
         self.holdings.extend(part.holdings);
     }
 
@@ -165,6 +177,9 @@ pub enum LoadMode {
     /// The patients bring no stays. Their rival frames are joined, as by any load, and their rows are
     /// set against what was confirmed.
     Compare,
+    /// The patients bring no stays, and lose their erased ones as in any load. An erasure waits for
+    /// this, so it may use a full disk's slack, and does not wait for training.
+    RemoveErasedStays,
 }
 
 impl LoadMode {
@@ -192,6 +207,11 @@ impl Loader {
         }
     }
 
+    /// Returns once the portion that is under way, if any, is in the index.
+    pub fn await_portion(&self) {
+        drop(self.turn.lock());
+    }
+
     pub fn load(
         &self,
         resources: &Resources,
@@ -215,14 +235,16 @@ impl Loader {
                 .max(resources.records(patient.pseudonym) as usize);
             portion.push(patient);
             if rows >= PORTION_ROWS || distinct.is_empty() {
-                scheduler.await_room()?;
+                if mode != LoadMode::RemoveErasedStays {
+                    scheduler.await_room()?;
+                }
                 let _turn = self.turn.lock();
                 let merged = portion
                     .iter()
                     .filter_map(|patient| self.merge(resources, patient, mode, as_of).transpose());
                 let written = merged
                     .collect::<Result<Vec<_>, _>>()
-                    .and_then(|merged| write(resources, scheduler, merged, &mut loaded));
+                    .and_then(|merged| write(resources, scheduler, merged, mode, &mut loaded));
                 // Even a portion that fails may have found damage, or left bytes to clear away.
                 written.inspect_err(|_| scheduler.wake())?;
                 (portion, rows) = (Vec::new(), 0);
@@ -261,7 +283,14 @@ impl Loader {
             mut chart,
             ..
         } = stored;
-        let outcome = patient.enter_into(&mut chart, secret, mode, as_of);
+        let erased = store.erased_stays_of(pseudonym);
+        let outcome = patient.enter_into(&mut chart, secret, &erased, mode, as_of);
+        let is_erased = |encounter: u128| erased.contains(&pseudonym.stay(encounter));
+        let with_erased_stays = match erased.is_empty() {
+            true => Vec::new(),
+            false => drop_erased_stays(&mut chart, secret, is_erased),
+        };
+        stored.disputed.retain(|row| !is_erased(row.stay));
 
         let (after, write_off) = (chart.hashes(secret), mode == LoadMode::WriteOff);
         let is_unvouched = |row: &RowHash| chart.history.unvouched.contains(&(row.stay, row.hour));
@@ -275,6 +304,7 @@ impl Loader {
             found: stored.found.as_ref(),
             before: &stored.before,
             after: &after,
+            with_erased_stays: &with_erased_stays,
             lists_more_hours: chart.history.since_loss != history.since_loss,
             has_hours_new_to_run: chart.has_hours_new_to(self.run),
             disputed: &stored.disputed,
@@ -316,19 +346,41 @@ impl Loader {
             && chart.history == history
             && !has_rivals
             && store.is_fully_held(pseudonym);
+        // A patient whose last stay is erased keeps an empty frame, whose holding shows that no record
+        // was lost.
+        let needs_frame = !after.is_empty() || old.is_some() || has_rivals;
         Ok(Some(Merged {
             frame,
             before: old.map_or(Before::Nothing, Before::Records),
             outcome,
-            needs_writing: !is_held && !after.is_empty(),
+            needs_writing: !is_held && needs_frame,
         }))
     }
+}
+
+/// Takes the erased stays out of a chart. Returns the hashes that it had with them, if it had any.
+fn drop_erased_stays(
+    chart: &mut Chart,
+    secret: &Secret,
+    is_erased: impl Fn(u128) -> bool,
+) -> Vec<RowHash> {
+    let mut erased = chart.known_stays();
+    erased.retain(|&encounter| is_erased(encounter));
+    if erased.is_empty() {
+        return Vec::new();
+    }
+    let hashes = chart.hashes(secret);
+    for encounter in erased {
+        chart.forget_stay(encounter);
+    }
+    hashes
 }
 
 fn write(
     resources: &Resources,
     scheduler: &mut dyn Intake,
     merged: Vec<Merged>,
+    mode: LoadMode,
     loaded: &mut StoredLoad,
 ) -> Result<(), Error> {
     resources.store.clear_leftovers()?;
@@ -337,26 +389,28 @@ fn write(
         let befores: BTreeMap<Pseudonym, &Before> = changed()
             .map(|merged| (merged.frame.pseudonym, &merged.before))
             .collect();
-        resources.store.append(
-            changed().map(|merged| merged.frame.clone()).collect(),
-            |entries| {
-                let with_change = |(pseudonym, entry)| {
-                    (
-                        entry,
-                        Change {
-                            pseudonym,
-                            before: befores[&pseudonym].clone(),
-                        },
-                    )
-                };
-                scheduler.commit(entries.into_iter().map(with_change).collect());
-            },
-        )?;
+        let frames = Vec::from_iter(changed().map(|merged| merged.frame.clone()));
+        if mode != LoadMode::RemoveErasedStays {
+            resources.store.ensure_room_for(&frames)?;
+        }
+        resources.store.append(frames, |entries| {
+            let with_change = |(pseudonym, entry)| {
+                (
+                    entry,
+                    Change {
+                        pseudonym,
+                        before: befores[&pseudonym].clone(),
+                    },
+                )
+            };
+            scheduler.commit(entries.into_iter().map(with_change).collect());
+        })?;
     }
     let index = resources.store.index.read();
     for Merged { frame, outcome, .. } in merged {
         if index.suppressed.contains(&frame.pseudonym) {
-            loaded.suppressed += outcome.stored + outcome.unchanged + outcome.rows_left_out();
+            loaded.suppressed +=
+                outcome.suppressed + outcome.stored + outcome.unchanged + outcome.rows_left_out();
         } else {
             loaded.add(outcome);
             loaded

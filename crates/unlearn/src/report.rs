@@ -25,6 +25,9 @@ pub enum Report {
     /// These patients were purged, nothing in memory has seen them either, and the lineage that
     /// contributes has been retrained without them.
     Retrained(Vec<Purge>),
+    /// These erased stays may still be in their patients' frames, and are not purged until the site
+    /// has answered with [`Engine::remove_stays`](crate::Engine::remove_stays).
+    StaysToRemove(Vec<Pseudonym>),
     /// No copy of these patients' records is intact and readable, so they are held no longer.
     /// Those that were only unreadable may come back.
     Damaged(Vec<Pseudonym>),

@@ -20,9 +20,18 @@ pub(crate) struct Resources {
 }
 
 impl Resources {
-    /// Has loads leave these patients out from now on.
-    pub fn suppress(&self, pseudonyms: &[Pseudonym]) {
-        self.store.index.write().suppressed.extend(pseudonyms);
+    /// Has loads leave these patients and stays out from now on.
+    pub fn suppress(&self, ids: &[Pseudonym]) {
+        let patients = ids.iter().filter(|id| !id.is_stay());
+        self.store.index.write().suppressed.extend(patients);
+        self.suppress_stays(ids);
+    }
+
+    /// The same for the stays alone. The ledger keeps a patient out by refusing to enrol them, but
+    /// only the site can keep a stay out.
+    pub fn suppress_stays(&self, ids: &[Pseudonym]) {
+        let stays = ids.iter().filter(|id| id.is_stay());
+        self.store.index.write().erased_stays.extend(stays);
     }
 
     pub fn holdings(&self) -> Vec<(Pseudonym, Holding)> {

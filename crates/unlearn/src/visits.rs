@@ -41,8 +41,9 @@ impl Visits {
         };
         let (mut claimed, mut answers) = (HashMap::new(), Vec::new());
         for (pseudonym, stay) in stays {
-            // A stay that only removes values makes no second copy.
-            if stay.records_that_count() == 0 {
+            let id = pseudonym.stay(secret.encounter(*pseudonym, &stay.encounter));
+            // A stay that is erased, or only removes values, makes no second copy.
+            if stay.records_that_count() == 0 || store.index.read().erased_stays.contains(&id) {
                 answers.push(false);
                 continue;
             }

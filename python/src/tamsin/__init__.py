@@ -15,6 +15,7 @@ from tamsin.client import (
     Prediction,
     Predictions,
     RiskWarning,
+    StayPreview,
     verify,
 )
 from tamsin.errors import ApprovalRequired, DraftsRefused, TamsinError, Unavailable
@@ -40,6 +41,7 @@ __all__ = [
     "Registry",
     "RiskWarning",
     "Slice",
+    "StayPreview",
     "TamsinError",
     "Unavailable",
     "verify",

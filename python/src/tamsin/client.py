@@ -45,7 +45,7 @@ class Frame(Protocol):
 
 @dataclass(frozen=True)
 class Loaded:
-    """What became of the rows. Those of erased patients are suppressed.
+    """What became of the rows. Those of erased patients and stays are suppressed.
 
     Rows are left out if the site has newer ones, or if a load of whole stays has removed or corrected them.
     `stays_left_out` has the first row of each such stay, counted from 1.
@@ -124,6 +124,18 @@ class Erasure:
     """Hospitals that had lost records when it became complete, and could not say whose."""
     serve_while_retraining: timedelta | None = timedelta(0)
     """For how long after the request a member that saw the patient may serve. None if a lost ledger took that along."""
+    is_stay: bool = False
+    """Whether it erases one stay, and leaves the patient's others."""
+
+
+@dataclass(frozen=True)
+class StayPreview:
+    """What erasing one stay would remove. `id` is that of its erasure."""
+
+    id: str
+    records: int
+    admission_date: date | None
+    already_requested: bool
 
 
 @dataclass(frozen=True)
@@ -191,6 +203,17 @@ class Charted:
     """The indexes of the charts with a number that was left out, because too many charts carry it."""
     still_linked: list[int]
     """The indexes of the charts that a link from this hospital still joins to a former number."""
+
+
+def _stay_names(stays: Iterable[tuple[str, str]]) -> list[dict[str, str]]:
+    pairs = list(stays)
+    if any(isinstance(pair, str) for pair in pairs):
+        raise TypeError("stays must be a list of (patient_id, encounter_id) pairs")
+    return [{"patient_id": patient, "encounter_id": encounter} for patient, encounter in pairs]
+
+
+def _day(text: str | None) -> date | None:
+    return date.fromisoformat(text) if text else None
 
 
 def _chart_body(chart: Chart) -> dict[str, Any]:
@@ -333,6 +356,30 @@ class Client:
             )
             for reply in self._send_ids("/v1/erasures/preview", "patient_ids", patient_ids)
             for one in reply["patients"]
+        ]
+
+    def erase_stays(
+        self,
+        stays: Iterable[tuple[str, str]],
+        *,
+        reference: str | None = None,
+        wait: State = "complete",
+        timeout: float = 600,
+    ) -> list[Erasure]:
+        """Erases up to 50,000 of this hospital's stays, each given as `(patient_id, encounter_id)`, and waits.
+
+        The patients' other stays remain. If the hospital does not have one of the stays, none is erased.
+        """
+        request = {"stays": _stay_names(stays), "reference": reference}
+        reply = self._call("POST", "/v1/erasures/stays", json=request).json()
+        return self.wait([receipt["id"] for receipt in reply["erasures"]], state=wait, timeout=timeout)
+
+    def preview_stays(self, stays: Iterable[tuple[str, str]]) -> list[StayPreview]:
+        """What `erase_stays` would remove. It requests nothing, and goes in the site's audit trail."""
+        reply = self._call("POST", "/v1/erasures/stays/preview", json={"stays": _stay_names(stays)}).json()
+        return [
+            StayPreview(one["id"], one["records"], _day(one["admission_date"]), one["already_requested"])
+            for one in reply["stays"]
         ]
 
     def drafts(self, *, review: bool = False) -> list[dict[str, Any]]:
@@ -605,6 +652,7 @@ def _erasure(found: Any) -> Erasure:
         ],
         found.get("unsure_sites", []),
         None if rule_ms is None else timedelta(milliseconds=rule_ms),
+        found.get("is_stay", False),
     )
 
 

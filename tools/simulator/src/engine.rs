@@ -159,6 +159,15 @@ impl Engine {
         self.wake().compare(patients).unwrap_or_default()
     }
 
+    /// Returns the holdings of the frames that it has rewritten.
+    pub fn remove_stays(
+        &mut self,
+        stays: Vec<Pseudonym>,
+        confirmed: &BTreeMap<Pseudonym, Holding>,
+    ) -> Vec<(Pseudonym, Holding)> {
+        self.wake().remove_stays(stays, confirmed)
+    }
+
     /// Reads all records.
     pub fn scrub(&mut self) {
         self.scrubs_due -= 1;

@@ -111,7 +111,7 @@ impl Inspector {
                 self.pending -= purge.pseudonyms.iter().copied().collect();
                 self.judge(purge, disk)
             }),
-            Report::Damaged(_) => Ok(()),
+            Report::StaysToRemove(_) | Report::Damaged(_) => Ok(()),
         }
     }
 

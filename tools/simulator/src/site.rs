@@ -46,6 +46,8 @@ pub(crate) enum Input {
     Load(Vec<(Pseudonym, Option<Holding>)>),
     /// The engine gets to a comparison that the rules asked for.
     Compare(Vec<(Pseudonym, Option<Holding>)>),
+    /// Likewise to removing erased stays, given what was confirmed of their patients.
+    RemoveStays(Vec<Pseudonym>, BTreeMap<Pseudonym, Holding>),
     /// The next stage of one of the engine's jobs happens.
     Work(u64),
     Scrub,
@@ -215,6 +217,11 @@ impl SiteProcess {
             Input::Load(enrolled) => self.load(env, disk, enrolled),
             Input::Compare(patients) => {
                 let holdings = self.engine.compare(patients);
+                self.step_engine(env, disk);
+                self.site.compared(&holdings);
+            }
+            Input::RemoveStays(stays, confirmed) => {
+                let holdings = self.engine.remove_stays(stays, &confirmed);
                 self.step_engine(env, disk);
                 self.site.compared(&holdings);
             }
@@ -590,7 +597,7 @@ impl SiteProcess {
     }
 
     /// Hands the engine's oldest `count` reports to the rules.
-    fn hear(&mut self, env: &Env, count: usize) {
+    fn hear(&mut self, env: &mut Env, count: usize) {
         let now = env.clock(self.process.node);
         for report in self.reports.drain(..count.min(self.reports.len())) {
             match report {
@@ -600,6 +607,11 @@ impl SiteProcess {
                 } => self.site.contributed(batch, contribution),
                 Report::Purged(purges) => self.site.purged(now, purges),
                 Report::Retrained(purges) => self.site.retrained(purges),
+                Report::StaysToRemove(stays) => {
+                    let confirmed = self.site.removing_stays(&stays);
+                    let removal = Event::Site(self.process, Input::RemoveStays(stays, confirmed));
+                    env.soon(env.scenario.brief_work_ms, removal);
+                }
                 Report::Damaged(pseudonyms) => self.site.damaged(pseudonyms),
             }
         }

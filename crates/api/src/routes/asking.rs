@@ -64,6 +64,19 @@ pub async fn ask(
         return Err(tamsin_site::Error::Invalid(reason.into()).into());
     }
     pseudonyms.extend(unlinked);
+    ask_by_id(app, who, reference, pseudonyms, reviewed, options).await
+}
+
+/// Records that `who` asks for these erasures, and gives them to the ledger unless they need a second
+/// person. `reviewed` has the linked identifiers that `who` was shown, if they looked.
+pub async fn ask_by_id(
+    app: &App,
+    who: &str,
+    reference: Option<String>,
+    pseudonyms: Vec<Pseudonym>,
+    reviewed: Option<&[Pseudonym]>,
+    options: Options,
+) -> Result<Vec<ErasureStatus>> {
     let counted = match app.deposits.ensure_limits_are_known().await {
         Err(Refusal::Office(broken @ tamsin_office::Error::Disk(_))) => Err(broken),
         other => Ok(other?),

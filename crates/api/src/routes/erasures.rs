@@ -236,6 +236,7 @@ pub fn shown(app: &App, status: &ErasureStatus) -> Erasure {
     };
     Erasure {
         id: status.pseudonym,
+        is_stay: status.pseudonym.is_stay(),
         state: status.stage.into(),
         waiting_for: status.waiting_for.iter().map(ToString::to_string).collect(),
         reason: reasons.reduce(|first, second| format!("{first}; {second}")),

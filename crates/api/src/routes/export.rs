@@ -256,6 +256,7 @@ mod tests {
 
     fn erasure(accepted_ms: u64, wait_ms: Option<u64>) -> Erasure {
         Erasure {
+            is_stay: false,
             id: Default::default(),
             state: if wait_ms.is_some() {
                 State::Complete

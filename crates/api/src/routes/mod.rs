@@ -27,6 +27,7 @@ mod scoring;
 mod search;
 mod standby;
 pub mod status;
+mod stays;
 mod systems;
 mod trail;
 mod workers;
@@ -59,6 +60,7 @@ pub fn lanes() -> Vec<(Lane, OpenApiRouter<App>)> {
         // A storm may come as thousands of single requests, each waiting to be complete.
         lane!(&[Erase], 8192 => asking::erase),
         lane!(&[Erase], 256 => preview::preview, drafts::approve, drafts::cancel),
+        lane!(&[Erase], 256 => stays::erase_stays, stays::preview_stays),
         lane!(&[Erase], 4 => decisions::approve_many, decisions::cancel_many),
         lane!(&[Erase, Audit], 2048 =>
             erasures::list, erasures::addenda, erasures::erasure, erasures::lookup, preview::find,

@@ -40,7 +40,7 @@ pub async fn columns(State(app): State<App>) -> Json<FurtherColumns> {
 /// Load records
 ///
 /// Sending a record again changes nothing, and the same key with other values replaces it. Records
-/// of erased patients are dropped. So is a record that is older than the stored one, or that would
+/// of erased patients and stays are dropped. So is a record that is older than the stored one, or that would
 /// undo a whole stay's removal or correction and has no later `as_of`. One bad cell refuses the whole
 /// request.
 #[utoipa::path(

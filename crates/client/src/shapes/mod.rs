@@ -12,6 +12,7 @@ mod overview;
 mod proposals;
 mod registries;
 mod standby;
+mod stay_erasures;
 mod stays;
 mod systems;
 mod timestamp;
@@ -34,6 +35,7 @@ pub use self::overview::*;
 pub use self::proposals::*;
 pub use self::registries::*;
 pub use self::standby::*;
+pub use self::stay_erasures::*;
 pub use self::stays::*;
 pub use self::systems::*;
 pub use self::timestamp::Timestamp;
@@ -253,6 +255,9 @@ pub struct Erasure {
     /// The same for the same patient, at every site.
     #[schema(value_type = String)]
     pub id: Pseudonym,
+    /// Present and true if it erases one stay, and leaves the patient's others.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_stay: bool,
     /// How far it has come.
     pub state: State,
     /// The sites that it waits for, such as `site-3`.

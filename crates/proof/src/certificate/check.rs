@@ -236,7 +236,7 @@ impl Evidence {
 
     /// Returns which site held which identifier, and where its erasure was requested. A roster only
     /// grows, and never by a patient who is erased already, so any roster from after the request
-    /// tells.
+    /// tells. A stay is on no roster, and is held by the hospital that asked to erase it.
     fn check_rosters(
         &self,
         issuer: SiteId,
@@ -274,7 +274,14 @@ impl Evidence {
             require(one_each, Invalid::RosterProof(site))?;
             for ((identifier, request), proof) in self.identifiers().zip(&excerpt.proofs) {
                 let held = proof.verify(site.0, &identifier.0, excerpt.word.root());
-                if held.ok_or(Invalid::RosterProof(site))? {
+                let has_asked = site == request.asked_at.unwrap_or(request.taken_by);
+                let is_listed = held.ok_or(Invalid::RosterProof(site))?;
+                let is_holder = if identifier.is_stay() {
+                    has_asked
+                } else {
+                    is_listed
+                };
+                if is_holder {
                     holders.push((site, identifier, request.place.log_index()));
                 }
             }

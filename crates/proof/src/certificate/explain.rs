@@ -40,11 +40,14 @@ impl Certificate {
                     .unwrap_or(evidence.request.taken_by),
                 evidence.request.place.log_index()
             ),
-            format!(
-                "By the rosters of all {}, the patient was held by {}.",
-                counted(sites().count(), "hospital"),
-                summary.held_by()
-            ),
+            match id.is_stay() {
+                true => "The id is that of one stay, which only that hospital can name.".into(),
+                false => format!(
+                    "By the rosters of all {}, the patient was held by {}.",
+                    counted(sites().count(), "hospital"),
+                    summary.held_by()
+                ),
+            },
         ];
         checked.extend(
             evidence
@@ -52,15 +55,27 @@ impl Certificate {
                 .iter()
                 .map(|holder| holder.explain(evidence.person.is_some())),
         );
+        let (meant, no_copy) = match id.is_stay() {
+            true => (
+                "stay",
+                "No hospital has a copy of the stay under other ids, or in backups of its own.",
+            ),
+            false => (
+                "patient",
+                "No hospital has the patient outside its roster, or in backups of its own.",
+            ),
+        };
         let mut trusted = vec![
             "The trust file is the federation's own, and nobody else has the keys that it names."
                 .into(),
-            "This id stands for the patient you mean. Only a hospital can work out an id.".into(),
+            format!("This id stands for the {meant} you mean. Only a hospital can work out an id."),
             "Times are from the hub's clock.".into(),
-            "No hospital has the patient outside its roster, or in backups of its own.".into(),
+            no_copy.into(),
         ];
 
-        self.explain_person(&mut checked, &mut trusted);
+        if !id.is_stay() {
+            self.explain_person(&mut checked, &mut trusted);
+        }
         if let Some(clearing) = &evidence.clearing {
             self.explain_clearing(clearing, &mut checked, &mut trusted);
         }
@@ -97,6 +112,9 @@ impl Certificate {
             let latest = timestamp(evidence.last_entry.header.time_ms).max(completed_at.clone());
             format!("Valid: erasure {id} was complete by {latest}.")
         };
+        if id.is_stay() {
+            verdict += " It erased one stay, and none of the patient's other stays.";
+        }
         if let Some(remainder) = self.remainder() {
             verdict = format!("{verdict} {remainder}");
         }
@@ -280,6 +298,7 @@ impl Holder {
     pub(super) fn explain(&self, is_linked: bool) -> String {
         let records = match is_linked {
             true => format!("the records under {}", self.identifier),
+            false if self.identifier.is_stay() => "the stay's records".into(),
             false => "the patient's records".into(),
         };
         let (site, all) = (self.site, self.all_retirements());

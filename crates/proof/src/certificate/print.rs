@@ -33,6 +33,7 @@ impl Signed<Certificate> {
                 "Certificate of erasure: a linked identifier remains"
             }
             _ if !summary.addenda.is_empty() => "Certificate of erasure, with an addendum",
+            None if summary.id.is_stay() => "Certificate of erasure of one stay",
             None => "Certificate of erasure",
             Some(_) => "Certificate of erasure: nobody held this identifier",
         };
@@ -56,6 +57,10 @@ impl Signed<Certificate> {
                         @if let Some(not_found) = &not_found {
                             strong { (not_found) }
                             " The shared model will never take records under it. "
+                        } @else if summary.id.is_stay() {
+                            "The records of one hospital stay were deleted from the shared model's \
+                             training data, and the model is now as if it had never seen them. It will \
+                             not take them again under this patient, whose other stays are not affected. "
                         } @else {
                             "This patient's records were deleted from the shared model's training \
                              data at every hospital that held them, and the model is now as if it \

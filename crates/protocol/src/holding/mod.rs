@@ -9,7 +9,8 @@
 //! other, they are compared by content.
 //!
 //! Invariant: a patient's rows only grow, or this check would take a lost removal for nothing lost.
-//! The store therefore gives a removed hour a hash too.
+//! The store therefore gives a removed hour a hash too. An erased stay leaves no hash, because the ledger
+//! has it removed again from any disk.
 
 mod ancestry;
 mod checksum;
@@ -76,6 +77,9 @@ pub struct Load<'a> {
     pub before: &'a [RowHash],
     /// The same, with the load's rows merged in.
     pub after: &'a [RowHash],
+    /// The same before any erased stays were dropped, or nothing if there were none. What was confirmed
+    /// before their erasure includes them.
+    pub with_erased_stays: &'a [RowHash],
     /// The frame lists further hours as sent while records are missing. Even if no row has changed,
     /// a frame without them must not pass for this one.
     pub lists_more_hours: bool,
@@ -113,6 +117,7 @@ impl Load<'_> {
                 || self.settled.contains(sum)
                 || sum.is_among(self.before, &[])
                 || sum.is_among(self.after, &corrections)
+                || sum.is_among(self.with_erased_stays, &corrections)
         };
         let is_lost = |sum: &Checksum| !self.write_off && !is_back(sum);
         let mut next = Holding {

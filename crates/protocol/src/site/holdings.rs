@@ -264,6 +264,16 @@ impl Holdings {
         self.confirmed.get(&pseudonym).cloned()
     }
 
+    /// The same for the patients of these stays.
+    pub(super) fn confirmed_of_stays(&self, stays: &[Pseudonym]) -> BTreeMap<Pseudonym, Holding> {
+        let patients = stays
+            .iter()
+            .flat_map(|stay| self.confirmed.range(stay.patient_range()));
+        patients
+            .map(|(&patient, holding)| (patient, holding.clone()))
+            .collect()
+    }
+
     /// Those of `pseudonyms` whose records may be written, each with what was last confirmed.
     pub(super) fn enrolled(&self, pseudonyms: &[Pseudonym]) -> Vec<(Pseudonym, Option<Holding>)> {
         let allowed = pseudonyms.iter().filter(|pseudonym| {

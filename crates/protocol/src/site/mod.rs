@@ -276,6 +276,13 @@ impl Site {
         (core.records_missing, core.losses_saved) = (true, false);
     }
 
+    /// The disk is about to drop these erased stays. Returns what was last confirmed of their
+    /// patients, for it to build on. The driver must give [`Self::compared`] the result.
+    pub fn removing_stays(&mut self, stays: &[Pseudonym]) -> BTreeMap<Pseudonym, Holding> {
+        self.core.comparisons += 1;
+        self.core.holdings.confirmed_of_stays(stays)
+    }
+
     /// Answers [`Output::Compare`] with what the disk now holds of those patients. After a failure
     /// that is nothing, and the next session or load tries again.
     pub fn compared(&mut self, holdings: &[(Pseudonym, Holding)]) {

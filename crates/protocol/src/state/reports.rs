@@ -194,14 +194,14 @@ impl State {
         }))
     }
 
-    /// Where each pseudonym of a site's roster stands.
+    /// Where each pseudonym of a site's roster stands, and each stay that it has asked to erase.
     pub fn listings(&self, site: SiteId) -> Vec<(Pseudonym, RosterStatus)> {
         let pseudonyms = self
             .member(site)
             .into_iter()
             .flat_map(|member| member.roster.iter());
-        pseudonyms
-            .map(Pseudonym)
+        let patients = pseudonyms.map(Pseudonym);
+        itertools::merge(patients, self.erasures.stays_at(site))
             .map(|pseudonym| (pseudonym, self.erasures.listing(site, pseudonym)))
             .collect()
     }

@@ -22,7 +22,11 @@ const FORMAT: &str = "v3";
 const LENGTH_BYTES: usize = size_of::<u32>();
 
 pub(crate) fn encode(secret: &Secret, state: &[u8], label: &Label) -> Vec<u8> {
-    let label = postcard::to_stdvec(label).expect("a label is plain data");
+    let label = match label.without_stays.is_empty() {
+        true => postcard::to_stdvec(label),
+        false => postcard::to_stdvec(&(label, &label.without_stays)),
+    };
+    let label = label.expect("a label is plain data");
     let checked = [&secret.hash("label", &[&label]).0[..], &label].concat();
     let length = (checked.len() as u32).to_le_bytes();
     [&length[..], &checked, state, &checked, &length].concat()
@@ -78,7 +82,11 @@ fn decode_label(secret: &Secret, checked: &[u8]) -> Option<Label> {
     if *check != secret.hash("label", &[label]).0 {
         return None;
     }
-    postcard::from_bytes(label).ok()
+    let (mut label, rest) = postcard::take_from_bytes::<Label>(label).ok()?;
+    if !rest.is_empty() {
+        label.without_stays = postcard::from_bytes(rest).ok()?;
+    }
+    Some(label)
 }
 
 /// The learner's state in a checkpoint's file, or the whole file if it is too torn to tell.

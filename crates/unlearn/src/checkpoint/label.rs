@@ -1,6 +1,7 @@
 //! What a checkpoint says of itself.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 use tamsin_protocol::{Digest, Layout, Pseudonym, Retirement, ShardHead};
@@ -16,16 +17,32 @@ pub(crate) struct Label {
     pub shard: u32,
     pub head: ShardHead,
     pub seen: Patients,
+    /// The erased stays of those patients that it was trained without. It counts as having seen every
+    /// other stay of theirs. A file has these after the other fields, and only if there are any.
+    #[serde(skip)]
+    pub without_stays: Patients,
 }
 
 impl Label {
     /// Whether the checkpoint has seen any of the `erased`.
     pub fn is_tainted(&self, erased: &BTreeSet<Pseudonym>) -> bool {
         // A shard's pseudonyms are neighbours, so few of the erased lie between its ends.
-        let ends = self.seen.get_min().zip(self.seen.get_max());
-        ends.is_some_and(|(first, last)| {
-            (erased.range(first..=last)).any(|pseudonym| self.seen.contains(pseudonym))
-        })
+        self.span()
+            .is_some_and(|span| erased.range(span).any(|&id| self.has_seen(id)))
+    }
+
+    /// Whether the checkpoint has seen the patient or the stay with this id.
+    pub fn has_seen(&self, id: Pseudonym) -> bool {
+        if !id.is_stay() {
+            return self.seen.contains(&id);
+        }
+        self.seen.range(id.patient_range()).next().is_some() && !self.without_stays.contains(&id)
+    }
+
+    /// The range in which all the patients and stays lie that it has seen.
+    pub fn span(&self) -> Option<RangeInclusive<Pseudonym>> {
+        let (first, last) = self.seen.get_min().zip(self.seen.get_max())?;
+        Some(*first.patient_and_stays().start()..=*last.patient_and_stays().end())
     }
 
     /// A retirement of this checkpoint alone.

@@ -89,6 +89,12 @@ pub(crate) struct Recovered {
 }
 
 impl Recovered {
+    /// Makes trash of those that have seen any of the `erased`.
+    pub fn drop_tainted(&mut self, erased: &BTreeSet<Pseudonym>) {
+        self.by_name
+            .retain(|_, stored| !stored.file.is_tainted(erased));
+    }
+
     pub fn claim(&mut self, ancestry: Ancestry) -> Option<Checkpoint> {
         let stored = self.by_name.remove(&ancestry.name)?;
         Some(Checkpoint {
@@ -234,6 +240,7 @@ impl CheckpointStore {
         shard: u32,
         ancestry: Ancestry,
         seen: Patients,
+        without_stays: Patients,
         state: Vec<u8>,
     ) -> Checkpoint {
         let head = ShardHead {
@@ -246,6 +253,7 @@ impl CheckpointStore {
             shard,
             head,
             seen,
+            without_stays,
         });
         self.inventory.lock().new_labels.push(label.clone());
         Checkpoint {

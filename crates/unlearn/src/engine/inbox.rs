@@ -14,6 +14,7 @@ use crate::scheduler::batch::ErasureBatch;
 use crate::scheduler::jobs::Finished;
 use crate::scheduler::{CandidateSample, Snapshot};
 use crate::status::{ChainEntry, Status};
+use crate::stays::Removal;
 use crate::train::lineages::TrainingPlans;
 use crate::train::trainer::Change;
 use crate::training_plan::TrainingPlan;
@@ -39,6 +40,7 @@ pub(crate) struct Requests {
     pub attested: Vec<Pseudonym>,
     /// The store lets one load commit at a time.
     pub commit: Option<Commit>,
+    pub removal: Option<Removal>,
     pub finished: Vec<Finished>,
     /// One for each caller who is waiting for a shard's chain.
     pub chains: Vec<(u32, SyncSender<Vec<ChainEntry>>)>,

@@ -4,7 +4,7 @@ mod inbox;
 mod runner;
 mod sample;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
@@ -24,6 +24,7 @@ use crate::scheduler::batch::ErasureBatch;
 use crate::scheduler::{CandidateSample, Scheduler};
 use crate::settings::Settings;
 use crate::status::{ChainEntry, Status};
+use crate::stays::{Removal, StoredStay};
 use crate::train::lineages::TrainingPlans;
 use crate::training_plan::TrainingPlan;
 
@@ -96,7 +97,7 @@ impl Engine {
     /// `batch` numbers the calls, and must grow from one to the next. Each call is answered by a
     /// [`Report::Contribution`] with that number or a later one. Each pseudonym is answered by a
     /// [`Report::Purged`], which waits for no learner, and after both by a [`Report::Retrained`].
-    /// The pseudonyms may be none, repeated or not held.
+    /// The pseudonyms may be none, repeated or not held, and may be the ids of single stays.
     pub fn erase(&self, batch: u64, pseudonyms: Vec<Pseudonym>) {
         self.resources.suppress(&pseudonyms);
         self.inbox.post(|requests| {
@@ -106,6 +107,35 @@ impl Engine {
             }
             .merge_into(&mut requests.queued)
         });
+    }
+
+    /// Answers [`Report::StaysToRemove`]. It rewrites the frames that have these stays, given what was
+    /// `confirmed` of their patients. `confirm` gets the new holdings before the stays are reported
+    /// purged, so that the ledger has them first. The engine asks again for any stays that remain.
+    pub fn remove_stays(
+        &self,
+        stays: Vec<Pseudonym>,
+        confirmed: &BTreeMap<Pseudonym, Holding>,
+        confirm: impl FnOnce(Vec<(Pseudonym, Holding)>),
+    ) {
+        let (removal, holdings) = Removal::carry_out(
+            &self.resources,
+            &self.loader,
+            &mut &*self.inbox,
+            stays,
+            confirmed,
+        );
+        confirm(holdings);
+        self.inbox.post(|requests| requests.removal = Some(removal));
+    }
+
+    /// One stay of a patient. Nothing, if the site neither has it nor has been told to erase it.
+    pub fn stay(
+        &self,
+        patient: Pseudonym,
+        encounter_id: &str,
+    ) -> Result<Option<StoredStay>, Error> {
+        StoredStay::find(&self.resources, patient, encounter_id)
     }
 
     /// Leaves patients out of the model (true), or takes them back (false). Their records are kept,
@@ -134,7 +164,9 @@ impl Engine {
     ///
     /// A backup may have brought one of them back in a frame that cannot be read just now, which
     /// [`Self::holdings`] leaves out. Such a patient is erased with the next batch.
+    /// So is a stay that the disk has again, and loads suppress every stay among these.
     pub fn attested(&self, pseudonyms: &[Pseudonym]) {
+        self.resources.suppress_stays(pseudonyms);
         self.inbox
             .post_quietly(|requests| requests.attested.extend(pseudonyms));
     }

@@ -27,6 +27,7 @@ pub(crate) fn run(scheduler: Scheduler, inbox: &Inbox, report: &dyn Fn(Report)) 
                 reprieved,
                 attested,
                 commit,
+                removal,
                 finished,
                 chains,
                 samples,
@@ -43,6 +44,9 @@ pub(crate) fn run(scheduler: Scheduler, inbox: &Inbox, report: &dyn Fn(Report)) 
                 .for_each(|plans| scheduler.follow(plans.serving, plans.candidate));
             if let Some(patients) = reprieved {
                 scheduler.reprieve(patients);
+            }
+            if let Some(removal) = removal {
+                scheduler.finish_removal(removal);
             }
             scheduler.attested(&attested);
             // Before the commit, which may have the first records of one of these patients.

@@ -55,6 +55,11 @@ impl PendingErasures {
         }
     }
 
+    /// Whether the erasure with this id has been opened, and is not attested yet.
+    pub fn has_opened(&self, id: Pseudonym) -> bool {
+        self.progress.contains_key(&id)
+    }
+
     /// Of the distinct `pseudonyms` of a batch, those that need a new pending erasure. One that
     /// was reported retrained and is asked for again is reported again.
     pub fn keep_new(&mut self, mut pseudonyms: Vec<Pseudonym>) -> Vec<Pseudonym> {

@@ -181,12 +181,12 @@ impl RetirementTracker {
 fn notes_on(erased: &Notes, labels: &[Arc<Label>]) -> Vec<Purge> {
     let mut retired = BTreeMap::<Pseudonym, Vec<Retirement>>::new();
     for label in labels {
-        let Some((first, last)) = label.seen.get_min().zip(label.seen.get_max()) else {
+        let Some(span) = label.span() else {
             continue;
         };
         for (&pseudonym, _) in erased
-            .range(first..=last)
-            .filter(|(pseudonym, _)| label.seen.contains(*pseudonym))
+            .range(span)
+            .filter(|(pseudonym, _)| label.has_seen(**pseudonym))
         {
             merge(retired.entry(pseudonym).or_default(), label.retirement());
         }

@@ -22,7 +22,9 @@ pub(super) enum Outcome {
 impl Scheduler {
     /// The purge comes first, and then training from the most urgent to the least.
     pub(super) fn hand_out_jobs(&mut self, lineages: &mut Lineages, now: Timestamp) {
-        if let Some(job) = self.purger.next_job(&mut self.erasures, now) {
+        if self.stays.allows_purge()
+            && let Some(job) = self.purger.next_job(&mut self.erasures, now)
+        {
             self.next
                 .jobs
                 .push(job.map(|outcome| Finished(Box::new(Outcome::Purged(outcome)))));

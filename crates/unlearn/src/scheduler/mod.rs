@@ -11,6 +11,7 @@ pub(crate) mod jobs;
 mod pacing;
 mod reprieves;
 mod set_aside;
+mod stays;
 
 use std::collections::{BTreeMap, HashSet};
 use std::mem::take;
@@ -25,6 +26,7 @@ use self::batch::ErasureBatch;
 use self::jobs::{Finished, Job, Outcome};
 use self::pacing::{Pacing, Situation};
 use self::reprieves::Reprieves;
+use self::stays::StayRemovals;
 use crate::Timestamp;
 use crate::checkpoint::contributed::ContributedLabels;
 use crate::checkpoint::store::{CheckpointStore, Recovered};
@@ -81,6 +83,7 @@ pub struct Scheduler {
     erasures: PendingErasures,
     purger: Purger,
     pacing: Pacing,
+    stays: StayRemovals,
     /// What has come since the last step.
     plans: Option<TrainingPlans>,
     finished: Vec<Finished>,
@@ -132,6 +135,7 @@ impl Scheduler {
             erasures: PendingErasures::recover(RetirementTracker::recover(notes, serving)),
             purger: Purger::new(resources.clone(), retirement_log),
             pacing: Pacing::default(),
+            stays: StayRemovals::default(),
             plans: None,
             finished: Vec::new(),
             batch: 0,
@@ -169,6 +173,7 @@ impl Scheduler {
     /// See [`Engine::attested`](crate::Engine::attested).
     pub fn attested(&mut self, pseudonyms: &[Pseudonym]) {
         self.erasures.attested(pseudonyms);
+        self.look_for_attested_stays(pseudonyms);
         let index = self.resources.store.index.read();
         let is_kept = |pseudonym: &&Pseudonym| index.has_frame(**pseudonym);
         self.strays.extend(pseudonyms.iter().filter(is_kept));
@@ -233,19 +238,21 @@ impl Scheduler {
         }
         // New erasures wait for the subtraction under way, or a steady stream of them would never
         // leave a clean moment at which to contribute.
-        if (lineages.outlook() != Outlook::Subtracting || is_overdue)
+        if (self.outlook(&lineages) != Outlook::Subtracting || is_overdue)
             && let Some(queued) = self.queued.take()
         {
             self.take_batch(&mut lineages, queued, now);
             self.settle_reprieves(&mut lineages);
         }
+        self.ask_for_removal(&mut lineages, now);
         let contribution_due = self.contribute_if_due(&mut lineages, now);
         self.hand_out_jobs(&mut lineages, now);
         let alarms = lineages
             .active
             .iter()
             .flat_map(Lineage::alarms)
-            .chain(self.purger.alarms());
+            .chain(self.purger.alarms())
+            .chain(self.stays.alarms());
         self.next.alarm = alarms
             .chain(contribution_due)
             .chain(cluster::alarm(&lineages, now))
@@ -272,6 +279,7 @@ impl Scheduler {
         owes_nothing
             && self.set_aside_changes.is_empty()
             && self.purger.is_idle()
+            && self.stays.is_idle()
             && self.lineages.as_ref().is_some_and(Lineages::is_idle)
     }
 
@@ -300,7 +308,11 @@ impl Scheduler {
             too_small_to_hide: lineages.contributing().iter().any(|it| it.shares_too_few()),
             candidate_rows: lineages.candidate_rows(),
             candidate_ready: lineages.is_candidate_ready(),
-            trouble: self.purger.trouble().or_else(|| lineages.trouble()),
+            trouble: self
+                .purger
+                .trouble()
+                .or_else(|| self.stays.trouble())
+                .or_else(|| lineages.trouble()),
             places_for_erasures: cluster::places_for_erasures(lineages) as u32,
             shards: contributing.shard_statuses(),
             ..Status::default()
@@ -367,12 +379,14 @@ impl Scheduler {
             .for_each(|lineage| self.erasures.stop_awaiting(lineage));
         self.drop_damaged(lineages);
         self.take_back_readable(lineages);
+        self.take_in_removal(lineages, now);
         self.erasures.clear_forgotten(lineages);
     }
 
     /// Takes a batch's patients out of the store's index and out of every lineage, and has them
     /// purged.
     fn take_batch(&mut self, lineages: &mut Lineages, mut batch: ErasureBatch, now: Timestamp) {
+        self.take_stays(lineages, &mut batch.pseudonyms, now);
         let store = &self.resources.store;
         let wants_records = lineages
             .active
@@ -405,6 +419,7 @@ impl Scheduler {
                 self.purger.erased.extend(entry.map(|entry| entry.extent));
                 (was_held, index.set_aside.remove(&pseudonym))
             };
+            let was_set_aside = was_set_aside || index.has_stay_to_remove(pseudonym);
             were_set_aside.extend((was_set_aside && was_held).then_some(pseudonym));
             let before = match records.flatten() {
                 // The lineages have been told to take the patient out, and must not do so twice.
@@ -417,7 +432,7 @@ impl Scheduler {
         };
         let changes = new.into_iter().map(remove).collect();
         self.erasures.open(changes, &were_set_aside, lineages);
-        self.take_set_aside_changes(lineages, wants_records);
+        self.take_set_aside_changes(lineages);
         self.batch = self.batch.max(batch.number);
         self.pacing.take_batch(now);
     }
@@ -453,7 +468,7 @@ impl Scheduler {
     fn take_back_readable(&mut self, lineages: &mut Lineages) {
         let index = &self.resources.store.index;
         let mut patients = index.write().take_back();
-        patients.retain(|pseudonym| !index.read().set_aside.contains(pseudonym));
+        patients.retain(|&pseudonym| !index.read().is_left_out(pseudonym));
         for pseudonym in patients {
             let before = Before::Nothing;
             let change = Change { pseudonym, before };
@@ -467,7 +482,7 @@ impl Scheduler {
     fn contribute_if_due(&mut self, lineages: &mut Lineages, now: Timestamp) -> Option<Timestamp> {
         let contributing = || lineages.contributing().iter();
         let situation = Situation {
-            outlook: lineages.outlook(),
+            outlook: self.outlook(lineages),
             purges_wait: self.erasures.awaits_contribution(),
             has_news: contributing().any(Lineage::has_news),
             is_current: contributing().all(|lineage| lineage.trainer.is_current()),
@@ -520,7 +535,7 @@ impl Intake for Scheduler {
             let old = index
                 .insert(change.pseudonym, entry.clone())
                 .map(|old| old.summary.fingerprint);
-            let is_set_aside = index.set_aside.contains(&change.pseudonym);
+            let is_set_aside = index.is_left_out(change.pseudonym);
             drop(index);
             if was_damaged {
                 self.next

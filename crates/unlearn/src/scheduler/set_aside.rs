@@ -4,6 +4,7 @@
 //! goes on holding, correcting and scrubbing the records, and nothing is purged or attested.
 
 use tamsin_protocol::Pseudonym;
+use tamsin_store::Store;
 
 use super::Scheduler;
 use crate::train::lineages::Lineages;
@@ -24,10 +25,9 @@ impl Scheduler {
     }
 
     /// Carries out the changes that have waited for a batch.
-    pub(super) fn take_set_aside_changes(&mut self, lineages: &mut Lineages, wants_records: bool) {
-        let changes = std::mem::take(&mut self.set_aside_changes);
-        let (store, contributing) = (&self.resources.store, lineages.contributing().len());
-        for (pseudonym, is_aside) in changes {
+    pub(super) fn take_set_aside_changes(&mut self, lineages: &mut Lineages) {
+        let store = &self.resources.store;
+        for (pseudonym, is_aside) in std::mem::take(&mut self.set_aside_changes) {
             if self.reprieves.unpurged.contains(&pseudonym) {
                 continue;
             }
@@ -39,28 +39,44 @@ impl Scheduler {
                 true => index.set_aside.insert(pseudonym),
                 false => index.set_aside.remove(&pseudonym),
             };
-            if !is_news || !index.entries.contains_key(&pseudonym) {
+            if !is_news
+                || !index.entries.contains_key(&pseudonym)
+                || index.has_stay_to_remove(pseudonym)
+            {
                 continue;
             }
             drop(index);
-            if is_aside {
-                let records = wants_records.then(|| store.read(pseudonym).ok().flatten());
-                let before = records.flatten().map_or(Before::Unknown, Before::Records);
-                let change = Change { pseudonym, before };
-                for (place, lineage) in lineages.active.iter_mut().enumerate() {
-                    lineage.take_out(&change);
-                    // A run of a lineage that contributes may be on its way to clear erasures.
-                    if place >= contributing {
-                        lineage.stop_if_tainted(pseudonym);
-                    }
-                }
-            } else {
-                let before = Before::Nothing;
-                let change = Change { pseudonym, before };
-                for lineage in &mut lineages.active {
-                    lineage.trainer.load(&change);
-                }
+            match is_aside {
+                true => take_out(store, lineages, pseudonym),
+                false => take_back(lineages, pseudonym),
             }
         }
+    }
+}
+
+/// Tells the lineages that a patient whose records stay in the store is left out from now on.
+pub(super) fn take_out(store: &Store, lineages: &mut Lineages, pseudonym: Pseudonym) {
+    let wants_records = lineages
+        .active
+        .iter()
+        .any(|lineage| lineage.trainer.wants_old_records());
+    let records = wants_records.then(|| store.read(pseudonym).ok().flatten());
+    let before = records.flatten().map_or(Before::Unknown, Before::Records);
+    let (change, contributing) = (Change { pseudonym, before }, lineages.contributing().len());
+    for (place, lineage) in lineages.active.iter_mut().enumerate() {
+        lineage.take_out(&change);
+        // A run of a lineage that contributes may be on its way to clear erasures.
+        if place >= contributing {
+            lineage.stop_if_tainted(pseudonym);
+        }
+    }
+}
+
+/// Tells them that the patient is left out no longer.
+pub(super) fn take_back(lineages: &mut Lineages, pseudonym: Pseudonym) {
+    let before = Before::Nothing;
+    let change = Change { pseudonym, before };
+    for lineage in &mut lineages.active {
+        lineage.trainer.load(&change);
     }
 }

@@ -380,7 +380,7 @@ impl Site {
                     self.retrained += 1;
                 }
             }
-            Report::Damaged(_) => {}
+            Report::StaysToRemove(_) | Report::Damaged(_) => {}
         }
     }
 }

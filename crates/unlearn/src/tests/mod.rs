@@ -22,6 +22,7 @@ mod restart;
 mod retirement;
 mod rig;
 mod set_aside;
+mod stays;
 mod stepped;
 mod toy;
 mod unblocked;

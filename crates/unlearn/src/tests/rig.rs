@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tamsin_memory_disk::MemoryDisk;
 use tamsin_protocol::{Contribution, Coverage, Manifest, Pseudonym, Purge, SiteId};
 
-use super::toy::{Person, Toy, marked, patient, pseudonym};
+use super::toy::{Person, SECRET, Toy, marked, patient, pseudonym};
 use crate::{ChainEntry, Engine, Error, Keep, Placement, Report, Settings, TrainingPlan};
 
 /// Everything that decides how an engine trains.
@@ -35,7 +35,7 @@ impl Setup {
             dir: "/data".into(),
             mirror: None,
             site: SiteId(3),
-            secret: [9; 32],
+            secret: SECRET,
             threads: 3,
             checkpoints: None,
         };
@@ -164,6 +164,7 @@ impl Log {
                     .extend(kept.map(|person| format!("{person} was reported purged too early")));
                 self.caught_up = true;
             }
+            Report::StaysToRemove(_) => unreachable!("this rig erases whole patients"),
             Report::Damaged(pseudonyms) => self.damaged.extend(pseudonyms),
             Report::Retrained(purges) => {
                 let on_disk: BTreeSet<Person> = disk

@@ -10,12 +10,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use tamsin_memory_disk::MemoryDisk;
-use tamsin_protocol::{Contribution, Digest, Parts, Purge};
+use tamsin_protocol::{Contribution, Digest, Parts, Pseudonym, Purge};
 use tamsin_store::Disk;
 use tamsin_store::Secret;
 
 use super::rig::Setup;
-use super::toy::{Person, Toy, marked, patient, pseudonym};
+use super::toy::{FURTHER_STAY, Person, Toy, marked, patient, pseudonym};
 use crate::checkpoint::digest_of;
 use crate::checkpoint::file::state_in;
 use crate::{Inspection, Job, Report, Scheduler, Timestamp, TrainingPlan};
@@ -27,6 +27,8 @@ pub struct Stepped {
     pub disk: Arc<MemoryDisk>,
     pub scheduler: Scheduler,
     pub jobs: Vec<Job>,
+    /// The stays of a [`Report::StaysToRemove`] that has not been answered.
+    pub stays_to_remove: Option<Vec<Pseudonym>>,
     pub contribution: Option<Arc<Contribution>>,
     pub reports: Vec<Report>,
     /// Who was reported purged, and what was reported once each was retrained.
@@ -64,6 +66,7 @@ impl Stepped {
             base,
             disk,
             jobs: Vec::new(),
+            stays_to_remove: None,
             contribution: None,
             reports: Vec::new(),
             purged: BTreeSet::new(),
@@ -103,6 +106,7 @@ impl Stepped {
         self.disk = disk.unwrap_or_else(|| self.disk.after_kill());
         self.disk.number_from(self.batch << 16);
         self.scheduler = Scheduler::open(self.disk.clone(), &self.setup.settings).unwrap();
+        self.stays_to_remove = None;
         (self.jobs, self.contribution, self.purged, self.purges) = Default::default();
         self.scheduler
             .follow(self.plans.0.clone(), self.plans.1.clone());
@@ -198,6 +202,16 @@ impl Stepped {
         self.step();
     }
 
+    /// Answers the scheduler's request to rewrite frames. False if it has made none.
+    pub fn remove_stays(&mut self) -> bool {
+        let Some(stays) = self.stays_to_remove.take() else {
+            return false;
+        };
+        self.scheduler.remove_stays(stays, &BTreeMap::new());
+        self.step();
+        true
+    }
+
     /// Runs one stage of a job.
     pub fn advance(&mut self, job: usize) {
         let (job, before) = (self.jobs.remove(job), self.files());
@@ -245,7 +259,10 @@ impl Stepped {
             if is_done(self) {
                 return;
             } else if self.jobs.is_empty() {
-                assert!(self.wait(), "nothing more will happen");
+                assert!(
+                    self.remove_stays() || self.wait(),
+                    "nothing more will happen"
+                );
             } else {
                 self.advance(0);
             }
@@ -329,6 +346,9 @@ impl Stepped {
                         }
                     }
                 }
+                Report::StaysToRemove(stays) => {
+                    assert_eq!(self.stays_to_remove.replace(stays), None)
+                }
                 Report::Damaged(_) => {}
             }
         }
@@ -348,10 +368,12 @@ impl Stepped {
         let is_named = |person: &Person| purge.pseudonyms.contains(&pseudonym(*person));
         let people = Vec::from_iter(self.erased.iter().copied().filter(is_named));
         for &person in &people {
+            // A label does not list stays, so a stay's erasure may retire all that saw its patient.
             assert!(
-                retired
-                    .iter()
-                    .all(|digest| self.saw[digest].contains(&person)),
+                person >= FURTHER_STAY
+                    || retired
+                        .iter()
+                        .all(|digest| self.saw[digest].contains(&person)),
                 "{person} retires too many"
             );
             assert!(

@@ -19,7 +19,18 @@ const MARK: f32 = 83.456_78;
 /// A stay's term in a checkpoint: its mark, then a hash of its rows.
 type Term = [u8; 16];
 
+/// The site's secret.
+pub const SECRET: [u8; 32] = [9; 32];
+
+/// `FURTHER_STAY + person` stands for one more stay of that person. It has a mark of its own, and is
+/// loaded and erased by this number.
+pub const FURTHER_STAY: Person = 1 << 15;
+const FURTHER_ENCOUNTER: &str = "further";
+
 pub fn pseudonym(person: Person) -> Pseudonym {
+    if let Some(patient) = person.checked_sub(FURTHER_STAY).map(pseudonym) {
+        return patient.stay(tamsin_store::Secret(SECRET).encounter(patient, FURTHER_ENCOUNTER));
+    }
     Pseudonym(
         Digest::of("test token", &[&person.to_le_bytes()]).0[..16]
             .try_into()
@@ -51,9 +62,16 @@ pub fn patient(person: Person, revision: u32) -> Patient {
             rows: (1..=hours).map(row).collect(),
         }
     };
+    let stays = match person >= FURTHER_STAY {
+        true => vec![Stay {
+            encounter: FURTHER_ENCOUNTER.into(),
+            ..stay(0)
+        }],
+        false => (0..=person % 3).map(stay).collect(),
+    };
     Patient {
-        pseudonym: pseudonym(person),
-        stays: (0..=person % 3).map(stay).collect(),
+        pseudonym: pseudonym(person % FURTHER_STAY),
+        stays,
         confirmed: None,
     }
 }

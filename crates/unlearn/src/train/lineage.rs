@@ -1,6 +1,6 @@
 //! One training plan's checkpoints: their trainer, its failures, and its portion of a contribution.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tamsin_learn::{Stop, Tally};
@@ -60,6 +60,8 @@ pub(crate) struct Lineage {
     pub plan: TrainingPlan,
     keep: Keep,
     pub trainer: Box<dyn Trainer>,
+    /// The shards that begin no job just now, because a stay is being removed from their records.
+    pub paused: BTreeSet<u32>,
     /// By shard, the jobs that have not come back.
     running: BTreeMap<u32, Stop>,
     resources: Arc<Resources>,
@@ -99,6 +101,7 @@ impl Lineage {
             plan,
             keep,
             trainer,
+            paused: BTreeSet::new(),
             running,
             resources,
             backoffs,
@@ -202,9 +205,11 @@ impl Lineage {
 
     pub fn next_job(&mut self, urgency: Urgency, now: Timestamp) -> Option<StagedJob<TaskOutcome>> {
         let ready = |shard| {
-            self.backoffs
-                .get(&shard)
-                .is_none_or(|backoff| backoff.retry_at <= now)
+            !self.paused.contains(&shard)
+                && self
+                    .backoffs
+                    .get(&shard)
+                    .is_none_or(|backoff| backoff.retry_at <= now)
         };
         let Task {
             shard,

@@ -409,6 +409,8 @@ fn train_slice(
     run: &mut ShardRun,
     stop: &Stop,
 ) -> Result<Checkpoint, Error> {
+    let without_stays = base.as_ref().map(|base| base.label.without_stays.clone());
+    let mut without_stays = without_stays.unwrap_or_default();
     let (ancestry, mut seen, state) = match base {
         Some(base) => (base.ancestry, base.label.seen.clone(), base.state()?),
         None => (
@@ -429,12 +431,19 @@ fn train_slice(
         run.read(&patients.collect::<Result<Vec<_>, _>>()?);
     }
     let patients = resources.store.read_range(pseudonyms_in(at.slice))?;
-    let with_records = patients.iter().filter(|patient| patient.summary.rows > 0);
-    seen.extend(with_records.map(|patient| patient.pseudonym));
+    for patient in patients.iter().filter(|patient| patient.summary.rows > 0) {
+        seen.insert(patient.pseudonym);
+        without_stays.extend(resources.store.erased_stays_not_in(patient));
+    }
     resources.count_trained(run.read(&patients));
     run.attribute(seen.iter().copied());
     let state = run.train(Arc::unwrap_or_clone(state), stop)?;
-    Ok(resources
-        .checkpoint_store
-        .make(plan, at.shard, run.ancestry(ancestry), seen, state))
+    Ok(resources.checkpoint_store.make(
+        plan,
+        at.shard,
+        run.ancestry(ancestry),
+        seen,
+        without_stays,
+        state,
+    ))
 }

@@ -166,12 +166,13 @@ impl Custody {
         Whereabouts::from_name(name).is_some()
     }
 
-    /// Whether any worker or audit may still have this patient.
+    /// Whether any worker or audit may still have this patient. Given the id of a stay, it answers
+    /// for the stay's patient.
     pub fn holds(&self, patient: Pseudonym) -> bool {
         let has = |run: &Run| {
             run.patients
                 .as_ref()
-                .is_none_or(|sent| sent.contains(&patient))
+                .is_none_or(|sent| sent.range(patient.patient_range()).next().is_some())
         };
         // In this order, since a reading's runs are taken over before the reading is let go.
         self.awaits_ledger.load(Ordering::SeqCst)

@@ -218,7 +218,8 @@ impl Readings {
             && let Some(found) = fs::read(folder.join(FOUND)).ok().and_then(|it| decode(&it))
             && let Some(wait) = self.state().awaited.get_mut(folder)
         {
-            wait.patients.retain(|patient| found.contains(patient));
+            wait.patients
+                .retain(|id| found.range(id.patient_range()).next().is_some());
             wait.are_found = true;
         }
         let mut state = self.state();

@@ -78,7 +78,8 @@ impl History {
         history.accept(core, welcome.head);
         // A patient of whom nothing is confirmed or stored was enrolled by a load that was refused.
         let was_held = |&(pseudonym, status): &(Pseudonym, RosterStatus)| {
-            (status != RosterStatus::Held(None) || stored.contains(&pseudonym)).then_some(pseudonym)
+            let was_held = status != RosterStatus::Held(None) || stored.contains(&pseudonym);
+            (was_held && !pseudonym.is_stay()).then_some(pseudonym)
         };
         let mut notes = core.enrol(welcome.roster.iter().filter_map(was_held));
         if has_unknown_loss {

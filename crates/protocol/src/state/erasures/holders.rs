@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 
-use itertools::Either;
+use itertools::{Either, Itertools};
 
 use super::{ErasureKey, Erasures, Located, by_site};
 use crate::{Attestation, Claim, LogIndex, Pseudonym, RosterStatus, Seal, SiteId};
@@ -63,8 +63,13 @@ impl Erasures {
     pub(in crate::state) fn assign_some(&mut self, log_index: LogIndex, count: usize) {
         let indexes = self.assigned..self.assigned + count.min(self.unassigned());
         for index in indexes.clone() {
-            let (pseudonym, _) = self.all.at(index);
-            let holders = Vec::from_iter(by_site(&self.holders, pseudonym).map(|(site, _)| site));
+            let (pseudonym, erasure) = self.all.at(index);
+            let holders = match pseudonym.is_stay() {
+                true => {
+                    Vec::from_iter(Some(erasure.asked_at).filter(|&site| site != SiteId::UNKNOWN))
+                }
+                false => Vec::from_iter(by_site(&self.holders, pseudonym).map(|(site, _)| site)),
+            };
             for &site in &holders {
                 self.add_pending(log_index, site, index);
             }
@@ -99,7 +104,7 @@ impl Erasures {
     fn add_pending(&mut self, log_index: LogIndex, site: SiteId, index: usize) {
         let pending = self.pending.entry(site).or_default();
         pending.last = log_index;
-        pending.count += 1;
+        pending.count += u64::from(!self.all.at(index).0.is_stay());
         pending.held.insert(index as u32, ());
         pending.uncleared.push_back((log_index, index));
         pending.owed.insert(index);
@@ -221,6 +226,14 @@ impl Erasures {
     /// How many of the patients on the roster of `site` are erased, or being erased.
     pub(crate) fn count_at(&self, site: SiteId) -> u64 {
         self.pending.get(&site).map_or(0, |pending| pending.count)
+    }
+
+    /// The stays that `site` has erased, or is erasing, in order.
+    pub(in crate::state) fn stays_at(&self, site: SiteId) -> Vec<Pseudonym> {
+        let pending = self.pending.get(&site).into_iter();
+        let held = pending.flat_map(|pending| pending.held.starting_at(0));
+        let ids = held.map(|(index, ())| self.all.at(index as usize).0);
+        ids.filter(|id| id.is_stay()).sorted_unstable().collect()
     }
 
     /// The log index of the last erasure that named `site`.

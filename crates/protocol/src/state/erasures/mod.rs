@@ -103,9 +103,9 @@ type IndexesOfSite = Map<u32, (), { 1 << 12 }>;
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct PendingErasures {
     last: LogIndex,
-    /// How many there have ever been.
+    /// How many of them have ever been of a patient, and not of one stay.
     count: u64,
-    /// The indexes of all of those.
+    /// The indexes of all that there have ever been.
     held: IndexesOfSite,
     /// Those that the site's slot may still owe something to, oldest first.
     uncleared: VecDeque<(LogIndex, usize)>,

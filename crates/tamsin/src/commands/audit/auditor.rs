@@ -277,6 +277,7 @@ impl Auditor<'_> {
         let survey = Survey::of(&settings).context("cannot list the site's folders");
         let erased = before.annex.erased.iter().copied().collect();
         let tainted = Inspection::tainted_checkpoints(&settings, &erased);
+        let erased_stays = Inspection::erased_stays(&settings, &erased);
         let (after, inspection, survey) = (self.challenge(false).await?, inspection?, survey?);
         let left_out = before.annex.set_aside.iter().chain(&before.annex.unpurged);
         let committed = |shard| before.extract.extract.committed(shard);
@@ -386,7 +387,7 @@ impl Auditor<'_> {
             patients: inspection.pseudonyms.len(),
             // Attesting follows the purge and enrolling precedes the write, so each is asked on its
             // safe side.
-            erased_patients: count(&|pseudonym| before.annex.is_erased(pseudonym)),
+            erased_patients: count(&|pseudonym| before.annex.is_erased(pseudonym)) + erased_stays?,
             unlisted_patients: count(&|pseudonym| !after.annex.is_listed(pseudonym)),
             stray_bytes: (inspection.stray_bytes + kept_bytes) as usize,
             stray_checkpoints,

@@ -1,6 +1,7 @@
 //! `tamsin erase`.
 
 mod preview;
+mod stays;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -36,16 +37,23 @@ const REQUESTS_AT_ONCE: usize = 4;
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   tamsin erase net/site-1 MRN-0012345 --reference DSR-42 --certificates proofs/
+  tamsin erase net/site-1 MRN-0012345 --stay V-7781
   tamsin erase net/site-1 --file registry.csv --dry-run
   tamsin erase net/site-1 --file registry.csv --wait accepted")]
 pub struct Args {
     #[command(flatten)]
     target: Target,
     /// The patients' ids
-    #[arg(required_unless_present = "file")]
+    #[arg(required_unless_present_any = ["file", "stays"])]
     patients: Vec<String>,
     #[command(flatten)]
     list: ListFile,
+    /// Erase only this stay of the one patient, at this hospital. Repeat it for several
+    #[arg(long, value_name = "ENCOUNTER_ID", conflicts_with = "file")]
+    stay: Vec<String>,
+    /// Erase only the stays in this table, which has the columns patient_id and encounter_id
+    #[arg(long, value_name = "CSV", conflicts_with_all = ["patients", "file", "stay"])]
+    stays: Option<PathBuf>,
     /// Your name for the case. It is kept for good, so it must not name a patient
     #[arg(long, value_name = "TEXT")]
     reference: Option<String>,
@@ -80,6 +88,9 @@ pub async fn run(args: Args) -> Result<()> {
         fs::create_dir_all(folder)
             .with_context(|| format!("cannot create {}", folder.display()))?;
     }
+    if !args.stay.is_empty() || args.stays.is_some() {
+        return stays::run(&args).await;
+    }
     let site = args.target.any_site().await?;
     let patients = args.list.read(&args.patients, &args.target, &site).await;
     let patients = patients.context("nothing was erased")?;
@@ -92,16 +103,21 @@ pub async fn run(args: Args) -> Result<()> {
         }
         return Ok(());
     }
-    let is_interactive = crate::prompt::is_interactive();
     let mut shown = None;
-    if is_interactive && !args.yes {
+    if crate::prompt::is_interactive() && !args.yes {
         let preview = preview::fetch(&site, &patients).await;
         let preview = shown.insert(preview.context("nothing was erased")?);
         preview::confirm(&patients, preview)?;
     }
     let reviewed = shown.as_ref().map(preview::linked_ids);
     let ids = request(&site, &patients, reviewed.as_deref(), &args).await?;
-    let erasures = watch(&site, &ids, args.wait, args.timeout)
+    follow(&site, &ids, &args).await
+}
+
+/// Waits for erasures that were accepted, and reports them.
+async fn follow(site: &Client, ids: &[Pseudonym], args: &Args) -> Result<()> {
+    let is_interactive = crate::prompt::is_interactive();
+    let erasures = watch(site, ids, args.wait, args.timeout)
         .await
         .context("all were accepted, and go on")?;
     // Names only make the report easier to read, so it does without them if it must.
@@ -127,7 +143,7 @@ pub async fn run(args: Args) -> Result<()> {
         );
     }
     if let Some(folder) = &args.certificates {
-        save_certificates(&site, &erasures, folder).await?;
+        save_certificates(site, &erasures, folder).await?;
     }
     require_no_drafts(&erasures)?;
     require_reached(&erasures, &names, args.wait)
@@ -184,15 +200,20 @@ async fn request(
     if drafts.is_empty() {
         return Ok(ids);
     }
+    Err(waits_for_approval(&drafts, count, args))
+}
+
+/// Reports that `count` erasures wait in these drafts.
+fn waits_for_approval(drafts: &[String], count: usize, args: &Args) -> anyhow::Error {
     if args.json {
         println!("{}", serde_json::json!({ "drafts": drafts }));
     }
     let drafts = drafts.join(" and draft ");
-    Err(Exit::NeedsAttention(format!(
+    Exit::NeedsAttention(format!(
         "{count} were NOT requested: so many need a second person. They wait as draft {drafts}, \
          for `tamsin drafts approve`"
     ))
-    .into())
+    .into()
 }
 
 fn hospitals<'a>(

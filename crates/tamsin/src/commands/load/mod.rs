@@ -199,7 +199,7 @@ fn report(total: LoadReply, json: bool) -> Result<()> {
             left_out,
         } = total;
         println!(
-            "{stored} records stored, {unchanged} unchanged, {suppressed} suppressed because the patient was erased."
+            "{stored} records stored, {unchanged} unchanged, {suppressed} suppressed because the patient or the stay was erased."
         );
         if left_out > 0 {
             println!("{left_out} records left out because they were removed or are outdated.");

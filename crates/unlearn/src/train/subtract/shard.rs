@@ -54,7 +54,7 @@ impl Shard {
                 .is_some_and(|job| !job.void && !job.erased.is_empty())
     }
 
-    /// Whether the head has anything of a patient, or may have once the job in flight is in it.
+    /// Whether the head has anything of a patient or a stay, or may have once the job in flight is in it.
     pub fn has_seen(&self, pseudonym: Pseudonym) -> bool {
         let mut edits = self
             .in_flight
@@ -63,8 +63,8 @@ impl Shard {
             .flat_map(|job| &job.edits);
         self.head
             .as_ref()
-            .is_some_and(|head| head.checkpoint.label.seen.contains(&pseudonym))
-            || edits.any(|edit| edit.pseudonym == pseudonym)
+            .is_some_and(|head| head.checkpoint.label.has_seen(pseudonym))
+            || edits.any(|edit| pseudonym.patient_range().contains(&edit.pseudonym))
     }
 
     pub fn urgency(&self, now: Timestamp) -> Option<Urgency> {

@@ -67,6 +67,10 @@ pub(super) fn update(
         .reversible()
         .expect("only reversible learners can subtract");
     let contents = contents_after(head.as_ref(), edits, plan);
+    let without_stays = head
+        .as_ref()
+        .map(|head| head.checkpoint.label.without_stays.clone());
+    let mut without_stays = without_stays.unwrap_or_default();
     let (mut state, mut seen) = match head {
         Some(Head { checkpoint, .. }) => (
             Arc::unwrap_or_clone(checkpoint.state()?),
@@ -90,11 +94,15 @@ pub(super) fn update(
                     .ok_or(Error::RecordsGone)
             };
             let new = new.as_ref().map(read).transpose()?;
-            _ = if new.as_ref().is_some_and(|frame| frame.summary.rows > 0) {
-                seen.insert(*pseudonym)
+            if let Some(frame) = new.as_ref().filter(|frame| frame.summary.rows > 0) {
+                seen.insert(*pseudonym);
+                without_stays.extend(resources.store.erased_stays_not_in(frame));
             } else {
-                seen.remove(pseudonym)
-            };
+                seen.remove(pseudonym);
+                for stay in resources.store.erased_stays_of(*pseudonym) {
+                    without_stays.remove(&stay);
+                }
+            }
             charts.push(
                 [old, &new].map(|frame| frame.as_ref().map_or_else(Chart::default, Frame::chart)),
             );
@@ -121,5 +129,5 @@ pub(super) fn update(
         .fold(plan.origin(resources.site, shard), Ancestry::then);
     Ok(resources
         .checkpoint_store
-        .make(plan, shard, ancestry, seen, state))
+        .make(plan, shard, ancestry, seen, without_stays, state))
 }

@@ -1,0 +1,78 @@
+// Erasing one stay, and leaving the patient's others.
+
+import { callout, count, facts, h, show } from "./dom.js";
+import { link, standingAndDelay } from "./erasure.js";
+import { ask, attempt, keepFresh } from "./site.js";
+
+export function stayPage(signal) {
+  const result = h("div.stack.narrow");
+  const message = h("p.error", { role: "alert" });
+  const field = (id, required) => h("input", { id, type: "text", autocomplete: "off", required });
+  const [patient, encounter, reference] = [field("patient", true), field("encounter", true), field("reference", false)];
+  // What is shown below the form belongs to the ids as they were, so any edit ends it.
+  let shown = new AbortController();
+  function forget() {
+    shown.abort();
+    shown = new AbortController();
+    result.replaceChildren();
+    message.textContent = "";
+  }
+  const onsubmit = attempt(message, async () => {
+    forget();
+    const page = { result, signal: AbortSignal.any([signal, shown.signal]) };
+    const request = {
+      stays: [{ patient_id: patient.value.trim(), encounter_id: encounter.value.trim() }],
+      reference: reference.value.trim() || undefined,
+    };
+    const preview = await ask("/v1/erasures/stays/preview", request).catch((error) => Promise.reject(withoutRow(error)));
+    if (!page.signal.aborted) review(page, request, preview);
+  });
+  return [
+    h("div.heading", h("h1", "Erase one stay"), h("a", { href: "#erase" }, "Erase whole patients instead")),
+    h("form.card.narrow", { onsubmit, oninput: forget },
+      h("p", "Use this if a patient objects to one admission, or if it was charted on the wrong person. The stay must be this hospital's."),
+      h("label", { for: "patient" }, "Patient's id"), patient,
+      h("label", { for: "encounter" }, "Encounter's id"), encounter,
+      h("label", { for: "reference" }, "Case reference"),
+      h("p.note", "Optional, such as DSR-42. It is kept for good, so it must not name a patient."), reference, message,
+      h("div.actions", h("button.primary", "Review"), h("span.note", "The look-up is recorded. Nothing is erased until you confirm."))),
+    result,
+  ];
+}
+
+/** The site numbers the stays of a list, and this form has only one. */
+const withoutRow = (error) => new Error(error.message.replace(/^row 1: /, ""));
+
+function review(page, request, { stays: [stay], needs_approval }) {
+  if (stay.already_requested) return follow(page, stay.id);
+  const message = h("p.error", { role: "alert" });
+  const onclick = attempt(message, async () => {
+    try {
+      await ask("/v1/erasures/stays", request);
+    } catch (error) {
+      if (error.problem?.draft) return waitsForApproval(page);
+      throw error.status < 500 ? withoutRow(error) : new Error(`${error.message}. The request may or may not have been accepted, and it is safe to press again`);
+    }
+    follow(page, stay.id);
+  });
+  page.result.replaceChildren(h("section.card.stack", { "aria-label": "The stay" },
+    facts({ "Records": count(stay.records), "Admitted on": stay.admission_date ?? "not known" }),
+    h("p", h("strong", "This cannot be undone. "), "The stay's records are deleted, the model is rebuilt without them, and they are " +
+      "never stored under this patient again. The patient's other stays remain."),
+    needs_approval && h("p", h("strong", "A second person must approve this. "), "Until then it is only a draft."),
+    h("div.actions", h(needs_approval ? "button.primary" : "button.danger", { onclick }, needs_approval ? "Send this stay for approval" : "Erase this stay")),
+    message));
+}
+
+const waitsForApproval = ({ result, signal }) => signal.aborted || result.replaceChildren(callout("warn", "Waiting for a second person",
+  h("p", "Nothing has been erased. Ask a colleague who may erase to approve it under ", h("a", { href: "#drafts" }, "Drafts"), ".")));
+
+function follow({ result, signal }, id) {
+  if (signal.aborted) return;
+  const status = h("section.card", { role: "status" }, "The request is safely stored.");
+  result.replaceChildren(status);
+  keepFresh(signal, async () => {
+    const erasure = await ask(`/v1/erasures/${id}`);
+    show(status, facts({ "Request": link(id), "Status": standingAndDelay(erasure) }));
+  });
+}

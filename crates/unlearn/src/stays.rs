@@ -1,0 +1,112 @@
+//! Single stays in the store: finding one, and rewriting its patient's frame without it.
+//!
+//! The rewriting is a load that brings nothing. Like any load, it makes the new frame durable before
+//! the old one is wiped, so no crash can cost the patient's other stays.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tamsin_protocol::{Holding, Pseudonym};
+use tamsin_records::Day;
+use tamsin_store::{AsOf, Chart};
+
+use crate::error::Error;
+use crate::load::{Intake, LoadMode, Loader, Patient};
+use crate::resources::Resources;
+
+/// What a site has of one stay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StoredStay {
+    /// The id that its erasure has, or would have.
+    pub id: Pseudonym,
+    /// How many records it has. Checkpoints may have seen a stay whose records were all removed.
+    pub records: u32,
+    /// Its date of admission, if a load gave one.
+    pub admitted: Option<Day>,
+    /// Whether it is erased or being erased.
+    pub is_erased: bool,
+}
+
+impl StoredStay {
+    fn in_chart(resources: &Resources, patient: Pseudonym, chart: &Chart, encounter: u128) -> Self {
+        let id = patient.stay(encounter);
+        Self {
+            id,
+            records: chart
+                .stays
+                .get(&encounter)
+                .map_or(0, |rows| rows.len() as u32),
+            admitted: chart.history.admitted.get(&encounter).copied(),
+            is_erased: resources.store.index.read().erased_stays.contains(&id),
+        }
+    }
+
+    /// Nothing, if the patient has no such encounter, and none was erased.
+    pub(crate) fn find(
+        resources: &Resources,
+        patient: Pseudonym,
+        encounter_id: &str,
+    ) -> Result<Option<Self>, Error> {
+        let encounter = resources.secret.encounter(patient, encounter_id);
+        for frame in resources.store.read_with_rivals(patient)? {
+            let chart = frame.chart_with_history();
+            if chart.known_stays().contains(&encounter) {
+                return Ok(Some(Self::in_chart(resources, patient, &chart, encounter)));
+            }
+        }
+        let absent = Self::in_chart(resources, patient, &Chart::default(), encounter);
+        Ok(absent.is_erased.then_some(absent))
+    }
+}
+
+/// How one try at removing erased stays has ended.
+pub(crate) struct Removal {
+    /// The stays that only dead frames have now, which the next purge wipes.
+    pub removed: Vec<Pseudonym>,
+    pub error: Option<Error>,
+}
+
+impl Removal {
+    /// Rewrites the frames that have any of `stays`, and also returns their new holdings.
+    pub fn carry_out(
+        resources: &Resources,
+        loader: &Loader,
+        scheduler: &mut dyn Intake,
+        stays: Vec<Pseudonym>,
+        confirmed: &BTreeMap<Pseudonym, Holding>,
+    ) -> (Self, Vec<(Pseudonym, Holding)>) {
+        let store = &resources.store;
+        // It may have been merged before the stays were suppressed, and be a patient's first frame.
+        loader.await_portion();
+        let (present, mut removed): (Vec<_>, Vec<_>) = stays
+            .into_iter()
+            .partition(|&stay| store.may_have_stay(stay));
+        let patients_of = |&stay: &Pseudonym| store.index.read().patients_of_stay(stay);
+        let (readable, unreadable): (BTreeSet<_>, BTreeSet<_>) = present
+            .iter()
+            .flat_map(patients_of)
+            .partition(|&patient| store.read_with_rivals(patient).is_ok());
+        // A frame that cannot be read fails its load, which must not hold up the others.
+        let alone = unreadable
+            .into_iter()
+            .map(|patient| BTreeSet::from([patient]));
+        let (mut holdings, mut error) = (Vec::new(), None);
+        for patients in std::iter::once(readable).chain(alone) {
+            let patient =
+                |patient| Patient::without_stays((patient, confirmed.get(&patient).cloned()));
+            let (patients, mode) = (
+                patients.into_iter().map(patient).collect(),
+                LoadMode::RemoveErasedStays,
+            );
+            match loader.load(resources, scheduler, patients, mode, AsOf::default()) {
+                Ok(loaded) => holdings.extend(loaded.holdings),
+                Err(failure) => error = Some(failure),
+            }
+        }
+        removed.extend(
+            present
+                .into_iter()
+                .filter(|&stay| !store.may_have_stay(stay)),
+        );
+        (Self { removed, error }, holdings)
+    }
+}

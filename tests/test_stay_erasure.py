@@ -1,0 +1,181 @@
+"""One stay is erased like a patient, and the patient's other stays remain."""
+
+import json
+import shutil
+import struct
+import subprocess
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+from browsing import fact, press, shoot, sign_in, token_of
+from federation import TAMSIN, Federation, eventually
+from federation import tamsin as command
+from playwright.sync_api import Page, expect
+
+import tamsin
+
+HEADER = "patient_id,encounter_id,hour,HR,SepsisLabel,admission_date\n"
+TELLING_PULSE = 131.4159
+
+
+def stay(patient: str, encounter: str, pulse: float = 80) -> str:
+    return "".join(f"{patient},{encounter},{hour},{pulse},0,2024-03-01\n" for hour in range(1, 5))
+
+
+OTHER_STAY = stay("MRN-wrong", "V-1")
+MISFILED = stay("MRN-wrong", "V-2", TELLING_PULSE)
+OTHERS = [f"MRN-{number}" for number in range(60)]
+
+
+def post(net: Federation, rows: str, route: str = "/v1/records") -> dict:
+    return net.persist("site-1", route, data=HEADER + rows, headers={"Content-Type": "text/csv"})
+
+
+def fill(net: Federation, rows: str) -> Federation:
+    net.start()
+    net.load("site-1", OTHERS)
+    for site in net.sites[1:]:
+        net.load(site, ["MRN-wrong", *OTHERS])
+    post(net, rows, "/v1/stays")
+    net.settle()
+    return net
+
+
+def status(net: Federation) -> dict:
+    net.settle()
+    return net.persist("site-1", "/v1/status")
+
+
+def is_on_disk(net: Federation) -> bool:
+    needle = struct.pack("<f", TELLING_PULSE)
+    try:
+        return any(needle in file.read_bytes() for file in (net.folder / "site-1/data/records").iterdir())
+    except FileNotFoundError:
+        # A compaction has moved the records meanwhile.
+        return is_on_disk(net)
+
+
+def restore(net: Federation, backup: Path) -> None:
+    net.kill("site-1")
+    shutil.rmtree(net.folder / "site-1/data")
+    shutil.copytree(backup, net.folder / "site-1/data")
+
+
+@pytest.mark.parametrize("learner", [[], ["--learner", "mlp", "--shards", "2", "--slices", "2"]])
+def test_the_model_is_that_of_a_twin_that_never_had_the_stay(
+    federation: Callable[..., Federation], tmp_path: Path, learner: list[str]
+) -> None:
+    net, twin = federation(2, *learner), federation(1)
+    twin.adopt(shutil.copytree(net.folder, tmp_path / "twin"))
+    expected = status(fill(twin, OTHER_STAY))
+    twin.close()
+
+    fill(net, OTHER_STAY + MISFILED + stay("MRN-once", "V-3"))
+    assert is_on_disk(net) and status(net)["model_version"] != expected["model_version"]
+    site, proofs = net.folder / "site-1", tmp_path / "proofs"
+    (tmp_path / "stays.csv").write_text("Patient ID;Encounter ID\nMRN-wrong;V-2\nMRN-once;V-3\n")
+    flags = ["--reference", "DSR-42", "--timeout", "10m", "--certificates", proofs, "--json"]
+    erasures = json.loads(command("erase", site, "--stays", tmp_path / "stays.csv", *flags))["erasures"]
+    assert [(one["outcome"], one["is_stay"], one["reference"]) for one in erasures] == 2 * [
+        ("erased", True, "DSR-42")
+    ]
+    assert not is_on_disk(net)
+    verdict = command("verify", proofs / f"{erasures[0]['id']}.json", "--trust", net.folder / "trust.json")
+    assert "It erased one stay" in " ".join(verdict.split())
+
+    assert post(net, OTHER_STAY + MISFILED) == {"stored": 0, "unchanged": 4, "suppressed": 4}
+    found = status(net)
+    for field in ["model_version", "patients", "records", "records_missing"]:
+        assert found[field] == expected[field]
+    command("audit", site)
+    assert command("erase", site, "MRN-wrong", "--stay", "V-2").split()[0] == erasures[0]["id"]
+    events = net.persist("site-1", "/v1/audit-trail/latest")["events"]
+    assert ("erasure_requested", "of single stays", "DSR-42") in [
+        (event["action"], event.get("detail"), event.get("reference")) for event in events
+    ]
+
+    moved = post(net, MISFILED + stay("MRN-right", "V-2", TELLING_PULSE), "/v1/stays")
+    assert (moved["records"], moved["refused"]) == ({"stored": 4, "unchanged": 0, "suppressed": 4}, [])
+
+
+def test_one_unknown_stay_refuses_the_list_and_changes_nothing(federation: Callable[..., Federation]) -> None:
+    net = fill(federation(2), OTHER_STAY + MISFILED)
+    client = tamsin.Client.from_cluster(net.folder)
+    for unknown in [("MRN-wrong", "V-9"), ("MRN-nobody", "V-2")]:
+        with pytest.raises(tamsin.TamsinError, match="row 2: this hospital has no such stay"):
+            client.erase_stays([("MRN-wrong", "V-2"), unknown])
+    for place, cause in [("site-2", "no such stay"), ("", "name a hospital's folder")]:
+        arguments = [TAMSIN, "erase", net.folder / place, "MRN-wrong", "--stay", "V-2"]
+        refused = subprocess.run(arguments, capture_output=True, text=True, check=False)
+        assert refused.returncode == 1 and cause in refused.stderr
+    assert net.persist("site-1", "/v1/erasures")["total"] == 0
+    (found,) = client.preview_stays([("MRN-wrong", "V-2")])
+    assert (found.records, str(found.admission_date), found.already_requested) == (4, "2024-03-01", False)
+    assert post(net, stay("MRN-wrong", "V-9"))["stored"] == 4
+
+
+def test_a_backup_brings_no_stay_back_even_if_the_ledger_is_lost_with_the_disk(
+    federation: Callable[..., Federation], tmp_path: Path
+) -> None:
+    net = fill(federation(3), OTHER_STAY + MISFILED)
+    net.kill("site-1")
+    backup = shutil.copytree(net.folder / "site-1/data", tmp_path / "backup")
+    net.start("site-1").settle()
+    client = tamsin.Client.from_cluster(net.folder)
+    (erasure,) = client.erase_stays([("MRN-wrong", "V-2")])
+    version = status(net)["model_version"]
+
+    restore(net, backup)
+    assert is_on_disk(net)
+    net.start("site-1")
+    eventually(lambda: net.call("site-1", "/v1/status").json()["serving"])
+    assert not is_on_disk(net)
+    assert (status(net)["model_version"], status(net)["records_missing"]) == (version, False)
+
+    restore(net, backup)
+    net.kill("hub-1")
+    shutil.rmtree(net.folder / "hub-1/data")
+    net.start("hub-1", "site-1")
+    command("recover", net.folder)
+    assert status(net)["model_version"] == version
+    assert post(net, OTHER_STAY + MISFILED) == {"stored": 0, "unchanged": 4, "suppressed": 4}
+    assert not is_on_disk(net)
+    (tmp_path / "certificate.json").write_bytes(client.certificate(erasure.id))
+    command("verify", tmp_path / "certificate.json", "--trust", net.folder / "trust.json")
+
+
+def test_stays_count_against_the_limit_of_one_person(federation: Callable[..., Federation]) -> None:
+    net = federation(1)
+    with open(net.folder / "site-1/site.toml", "a") as settings:
+        settings.write("\n[approval]\nabove = 1\n")
+    fill(net, OTHER_STAY + MISFILED)
+    officer = tamsin.Client(net.url("site-1"), token=token_of(net, "officer"), ca=net.folder / "ca.pem")
+    with pytest.raises(tamsin.ApprovalRequired) as waiting:
+        officer.erase_stays([("MRN-wrong", "V-1"), ("MRN-wrong", "V-2")])
+    assert is_on_disk(net)
+    admin = tamsin.Client.from_cluster(net.folder)
+    assert [one.outcome for one in admin.wait(admin.approve_draft(waiting.value.draft))] == 2 * ["erased"]
+    assert not is_on_disk(net)
+
+
+def test_an_officer_erases_a_stay_in_the_console(federation: Callable[..., Federation], page: Page) -> None:
+    net = fill(federation(1), OTHER_STAY + MISFILED)
+    sign_in(page, net, token_of(net, "officer"))
+    press(page, "link", "Erase")
+    press(page, "link", "Remove only one stay")
+    page.get_by_label("Patient's id").fill("MRN-wrong")
+    page.get_by_label("Encounter's id").fill("V-1")
+    press(page, "button", "Review")
+    expect(fact(page, "Admitted on")).to_have_text("2024-03-01")
+    page.get_by_label("Encounter's id").fill("V-9")
+    expect(page.get_by_role("button", name="Erase this stay")).to_have_count(0)
+    press(page, "button", "Review")
+    expect(page.get_by_text("this hospital has no such stay")).to_be_visible()
+    page.get_by_label("Encounter's id").fill("V-2")
+    press(page, "button", "Review")
+    expect(fact(page, "Records")).to_have_text("4")
+    shoot(page, "one-stay")
+    press(page, "button", "Erase this stay")
+    expect(fact(page, "Status")).to_have_text("One stay: erased")
+    assert not is_on_disk(net) and status(net)["records"] == 8 * len(OTHERS) + 4
