@@ -39,6 +39,8 @@ pub(crate) struct Disk {
     pub layout: Option<Layout>,
     /// When room is made on it again, provided that the site owes no purge by then.
     pub full_until: Option<Millis>,
+    /// Whether it has ever been full.
+    pub has_been_full: bool,
     /// The patients of the loads that the site has acknowledged with this disk.
     pub acknowledged: Patients,
     /// The oracle's knowledge of whom each checkpoint saw, which all copies of the disk share.
@@ -61,16 +63,17 @@ impl Disk {
         let paths = paths.filter(|path| !files.paths(path).is_empty());
         let paths = paths.map(Into::into).collect();
         let folders = Folders::new(files, Secret([site as u8; 32]), paths);
-        let mut patients = Vec::new();
+        let mut patients = Patients::default();
         for folder in &folders.paths {
             for segment in folders.segments(folder).expect("the copy works") {
                 let scanned = folders.scan(folder, segment, |_, frame| {
-                    patients.extend(frame.map(|frame| frame.pseudonym));
+                    let records = frame.map(|frame| frame.chart().encode());
+                    patients |= records_in(&records.unwrap_or_default());
                 });
                 scanned.expect("the copy works");
             }
         }
-        patients.into_iter().collect()
+        patients
     }
 
     /// Reads every byte, if any has changed.

@@ -11,13 +11,13 @@ use tamsin_unlearn::{
     Finished, Job, Keep, Patient, Report, Scheduler, Scrub, Settings, Timestamp, TrainingPlan,
 };
 
-use crate::Patients;
 use crate::disk::Disk;
 use crate::env::{Env, Event, Process};
 use crate::inspector::Inspector;
 use crate::learner::{Tiny, stay};
 use crate::oracle::site_id;
 use crate::site::Input;
+use crate::{Patients, stays};
 
 /// About how many slices a full retrain has.
 const SLICES: Millis = 6;
@@ -30,6 +30,7 @@ enum Work {
 
 pub(crate) struct Engine {
     process: Process,
+    site: usize,
     scheduler: Scheduler,
     inspector: Inspector,
     plans: Option<TrainingPlans>,
@@ -62,6 +63,7 @@ impl Engine {
         files.number_from(process.run << 12);
         Self {
             process,
+            site: index,
             scheduler: Scheduler::open(files.clone(), &settings)
                 .expect("a site starts on any disk that works"),
             inspector: Inspector::new(settings),
@@ -140,10 +142,20 @@ impl Engine {
         env: &mut Env,
         enrolled: Vec<(Pseudonym, Option<Holding>)>,
     ) -> Option<Vec<(Pseudonym, Holding)>> {
-        let patient = |(pseudonym, confirmed)| Patient {
-            pseudonym,
-            stays: vec![stay(pseudonym, env.dice.pick(&[0, 0, 0, 0, 1, 2]))],
-            confirmed,
+        let site = self.site;
+        let patient = |(pseudonym, confirmed)| {
+            let mut sent = Patients::from_iter([pseudonym]);
+            if env.scenario.has_stays() && !env.dice.one_in(4) {
+                sent |= stays::of(sent, site);
+            }
+            let stays = sent
+                .pseudonyms()
+                .map(|id| stay(id, env.dice.pick(&[0, 0, 0, 0, 1, 2])));
+            Patient {
+                pseudonym,
+                stays: stays.collect(),
+                confirmed,
+            }
         };
         let loaded = self
             .wake()
@@ -218,9 +230,10 @@ impl Engine {
 
     /// Steps the scheduler if there is a reason to, and judges what it reports.
     pub fn step(&mut self, env: &mut Env, disk: &mut Disk) -> Vec<Report> {
+        // Only the purge of a single stay may need room.
         if disk
             .full_until
-            .take_if(|until| *until <= env.now && self.inspector.pending.is_empty())
+            .take_if(|until| *until <= env.now && (self.inspector.pending - stays::ALL).is_empty())
             .is_some()
         {
             disk.files.0.set_free_bytes(None);

@@ -9,7 +9,7 @@ use tamsin_unlearn::{Inspection, Report, Settings, TrainingPlan};
 
 use crate::disk::Disk;
 use crate::learner::{Made, seen_in};
-use crate::{Patients, Violation};
+use crate::{Patients, Violation, stays};
 
 pub(crate) struct Inspector {
     settings: Settings,
@@ -180,7 +180,10 @@ impl Inspector {
             .flat_map(|retirement| &retirement.retired);
         let retired: BTreeSet<Digest> = heads.map(|head| head.checkpoint).collect();
         let saw = disk.saw.borrow();
-        let unseen = |digest: &Digest| patients - saw.get(digest).copied().unwrap_or_default();
+        // A label does not list stays, so a stay's erasure may retire all that saw its patient.
+        let unseen = |digest: &Digest| {
+            stays::as_patients(patients) - saw.get(digest).copied().unwrap_or_default()
+        };
         if let Some(unseen) = retired.iter().map(unseen).find(|unseen| !unseen.is_empty()) {
             return Err(Violation::RetiresTooMany(site, unseen));
         }

@@ -8,7 +8,7 @@ use tamsin_learn::{Combiner, Error, Learner, Reversible, Run, Seed, Stop, Tally}
 use tamsin_protocol::{Digest, Parts, Pseudonym};
 use tamsin_records::{MEASUREMENT_COUNT, PatientId, Row, Stay};
 
-use crate::Patients;
+use crate::{Patients, stays};
 
 /// A record's first measurement. The next two both give the patient's number, so no flipped bit
 /// forges another's.
@@ -21,7 +21,7 @@ const MEMORY_BYTES: usize = 8;
 /// rows.
 type Term = [u8; 12];
 
-/// A patient's one stay. Each `revision` corrects the rows of the others, or adds one.
+/// A patient's first stay, or the further stay with this id. Each `revision` corrects the rows of the others, or adds one.
 pub(crate) fn stay(pseudonym: Pseudonym, revision: u8) -> Stay {
     let number = f32::from(Patients::number(pseudonym) + 1);
     let row = |hour| {
@@ -36,7 +36,12 @@ pub(crate) fn stay(pseudonym: Pseudonym, revision: u8) -> Stay {
     let patient = PatientId::new("patient").expect("that is a valid id");
     Stay {
         patient,
-        encounter: "stay".into(),
+        encounter: if pseudonym.is_stay() {
+            stays::ENCOUNTER
+        } else {
+            "stay"
+        }
+        .into(),
         admitted: None,
         rows: (0..=u32::from(revision / 2)).map(row).collect(),
     }
@@ -63,7 +68,7 @@ fn marked(bytes: &[u8], mark: [u8; 4], number: impl Fn(&[u8]) -> Option<u8>) -> 
     let places = memchr::memchr_iter(mark[0], bytes).filter(|&at| bytes[at..].starts_with(&mark));
     places
         .filter_map(|at| number(&bytes[at + mark.len()..]))
-        .filter(|&it| it < 64)
+        .filter(|&number| usize::from(number) < usize::from(stays::FIRST_NUMBER) + stays::IDS.len())
         .map(Patients::pseudonym)
         .collect()
 }

@@ -38,6 +38,7 @@ mod reprieves;
 mod rollback;
 mod scenario;
 mod site;
+mod stays;
 mod world;
 
 use std::ops::Range;
@@ -53,6 +54,7 @@ pub use patients::Patients;
 pub use persons::LinkViolation;
 pub use reprieves::FIRST_REPRIEVES_SEED;
 pub use scenario::{FIRST_CHARTS_SEED, FIRST_KEEPERS_SEED, Scenario};
+pub use stays::FIRST_STAYS_SEED;
 use world::World;
 
 /// How much happened, which shows that passing was not trivial.
@@ -126,6 +128,8 @@ pub struct Counts {
     pub writes_beside_a_touch: u64,
     /// Contributions with a member that served while it was retrained.
     pub reprieved_members: u64,
+    /// Frames that were rewritten without an erased stay.
+    pub removed_stays: u64,
     /// Erasures completed.
     pub erasures: u64,
 }
@@ -165,6 +169,7 @@ impl std::ops::AddAssign for Counts {
         self.returned_fences += other.returned_fences;
         self.writes_beside_a_touch += other.writes_beside_a_touch;
         self.reprieved_members += other.reprieved_members;
+        self.removed_stays += other.removed_stays;
         self.erasures += other.erasures;
     }
 }

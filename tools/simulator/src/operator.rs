@@ -142,7 +142,7 @@ impl World<'_> {
             may_have_forgotten: false,
             roster: Default::default(),
         };
-        let pseudonyms: Vec<_> = Patients(dice.bits()).pseudonyms().collect();
+        let pseudonyms: Vec<_> = Patients(dice.bits().into()).pseudonyms().collect();
         let mut calls = forbidden_calls(site, &pseudonyms, ledger);
         // Its word on its own roster is taken, as its attestations are, so it tells no lie about
         // that.

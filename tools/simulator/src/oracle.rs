@@ -18,7 +18,7 @@ use crate::disk::Disk;
 use crate::keepers::{Copies, Guarded};
 use crate::persons::{LinkViolation, Persons};
 use crate::reprieves::TimeLimits;
-use crate::{Counts, Patients, Scenario};
+use crate::{Counts, Patients, Scenario, stays};
 
 /// A broken promise.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -66,6 +66,8 @@ pub enum Violation {
     SilentLoss(SiteId, Patients),
     #[error("{0} has destroyed the records of {1:?}, though its disk lost nothing")]
     DestroyedRecords(SiteId, Patients),
+    #[error("{0} says that it lacks records, though its disk lost nothing")]
+    FalseLoss(SiteId),
     #[error("the erasure of {1:?} is complete without {0}, which held them")]
     HolderOmitted(SiteId, Patients),
     #[error("a recovery lost a change of membership or of model that a site knew of")]
@@ -190,7 +192,7 @@ pub(crate) struct Oracle {
     /// By site: those of them whose records it must have, or name as missing, or else say that it
     /// may lack anyone. Less excuses these, since it need not know whom it has lost.
     pub answerable: Vec<Patients>,
-    /// By site: everyone on its roster, in any history.
+    /// By site: everyone on its roster, in any history, and all its single stays.
     pub enrolled: Vec<Patients>,
     /// By site: everyone without whom it has attested its retraining, in any history.
     retrained: Vec<Patients>,
@@ -243,7 +245,7 @@ impl Oracle {
             confirmed: vec![Patients::default(); scenario.sites],
             accountable: vec![Patients::default(); scenario.sites],
             answerable: vec![Patients::default(); scenario.sites],
-            enrolled: vec![Patients::default(); scenario.sites],
+            enrolled: (0..scenario.sites).map(stays::at).collect(),
             retrained: vec![Patients::default(); scenario.sites],
             restored: vec![Patients::default(); scenario.sites],
             forgotten: vec![Default::default(); scenario.sites],
@@ -625,7 +627,12 @@ impl Oracle {
             gone.purged &= self.in_ledger.purged;
             gone.complete &= self.in_ledger.complete;
         }
-        self.forbid(disk.traces() & self.gone_from(site, gone), |patients| {
+        let mut kept = disk.traces() & self.gone_from(site, gone);
+        if disk.has_been_full {
+            // Removing a stay takes room, and a site does not wait for that before it takes part.
+            kept -= stays::ALL & self.restored[site];
+        }
+        self.forbid(kept, |patients| {
             Violation::UnpurgedBackup(site_id(site), patients)
         });
     }

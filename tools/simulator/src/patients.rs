@@ -6,19 +6,28 @@ use std::ops::{BitAnd, BitAndAssign, BitOr, BitOrAssign, Sub, SubAssign};
 use tamsin_protocol::sealing::Members;
 use tamsin_protocol::{Part, Pseudonym};
 
+use crate::stays;
+
 /// Some of the 64 patients that a simulation can have. Patient `n`'s pseudonym is one byte,
 /// repeated: `n` with its bits reversed, so that even the first few are spread over all shards and
-/// slices.
+/// slices. The numbers after theirs stand for single stays.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub struct Patients(pub(crate) u64);
+pub struct Patients(pub(crate) u128);
 
 impl Patients {
     pub(crate) fn pseudonym(number: u8) -> Pseudonym {
-        Pseudonym([number.reverse_bits(); 16])
+        match number.checked_sub(stays::FIRST_NUMBER) {
+            None => Pseudonym([number.reverse_bits(); 16]),
+            Some(place) => stays::IDS[usize::from(place)],
+        }
     }
 
     pub(crate) fn number(pseudonym: Pseudonym) -> u8 {
-        pseudonym.0[0].reverse_bits()
+        if !pseudonym.is_stay() {
+            return pseudonym.0[0].reverse_bits();
+        }
+        let place = stays::IDS.iter().position(|&id| id == pseudonym);
+        stays::FIRST_NUMBER + place.expect("only the simulator makes up stays") as u8
     }
 
     pub(crate) fn is_empty(self) -> bool {
@@ -38,7 +47,12 @@ impl Patients {
 
     /// A model that saw these patients.
     pub(crate) fn to_model(self) -> Vec<Part> {
-        vec![Part::new(self.0.to_le_bytes().to_vec())]
+        let length = if (self & stays::ALL).is_empty() {
+            size_of::<u64>()
+        } else {
+            size_of::<u128>()
+        };
+        vec![Part::new(self.0.to_le_bytes()[..length].to_vec())]
     }
 
     /// The patients that a site's members saw.
@@ -53,9 +67,11 @@ impl Patients {
         // The header of a bundle is shorter than any set.
         let sets = parts.filter(|part| part.bytes().len() >= size_of::<u64>());
         let seen = |part: &Part| {
-            u64::from_le_bytes(part.bytes()[..].try_into().expect("made by `to_model`"))
+            let mut bytes = [0; size_of::<u128>()];
+            bytes[..part.bytes().len()].copy_from_slice(part.bytes());
+            u128::from_le_bytes(bytes)
         };
-        Self(sets.map(seen).fold(0, u64::bitor))
+        Self(sets.map(seen).fold(0, u128::bitor))
     }
 }
 
@@ -99,7 +115,7 @@ macro_rules! operators {
 }
 
 operators! {
-    BitOr bitor, BitOrAssign bitor_assign: u64::bitor;
-    BitAnd bitand, BitAndAssign bitand_assign: u64::bitand;
-    Sub sub, SubAssign sub_assign: |these: u64, those: u64| these & !those;
+    BitOr bitor, BitOrAssign bitor_assign: u128::bitor;
+    BitAnd bitand, BitAndAssign bitand_assign: u128::bitand;
+    Sub sub, SubAssign sub_assign: |these: u128, those: u128| these & !those;
 }

@@ -53,7 +53,7 @@ pub enum LinkViolation {
 
 pub(crate) type Verdict = Result<(), LinkViolation>;
 
-const EVERYONE: Patients = Patients(u64::MAX);
+const EVERYONE: Patients = Patients(u64::MAX as u128);
 
 /// The request that an identifier was erased for.
 #[derive(Clone, Copy)]

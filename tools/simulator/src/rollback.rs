@@ -7,11 +7,11 @@ use tamsin_protocol::governance::Record;
 use tamsin_protocol::site::Disk as _;
 use tamsin_protocol::{Millis, RosterStatus, SignedHead, SiteId, State};
 
-use crate::Patients;
 use crate::disk::Disk;
 use crate::env::{Env, Node};
 use crate::oracle::site_id;
 use crate::world::World;
+use crate::{Patients, stays};
 
 /// Whether a head shows a loss of which the ledger does not know.
 fn is_news(ledger: &State, signed: &SignedHead) -> bool {
@@ -219,7 +219,8 @@ impl World<'_> {
                 .map(|(pseudonym, _)| pseudonym)
                 .collect();
             let saved = if is_known(id) {
-                disk.recovery_log.enrolled() | disk.held
+                // A stay's request names its holder, which therefore need not remember it.
+                disk.recovery_log.enrolled() | disk.held | stays::at(site)
             } else {
                 Patients::default()
             };

@@ -12,6 +12,7 @@ use crate::Fault;
 use crate::dice::Dice;
 use crate::leases::LEASES_SEEDS;
 use crate::reprieves::REPRIEVES_SEEDS;
+use crate::stays::STAYS_SEEDS;
 
 const SITES_MAX: usize = 12;
 /// The seeds from this one on aim their faults at the keepers.
@@ -80,6 +81,9 @@ impl Scenario {
             return Self::about_leases(seed);
         } else if REPRIEVES_SEEDS.contains(&seed) {
             return Self::about_reprieves(seed);
+        }
+        if STAYS_SEEDS.contains(&seed) {
+            return Self::about_stays(seed);
         }
         let mut dice = Dice::new(seed, 0);
         let sites = dice.pick(&[1, 2, 2, 3, 3, 4, 5]);

@@ -222,6 +222,7 @@ impl SiteProcess {
             }
             Input::RemoveStays(stays, confirmed) => {
                 let holdings = self.engine.remove_stays(stays, &confirmed);
+                env.counts.removed_stays += holdings.len() as u64;
                 self.step_engine(env, disk);
                 self.site.compared(&holdings);
             }

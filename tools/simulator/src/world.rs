@@ -12,7 +12,7 @@ use crate::ledger::Ledger;
 use crate::officers;
 use crate::oracle::site_id;
 use crate::site::{self, SiteProcess};
-use crate::{Counts, Fault, Patients, Scenario, Violation};
+use crate::{Counts, Fault, Patients, Scenario, Violation, stays};
 
 /// How long after the last fault has ended everything must be complete: several of the slowest
 /// retrains.
@@ -155,9 +155,9 @@ impl<'t> World<'t> {
     fn client(&mut self) {
         let Env { dice, scenario, .. } = &mut self.env;
         let site = dice.index(scenario.sites);
-        let everyone = Patients(u64::MAX >> (64 - scenario.patients));
+        let everyone = Patients((1 << scenario.patients) - 1);
         let one = Patients(1 << dice.within(0..=scenario.patients - 1));
-        let few = (one | Patients(dice.bits() & dice.bits() & dice.bits())) & everyone;
+        let few = (one | Patients((dice.bits() & dice.bits() & dice.bits()).into())) & everyone;
         let request = match dice.within(0..=19) {
             _ if scenario.links && dice.one_in(2) => officers::draw_request(&mut self.env),
             _ if scenario.charts && !dice.one_in(3) => charts::draw_request(dice, site),
@@ -165,6 +165,8 @@ impl<'t> World<'t> {
                 ClientRequest::Enrol((few & charts::CHARTS).pseudonyms().collect())
             }
             0..=7 => ClientRequest::Enrol(few.pseudonyms().collect()),
+            8..=10 if scenario.has_stays() => stays::request(one, site),
+            12 if scenario.has_stays() => stays::request(few, site),
             8..=11 => ClientRequest::Erase(one.pseudonyms().map(Into::into).collect()),
             12 => ClientRequest::Erase(few.pseudonyms().map(Into::into).collect()),
             13 | 14 if scenario.reconfigures => {
@@ -281,6 +283,13 @@ impl<'t> World<'t> {
             };
             if !lost.is_empty() && self.env.scenario.keeps_every_byte() {
                 return Err(Violation::DestroyedRecords(site_id(site), lost));
+            }
+            let scenario = &self.env.scenario;
+            if scenario.has_stays()
+                && scenario.keeps_every_byte()
+                && process.as_mut().is_some_and(admits)
+            {
+                return Err(Violation::FalseLoss(site_id(site)));
             }
             if !lost.is_empty() && !process.as_mut().is_some_and(admits) {
                 return Err(Violation::SilentLoss(site_id(site), lost));

@@ -5,8 +5,8 @@ use std::mem::discriminant;
 use std::ops::Range;
 
 use tamsin_simulator::{
-    Counts, FIRST_CHARTS_SEED, FIRST_KEEPERS_SEED, FIRST_LEASES_SEED, FIRST_REPRIEVES_SEED, Fault,
-    Scenario, Violation, run, run_seeds,
+    Counts, FIRST_CHARTS_SEED, FIRST_KEEPERS_SEED, FIRST_LEASES_SEED, FIRST_REPRIEVES_SEED,
+    FIRST_STAYS_SEED, Fault, Scenario, Violation, run, run_seeds,
 };
 
 fn run_all(seeds: Range<u64>) -> Counts {
@@ -70,6 +70,15 @@ fn ten_thousand_seeds_keep_every_promise() {
         "{counts:?}"
     );
     assert!(counts.writes_beside_a_touch > 10_000, "{counts:?}");
+}
+
+#[test]
+fn single_stays_are_erased_with_every_promise_and_cost_no_other_stay() {
+    let counts = run_all(FIRST_STAYS_SEED..FIRST_STAYS_SEED + 3_000);
+    assert!(
+        counts.removed_stays > 3_000 && counts.recoveries > 300,
+        "{counts:?}"
+    );
 }
 
 #[test]
