@@ -46,6 +46,14 @@ pub(super) struct CatchUp {
     pub(super) to_compare: Vec<Pseudonym>,
 }
 
+/// The roster that a welcome lists. It also lists the site's erased stays, which are on no roster.
+pub(super) fn roster_in(site: SiteId, listings: &[(Pseudonym, RosterStatus)]) -> Roster {
+    let patients = listings.iter().filter(|(id, _)| !id.is_stay());
+    let mut roster = Roster::new(site.0);
+    roster.extend(&Vec::from_iter(patients.map(|(patient, _)| patient.0)));
+    roster
+}
+
 impl Holdings {
     /// What a site knows before any welcome.
     pub(super) fn remembered(site: SiteId, secret: [u8; 32], memory: &Memory) -> Self {

@@ -289,8 +289,10 @@ impl Stepped {
     /// The checkpoints that are whole on the disk.
     fn files(&self) -> BTreeSet<Digest> {
         let secret = Secret(self.setup.settings.secret);
+        // A copy meets none of the failures that are meant for the engine.
+        let disk = self.disk.after_kill();
         let digest = |path: &std::path::PathBuf| {
-            let file = self.disk.read_all(path).unwrap();
+            let file = disk.read_all(path).unwrap();
             let state = state_in(&file);
             let is_torn =
                 state.len() == file.len() || file.windows(16).any(|window| window == [0; 16]);
@@ -369,11 +371,11 @@ impl Stepped {
         let people = Vec::from_iter(self.erased.iter().copied().filter(is_named));
         for &person in &people {
             // A label does not list stays, so a stay's erasure may retire all that saw its patient.
+            let is_same_patient = |other: &Person| other % FURTHER_STAY == person % FURTHER_STAY;
             assert!(
-                person >= FURTHER_STAY
-                    || retired
-                        .iter()
-                        .all(|digest| self.saw[digest].contains(&person)),
+                retired
+                    .iter()
+                    .all(|digest| self.saw[digest].iter().any(is_same_patient)),
                 "{person} retires too many"
             );
             assert!(

@@ -12,6 +12,7 @@ use tamsin_transparency::Roster;
 pub(super) use self::history::History;
 pub(super) use self::restoring::Restoring;
 use super::core::Core;
+use super::holdings::roster_in;
 use super::interface::{Recalled, Trouble, Verdict};
 use crate::hub::CALL_PATIENTS_MAX;
 use crate::{
@@ -55,14 +56,7 @@ impl Recovery {
     ) -> Self {
         core.serving.withdraw(&mut core.outputs);
         core.trouble = welcome.halted.then_some(Trouble::Halted);
-        let mut roster = Roster::new(core.settings.incarnation.site.0);
-        roster.extend(
-            &welcome
-                .roster
-                .iter()
-                .map(|(pseudonym, _)| pseudonym.0)
-                .collect::<Vec<_>>(),
-        );
+        let roster = roster_in(core.settings.incarnation.site, &welcome.roster);
         let halted = welcome.halted;
         let restoring = Restoring::begin(core, halted || !history.is_consistent());
         Self {
