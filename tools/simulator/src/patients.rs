@@ -45,14 +45,15 @@ impl Patients {
             .map(|rest| Self::pseudonym(rest.trailing_zeros() as u8))
     }
 
-    /// A model that saw these patients.
+    /// A model that saw these patients. It must stay under 12 bytes, or it would be read as a real
+    /// member with a header. So one with single stays has only a byte for its eight patients.
     pub(crate) fn to_model(self) -> Vec<Part> {
-        let length = if (self & stays::ALL).is_empty() {
-            size_of::<u64>()
-        } else {
-            size_of::<u128>()
-        };
-        vec![Part::new(self.0.to_le_bytes()[..length].to_vec())]
+        let bytes = self.0.to_le_bytes();
+        let (patients, stays) = bytes.split_at(size_of::<u64>());
+        vec![Part::new(match (self & stays::ALL).is_empty() {
+            true => patients.to_vec(),
+            false => [&patients[..1], stays].concat(),
+        })]
     }
 
     /// The patients that a site's members saw.
@@ -67,9 +68,11 @@ impl Patients {
         // The header of a bundle is shorter than any set.
         let sets = parts.filter(|part| part.bytes().len() >= size_of::<u64>());
         let seen = |part: &Part| {
-            let mut bytes = [0; size_of::<u128>()];
-            bytes[..part.bytes().len()].copy_from_slice(part.bytes());
-            u128::from_le_bytes(bytes)
+            let (first, last) = part.bytes().split_last_chunk().expect("made by `to_model`");
+            let last = u128::from(u64::from_le_bytes(*last));
+            first.first().map_or(last, |&patients| {
+                last << stays::FIRST_NUMBER | u128::from(patients)
+            })
         };
         Self(sets.map(seen).fold(0, u128::bitor))
     }
