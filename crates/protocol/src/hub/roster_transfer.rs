@@ -82,6 +82,10 @@ impl RosterTransfer {
             return Step::Part(listings);
         }
         listings.extend(named);
+        // Erased stays are on no roster, so no digest covers them.
+        let (site, erasures) = (self.site, state.erasures());
+        let stays = erasures.stays_at(site).into_iter();
+        listings.extend(stays.map(|stay| (stay, erasures.listing(site, stay))));
         listings.sort_by_key(|&(pseudonym, _)| pseudonym);
         listings.dedup();
         let finished = std::mem::replace(self, Self::new(self.site, RosterSummary::default()));

@@ -106,13 +106,14 @@ impl Holdings {
             let own = frames.entry(pseudonym);
             own.or_insert_with(|| Vec::with_capacity(1)).push(holding);
         }
-        let listed = listings.iter().map(|(pseudonym, _)| pseudonym.0);
+        let patients = listings.iter().filter(|(id, _)| !id.is_stay());
+        let listed = patients.map(|(pseudonym, _)| pseudonym.0);
         let new = Vec::from_iter(listed.filter(|pseudonym| !self.roster.contains(pseudonym)));
         self.roster.extend(&new);
         let mut catch_up = CatchUp::default();
         let mut in_ledger = BTreeMap::new();
         for &(pseudonym, listing) in listings {
-            self.toggle(Some((pseudonym, listing)));
+            self.toggle((!pseudonym.is_stay()).then_some((pseudonym, listing)));
             if let RosterStatus::Held(seal) = listing {
                 in_ledger.extend(seal.map(|seal| (pseudonym, seal)));
                 continue;

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 
-use itertools::{Either, Itertools};
+use itertools::Either;
 
 use super::{ErasureKey, Erasures, Located, by_site};
 use crate::{Attestation, Claim, LogIndex, Pseudonym, RosterStatus, Seal, SiteId};
@@ -33,7 +33,7 @@ impl Erasures {
                     let key = (index as u32, fence.fenced);
                     self.earlier_fences.insert(key, fence.cleared);
                 }
-                self.add_pending(log_index, site, index);
+                self.add_pending(log_index, site, pseudonym, index);
                 self.toggle_listing(site, (pseudonym, RosterStatus::Owed));
                 gained.push(index);
             }
@@ -71,7 +71,7 @@ impl Erasures {
                 false => Vec::from_iter(by_site(&self.holders, pseudonym).map(|(site, _)| site)),
             };
             for &site in &holders {
-                self.add_pending(log_index, site, index);
+                self.add_pending(log_index, site, pseudonym, index);
             }
             if holders.is_empty() {
                 self.all.at_mut(index).1.cleared = log_index;
@@ -101,10 +101,14 @@ impl Erasures {
         self.relist(key, seal, RosterStatus::Attested);
     }
 
-    fn add_pending(&mut self, log_index: LogIndex, site: SiteId, index: usize) {
+    fn add_pending(&mut self, log_index: LogIndex, site: SiteId, id: Pseudonym, index: usize) {
         let pending = self.pending.entry(site).or_default();
         pending.last = log_index;
-        pending.count += u64::from(!self.all.at(index).0.is_stay());
+        if id.is_stay() {
+            pending.stays.insert(id, ());
+        } else {
+            pending.count += 1;
+        }
         pending.held.insert(index as u32, ());
         pending.uncleared.push_back((log_index, index));
         pending.owed.insert(index);
@@ -229,11 +233,10 @@ impl Erasures {
     }
 
     /// The stays that `site` has erased, or is erasing, in order.
-    pub(in crate::state) fn stays_at(&self, site: SiteId) -> Vec<Pseudonym> {
+    pub(crate) fn stays_at(&self, site: SiteId) -> Vec<Pseudonym> {
         let pending = self.pending.get(&site).into_iter();
-        let held = pending.flat_map(|pending| pending.held.starting_at(0));
-        let ids = held.map(|(index, ())| self.all.at(index as usize).0);
-        ids.filter(|id| id.is_stay()).sorted_unstable().collect()
+        let stays = pending.flat_map(|pending| pending.stays.starting_at(Pseudonym::default()));
+        stays.map(|(stay, ())| stay).collect()
     }
 
     /// The log index of the last erasure that named `site`.

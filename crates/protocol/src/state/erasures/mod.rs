@@ -107,13 +107,15 @@ struct PendingErasures {
     count: u64,
     /// The indexes of all that there have ever been.
     held: IndexesOfSite,
+    /// The ids of those that are of single stays.
+    stays: Map<Pseudonym, (), { 1 << 12 }>,
     /// Those that the site's slot may still owe something to, oldest first.
     uncleared: VecDeque<(LogIndex, usize)>,
     /// The indexes in `Erasures::all` of those that the site has not attested.
     owed: BTreeSet<usize>,
 }
 
-tables!(PendingErasures: held);
+tables!(PendingErasures: held, stays);
 
 /// Every erasure ever accepted, and who holds whom.
 #[derive(Clone, Default, Serialize, Deserialize)]
