@@ -24,6 +24,7 @@ mod fhir;
 mod fhir_increments;
 mod history;
 mod http;
+mod hub_database;
 mod hub_disks;
 mod hub_office;
 mod identifiers;
