@@ -14,6 +14,7 @@ mod encoding;
 mod list;
 mod map;
 mod memory;
+mod recent;
 mod saved;
 mod saving;
 #[cfg(test)]

@@ -130,6 +130,24 @@ impl<K: Key, V: Value, const KEPT: usize> Map<K, V, KEPT> {
         })
     }
 
+    /// Reads the rows of `keys` side by side, so that asking for each is quick. It changes no answer.
+    pub fn read_ahead(&self, keys: impl Iterator<Item = K>) {
+        if let Some(saved) = self.saved().filter(|saved| saved.exceeds_tail()) {
+            saved.read_ahead(keys.filter(|key| !self.unsaved.contains_key(key)));
+        }
+    }
+
+    /// The same for the [group](Self::group) that begins at each of `least_keys`.
+    pub fn read_groups_ahead<P: Serialize>(
+        &self,
+        least_keys: impl Iterator<Item = K>,
+        prefix_of: impl Fn(K) -> P,
+    ) {
+        if let Some(saved) = self.saved().filter(|saved| saved.exceeds_tail()) {
+            saved.read_groups_ahead(least_keys.map(|least| (least, prefix_of(least))));
+        }
+    }
+
     #[inline]
     fn frozen_change(&self, key: K) -> Option<&Option<V>> {
         self.frozen.as_ref()?.get(&key)

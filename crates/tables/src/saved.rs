@@ -3,13 +3,21 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
 
 use itertools::{EitherOrBoth, Itertools};
 use serde::Serialize;
 
 use crate::encoding::{decode_row, decode_value, encode_key};
+use crate::recent::Recent;
 use crate::{Key, Snapshot, TableId, Value};
+
+/// A table remembers at most this many answers of each kind, which is enough for the largest storm.
+const RECENT_MAX: usize = 1 << 17;
+/// It does not remember a group that has more rows than this.
+const SMALL_GROUP_ROWS: usize = 16;
+
+type Rows<'a, K, V> = Box<dyn Iterator<Item = (K, V)> + 'a>;
 
 /// The new value of each row that has changed, or nothing for one that was removed.
 pub(crate) type Changes<K, V> = BTreeMap<K, Option<V>>;
@@ -18,9 +26,8 @@ pub(crate) struct Saved<K, V> {
     table: TableId,
     snapshot: Arc<dyn Snapshot>,
     tail: Arc<Tail<K, V>>,
-    /// What the database has answered lately. The rules ask for one row many times in a step.
-    recent: Mutex<BTreeMap<K, Option<V>>>,
-    recent_max: usize,
+    recent_rows: Recent<Option<V>>,
+    recent_groups: Recent<Vec<(K, V)>>,
 }
 
 /// A copy in memory of the last rows of a table. Those are all the rows of a small table, and the
@@ -101,8 +108,8 @@ impl<K: Key, V: Value> Saved<K, V> {
             table,
             snapshot: Arc::clone(snapshot),
             tail,
-            recent: Mutex::default(),
-            recent_max: kept / 4,
+            recent_rows: Recent::new(RECENT_MAX.min(kept / 2)),
+            recent_groups: Recent::new(RECENT_MAX.min(kept / 2)),
         })
     }
 
@@ -116,18 +123,39 @@ impl<K: Key, V: Value> Saved<K, V> {
 
     #[inline(never)]
     fn read(&self, key: K) -> Option<V> {
-        if let Some(value) = locked(&self.recent).get(&key) {
-            return value.clone();
-        }
-        let bytes = self.snapshot.get(&encode_key(self.table, &key));
+        let key = encode_key(self.table, &key);
+        self.recent_rows.get(&key).unwrap_or_else(|| {
+            let value = self.fetch(&key);
+            self.recent_rows.insert(key, value.clone());
+            value
+        })
+    }
+
+    fn fetch(&self, key: &[u8]) -> Option<V> {
+        let bytes = self.snapshot.get(key);
         let value = bytes.and_then(|bytes| bytes.as_deref().map(decode_value).transpose());
-        let value: Option<V> = value.unwrap_or_else(|error| self.snapshot.give_up(error));
-        let mut recent = locked(&self.recent);
-        if recent.len() > self.recent_max {
-            recent.clear();
-        }
-        recent.insert(key, value.clone());
-        value
+        value.unwrap_or_else(|error| self.snapshot.give_up(error))
+    }
+
+    /// Whether any row is in the database alone.
+    pub(crate) fn exceeds_tail(&self) -> bool {
+        self.tail.floor.is_some()
+    }
+
+    pub(crate) fn read_ahead(&self, keys: impl Iterator<Item = K>) {
+        let stored = keys.filter(|&key| !self.tail.covers(key));
+        let questions = stored.map(|key| encode_key(self.table, &key));
+        self.recent_rows
+            .fill(&*self.snapshot, questions, |key| Some(self.fetch(key)));
+    }
+
+    pub(crate) fn read_groups_ahead(&self, groups: impl Iterator<Item = (K, impl Serialize)>) {
+        let stored = groups.filter(|&(least, _)| !self.tail.covers(least));
+        let questions = stored.map(|(least, prefix)| self.name_group(least, &prefix));
+        self.recent_groups.fill(&*self.snapshot, questions, |name| {
+            let rows = Vec::from_iter(self.scan(name).take(SMALL_GROUP_ROWS + 1));
+            (rows.len() <= SMALL_GROUP_ROWS).then_some(rows)
+        });
     }
 
     /// Whether memory alone shows that there is no row with this key.
@@ -139,35 +167,58 @@ impl<K: Key, V: Value> Saved<K, V> {
     #[inline]
     pub(crate) fn starting_at(&self, least: K, prefix: &impl Serialize) -> SavedRows<'_, K, V> {
         SavedRows {
-            stored: (!self.tail.covers(least)).then(|| self.scan(least, prefix)),
+            stored: (!self.tail.covers(least))
+                .then(|| self.stored_group(least, prefix))
+                .flatten(),
             kept: self.tail.starting_at(least).iter(),
         }
     }
 
-    /// The rows from `least` on that begin with `prefix` and come before the tail.
+    /// The rows from `least` on that begin with `prefix` and come before the tail, if there are any.
     #[inline(never)]
-    fn scan(&self, least: K, prefix: &impl Serialize) -> Box<dyn Iterator<Item = (K, V)> + '_> {
-        let (least, prefix) = (
-            encode_key(self.table, &least),
-            encode_key(self.table, prefix),
-        );
+    fn stored_group(&self, least: K, prefix: &impl Serialize) -> Option<Rows<'_, K, V>> {
+        let name = self.name_group(least, prefix);
+        let rows = match self.recent_groups.get(&name) {
+            Some(rows) => rows,
+            None => {
+                let mut rest = self.scan(&name);
+                let rows = Vec::from_iter(rest.by_ref().take(SMALL_GROUP_ROWS + 1));
+                if rows.len() > SMALL_GROUP_ROWS {
+                    return Some(Box::new(rows.into_iter().chain(rest)));
+                }
+                self.recent_groups.insert(name, rows.clone());
+                rows
+            }
+        };
+        (!rows.is_empty()).then(|| Box::new(rows.into_iter()) as Rows<K, V>)
+    }
+
+    /// The bytes of the least key, and then how many of them all the group's keys share.
+    fn name_group(&self, least: K, prefix: &impl Serialize) -> Vec<u8> {
+        let mut name = encode_key(self.table, &least);
+        let prefix = encode_key(self.table, prefix);
         assert!(
-            least.starts_with(&prefix),
+            name.starts_with(&prefix),
             "a group is named by the first fields of its keys"
         );
-        let rows = self.snapshot.scan(&least, &prefix).map(decode_row);
+        name.push(u8::try_from(prefix.len()).expect("keys are short"));
+        name
+    }
+
+    fn scan(&self, group_name: &[u8]) -> Rows<'_, K, V> {
+        let (&shared, least) = group_name.split_last().expect("a name is not empty");
+        let rows = self
+            .snapshot
+            .scan(least, &least[..shared.into()])
+            .map(decode_row);
         let rows = rows.map(|row| row.unwrap_or_else(|error| self.snapshot.give_up(error)));
         Box::new(rows.take_while(|&(key, _)| !self.tail.covers(key)))
     }
 }
 
-fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
 /// Saved rows in order: first from the database, and then from the tail.
 pub(crate) struct SavedRows<'a, K, V> {
-    stored: Option<Box<dyn Iterator<Item = (K, V)> + 'a>>,
+    stored: Option<Rows<'a, K, V>>,
     kept: std::slice::Iter<'a, (K, V)>,
 }
 

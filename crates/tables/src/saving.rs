@@ -28,6 +28,11 @@ pub trait Snapshot: Send + Sync {
     /// Stops whoever needed a row that cannot be read, since any answer could be wrong.
     fn give_up(&self, error: io::Error) -> !;
 
+    /// Calls `read` with each number below `count`, on several threads if that is faster.
+    fn run_reads(&self, count: usize, read: &(dyn Fn(usize) + Sync)) {
+        (0..count).for_each(read);
+    }
+
     /// The most saved rows that any table may keep in memory. Tests lower it.
     fn kept_rows_max(&self) -> usize {
         usize::MAX

@@ -33,6 +33,7 @@ enum Step {
     FailToSave,
     Restart,
     KeepClone,
+    ReadAhead(TestKey),
 }
 
 fn keys() -> Vec<TestKey> {
@@ -53,16 +54,24 @@ fn step() -> impl Strategy<Value = Step> {
         1 => Just(Step::FailToSave),
         1 => Just(Step::Restart),
         1 => Just(Step::KeepClone),
+        2 => key().prop_map(Step::ReadAhead),
     ]
+}
+
+fn check_key(map: &Map<TestKey, u32>, key: TestKey, expected: &Expected) {
+    let later = expected.map.range(key..).map(|(&key, &value)| (key, value));
+    let group = later.clone().filter(|(found, _)| found.0 == key.0);
+    // The second answers are remembered ones.
+    for _ in 0..2 {
+        assert_eq!(map.get(key), expected.map.get(&key).copied());
+        itertools::assert_equal(map.group(key, |key| key.0), group.clone());
+        itertools::assert_equal(map.starting_at(key), later.clone());
+    }
 }
 
 fn check(owner: &Owner, expected: &Expected) {
     for (map, key) in itertools::iproduct!([&owner.map, &owner.unlisted], keys()) {
-        assert_eq!(map.get(key), expected.map.get(&key).copied());
-        let later = expected.map.range(key..).map(|(&key, &value)| (key, value));
-        itertools::assert_equal(map.starting_at(key), later.clone());
-        let group = later.filter(|(found, _)| found.0 == key.0);
-        itertools::assert_equal(map.group(key, |key| key.0), group);
+        check_key(map, key, expected);
     }
     assert_eq!(Vec::from_iter(owner.list.iter()), expected.list);
     assert_eq!(owner.list.get(expected.list.len()), None);
@@ -110,11 +119,32 @@ proptest! {
                     database.attach(&mut owner);
                 }
                 Step::KeepClone => clones.push((owner.clone(), expected.clone())),
+                Step::ReadAhead(key) => {
+                    owner.map.read_ahead([key].into_iter());
+                    owner.map.read_groups_ahead([key].into_iter(), |key| key.0);
+                    check_key(&owner.map, key, &expected);
+                }
                 _ => {}
             }
             check(&owner, &expected);
         }
         clones.iter().for_each(|(clone, then)| check(clone, then));
+    }
+}
+
+#[test]
+fn a_group_that_is_too_large_to_remember_is_still_read_whole() {
+    let mut owner = Owner::default();
+    let rows = |group| (0..40).map(move |number| ((group, Some(number)), 7));
+    for (key, value) in rows(0).chain(rows(1)) {
+        owner.map.insert(key, value);
+    }
+    let saved = MemoryDatabase::new(8).save(&mut owner, Owner::clone);
+    for _ in 0..2 {
+        itertools::assert_equal(saved.map.group((0, None), |key| key.0), rows(0));
+        saved
+            .map
+            .read_groups_ahead([(0, None)].into_iter(), |key| key.0);
     }
 }
 

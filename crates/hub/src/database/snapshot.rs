@@ -8,6 +8,7 @@ use std::io;
 use std::ops::{Bound, RangeBounds};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::thread;
 
 use arc_swap::ArcSwap;
 use lsm_tree::merge::Merger;
@@ -15,6 +16,11 @@ use lsm_tree::mvcc_stream::MvccStream;
 use lsm_tree::table::filter::standard_bloom::Builder as Filter;
 use lsm_tree::{AbstractTree, AnyTree, InternalValue, SeqNo, Slice, Table as SortedFile};
 use tamsin_tables::{RawRow, Snapshot};
+
+/// A storm's reads are shared among this many threads. That hides a slow disk's waits even on few cores.
+const READERS_MAX: usize = 8;
+/// Fewer reads than this take little longer than starting a thread.
+const READS_A_THREAD_MIN: usize = 32;
 
 /// The database's folder, which is locked for as long as anything reads or writes in it.
 pub(super) struct Folder {
@@ -123,6 +129,23 @@ impl Snapshot for TreeSnapshot {
 
     fn give_up(&self, error: io::Error) -> ! {
         self.folder.give_up(error)
+    }
+
+    fn run_reads(&self, count: usize, read: &(dyn Fn(usize) + Sync)) {
+        let share = count.div_ceil(READERS_MAX).max(READS_A_THREAD_MIN);
+        let read_share = |start: usize| (start..count.min(start + share)).for_each(read);
+        thread::scope(|scope| {
+            for start in (share..count).step_by(share) {
+                let reader = thread::Builder::new().name("reading".into());
+                if reader
+                    .spawn_scoped(scope, move || read_share(start))
+                    .is_err()
+                {
+                    read_share(start);
+                }
+            }
+            read_share(0);
+        });
     }
 
     fn kept_rows_max(&self) -> usize {

@@ -127,6 +127,7 @@ impl EntryBuilder<'_> {
             return Err(Reply::Unavailable(reason.into()));
         }
         let asked = orders.iter().map(|order| order.pseudonym);
+        self.state.read_ahead(asked.clone());
         let asked = asked.filter(|&id| !self.links.is_alone(id));
         self.hold_bridges(asked.filter(|&id| !self.is_erased(id)).collect_vec());
         let position = self.next_position();

@@ -92,6 +92,7 @@ impl<'a> EntryBuilder<'a> {
         | LinkAction::Restore(lists)
         | LinkAction::Withdraw(lists) = &change.action
         {
+            self.state.read_lists_ahead(lists);
             let undecided = lists
                 .iter()
                 .filter(|list| !list.iter().any(|end| self.is_erased(end.pseudonym)));

@@ -41,6 +41,8 @@ pub(crate) struct Links {
     carriers: Map<CarrierKey, Relation>,
     /// Each chart with each number that it has ever had, and with itself.
     numbers: Map<[Pseudonym; 2], ()>,
+    /// Whether `numbers` has any row.
+    has_charts: bool,
     /// Whether any word has been [limited](Remark::Limited).
     has_limited: bool,
     /// Where each changed, oldest first.
@@ -142,6 +144,7 @@ impl Links {
             self.carriers
                 .insert((number, evidence.hospital, chart), evidence.relation);
             self.numbers.insert([chart, number], ());
+            self.has_charts = true;
             self.has_limited |= evidence.is_limited;
         }
         if matches!(remark, Remark::Crossed { .. }) && self.neighbours.get(ends).is_some() {
@@ -238,6 +241,25 @@ impl Links {
             last.is_some_and(|last| !last.precedes(word.position))
         };
         word.seconded && word.holds() && word.ends.into_iter().any(is_retracted_at)
+    }
+
+    /// [Reads ahead](super::read_ahead) the neighbours and the numbers of each identifier.
+    pub(super) fn read_identifiers_ahead(
+        &self,
+        identifiers: impl Iterator<Item = Pseudonym> + Clone,
+    ) {
+        let least_keys = identifiers.map(|identifier| [identifier, Pseudonym::default()]);
+        self.neighbours
+            .read_groups_ahead(least_keys.clone(), |[from, _]| from);
+        self.numbers
+            .read_groups_ahead(least_keys, |[chart, _]| chart);
+    }
+
+    /// The same for what has been said of each pair.
+    pub(super) fn read_pairs_ahead(&self, pairs: impl Iterator<Item = [Pseudonym; 2]> + Clone) {
+        self.by_ends.read_ahead(pairs.clone());
+        let least_keys = pairs.map(|ends| (ends, Remark::LEAST));
+        self.remarks.read_groups_ahead(least_keys, |(ends, _)| ends);
     }
 
     /// The pairs of one identifier that hold.
@@ -360,29 +382,25 @@ impl Graph<'_> {
 
     /// Whether any chart has been asserted.
     pub(crate) fn has_charts(&self) -> bool {
-        !self.numbers.is_empty()
-            || self
-                .written
-                .numbers
-                .starting_at(Default::default())
-                .next()
-                .is_some()
+        !self.numbers.is_empty() || self.written.has_charts
     }
 
     /// Every identifier that `chart` has ever asserted, its own among them.
     pub(crate) fn numbers_of(&self, chart: Pseudonym) -> impl Iterator<Item = Pseudonym> {
         let first = [chart, Pseudonym::default()];
-        let written = self.written.numbers.starting_at(first).map(|(key, ())| key);
+        let written = self.written.numbers.group(first, |[chart, _]| chart);
+        let written = written.map(|(key, ())| key);
         let all = written.merge(self.numbers.range(first..).copied()).dedup();
         all.map_while(move |[found, number]| (found == chart).then_some(number))
     }
 
+    /// The carriers of one number from `first` on. Unwritten ones of other numbers may follow.
     fn carriers_from(&self, first: CarrierKey) -> impl Iterator<Item = (CarrierKey, Relation)> {
         let unwritten = self
             .carriers
             .range(first..)
             .map(|(&key, &relation)| (key, relation));
-        let written = self.written.carriers.starting_at(first);
+        let written = self.written.carriers.group(first, |(number, ..)| number);
         unwritten
             .merge_by(written, |one, other| one.0 <= other.0)
             .dedup_by(|one, other| one.0 == other.0)

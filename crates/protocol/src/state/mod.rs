@@ -26,6 +26,7 @@ mod pair;
 mod persons;
 mod previews;
 mod proposals;
+mod read_ahead;
 mod readable;
 mod receipts;
 mod recovery;
@@ -259,6 +260,7 @@ impl State {
             ) {
                 rosters = None;
             }
+            self.read_ahead_for(event);
             self.apply_event(now, event);
             self.guards.note(log_index, event);
         }

@@ -178,6 +178,7 @@ impl State {
 
     /// The [status](Self::status) of each of these, in order.
     pub fn statuses(&self, pseudonyms: &[Pseudonym]) -> Vec<Option<ErasureStatus>> {
+        self.read_ahead(pseudonyms.iter().copied());
         let mut reporter = Reporter::new(self);
         let status = |&pseudonym| reporter.status(pseudonym);
         pseudonyms.iter().map(status).collect()
@@ -185,6 +186,7 @@ impl State {
 
     /// The same, as they are sent to the site `reader`.
     pub fn status_list(&self, reader: SiteId, pseudonyms: &[Pseudonym]) -> StatusList {
+        self.read_ahead(pseudonyms.iter().copied());
         let mut reporter = Reporter::new(self);
         StatusList::new(pseudonyms.iter().map(|&pseudonym| {
             let erased = self.erasures.locate(pseudonym)?;

@@ -86,6 +86,7 @@ impl Erasures {
     /// several misses of the cache, so a storm leaves that to the entries which follow it.
     pub(in crate::state) fn sweep(&mut self, erasures_max: usize) {
         let end = self.assigned.min(self.swept + erasures_max);
+        self.read_holders_ahead((self.swept..end).map(|index| self.all.at(index).0));
         for index in std::mem::replace(&mut self.swept, end)..end {
             let (pseudonym, _) = self.all.at(index);
             for (site, seal) in Vec::from_iter(by_site(&self.holders, pseudonym)) {

@@ -11,6 +11,7 @@ mod lists;
 mod located;
 mod members;
 mod purges;
+mod read_ahead;
 mod roster_digests;
 mod rosters;
 
