@@ -49,20 +49,42 @@ fn entry(log_index: LogIndex, events: Vec<Event>) -> Entry {
     }
 }
 
-fn parts(all: u64, size: u64) -> impl Iterator<Item = Range<u64>> {
-    (0..all.div_ceil(size)).map(move |part| part * size..all.min((part + 1) * size))
+/// The part with this `number` when `all` are divided into parts of `size`.
+fn part(all: u64, size: u64, number: u64) -> Range<u64> {
+    number * size..all.min((number + 1) * size)
 }
 
 impl History {
-    /// The founding, then every load, and then every erasure.
-    pub(crate) fn entries(&self) -> impl Iterator<Item = Entry> {
+    /// How many steps there are: the founding, then every load, and then every batch of erasures.
+    pub(crate) fn steps(&self) -> u64 {
+        1 + self.loads() + self.shape.requests.div_ceil(self.shape.batch)
+    }
+
+    fn loads(&self) -> u64 {
+        self.shape.identifiers.div_ceil(LOAD_PATIENTS)
+    }
+
+    /// The entries of one step.
+    pub(crate) fn entries(&self, step: u64) -> Vec<Entry> {
         let Shape {
             identifiers,
             requests,
             batch,
             ..
         } = self.shape;
-        let mut founding = vec![
+        match step.checked_sub(1 + self.loads()) {
+            None if step == 0 => vec![self.founding()],
+            None => vec![self.load(part(identifiers, LOAD_PATIENTS, step - 1), step + 1)],
+            Some(number) => {
+                let erased_at = 2 + self.loads() + 3 * number;
+                self.erasures(part(requests, batch, number), erased_at)
+                    .into()
+            }
+        }
+    }
+
+    fn founding(&self) -> Entry {
+        let mut events = vec![
             Event::Genesis(self.genesis.clone()),
             Event::Survey,
             Event::Surveyed {
@@ -70,13 +92,8 @@ impl History {
             },
             Event::BeginSettingAside,
         ];
-        founding.extend(self.sites().map(|site| Event::Vouch { site }));
-        let loads = parts(identifiers, LOAD_PATIENTS).zip(2..);
-        let first_erasure = 2 + identifiers.div_ceil(LOAD_PATIENTS);
-        let batches = parts(requests, batch).zip((first_erasure..).step_by(3));
-        std::iter::once(entry(1, founding))
-            .chain(loads.map(|(patients, log_index)| self.load(patients, log_index)))
-            .chain(batches.flat_map(|(requests, log_index)| self.erasures(requests, log_index)))
+        events.extend(self.sites().map(|site| Event::Vouch { site }));
+        entry(1, events)
     }
 
     fn sites(&self) -> impl Iterator<Item = SiteId> {

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use entries::History;
 pub use questions::Answers;
+use rayon::prelude::*;
 use serde::Serialize;
 use tamsin_client::Client;
 use tamsin_ledger::Outcome;
@@ -21,6 +22,8 @@ use tamsin_protocol::{Genesis, LogIndex};
 use tamsin_testbed::{Cluster, Spec, Usage, files_below};
 
 const HUB: &str = "hub-1";
+/// The entries of this many steps are made side by side.
+const STEPS_AT_ONCE: usize = 64;
 const POLL: Duration = Duration::from_millis(50);
 
 /// The history to write.
@@ -118,10 +121,16 @@ pub async fn measure(program: &Path, shape: Shape) -> Result<Report> {
 async fn write(config: &HubConfig, history: &History) -> Result<LogIndex> {
     let ledger = tamsin_ledger::open(config.ledger.clone()).await?;
     let mut log_index = 0;
-    for entry in history.entries() {
-        log_index += 1;
-        let outcome = ledger.append(log_index, entry.to_bytes().into()).await?;
-        ensure!(outcome == Outcome::Written, "the ledger was not empty");
+    for first in (0..history.steps()).step_by(STEPS_AT_ONCE) {
+        let steps = first..history.steps().min(first + STEPS_AT_ONCE as u64);
+        let entries = steps
+            .into_par_iter()
+            .flat_map_iter(|step| history.entries(step));
+        for bytes in entries.map(|entry| entry.to_bytes()).collect::<Vec<_>>() {
+            log_index += 1;
+            let outcome = ledger.append(log_index, bytes.into()).await?;
+            ensure!(outcome == Outcome::Written, "the ledger was not empty");
+        }
     }
     Ok(log_index)
 }
