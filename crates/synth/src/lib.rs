@@ -8,13 +8,14 @@ mod chart;
 mod dice;
 mod identifiers;
 mod illness;
-mod interaction;
+mod signs;
 
 use tamsin_records::{PatientId, Stay};
 
 pub use self::dice::{Dice, cumulative};
 pub use self::identifiers::{Ids, qualified};
 use self::illness::{Illness, Person};
+pub use self::signs::Sign;
 
 /// The most hospitals that one patient visits.
 pub const HOSPITALS_A_PATIENT_MAX: usize = 6;
@@ -36,6 +37,8 @@ pub struct Settings {
     pub ids: Ids,
     /// The share of septic patients who show a sign that the base cannot learn; none by default.
     pub interaction: f32,
+    /// Which sign that is.
+    pub sign: Sign,
 }
 
 impl Settings {
@@ -49,6 +52,7 @@ impl Settings {
             shared: 0.2,
             ids: Ids::Shared,
             interaction: 0.0,
+            sign: Sign::Pair,
         }
     }
 }
@@ -245,7 +249,9 @@ impl Population {
         let dice = &mut self.dice(cohort, patient, Purpose::Chart(ordinal));
         let mut rows = chart::write(&illness, dice);
         if self.settings.interaction > 0.0 {
-            interaction::plant(&mut rows, self.settings.interaction, dice);
+            self.settings
+                .sign
+                .plant(&mut rows, self.settings.interaction, dice);
         }
         Stay {
             patient: self.id_in(cohort, patient),

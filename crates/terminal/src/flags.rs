@@ -1,6 +1,6 @@
 //! Flags that several commands take.
 
-use tamsin_synth::{Ids, Settings};
+use tamsin_synth::{Ids, Settings, Sign};
 
 /// The flags that describe a synthetic population.
 #[derive(clap::Args)]
@@ -21,10 +21,15 @@ pub struct PopulationArgs {
     /// numbers, which are linked, and the same number at another hospital is a stranger's
     #[arg(long, value_name = "SHARE", conflicts_with = "shared", value_parser = within::<0, 1>)]
     linked: Option<f32>,
-    /// The share of septic patients who show a sign that only members can learn, not the base:
-    /// chloride and magnesium that lie on opposite sides of normal
-    #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = within::<0, 1>)]
-    interaction: f32,
+    /// The share of septic patients who show a sign that only members can learn, not the base
+    /// [default: 0, or 0.75 with --sign]
+    #[arg(long, value_name = "SHARE", value_parser = within::<0, 1>)]
+    interaction: Option<f32>,
+    /// Which sign that is. `pair`: chloride and magnesium lie on opposite sides of normal.
+    /// `thresholds`: chloride and potassium are high, and magnesium is low. `parity`: an odd number
+    /// of those three are low. `rhythm`: chloride cycles the other way than usual [default: pair]
+    #[arg(long, value_name = "NAME")]
+    sign: Option<Sign>,
     /// The same seed gives the same records
     #[arg(long, default_value_t = Settings::new(1, 0).seed)]
     seed: u64,
@@ -40,6 +45,7 @@ impl PopulationArgs {
             shared,
             linked,
             interaction,
+            sign,
             seed,
         } = *self;
         Settings {
@@ -47,7 +53,8 @@ impl PopulationArgs {
             hospitals: sites.into(),
             records,
             skew,
-            interaction,
+            interaction: interaction.unwrap_or(sign.map_or(0.0, |_| Sign::USUAL_SHARE)),
+            sign: sign.unwrap_or(Sign::Pair),
             shared: linked.unwrap_or(shared),
             ids: linked.map_or(Ids::Shared, |_| Ids::Local),
         }
