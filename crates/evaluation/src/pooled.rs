@@ -19,8 +19,8 @@ const PATIENCE_PORTIONS: usize = 15;
 const PORTION_STAYS: usize = 2_500;
 const PORTIONS_MAX: usize = 1_000;
 
-/// The best model on the way. `stays` should be in no meaningful order; `progress` is told the rows
-/// of each portion.
+/// The best model on the way, or the one that the learner's own settings give if that is better.
+/// `stays` should be in no meaningful order; `progress` is told the rows of each portion.
 pub fn train_pooled(
     learner: &dyn Learner,
     stays: &[&[Row]],
@@ -37,23 +37,7 @@ pub fn train_pooled(
         let Some(model) = model_of(learner, &checkpoint, seed())? else {
             continue;
         };
-
-        let scored = |stay: &&'_ [Row]| {
-            model
-                .risks(stay)
-                .into_iter()
-                .zip(stay.iter().map(|row| row.label == Some(true)))
-                .collect::<Vec<_>>()
-        };
-        let areas = metrics::areas(
-            validation
-                .par_iter()
-                .flat_map_iter(scored)
-                .collect::<Vec<_>>(),
-        );
-        let auroc = areas
-            .ok_or_else(|| Error::Training("too few septic patients to tell when to stop".into()))?
-            .auroc;
+        let auroc = auroc_of(&*model, &validation)?;
         since_best += 1;
         if auroc > best_auroc {
             (best, best_auroc, since_best) = (Some(model), auroc, 0);
@@ -61,7 +45,22 @@ pub fn train_pooled(
             break;
         }
     }
-    best.ok_or_else(|| Error::Training("there are no records to train on".into()))
+    // Stopping early misses a pattern that a network finds only after a long time without progress.
+    let unstopped = train_whole(learner, &training)?;
+    let unstopped_auroc = auroc_of(&*unstopped, &validation)?;
+    Ok(best
+        .filter(|_| best_auroc >= unstopped_auroc)
+        .unwrap_or(unstopped))
+}
+
+fn auroc_of(model: &dyn Model, stays: &[&[Row]]) -> Result<f64, Error> {
+    let scored = stays.par_iter().flat_map_iter(|stay| {
+        let labels = stay.iter().map(|row| row.label == Some(true));
+        model.risks(stay).into_iter().zip(labels)
+    });
+    let areas = metrics::areas(scored.collect::<Vec<_>>());
+    let too_few = || Error::Training("too few septic patients to tell when to stop".into());
+    Ok(areas.ok_or_else(too_few)?.auroc)
 }
 
 /// The model of one unsliced shard, for a learner that decides for itself how long to train. Trees,

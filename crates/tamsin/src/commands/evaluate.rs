@@ -281,7 +281,7 @@ impl Records {
             return Ok(members);
         };
         let rows = stays.iter().map(|stay| stay.len() as u64).sum();
-        let blending = learner.blending();
+        let blending = self.learner.blending();
         let share = blending.weight * blending.standing(rows);
         let base = tamsin_learn::ridge::pooled(&base, &stays)?;
         Ok(tamsin_learn::blend::mix(base, members, share))
