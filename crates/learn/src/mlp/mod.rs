@@ -37,6 +37,13 @@ struct Settings {
     epochs: u32,
     batch_rows: usize,
     learning_rate: f32,
+    /// After each step, every input's weight moves towards zero by this share of the learning rate.
+    // Off by default. At 0.015 and a width of 64, a large shard finds patterns that it otherwise
+    // misses, since it no longer spends its units on learning patients by heart. It is off because
+    // model specs that lack it must train to the same bits as ever, and at a width of 16 it can hide
+    // a pattern too. Turn it on with large shards. See journal/the-gap-to-pooled-training.md.
+    #[serde(default)]
+    shrinkage: f32,
 }
 
 impl Settings {
@@ -48,6 +55,7 @@ impl Settings {
             epochs,
             batch_rows,
             learning_rate,
+            shrinkage,
         } = settings;
         let rules = [
             (
@@ -61,6 +69,10 @@ impl Settings {
             (
                 learning_rate > 0.0 && learning_rate <= 0.1,
                 "learning_rate must be above 0 and at most 0.1",
+            ),
+            (
+                (0.0..1.0).contains(&shrinkage),
+                "shrinkage must be at least 0 and below 1",
             ),
         ];
         match rules.into_iter().find(|(holds, _)| !holds) {

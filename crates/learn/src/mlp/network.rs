@@ -57,6 +57,16 @@ impl Shape {
         weights
     }
 
+    /// Moves each input's weights towards zero by `amount`, and no further than zero.
+    #[inline(always)]
+    pub fn shrink(self, weights: &mut [f32], amount: f32) {
+        for block in self.blocks_mut(weights) {
+            for weight in block[..self.inputs].as_flattened_mut() {
+                *weight -= weight.clamp(-amount, amount);
+            }
+        }
+    }
+
     /// Adds the gradients of `N` records to `gradient`, with the bits of adding them one after
     /// another. Their sums run side by side, so that none waits for its own last addition. `hidden`
     /// is scratch space, with at least `N` entries for each block.

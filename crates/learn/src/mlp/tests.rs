@@ -152,6 +152,19 @@ fn learns_a_signal_that_is_not_linear() {
 }
 
 #[test]
+fn shrinkage_takes_useless_weights_to_zero() {
+    let zeros = |shrinkage: &str| {
+        let mlp = mlp(DEFAULT_FEATURES, &format!("{SETTINGS}\n{shrinkage}")).unwrap();
+        let checkpoint = trained(&mlp, &[stay(1), stay(2)]);
+        let state = State::decode(&checkpoint, mlp.shape.weight_count()).unwrap();
+        let zeros = state.weights.iter().filter(|&&weight| weight == 0.0);
+        zeros.count() as f64 / state.weights.len() as f64
+    };
+    assert!(zeros("") < 0.01);
+    assert!((0.5..1.0).contains(&zeros("shrinkage = 0.1")));
+}
+
+#[test]
 fn a_batch_has_the_bits_of_single_predictions() {
     let mlp = mlp(DEFAULT_FEATURES, DEFAULT_SETTINGS).unwrap();
     let model = model(&mlp, &parts(&mlp, &[&[stay(1)], &[stay(2)]])).unwrap();

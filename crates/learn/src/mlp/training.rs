@@ -115,7 +115,15 @@ impl Run for Training {
             vectorised(
                 arch,
                 #[inline(always)]
-                || state.step(&mut gradient, &settings),
+                || {
+                    state.step(&mut gradient, &settings);
+                    if settings.shrinkage > 0.0 {
+                        shape.shrink(
+                            &mut state.weights,
+                            settings.learning_rate * settings.shrinkage,
+                        );
+                    }
+                },
             );
         }
         state.rows += rows as u64;
