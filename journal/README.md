@@ -27,6 +27,7 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [When should a risk carry a warning?](when-a-risk-is-doubtful.md) Limits of physiology, and how often real stays cross them.
 - [Was it right to loosen the bound for a hospital without records?](the-newcomers-bound.md) No: the sample was too small.
 - [A runtime for trees and sequence models](a-runtime-for-trees-and-sequences.md): RTen at home, and our interpreter for what other hospitals send.
+- [How does a scikit-learn pipeline reach a site?](scikit-learn.md) skl2onnx converts it, and we rewrite the operators of ONNX-ML.
 - [Pin a learner's effect](pin-the-effect.md): other pretrained weights had the same fingerprint.
 - [Changing the model](changing-the-model.md): a candidate must not be able to hurt other hospitals.
 - [A full retrain in an evaluation](evaluation.md): read the sites' files, as an audit does.

@@ -35,6 +35,13 @@ FLAWS = {
         ],
         ("shard that the worker trained before", "risks differ by up to"),
     ),
+    "a state that notes the time": (
+        [
+            ("import torch\n", "import time\n\nimport torch\n"),
+            ("    def stateful", "    def save(self):\n        return super().save() + b'%d' % time.time_ns()\n\n    def stateful"),
+        ],
+        ("two processes", "writes something else as well"),
+    ),
     "a layer that cannot be shared": ([UNUSUAL_LAYER], ("can serve", "LogSoftmax is not supported")),
     "an export that is not its model": (
         [("    def stateful", "    def predict(self, inputs):\n        return super().predict(inputs) * 0.99\n\n    def stateful")],

@@ -1,6 +1,6 @@
 """Compares the default learner in 40 hospitals with a tuned LightGBM on the same inputs, all pooled.
 
-    cargo build --release --bins --examples
+    cargo build --release
     python scripts/accuracy/boosted_trees.py DATA
 
 DATA has icu-a.parquet and icu-b.parquet. This takes some twenty minutes on eight cores.
@@ -8,7 +8,6 @@ DATA has icu-a.parquet and icu-b.parquet. This takes some twenty minutes on eigh
 
 import argparse
 import io
-import subprocess
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -43,9 +42,10 @@ GRID = [
 
 def inputs(path):
     """What Tamsin's own code makes of each record."""
-    program = cohort.ROOT / "target/release/examples/inputs"
-    names, floats = subprocess.run([program, path], stdout=subprocess.PIPE, check=True).stdout.split(b"\n", 1)
-    return np.frombuffer(floats, "<f4").reshape(-1, len(names.split(b",")))
+    with tempfile.TemporaryDirectory() as scratch:
+        out = Path(scratch) / "inputs.parquet"
+        tamsin("learner", "inputs", path, out, "--public", "--monotone", "--every-hour")
+        return pd.read_parquet(out).drop(columns=["patient", "stay", "hour", "label"]).to_numpy()
 
 
 def tuned(x, y, is_validation):

@@ -29,6 +29,7 @@ const ACTIONS = {
   request_unconfirmed: ["Got no confirmation of a request"],
   requests_searched: ["Searched the requests"],
   exported: ["Exported"],
+  inputs_written: ["Wrote the model's inputs to a file that no erasure reaches", true],
   workers_written_off: ["Wrote off a machine's workers"],
   written_off: ["Gave up missing records"],
   stays_replaced: ["Replaced stored stays", true],

@@ -333,6 +333,15 @@ impl Client {
             .placements)
     }
 
+    /// Which of up to [`IDS_MAX`] patients may go into a file of the model's inputs. The audit trail
+    /// notes those.
+    pub async fn clear_inputs(&self, patients: &[PatientId]) -> Result<Vec<bool>, Error> {
+        let clearance: crate::shapes::InputsClearance = self
+            .post("/v1/model/inputs/clearance", &exposed(patients))
+            .await?;
+        Ok(clearance.cleared)
+    }
+
     /// Which of up to [`IDS_MAX`] patients must be sent again.
     pub async fn missing(&self, patients: &[PatientId]) -> Result<Missing, Error> {
         self.post("/v1/records/missing", &exposed(patients)).await

@@ -34,6 +34,15 @@ pub struct Target {
 }
 
 impl Target {
+    /// The site whose folder this is, with its admin token.
+    pub fn in_folder(folder: String) -> Self {
+        Self {
+            place: folder,
+            ca: None,
+            token_file: None,
+        }
+    }
+
     /// SITE as a folder, which does not exist if SITE is a URL.
     pub fn folder(&self) -> &Path {
         Path::new(&self.place)

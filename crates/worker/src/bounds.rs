@@ -29,14 +29,19 @@ const SHAPED_BY_LATER_OPERANDS: &str = "ConcatFromSequence Expand ReduceL1 Reduc
     ReduceLogSumExp ReduceMax ReduceMean ReduceMin ReduceProd ReduceSum ReduceSumSquare Reshape \
     Resize SequenceAt Slice Split SplitToSequence Squeeze Tile TopK Unsqueeze Upsample";
 
-/// Whether the values of the operand at `place` leave every result's shape as it is. Of an operator
-/// that is not known here, such as NonZero, no operand does.
-fn keeps_shapes(operator: &str, place: usize) -> bool {
+/// The operators whose results' shapes may depend on the values of any operand.
+const SHAPED_BY_VALUES: &str = "Compress ConstantOfShape NonMaxSuppression NonZero Range Unique";
+
+/// Whether the values of the operand at `place` leave every result's shape as it is. Nothing if the
+/// operator is not known here.
+fn keeps_shapes(operator: &str, place: usize) -> Option<bool> {
     let is_among = |names: &str| names.split(' ').any(|name| name == operator);
     match operator {
-        "OneHot" => place != 1,
-        "Pad" => place == 0 || place == 2,
-        _ => is_among(SHAPED_BY_SHAPES) || (place == 0 && is_among(SHAPED_BY_LATER_OPERANDS)),
+        "OneHot" => Some(place != 1),
+        "Pad" => Some(place == 0 || place == 2),
+        _ if is_among(SHAPED_BY_SHAPES) => Some(true),
+        _ if is_among(SHAPED_BY_LATER_OPERANDS) => Some(place == 0),
+        _ => is_among(SHAPED_BY_VALUES).then_some(false),
     }
 }
 
@@ -61,11 +66,6 @@ pub fn require(onnx: &[u8]) -> Result<(), String> {
     }
     for node in &graph.node {
         let operator = node.op_type.as_deref().unwrap_or_default();
-        if operator.starts_with("TreeEnsemble") {
-            return Err(format!(
-                "{operator} cannot be run; use `tamsin.trees.export`"
-            ));
-        }
         if node.attribute.iter().any(|attribute| attribute.g.is_some()) {
             return Err(format!("a model with a {operator} has no fixed cost"));
         }
@@ -74,7 +74,8 @@ pub fn require(onnx: &[u8]) -> Result<(), String> {
         for (place, name) in operands.filter(|(_, name)| !name.is_empty()) {
             let operand = values.get(name.as_str());
             let operand = operand.ok_or_else(|| format!("{name:?} is used before it is made"))?;
-            if operand.varies && !keeps_shapes(operator, place) {
+            let unknown = || format!("sites cannot run the operator {operator}");
+            if operand.varies && !keeps_shapes(operator, place).ok_or_else(unknown)? {
                 return Err(format!(
                     "the size of a {operator} may depend on a patient's values, so the model has \
                      no fixed cost"

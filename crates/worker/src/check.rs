@@ -18,6 +18,11 @@ use crate::source::Source;
 
 const SLICES: usize = 3;
 
+/// The cause of a difference that changes no risk, even by the last slice.
+const UNEQUAL_BYTES: &str = "Training gives the same risks, but `save` or `export` writes something \
+    else as well, such as a time, a counter or a random name. Pickles of equal objects can differ \
+    too, and skl2onnx names each graph at random unless it is given a name";
+
 /// The result of one trial.
 #[derive(Debug, Serialize)]
 pub struct Finding {
@@ -97,7 +102,8 @@ pub fn check(
         let mut fresh = shards.worker()?;
         let fault = trials.resume(&mut fresh, &shards.ours)?;
         if passes("resumes from a checkpoint in a fresh process", fault) {
-            identity.sample = Sample::new(trials.form).on_processor(&mut fresh)?;
+            let sample = Sample::new(trials.form).on_processor(&mut fresh);
+            identity.sample = sample.map_err(on_the_sample)?;
         }
     }
     Ok(Checked {
@@ -105,6 +111,17 @@ pub fn check(
         hardware: shards.hardware.into_inner().unwrap_or_default(),
         findings,
     })
+}
+
+/// A learner that has passed the trials and fails on the sample has most likely found it too small.
+fn on_the_sample(error: Error) -> Error {
+    match error {
+        Error::Training(why) => Error::Training(format!(
+            "{why}. That was on the sample of 64 made-up rows, which every learner must be able to \
+             train on"
+        )),
+        other => other,
+    }
 }
 
 /// What the trials train, and where.
@@ -215,6 +232,7 @@ impl Trials {
     /// Describes the first difference between `found` and the reference from slice `first` on.
     fn compare(&self, first: usize, found: &[Trained], cause: &str) -> Option<String> {
         let pairs = self.reference[first..].iter().zip(found);
+        let last = pairs.clone().next_back();
         let (index, (wanted, found)) = (first..)
             .zip(pairs)
             .find(|(_, (wanted, found))| wanted != found)?;
@@ -225,10 +243,17 @@ impl Trials {
             .filter(|(a, b)| a == b)
             .count();
         let total = wanted.state.len().max(found.state.len());
-        let model = match self.largest_change(wanted, found) {
+        let change = self.largest_change(wanted, found);
+        let model = match change {
             _ if wanted.export == found.export => "the exported model is the same".into(),
+            Some(0.0) => "the exported model has other bytes but the same risks".into(),
             Some(change) => format!("the exported model's risks differ by up to {change:.1e}"),
             None => "the exported model differs".into(),
+        };
+        let (last_wanted, last_found) = last?;
+        let cause = match self.largest_change(last_wanted, last_found) {
+            Some(0.0) if change == Some(0.0) => UNEQUAL_BYTES,
+            _ => cause,
         };
         Some(format!(
             "after slice {index}, {} of {total} bytes of the state differ, and {model}. {cause}",

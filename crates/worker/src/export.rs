@@ -113,8 +113,9 @@ impl<'a> Export<'a> {
             TELLING_ROWS_MIN.. => Ok(()),
             _ => Err(
                 "it gives a risk of 0 or 1 for nearly all of the probe, so its export cannot be \
-                 checked. Was it trained on no septic hour, or is an input that never varied in \
-                 training divided by its spread?"
+                 checked. Was it trained on no septic hour, or too few? Is it always certain, as \
+                 naive Bayes and a single tree with pure leaves are? Or is an input that never \
+                 varied in training divided by its spread?"
                     .into(),
             ),
         }

@@ -59,7 +59,10 @@ impl Session {
         let loaded = contain_panic(|| rten::Model::load(onnx.to_vec())).ok_or(PANICKED)?;
         let model = loaded.map_err(|error| error.to_string())?;
         if model.input_ids().len() != 1 || model.output_ids().len() != 1 {
-            return Err("it must have one input and one output".into());
+            return Err(
+                "it must have one input and one output, which is the risk, and give no label"
+                    .into(),
+            );
         }
         let (shape, window) = match model.input_shape(0).as_deref() {
             None | Some([_, _]) => (vec![1, width], 1),

@@ -17,6 +17,7 @@ def export(learner: Learner, probe: Any) -> bytes:
     import numpy
 
     model = learner.export()
+    _refuse_converted(model)
     hours = learner.window or len(probe)
     # All rows but the first repeat until they reach the end of the window.
     later_rows = numpy.resize(probe[1:], (max(hours, len(probe)) - 1, probe.shape[1]))
@@ -27,6 +28,22 @@ def export(learner: Learner, probe: Any) -> bytes:
     memory_bytes, operations = (0, 0) if learner.shared else cost(model, probe[-1])
     header = struct.pack("<IQQ", learner.window or 1, memory_bytes, operations)
     return header + numpy.concatenate(risks).tobytes() + model
+
+
+def _refuse_converted(model: bytes) -> None:
+    """Names the remedy for a model that comes straight from a converter such as skl2onnx."""
+    if not isinstance(model, bytes | bytearray | memoryview):
+        raise TypeError("`export` must return bytes; call `SerializeToString()` on an ONNX model")
+    if b"ai.onnx.ml" not in bytes(model):
+        return
+    import onnx
+
+    for node in onnx.load_from_string(model).graph.node:
+        if node.domain == "ai.onnx.ml":
+            raise ValueError(
+                f"the export has {node.op_type}, and sites run no operator of ONNX-ML. Export with "
+                "`tamsin.sklearn.export(classifier)`, or `tamsin.trees.export(booster)` for LightGBM and XGBoost"
+            )
 
 
 def cost(model: bytes, row: Any) -> tuple[int, int]:

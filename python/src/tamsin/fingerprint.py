@@ -25,12 +25,18 @@ _OWN_FILES = [
 # Model specs pin the hash of those files, so a new one stops the training of every federation that upgrades.
 # After a change that cannot alter a checkpoint, the new hash goes here, and stands for that of 9c4fe45.
 _TRAINS_ALIKE = {
-    "5edfd48e72d3afd884cfb8cde95c53537f8f69badfeabe3de8a6c0f663017b03": (
+    "94ddfb6620b0428a184387a41247cbc51c85f09a3f512ac104824a989ffac7da": (
         "8dcde9350d21798cccaca50cd8f7cf781914fbdb63a04fd3e0e8f13d6595a11a"
     ),
 }
 # What its modules import on a learner's behalf.
-_OWN_IMPORTS = {"tamsin.pytorch": {"torch", "onnx"}, "tamsin.trees": {"onnx"}}
+_OWN_IMPORTS = {
+    "tamsin.pytorch": {"torch", "onnx"},
+    "tamsin.sklearn": {"tamsin.sklearn", "sklearn", "skl2onnx", "scipy", "onnx"},
+    "tamsin.trees": {"onnx"},
+}
+# Modules that are pinned like libraries, so that a change to one stops only the learners that use it.
+_OWN_LIBRARIES = {"tamsin.sklearn": ["onnx_ml.py", "sklearn.py"]}
 
 
 def fingerprint(file: Path) -> dict[str, str]:
@@ -41,7 +47,7 @@ def fingerprint(file: Path) -> dict[str, str]:
     for module in libraries - sys.stdlib_module_names:
         # What follows a plus, as in 2.11.0+cu130, names a build for some hardware. Each site pins its own.
         found |= {name: version.partition("+")[0] for name, version in versions(module).items()}
-    own = _hash(b"".join(Path(__file__).with_name(name).read_bytes() for name in _OWN_FILES))
+    own = _hash_own(_OWN_FILES)
     found["tamsin"] = _TRAINS_ALIKE.get(own, own)
     return found
 
@@ -99,12 +105,18 @@ def versions(module: str) -> dict[str, str]:
     """Cached, so that a trainer reports the version that its supervisor imported, whatever is installed since."""
     if module == "tamsin":
         return {}
+    if module in _OWN_LIBRARIES:
+        return {module: _hash_own(_OWN_LIBRARIES[module])}
     try:
         return {module: importlib.metadata.version(module)}
     except importlib.metadata.PackageNotFoundError:
         # Installed under another name, as sklearn is. This search is slow, so it comes second.
         names = importlib.metadata.packages_distributions().get(module, [])
         return {name: importlib.metadata.version(name) for name in names}
+
+
+def _hash_own(files: list[str]) -> str:
+    return _hash(b"".join(Path(__file__).with_name(name).read_bytes() for name in files))
 
 
 def _hash(text: bytes) -> str:

@@ -20,6 +20,7 @@ _FORK_SAFE = {
     "xgboost": ["xgboost"],
     "scipy": ["scipy"],
     "sklearn": ["sklearn"],
+    "skl2onnx": ["skl2onnx"],
 }
 
 

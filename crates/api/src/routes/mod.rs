@@ -9,6 +9,7 @@ pub mod erasures;
 mod export;
 mod export_lines;
 pub mod follower;
+mod inputs;
 mod lease;
 mod lineage;
 mod links;
@@ -82,7 +83,7 @@ pub fn lanes() -> Vec<(Lane, OpenApiRouter<App>)> {
         lane!(&[Admin], 16 => recovery::consent, records::write_off, workers::write_off),
         lane!(&[Admin], 4 => model::propose, model::abandon, model::switch, scoring::note_score),
         lane!(&[Admin], 2 => scoring::try_candidate, scoring::try_weights),
-        lane!(&[Admin], 2 => standby::check_standby),
+        lane!(&[Admin], 2 => standby::check_standby, inputs::clear_inputs),
         lane!(&[Admin], 16 => proposals::approve, proposals::withdraw, lease::change),
         lane!(&[Erase, Audit], 16 => proposals::list, proposals::proposal),
         lane!(&[Erase, Audit], 4 => export::export, trail::export),

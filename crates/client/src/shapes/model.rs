@@ -232,3 +232,10 @@ impl CandidateScore {
         })
     }
 }
+
+/// Which patients may go into a file of the model's inputs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct InputsClearance {
+    /// For each id in order, false if the patient is erased or waits in a draft.
+    pub cleared: Vec<bool>,
+}

@@ -236,6 +236,8 @@ pub enum Action {
     RegistryListTaken,
     /// Someone decided that these patients stay erased, although they have left the list.
     RegistryErasureKept,
+    /// Someone was about to write the model's inputs for these patients to a file, which no erasure reaches.
+    InputsWritten,
 }
 
 impl fmt::Display for Action {

@@ -16,7 +16,7 @@ use crate::target::{PATIENCE, Target};
 /// Enough for a few hundred rows and some sepsis in each of the check's slices.
 const CHECK_STAYS: u32 = 120;
 
-/// Check a learner written in Python, or teach a site to run it
+/// Check a learner written in Python, teach a site to run it, or write its inputs to a file
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -62,6 +62,7 @@ enum Action {
         #[arg(long, value_name = "FILE")]
         features: Option<PathBuf>,
     },
+    Inputs(super::inputs::Args),
     /// Vouch that a machine is gone, so that erasures stop waiting for its workers
     ///
     /// Do this only if the machine has been switched off or destroyed since its workers were lost. One
@@ -90,6 +91,7 @@ async fn write_off(target: Target, host: String) -> Result<()> {
 
 pub fn run(args: Args) -> Result<()> {
     match args.action {
+        Action::Inputs(args) => super::inputs::run(args),
         Action::WriteOff { target, host } => write_off(target, host),
         Action::Check {
             mut worker,

@@ -1,7 +1,7 @@
 //! The subcommands. Each module has an `Args`, whose doc comment is the command's help, and a
 //! `fn run(Args) -> anyhow::Result<()>`. Those that need a runtime start their own, sized for their
-//! work. `score` is a part of `model`, and `training_plan` has the flags that `init` and `model`
-//! share.
+//! work. `score` is a part of `model`, `inputs` is a part of `learner`, and `training_plan` has the
+//! flags that `init` and `model` share.
 
 mod approve;
 mod audit;
@@ -12,6 +12,7 @@ mod erase;
 mod evaluate;
 mod export;
 mod init;
+mod inputs;
 mod invite;
 mod join;
 mod learner;

@@ -1,0 +1,107 @@
+"""Fitting and exporting for a learner that is a scikit-learn classifier or pipeline."""
+
+import math
+from abc import abstractmethod
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+import skl2onnx
+from numpy.typing import NDArray
+from skl2onnx.common.data_types import FloatTensorType
+from skl2onnx.common.exceptions import MissingConverter, MissingShapeCalculator
+from sklearn.linear_model import LogisticRegression
+from sklearn.preprocessing import MaxAbsScaler, RobustScaler, StandardScaler
+
+from tamsin import onnx_ml
+from tamsin.learner import Learner, Slice
+
+# With fewer hours of either class, most classifiers or their cross-validation raise an error. That would keep the
+# shard's erasures open for good.
+CLASS_HOURS_MIN = 10
+# skl2onnx would multiply by the reciprocal. That rounds otherwise, and moves values across a tree's thresholds.
+_TRUE_DIVISION = {scaler: {"div": "div"} for scaler in (MaxAbsScaler, StandardScaler)}
+
+
+class SklearnLearner(Learner):
+    """A learner that has only to build a classifier, which may be a pipeline.
+
+    Each step fits a new one on all the slices so far. So there is no state to save, and one slice is best.
+    """
+
+    shards, slices = 1, 1
+
+    def __init__(self, inputs: Sequence[str], seed: int) -> None:
+        self.inputs = list(inputs)
+        self.classifier: Any = None
+
+    @abstractmethod
+    def build(self, data: Slice, seed: int) -> Any:
+        """A new classifier that has `predict_proba`. Each `random_state` that it leaves unset becomes `seed`."""
+
+    def train(self, data: Slice, seed: int) -> None:
+        classifier = self.build(data, seed)
+        labels = data.labels.astype(np.int64)
+        if np.bincount(labels, minlength=2).min() < CLASS_HOURS_MIN:
+            self.classifier = _without_opinion(len(self.inputs))
+            return
+        for name, value in classifier.get_params().items():
+            if name.endswith("random_state") and value is None:
+                classifier.set_params(**{name: seed})
+            elif name.endswith("n_jobs"):
+                # A worker may not make joblib's locks, and a forest's threads add up their votes in any order.
+                classifier.set_params(**{name: None})
+        inputs = data.inputs
+        if len(labels) < len(self.inputs):
+            # A step such as PCA needs as many rows as it makes columns, and the sample has only 64.
+            repeats = math.ceil(len(self.inputs) / len(labels))
+            inputs, labels = np.tile(inputs, (repeats, 1)), np.tile(labels, repeats)
+        self.classifier = classifier.fit(inputs, labels)
+
+    def save(self) -> bytes:
+        return b""
+
+    def restore(self, state: bytes) -> None:
+        pass
+
+    def predict(self, inputs: NDArray[np.float32]) -> NDArray[np.float64]:
+        return np.asarray(self.classifier.predict_proba(inputs)[:, 1], np.float64)
+
+    def export(self) -> bytes:
+        return export(self.classifier)
+
+
+def export(classifier: Any) -> bytes:
+    """The ONNX model of a fitted classifier or pipeline whose classes are 0 and 1."""
+    classifier = getattr(classifier, "best_estimator_", classifier)
+    if not hasattr(classifier, "predict_proba"):
+        raise ValueError(
+            "the classifier has no `predict_proba`, so it gives no risks; wrap it in `CalibratedClassifierCV`"
+        )
+    width = int(classifier.n_features_in_)
+    try:
+        converted = skl2onnx.convert_sklearn(
+            classifier,
+            "classifier",  # The default name is random.
+            [("inputs", FloatTensorType([1, width]))],
+            target_opset={"": onnx_ml.OPSET, "ai.onnx.ml": 2},
+            options={id(classifier): {"zipmap": False}} | _TRUE_DIVISION,
+        )
+    except (MissingConverter, MissingShapeCalculator) as error:
+        kind = str(error).split("'")[2].rpartition(".")[2]
+        raise ValueError(f"skl2onnx cannot convert a {kind}, so take that step out") from None
+    has_trees = any(node.op_type.startswith("TreeEnsemble") for node in converted.graph.node)
+    if has_trees and any(isinstance(step, RobustScaler) for step in classifier.get_params().values()):
+        raise ValueError(
+            "a RobustScaler divides in 64 bits, so at a site some values would cross the trees' thresholds; "
+            "trees need no scaler, so take it out or use a StandardScaler"
+        )
+    return onnx_ml.servable(converted, width)
+
+
+def _without_opinion(width: int) -> Any:
+    """A classifier whose every risk is next to 0. Sites leave such a member out, and say so."""
+    classifier = LogisticRegression()
+    classifier.classes_, classifier.n_features_in_ = np.array([0, 1]), width
+    classifier.coef_, classifier.intercept_ = np.zeros((1, width)), np.array([-50.0])
+    return classifier

@@ -1,0 +1,117 @@
+"""Ordinary scikit-learn pipelines pass `tamsin learner check`, and the others are told the true cause."""
+
+import subprocess
+import sys
+
+import numpy as np
+import onnxruntime
+import pytest
+from federation import ROOT, TAMSIN, eventually, tamsin
+from sklearn.ensemble import HistGradientBoostingClassifier
+from sklearn.pipeline import make_pipeline
+from sklearn.preprocessing import MaxAbsScaler, MinMaxScaler, StandardScaler
+from threadpoolctl import threadpool_limits
+
+from tamsin.sklearn import export
+
+LEARNER = """
+import numpy as np
+import skl2onnx
+from sklearn.calibration import CalibratedClassifierCV
+from sklearn.compose import ColumnTransformer
+from sklearn.decomposition import PCA
+from sklearn.ensemble import *
+from sklearn.feature_selection import SelectKBest
+from sklearn.impute import SimpleImputer
+from sklearn.kernel_approximation import Nystroem
+from sklearn.linear_model import LogisticRegression
+from sklearn.model_selection import RandomizedSearchCV
+from sklearn.neighbors import KNeighborsClassifier
+from sklearn.neural_network import MLPClassifier
+from sklearn.pipeline import make_pipeline
+from sklearn.preprocessing import *
+from sklearn.svm import SVC, LinearSVC
+from sklearn.tree import DecisionTreeClassifier
+
+from tamsin.sklearn import SklearnLearner
+
+
+class Pipeline(SklearnLearner):
+    def build(self, data, seed):
+        logistic, forest = LogisticRegression(C=0.01), RandomForestClassifier(10, n_jobs=-1)
+        return {classifier}
+
+    {extra}
+"""
+
+SERVED = [
+    ("make_pipeline(SimpleImputer(), StandardScaler(), PCA(100), logistic)", "shared = True"),
+    ("make_pipeline(StandardScaler(), MLPClassifier((16,), max_iter=20))", "shared = True"),
+    ("HistGradientBoostingClassifier(max_iter=10, monotonic_cst=data.directions)", "monotone = True"),
+    ("StackingClassifier([('a', forest), ('b', GradientBoostingClassifier(n_estimators=3))], cv=2)", ""),
+    ("VotingClassifier([('a', CalibratedClassifierCV(SVC())), ('b', AdaBoostClassifier(n_estimators=3))], voting='soft')", ""),
+    ("RandomizedSearchCV(CalibratedClassifierCV(LinearSVC()), {'estimator__C': [0.001, 0.01]}, n_iter=1, cv=2)", ""),
+    (
+        (
+            "make_pipeline(ColumnTransformer([('a', KBinsDiscretizer(3, encode='onehot-dense'), [0, 9]), "
+            "('b', Binarizer(), [18])]), Normalizer(), logistic)"
+        ),
+        "",
+    ),
+]
+UNCONVERTED = "def export(self): return skl2onnx.to_onnx(self.classifier, np.zeros((1, len(self.inputs)), 'f4'))"
+REFUSED = [
+    ("LinearSVC()", "", "has no `predict_proba`"),
+    ("KNeighborsClassifier()", "", "nearest neighbours"),
+    ("make_pipeline(Nystroem(n_components=5), logistic)", "", "cannot convert a Nystroem"),
+    ("make_pipeline(RobustScaler(), forest)", "", "trees need no scaler"),
+    ("DecisionTreeClassifier()", "", "a single tree with pure leaves"),
+    ("CalibratedClassifierCV(logistic, cv=2 if data.count == 3 else 500)", "", "the sample of 64 made-up rows"),
+    ("logistic", UNCONVERTED + ".SerializeToString()", "`tamsin.sklearn.export(classifier)`"),
+    ("logistic", UNCONVERTED, "must return bytes"),
+]
+
+
+def check(folder, classifier, extra):
+    (folder / "pipeline.py").write_text(LEARNER.format(classifier=classifier, extra=extra))
+    command = [TAMSIN, "learner", "check", f"{sys.executable} -m tamsin.worker pipeline.py"]
+    return subprocess.run(command, cwd=folder, capture_output=True, text=True, check=False)
+
+
+@pytest.mark.parametrize("classifier, extra", SERVED)
+def test_a_pipeline_is_exact_and_is_served_with_its_own_risks(tmp_path, classifier, extra):
+    done = check(tmp_path, classifier, extra)
+    assert done.returncode == 0, done.stdout + done.stderr
+
+
+@pytest.mark.parametrize("classifier, extra, cause", REFUSED)
+def test_a_refusal_names_its_cause(tmp_path, classifier, extra, cause):
+    done = check(tmp_path, classifier, extra)
+    assert done.returncode == 1 and cause in done.stdout + done.stderr.splitlines()[-1], done.stdout + done.stderr
+
+
+@pytest.mark.parametrize("scaler", [MaxAbsScaler, MinMaxScaler, StandardScaler])
+def test_a_scaled_value_that_lies_on_a_threshold_keeps_its_side(scaler):
+    random = np.random.default_rng(1)
+    inputs = random.normal(size=(3000, 4)).round(2).astype(np.float32)
+    pipeline = make_pipeline(scaler(), HistGradientBoostingClassifier(max_iter=5))
+    with threadpool_limits(1):
+        own = pipeline.fit(inputs, random.integers(2, size=3000)).predict_proba(inputs)[:, 1]
+    session = onnxruntime.InferenceSession(export(pipeline))
+    assert np.allclose([session.run(None, {"inputs": row[None]})[0].item() for row in inputs], own, atol=1e-6)
+
+
+def test_erasures_complete_even_if_they_take_the_last_septic_patient(federation):
+    net = federation(1, "--worker", f"{sys.executable} -m tamsin.worker {ROOT}/python/examples/pipeline.py").start()
+    patients = [f"P-{number}" for number in range(40)]
+
+    def erase(some):
+        for erasure in net.erase("site-1", some):
+            eventually(lambda: net.persist("site-1", f"/v1/erasures/{erasure}")["state"] == "complete")
+        net.settle()
+        tamsin("audit", net.folder / "site-1")
+        return net.persist("site-1", "/v1/predict", json={"hours": [{"hour": 1, "HR": 99}]})["shards_serving"]
+
+    net.load("site-1", patients)
+    assert erase(patients[:1]) == 1
+    assert erase(patients[::4]) == 0
