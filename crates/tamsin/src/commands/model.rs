@@ -9,6 +9,7 @@ use tamsin_client::{Client, retry};
 use tamsin_protocol::TrainingPlan;
 use tamsin_worker::Identity;
 
+use super::plan::advice;
 use super::proposals::made;
 use super::score::{self, ScoreArgs};
 use super::training_plan::{PlanArgs, time_serving_while_retraining};
@@ -110,7 +111,13 @@ pub async fn run(args: Args) -> Result<()> {
             let hospitals = sites.filter(|site| site.state != Presence::Removed).count();
             let reweighted = now.candidate.filter(|_| plan.has_serving_terms());
             let present = reweighted.unwrap_or(now.serving).plan;
-            let plan = plan.plan(Some(present.into()), hospitals)?.into();
+            let plan = plan.plan(Some(present.into()), hospitals)?;
+            if !args.json {
+                for line in advice::on(&plan, &network)? {
+                    eprintln!("{line}");
+                }
+            }
+            let plan = plan.into();
             made(retry(PATIENCE, || site.propose(&plan)).await?, args.json)?
         }
         Action::Switch {

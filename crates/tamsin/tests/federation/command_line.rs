@@ -189,7 +189,7 @@ fn plan(flags: &str) -> Ran {
 
 #[test]
 fn plan_names_machines_and_says_how_much_the_members_serve() {
-    let answer = plan("--learner mlp --deadline 12h --json").json();
+    let answer = plan("--learner mlp --members-add 0 --deadline 12h --json").json();
     let number = |pointer: &str| answer.pointer(pointer).unwrap().as_f64().unwrap();
     assert_eq!(answer["meets_both_promises"], true);
     assert!(number("/recommended/longest_wait_hours") <= 12.0);
@@ -209,10 +209,41 @@ fn plan_says_when_a_storm_would_cost_more_than_a_point() {
             "seldom clean.\nWith 20 shards or fewer",
         ),
         ("--members-add 0.9", "meets both promises"),
-        ("--members-add 2", "No layout meets both"),
+        ("--members-add 2", "it breaks the promise"),
+        ("--members-add 2 --max-cores 1", "No layout meets both"),
     ] {
         let printed = printed(&format!("--requests-a-day 65 --storm 160 {flags}"));
         assert!(printed.contains(said), "{printed}");
+    }
+}
+
+#[test]
+fn plan_recommends_the_rule_that_keeps_the_members_and_init_takes_its_flags() {
+    let answer = plan("--learner mlp --cores-a-shard 4 --json").json();
+    let recommended = &answer["recommended"];
+    let number = |pointer: &str| recommended.pointer(pointer).unwrap().as_f64().unwrap();
+    assert_eq!(*recommended, answer["serving_while_retraining"]);
+    assert_eq!(answer["meets_both_promises"], true);
+    assert_eq!(number("/least_serving"), 1.0);
+    assert!(number("/serve_while_retraining_hours") > number("/longest_wait_hours"));
+    assert!(number("/measured_gap/points/parity") < 1.0);
+    assert!(answer["strict"]["measured_gap"]["points"]["parity"].as_f64() > Some(5.0));
+
+    let (folder, flags) = (tempfile::tempdir().unwrap(), &answer["recommended_flags"]);
+    let init = format!(
+        "init net --sites 2 --learner mlp {}",
+        flags.as_str().unwrap()
+    );
+    tamsin(folder.path(), &init).succeeds();
+}
+
+#[test]
+fn plan_tries_what_it_recommends_at_every_hospital() {
+    let answer = plan("--sites 400 --records 120M --json").json();
+    assert_eq!(answer["choices"][0]["hospitals_simulated"], 40);
+    for choice in ["strict", "serving_while_retraining", "most_for_members"] {
+        assert_eq!(answer[choice]["hospitals_simulated"], 400);
+        assert!(answer[choice]["longest_wait_hours"].as_f64().unwrap() <= 72.0);
     }
 }
 

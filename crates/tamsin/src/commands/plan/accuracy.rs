@@ -9,9 +9,6 @@ pub const COST_MAX: f64 = 1.0;
 /// Its model is the same under any layout; see docs/model-card.md.
 pub const RIDGE_COST: f64 = 0.1;
 
-/// What `mlp` adds to the base on real intensive-care records.
-pub const MLP_ADDS: f64 = 0.0;
-
 /// The numbers of slices that are tried.
 pub const SLICES: [u32; 3] = [1, 4, 50];
 

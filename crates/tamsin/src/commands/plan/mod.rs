@@ -1,7 +1,10 @@
 //! `tamsin plan`.
 
 mod accuracy;
+pub mod advice;
+mod gaps;
 mod report;
+mod rules;
 mod search;
 
 use std::time::Duration;
@@ -15,6 +18,8 @@ use tamsin_learn::blend::Blending;
 use tamsin_protocol::Layout;
 use tamsin_terminal::flags::{count, within};
 
+use self::gaps::Gap;
+
 const REQUESTS_MAX: u64 = 200_000;
 const RECORDS_A_PATIENT: u64 = 40;
 
@@ -22,17 +27,23 @@ const RECORDS_A_PATIENT: u64 = 40;
 ///
 /// Runs the sites' own replay queue on simulated time, through two weeks of requests and one storm,
 /// for a range of layouts. It says how long erasures wait, how much of the time the members serve,
-/// and what that costs in accuracy. Hospitals are taken to be alike; to plan for one of unusual
-/// size, give --sites 1 and its own share of the records and requests.
+/// and how far each layout was measured to lie below the same learner on all records pooled. It
+/// then recommends a layout, a weight and a rule: either a member that saw an erased patient stops
+/// at once, or it serves while it is retrained.
+///
+/// Hospitals are taken to be alike; to plan for one of unusual size, give --sites 1 and its own
+/// share of the records and requests.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  tamsin plan --full-retrain 3days\n  \
+    tamsin plan --full-retrain 3days --cores-a-shard 16\n  \
     tamsin plan --full-retrain 3days --deadline 12h --members-add 2\n  \
     tamsin plan --learner mlp --records 500M --sites 400 --speed 2000 --requests-a-day 45k")]
 pub struct Args {
     /// Decides what is known of accuracy, and whether erasures are replayed at all
     #[arg(long, default_value = "other")]
     learner: Learner,
-    /// Points of AUROC that the members add to the base at their full weight
+    /// Points of AUROC that the members add to the base at their full weight [default: as many as
+    /// on synthetic records with a pattern that the base misses]
     #[arg(long, value_name = "POINTS", value_parser = within::<0, 50>)]
     members_add: Option<f32>,
     /// The members stay at their hospital, as trees and sequence models do
@@ -77,7 +88,11 @@ pub struct Args {
     /// The most cores that a hospital can train on, over all its machines
     #[arg(long, value_name = "N", default_value_t = 16, value_parser = positive())]
     max_cores: u32,
-    /// How many shards one machine trains at once. For a learner that needs a GPU, read GPUs for
+    /// How many times faster your learner trains one shard if it is given that many cores. `mlp` can
+    /// use one for every 16 of its width, and a Python learner has `threads`
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = positive())]
+    cores_a_shard: u32,
+    /// How many cores one machine trains on. For a learner that needs a GPU, read GPUs for
     /// cores throughout
     #[arg(long, value_name = "N", default_value_t = 4, value_parser = positive())]
     cores_a_machine: u32,
@@ -118,6 +133,12 @@ struct Choice {
     auroc_cost: Option<f64>,
     /// Over a base, how many of those points come back once nothing is left to replay.
     storm_loss: Option<f64>,
+    /// Over a base, how far `mlp` lay below pooled training in the nearest layout that was measured.
+    measured_gap: Option<Gap>,
+    /// For how long a member that saw an erased patient may serve. Zero is the strict rule.
+    serve_while_retraining_hours: f64,
+    /// Fewer than all, if there are many and this choice is only a row of the table.
+    hospitals_simulated: u32,
 }
 
 #[derive(Clone, Copy, Serialize)]
@@ -130,12 +151,20 @@ struct Weight {
 
 #[derive(Serialize)]
 struct Plan {
-    /// Each layout on the fewest cores that keep up, or else on the most that it can use.
+    /// Each layout under the strict rule, on the fewest cores that keep up, or else on the most that
+    /// it can use.
     choices: Vec<Choice>,
+    /// The best choice under each rule.
+    strict: Option<Choice>,
+    serving_while_retraining: Option<Choice>,
+    /// One of those two: the strict one, unless it is less accurate and may break the promise.
     recommended: Option<Choice>,
+    /// What `tamsin init` or `tamsin model propose` takes for it.
+    recommended_flags: Option<String>,
     /// Whether that one keeps up and is accurate enough; null if its accuracy is unknown.
     meets_both_promises: Option<bool>,
-    /// The layout that keeps up and gives the members most weight, given all the cores allowed.
+    /// Under the strict rule, the layout that keeps up and gives the members most weight, given all
+    /// the cores allowed.
     most_for_members: Option<Choice>,
 }
 
@@ -189,8 +218,7 @@ impl Args {
     }
 
     fn members_add(&self) -> Option<f64> {
-        let measured = (self.learner == Learner::Mlp).then_some(accuracy::MLP_ADDS);
-        self.members_add.map(f64::from).or(measured)
+        self.members_add.map(f64::from)
     }
 }
 

@@ -14,9 +14,16 @@ const LITTLE_WEIGHT: f64 = 0.05;
 impl Args {
     pub(super) fn print(&self, plan: &Plan) {
         print_table(&plan.choices);
+        if self.blending().is_some() {
+            println!(
+                "\nThis table is of the strict rule. The gap is in points of AUROC below pooled \
+                 training, with no erasure under way.\nIt was measured with `mlp`, on the worst of \
+                 four synthetic signs that the base misses."
+            );
+        }
         self.warn_of_large_shards(&plan.choices);
         let deadline = wait(self.deadline_hours());
-        let Some(choice) = plan.recommended else {
+        let Some(choice) = plan.strict else {
             let serving = match self.blending() {
                 Some(_) => String::new(),
                 None => format!(
@@ -30,18 +37,24 @@ impl Args {
             );
             return;
         };
-        if plan.meets_both_promises == Some(false) {
-            println!(
-                "\nNo layout meets both the deadline and the promise of accuracy within \
-                 {COST_MAX} point."
-            );
-        }
         println!("\n{} meets {deadline}.", name(choice));
         self.describe(choice);
         let differs = |it: &Choice| (it.layout, it.cores) != (choice.layout, choice.cores);
         if let Some(other) = plan.most_for_members.filter(differs) {
             println!("\n{} gives the members most weight.", name(other));
             self.describe(other);
+        }
+        if let Some(other) = plan.serving_while_retraining {
+            self.compare_rules(choice, other);
+        }
+        if plan.meets_both_promises == Some(false) {
+            println!(
+                "\nNo layout meets both the deadline and the promise of accuracy within \
+                 {COST_MAX} point."
+            );
+        }
+        if let Some(recommended) = plan.recommended {
+            self.recommend(recommended);
         }
     }
 
@@ -107,7 +120,7 @@ impl Args {
                 }
             ),
             None => {
-                "not known. Measure what the members add to the base, and pass --members-add".into()
+                "a storm takes all that they add. Measure what the members add to the base, and pass --members-add".into()
             }
         };
         vec![
@@ -155,7 +168,7 @@ fn accuracy_alone(cost: Option<f64>) -> String {
     }
 }
 
-fn print_lines(title: &str, lines: &[String]) {
+pub(super) fn print_lines(title: &str, lines: &[String]) {
     for (title, line) in std::iter::once(title)
         .chain(std::iter::repeat(""))
         .zip(lines)
@@ -165,12 +178,16 @@ fn print_lines(title: &str, lines: &[String]) {
 }
 
 fn print_table(choices: &[Choice]) {
-    println!("                                            -- serving --    mean   AUROC  keeps");
-    println!("shards x slices  cores  machines  complete   mean   least  weight    cost     up");
+    println!(
+        "                                            -- serving --    mean         AUROC  keeps"
+    );
+    println!(
+        "shards x slices  cores  machines  complete   mean   least  weight   gap    cost     up"
+    );
     let dash = || "-".to_owned();
     for choice in choices {
         println!(
-            "{:>6} x {:<6}  {:>5}  {:>8}  {:>8}  {:>5}  {:>6}  {:>6}  {:>6}  {:>5}",
+            "{:>6} x {:<6}  {:>5}  {:>8}  {:>8}  {:>5}  {:>6}  {:>6}  {:>4}  {:>6}  {:>5}",
             choice.layout.shards,
             choice.layout.slices,
             choice.cores,
@@ -179,13 +196,16 @@ fn print_table(choices: &[Choice]) {
             choice.mean_serving.map_or_else(dash, percent),
             choice.least_serving.map_or_else(dash, percent),
             (choice.weight).map_or_else(dash, |weight| fine_percent(weight.mean)),
+            choice
+                .measured_gap
+                .map_or_else(dash, |gap| format!("{:.1}", gap.worst())),
             (choice.auroc_cost).map_or_else(dash, |cost| format!("{cost:.1}")),
             if choice.keeps_up { "yes" } else { "no" },
         );
     }
 }
 
-fn name(choice: Choice) -> String {
+pub(super) fn name(choice: Choice) -> String {
     let Layout { shards, slices } = choice.layout;
     format!(
         "--shards {shards} --slices {slices} on {} a hospital ({})",
@@ -194,7 +214,7 @@ fn name(choice: Choice) -> String {
     )
 }
 
-fn counted(count: u32, noun: &str) -> String {
+pub(super) fn counted(count: u32, noun: &str) -> String {
     format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
 }
 
@@ -206,7 +226,7 @@ fn fine_percent(share: f64) -> String {
     format!("{:.1}%", 100.0 * share)
 }
 
-fn wait(hours: f64) -> String {
+pub(super) fn wait(hours: f64) -> String {
     match hours * 60.0 {
         60.0.. => format!("{hours:.1} h"),
         minutes @ 1.0.. => format!("{minutes:.1} min"),
