@@ -21,6 +21,9 @@ pub trait Run: Send {
     /// bit, and is for a run that sends them to another process and must answer for that.
     fn attribute(&mut self, _patients: &mut dyn Iterator<Item = Pseudonym>) {}
 
+    /// Lets it train on up to this many of the site's cores. That changes no bit.
+    fn use_cores(&mut self, _cores: usize) {}
+
     /// The checkpoint after the slice that was read last, given the one before it. The work should
     /// be in proportion to that slice alone, so that slicing costs no more than not slicing.
     ///

@@ -45,6 +45,7 @@ pub struct Inspection {
     site: SiteId,
     secret: Secret,
     contribute: bool,
+    threads: usize,
     plan: TrainingPlan,
 }
 
@@ -162,6 +163,7 @@ impl Inspection {
             labels,
             site: settings.site,
             contribute: settings.contribute,
+            threads: settings.threads,
             secret,
             plan,
         })
@@ -303,6 +305,7 @@ impl Inspection {
             labels: Vec::new(),
             site: SiteId(1),
             contribute: true,
+            threads: 1,
             secret,
             plan,
         }
@@ -348,7 +351,7 @@ impl Inspection {
         let base = self.plan.base().filter(|_| matches!(id, ShardId::Base(_)));
         let (site, plan, shard) = (&self.site, base.as_ref().unwrap_or(&self.plan), id.number());
         let (mut state, mut heads, mut rows) = (plan.start(*site, shard)?, Vec::new(), 0);
-        let mut run = plan.run(*site, shard);
+        let mut run = plan.run(*site, shard, self.threads);
         let is_taken_in = |pseudonym: &Pseudonym| {
             let exceptions = self.exceptions.get(&id);
             !self.left_out.contains(pseudonym)

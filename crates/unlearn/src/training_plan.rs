@@ -314,10 +314,12 @@ impl TrainingPlan {
         Ok(self.learner.start(self.seeds(site, shard).to_reach(0))?)
     }
 
-    /// Begins a pass over a shard.
-    pub(crate) fn run(&self, site: SiteId, shard: u32) -> ShardRun {
+    /// Begins a pass over a shard, with its share of the site's `threads`.
+    pub(crate) fn run(&self, site: SiteId, shard: u32, threads: usize) -> ShardRun {
+        let mut run = self.learner.run(self.layout.slices);
+        run.use_cores(threads / self.layout.shards as usize);
         ShardRun {
-            run: self.learner.run(self.layout.slices),
+            run,
             seeds: self.seeds(site, shard),
             slices_read: 0,
             all: Content::default(),

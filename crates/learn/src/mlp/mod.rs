@@ -1,5 +1,6 @@
 //! `mlp`: a small network for each shard, trained by Adam and served as an ensemble.
 
+mod crew;
 mod network;
 mod serving;
 mod state;

@@ -36,7 +36,7 @@ impl Shape {
         weights.as_chunks().0.chunks_exact(self.inputs + 2)
     }
 
-    fn blocks_mut(self, weights: &mut [f32]) -> impl Iterator<Item = &mut [Lanes]> {
+    pub fn blocks_mut(self, weights: &mut [f32]) -> impl Iterator<Item = &mut [Lanes]> {
         weights.as_chunks_mut().0.chunks_exact_mut(self.inputs + 2)
     }
 
@@ -66,71 +66,73 @@ impl Shape {
             }
         }
     }
+}
 
-    /// Adds the gradients of `N` records to `gradient`, with the bits of adding them one after
-    /// another. Their sums run side by side, so that none waits for its own last addition. `hidden`
-    /// is scratch space, with at least `N` entries for each block.
-    // Inlined, so that it is compiled anew for each instruction set.
-    #[inline(always)]
-    pub fn add_gradients<const N: usize>(
-        self,
-        weights: &[f32],
-        examples: [Example; N],
-        hidden: &mut [Lanes],
-        gradient: &mut [f32],
-    ) {
-        let (biases, outputs, output_bias) =
-            (self.inputs, self.inputs + 1, self.weight_count() - 1);
-        let inputs = examples.map(|(inputs, _)| &inputs[..self.inputs]);
-        let hidden = hidden.as_chunks_mut::<N>().0;
+/// The sums of one block's units for `N` records. They run side by side, so that none waits for its
+/// own last addition.
+// These functions are inlined, so that they are compiled anew for each instruction set.
+#[inline(always)]
+pub fn activate<const N: usize>(block: &[Lanes], examples: &[Example; N]) -> [Lanes; N] {
+    let biases = block.len() - 2;
+    let inputs = examples.map(|(inputs, _)| &inputs[..biases]);
+    let mut sums = [block[biases]; N];
+    for (index, weights) in block[..biases].iter().enumerate() {
+        for example in 0..N {
+            add_scaled(&mut sums[example], weights, inputs[example][index]);
+        }
+    }
+    sums
+}
 
-        let mut shares = [[0.0; BLOCK]; N];
-        for (block, hidden) in self.blocks(weights).zip(&mut *hidden) {
-            let mut sums = [block[biases]; N];
-            for (index, weights) in block[..self.inputs].iter().enumerate() {
-                for example in 0..N {
-                    add_scaled(&mut sums[example], weights, inputs[example][index]);
-                }
-            }
-            *hidden = sums;
-            for (hidden, shares) in hidden.iter_mut().zip(&mut shares) {
-                for unit in 0..BLOCK {
-                    hidden[unit] = rectify(hidden[unit]);
-                    shares[unit] += hidden[unit] * block[outputs][unit];
-                }
-            }
-        }
-        let mut errors = [0.0; N];
-        for ((error, shares), (_, label)) in errors.iter_mut().zip(&shares).zip(examples) {
-            let logit = shares
-                .iter()
-                .fold(weights[output_bias], |sum, share| sum + share);
-            *error = sigmoid(logit) - f32::from(label);
-            gradient[output_bias] += *error;
-        }
+/// Rectifies one record's `hidden` units, and gives what each adds to its log-odds.
+#[inline(always)]
+pub fn outputs(block: &[Lanes], hidden: &mut Lanes) -> Lanes {
+    let mut outputs = block[block.len() - 1];
+    for unit in 0..BLOCK {
+        hidden[unit] = rectify(hidden[unit]);
+        outputs[unit] *= hidden[unit];
+    }
+    outputs
+}
 
-        for ((block, hidden), gradient) in self
-            .blocks(weights)
-            .zip(&*hidden)
-            .zip(self.blocks_mut(gradient))
-        {
-            let mut deltas = [[0.0; BLOCK]; N];
-            for ((deltas, hidden), error) in deltas.iter_mut().zip(hidden).zip(errors) {
-                for unit in 0..BLOCK {
-                    let delta = error * block[outputs][unit];
-                    deltas[unit] = if hidden[unit] > 0.0 { delta } else { 0.0 };
-                }
-                add_scaled(&mut gradient[outputs], hidden, error);
-                add_scaled(&mut gradient[biases], deltas, 1.0);
-            }
-            for (index, gradient) in gradient[..self.inputs].iter_mut().enumerate() {
-                let mut sums = *gradient;
-                for example in 0..N {
-                    add_scaled(&mut sums, &deltas[example], inputs[example][index]);
-                }
-                *gradient = sums;
-            }
+/// A record's risk less its label, given the [`outputs`] of all the blocks.
+#[inline(always)]
+pub fn error(output_bias: f32, outputs: impl Iterator<Item = Lanes>, label: bool) -> f32 {
+    let mut shares = [0.0; BLOCK];
+    for outputs in outputs {
+        add_scaled(&mut shares, &outputs, 1.0);
+    }
+    let logit = shares.iter().fold(output_bias, |sum, share| sum + share);
+    sigmoid(logit) - f32::from(label)
+}
+
+/// Adds the gradients of `N` records to one block's `gradient`, with the bits of adding them one
+/// after another.
+#[inline(always)]
+pub fn add_gradients<const N: usize>(
+    block: &[Lanes],
+    examples: &[Example; N],
+    hidden: &[Lanes],
+    errors: &[f32],
+    gradient: &mut [Lanes],
+) {
+    let (biases, outputs) = (block.len() - 2, block.len() - 1);
+    let inputs = examples.map(|(inputs, _)| &inputs[..biases]);
+    let mut deltas = [[0.0; BLOCK]; N];
+    for ((deltas, hidden), &error) in deltas.iter_mut().zip(hidden).zip(errors) {
+        for unit in 0..BLOCK {
+            let delta = error * block[outputs][unit];
+            deltas[unit] = if hidden[unit] > 0.0 { delta } else { 0.0 };
         }
+        add_scaled(&mut gradient[outputs], hidden, error);
+        add_scaled(&mut gradient[biases], deltas, 1.0);
+    }
+    for (index, gradient) in gradient[..biases].iter_mut().enumerate() {
+        let mut sums = *gradient;
+        for example in 0..N {
+            add_scaled(&mut sums, &deltas[example], inputs[example][index]);
+        }
+        *gradient = sums;
     }
 }
 
@@ -157,6 +159,34 @@ mod tests {
 
     use super::*;
 
+    /// Adds the whole network's gradients for `N` records.
+    fn add_all<const N: usize>(
+        shape: Shape,
+        weights: &[f32],
+        examples: [Example; N],
+        gradient: &mut [f32],
+    ) {
+        let blocks = Vec::from_iter(shape.blocks(weights));
+        let mut hidden = Vec::from_iter(blocks.iter().map(|block| activate(block, &examples)));
+        let errors: [f32; N] = std::array::from_fn(|row| {
+            let all = blocks.iter().zip(&mut hidden);
+            let all = all.map(|(block, hidden)| outputs(block, &mut hidden[row]));
+            error(weights[weights.len() - 1], all, examples[row].1)
+        });
+        errors
+            .iter()
+            .for_each(|error| gradient[weights.len() - 1] += error);
+        for (number, gradient) in shape.blocks_mut(gradient).enumerate() {
+            add_gradients(
+                blocks[number],
+                &examples,
+                &hidden[number],
+                &errors,
+                gradient,
+            );
+        }
+    }
+
     #[test]
     fn records_side_by_side_give_the_bits_of_one_after_another() {
         let shape = Shape {
@@ -169,11 +199,10 @@ mod tests {
             (&[-0.61, 2.9], false),
             (&[0.3, -4.1], false),
         ];
-        let mut hidden = [[0.0; BLOCK]; 6];
         let [mut together, mut in_turn] = [(); 2].map(|()| vec![0.0; weights.len()]);
-        shape.add_gradients(&weights, examples, &mut hidden, &mut together);
+        add_all(shape, &weights, examples, &mut together);
         for example in examples {
-            shape.add_gradients(&weights, [example], &mut hidden, &mut in_turn);
+            add_all(shape, &weights, [example], &mut in_turn);
         }
         assert_eq!(together, in_turn);
     }
@@ -191,12 +220,7 @@ mod tests {
         let inputs = [1.37, 0.0, -0.61];
         let gradient_at = |weights: &[f32]| {
             let mut gradient = vec![0.0; weights.len()];
-            shape.add_gradients(
-                weights,
-                [(&inputs[..], true)],
-                &mut [[0.0; BLOCK]; 2],
-                &mut gradient,
-            );
+            add_all(shape, weights, [(&inputs[..], true)], &mut gradient);
             gradient
         };
         // The output bias's gradient is the risk less the label, which gives the loss away.

@@ -1,5 +1,7 @@
 //! A shard's whole state between slices: the weights and Adam's moments.
 
+use std::ops::Range;
+
 use super::Settings;
 use crate::Error;
 
@@ -33,6 +35,30 @@ impl State {
             variance: zeros,
             weights,
         }
+    }
+
+    /// The state of a narrower network, which has only these weights and the output's bias.
+    pub fn part(&self, weights: Range<usize>) -> Self {
+        let cut = |all: &[f32]| [&all[weights.clone()], &all[all.len() - 1..]].concat();
+        Self {
+            weights: cut(&self.weights),
+            momentum: cut(&self.momentum),
+            variance: cut(&self.variance),
+            ..*self
+        }
+    }
+
+    /// Joins two neighbouring parts that have taken the same steps, and so agree on the output's bias.
+    pub fn join(mut self, next: Self) -> Self {
+        let ours = [&mut self.weights, &mut self.momentum, &mut self.variance];
+        for (ours, theirs) in ours
+            .into_iter()
+            .zip([next.weights, next.momentum, next.variance])
+        {
+            ours.pop();
+            ours.extend(theirs);
+        }
+        self
     }
 
     /// One step of Adam, which also clears `gradient`.

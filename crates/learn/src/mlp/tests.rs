@@ -59,6 +59,7 @@ fn a_slice_that_would_take_years_can_be_stopped() {
     )
     .unwrap();
     let (stop, mut run) = (Stop::default(), mlp.run(1));
+    run.use_cores(2);
     run.read(vec![stay(1)]);
     std::thread::scope(|scope| {
         let training = scope.spawn(|| run.train(mlp.start([1; 32]).unwrap(), [2; 32], &stop));
@@ -105,6 +106,26 @@ fn every_instruction_set_gives_the_same_bits() {
             trained(&widest, &stays),
             "{arch:?}"
         );
+    }
+}
+
+#[test]
+fn any_number_of_cores_gives_the_same_bits() {
+    for batch_rows in [3, 32, 2 * crew::PART_ROWS + 13] {
+        let settings = format!(
+            "width = 80\nepochs = 8\nbatch_rows = {batch_rows}\nlearning_rate = 0.01\nshrinkage = 0.01"
+        );
+        let mlp = mlp(FEATURES, &settings).unwrap();
+        let on = |cores| {
+            let mut run = mlp.run(1);
+            run.use_cores(cores);
+            run.read(vec![stay(1), stay(2)]);
+            let checkpoint = mlp.start([1; 32]).unwrap();
+            run.train(checkpoint, [2; 32], &Stop::default()).unwrap()
+        };
+        for cores in [2, 3, 5, 64] {
+            assert!(on(cores) == on(1), "{cores} cores, {batch_rows} rows");
+        }
     }
 }
 

@@ -294,7 +294,8 @@ impl Trainer for Replay {
             shard.trail = prefix.iter().map(Checkpoint::head).collect();
             prefix.last().cloned()
         });
-        let begin = || Arc::new(Mutex::new(self.plan.run(self.resources.site, at.shard)));
+        let (site, threads) = (self.resources.site, self.resources.threads);
+        let begin = || Arc::new(Mutex::new(self.plan.run(site, at.shard, threads)));
         let run = Arc::clone(shard.run.get_or_insert_with(begin));
         shard.training = Some((at.slice, now));
         let is_last = at.slice + 1 == self.plan.layout.slices;
