@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 import tamsin.trees
 
-TREES = 400
+TREES = 200
 # Few hours are septic. Each tree sees all of those, and this share of the others.
 OTHERS_SEEN = 0.05
 # Seeing so few of the other hours raises the log-odds, and this brings them back.
@@ -19,12 +19,16 @@ SETTINGS = {
     "boost_from_average": False,
     "neg_bagging_fraction": OTHERS_SEEN,
     "bagging_freq": 1,
-    "learning_rate": 0.02,
+    "learning_rate": 0.04,
     "num_leaves": 32,
     "feature_fraction": 0.5,
     "min_data_in_leaf": 50,
     "lambda_l2": 200,
     "max_bin": 63,
+    "bin_construct_sample_cnt": 5000,
+    # Few inputs are sparse enough for these to pay. Without them, the same trees grow a quarter faster.
+    "enable_bundle": False,
+    "is_enable_sparse": False,
     # Without these, LightGBM times two methods and picks the quicker, and the bits vary.
     "deterministic": True,
     "force_col_wise": True,
