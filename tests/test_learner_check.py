@@ -88,6 +88,22 @@ def test_a_transformer_and_xgboost_pass(name):
     tamsin("learner", "check", f"{sys.executable} -m tamsin.worker {ROOT}/tests/learners/{name}.py")
 
 
+@pytest.mark.parametrize(
+    "example, count",
+    [("gru", "torch.get_num_threads()"), ("trees", "min(pool['num_threads'] for pool in threadpool_info())")],
+)
+def test_a_learner_gets_its_threads_and_has_the_same_bits_on_one_core_as_on_all(tmp_path, example, count):
+    source = (ROOT / f"python/examples/{example}.py").read_text()
+    training = "    def train(self, data: "
+    counting = f"    threads = 2\n\n    def train(self, data, seed):\n        assert {count} == 2\n        self.fit(data, seed)\n\n"
+    source = "from threadpoolctl import threadpool_info\n" + source.replace(training, counting + "    def fit(self, data: ")
+    (tmp_path / "net.py").write_text(source.replace("TREES = 200", "TREES = 12").replace("EPOCHS = 4", "EPOCHS = 1"))
+    worker = f"{sys.executable} -m tamsin.worker {tmp_path}/net.py"
+    # Only the first of the check's workers is kept to one core, and the others must agree with it.
+    script = f"mkdir {tmp_path}/first && exec taskset -c {max(os.sched_getaffinity(0))} {worker}; exec {worker}"
+    tamsin("learner", "check", f"sh -c '{script}'")
+
+
 def test_the_fingerprint_covers_modules_beside_the_learner_and_their_libraries(tmp_path):
     (tmp_path / "net.py").write_text("import json\nfrom layers import block")
     (tmp_path / "layers.py").write_text("import torch")

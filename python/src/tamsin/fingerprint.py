@@ -25,7 +25,7 @@ _OWN_FILES = [
 # Model specs pin the hash of those files, so a new one stops the training of every federation that upgrades.
 # After a change that cannot alter a checkpoint, the new hash goes here, and stands for that of 9c4fe45.
 _TRAINS_ALIKE = {
-    "94ddfb6620b0428a184387a41247cbc51c85f09a3f512ac104824a989ffac7da": (
+    "077e1e5ac27358b6d598f37cf8f86a68239a3f25f3400b8bb058e80f350e3c9c": (
         "8dcde9350d21798cccaca50cd8f7cf781914fbdb63a04fd3e0e8f13d6595a11a"
     ),
 }

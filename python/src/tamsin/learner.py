@@ -87,6 +87,11 @@ class Learner(ABC):
     slices: ClassVar[int] = 4
     """How many slices suit it in each shard, unless `--slices` says otherwise."""
 
+    threads: ClassVar[int] = 1
+    """How many threads PyTorch, OpenMP and BLAS use for one shard.
+
+    The bits may depend on it, so every hospital and every audit uses this many, however many cores it has.
+    """
     cpus: ClassVar[float] = 1
     """How many processors a Ray cluster sets aside for each worker."""
     gpus: ClassVar[float] = 0

@@ -46,6 +46,9 @@ def main() -> None:
     output = os.fdopen(os.dup(1), "wb")
     os.dup2(2, 1)
     os.environ.update(REPRODUCIBLE)
+    # OpenMP's threads would otherwise spin for milliseconds while they wait, and keep a busy machine's cores from
+    # the thread that they wait for.
+    os.environ.setdefault("GOMP_SPINCOUNT", "2000")
     sys.dont_write_bytecode = True
 
     file = Path(sys.argv[1]).resolve()
@@ -66,6 +69,7 @@ def main() -> None:
     os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
     identity: dict[str, Any] = {"name": file.stem, "fingerprint": fingerprint(file)}
     kind = load(file)
+    use_threads(kind.threads)
     identity |= {"shared": kind.shared, "monotone": kind.monotone}
     identity |= {"layout": {"shards": kind.shards, "slices": kind.slices}}
     processor, gpu = machine.processor(), kind.gpu() if kind.gpus else None
@@ -75,6 +79,19 @@ def main() -> None:
     replies.send(greeting | {"ends": [machine.name_of(end.fileno()) for end in (requests, output)]})
     while answer(trainer, file, requests, replies):
         pass
+
+
+def use_threads(threads: int) -> None:
+    """Applies to the libraries that the learner's file has imported. Any others keep to one thread."""
+    if threads == 1:
+        return
+    if not isinstance(threads, int) or threads < 1:
+        sys.exit(f"the learner's `threads` must be a whole number from 1, not {threads!r}")
+    from threadpoolctl import threadpool_limits
+
+    threadpool_limits(threads)
+    if torch := sys.modules.get("torch"):
+        torch.set_num_threads(threads)
 
 
 def exit_on_hangup() -> None:
