@@ -2,7 +2,7 @@
 
 import subprocess
 
-from federation import TAMSIN, eventually
+from federation import TAMSIN, eventually, tamsin
 
 
 def test_a_proposal_is_told_its_gap_and_what_its_rule_keeps(federation):
@@ -15,6 +15,7 @@ def test_a_proposal_is_told_its_gap_and_what_its_rule_keeps(federation):
         return subprocess.run(command, capture_output=True, text=True, check=True).stderr
 
     assert "pooled" not in propose("--seed", "2")
+    tamsin("model", "abandon", net.folder / "site-1")
     strict = propose("--learner", "mlp", "--shards", "2", "--slices", "1")
     for words in ("about 1000 records", "below pooled training", "in shards of 3000 records", "a storm takes all"):
         assert words in strict
