@@ -62,3 +62,16 @@ Three things keep a returned step true:
 
 **The certificate** used to state the times of the entries that it proves, which differ from the status after any recovery. Its summary now has the status's times.
 If they differ from the proven ones, the hub signs them, and `tamsin verify` names both. A verifier accepts that only under a head from after a loss.
+
+## What the checks then found
+
+**The chaos judge had the old behaviour as a rule.** It forbade any `purged_at` while a hospital is left out, so three runs failed on purges from before the loss.
+It now believes such a date as it does a completion's: if a client saw it before the loss, or if it is before the loss and no later lookup lacked it. The same three records pass.
+
+We ran 11,500 new seeds that strike the keepers, from 100,500,000, 100,510,000 and 100,530,000 on. The aim was 50,000, which takes about 150 minutes of processor time. Three failed:
+
+| seed | cause | what was done |
+|---|---|---|
+| 100530912 | The model. An addendum was open only for an identifier that another request was erasing, and the model took the whole erasure for incomplete. | It counts only the person's own identifiers that the addendum still awaits. |
+| 100531294 | **The product.** A link was made, its withdrawal was lost, and it was restored. A request noted nothing about the restoration, since the first link still stood. After another loss the withdrawal returned, and the link became a draft. | A request also notes that it follows the last word of each list. |
+| 100533233 | Probably the model, by a reading of the trace. In a halt, a link to a complete erasure returned some entries before the request for its other end. The model took the second entry for a step back, although the status stayed complete. | Nothing. The seed passes on later builds, so an exemption could not be confirmed, and it would make the model looser. |

@@ -297,10 +297,12 @@ impl EntryBuilder<'_> {
             let follows = pair.is_surely_followed_at(cause.position, *seen)
                 && (!cause.reviewed || was_shown());
             if follows {
-                let (ends, remark) = (link.ends, pair.remark_for_request(cause.position, *seen));
-                batch
-                    .remarks
-                    .extend(remark.map(|remark| PairRemark { ends, remark }));
+                let (ends, remarks) = (link.ends, pair.remarks_for_request(cause.position, *seen));
+                batch.remarks.extend(
+                    remarks
+                        .into_iter()
+                        .map(|remark| PairRemark { ends, remark }),
+                );
                 taken_along.extend(taken_along.contains(&from).then_some(to));
                 let request = ErasureRequest {
                     pseudonym: to,
@@ -324,10 +326,13 @@ impl EntryBuilder<'_> {
                 let ends = ends(from, to);
                 let pair = self.links.pair(ends);
                 let follows = person.contains(&to) && pair.is_surely_followed_at(position, seen);
-                let remark = pair.remark_for_request(position, seen).filter(|_| follows);
-                batch
-                    .remarks
-                    .extend(remark.map(|remark| PairRemark { ends, remark }));
+                let mut remarks = pair.remarks_for_request(position, seen);
+                remarks.retain(|_| follows);
+                batch.remarks.extend(
+                    remarks
+                        .into_iter()
+                        .map(|remark| PairRemark { ends, remark }),
+                );
                 follows
             });
         }

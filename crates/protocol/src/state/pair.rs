@@ -475,24 +475,39 @@ impl Pair {
     /// start, so a word from a time of doubt that came after the next one may be later than the
     /// request, whatever their positions.
     pub(crate) fn is_surely_followed_at(&self, position: Position, seen: LogIndex) -> bool {
-        self.surely_before(position, seen).is_some() || self.is_crossed_at(position)
+        self.surely_before(position, seen).next().is_some() || self.is_crossed_at(position)
     }
 
     /// What must be noted, so that such a request is as sure once it comes back from a lost ledger.
-    pub(crate) fn remark_for_request(&self, request: Position, seen: LogIndex) -> Option<Remark> {
-        if self.remarks.is_empty() || self.is_surely_followed_at(request, 0) {
-            return None;
+    /// A retraction that returns with it may end a list's first word and spare its last, so both count.
+    pub(crate) fn remarks_for_request(&self, request: Position, seen: LogIndex) -> Vec<Remark> {
+        if self.remarks.is_empty() || self.is_crossed_at(request) {
+            return Vec::new();
         }
-        let PatientLink { list, position, .. } = self.surely_before(request, seen)?;
-        Some(Remark::Precedes {
-            list: list.hash,
-            position,
-            request,
-        })
+        let words = self.surely_before(request, seen).collect_vec();
+        let last_words = words.iter().rev().unique_by(|word| word.list.hash);
+        let sure_anyway = self.surely_before(request, 0).collect_vec();
+        let needed = words.first().into_iter().chain(last_words);
+        let needed = needed.filter(|word| !sure_anyway.contains(word));
+        let needed = needed
+            .map(|word| (word.list.hash, word.position))
+            .sorted()
+            .dedup();
+        needed
+            .map(|(list, position)| Remark::Precedes {
+                list,
+                position,
+                request,
+            })
+            .collect()
     }
 
-    fn surely_before(&self, request: Position, seen: LogIndex) -> Option<PatientLink> {
-        let may_be_later = |word: &PatientLink| {
+    fn surely_before(
+        &self,
+        request: Position,
+        seen: LogIndex,
+    ) -> impl Iterator<Item = PatientLink> {
+        let may_be_later = move |word: &PatientLink| {
             let (list, position) = (word.list.hash, word.position);
             let doubt = Remark::MadeInDoubt { list, position };
             let order = Remark::Precedes {
@@ -506,7 +521,7 @@ impl Pair {
                 None => seen != LogIndex::MAX && self.has_too_many_in_doubt(list),
             }
         };
-        let mut standing = self.standing();
-        standing.find(|word| word.is_followed_at(request) && !may_be_later(word))
+        self.standing()
+            .filter(move |word| word.is_followed_at(request) && !may_be_later(word))
     }
 }

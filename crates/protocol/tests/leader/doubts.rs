@@ -3,7 +3,7 @@
 use tamsin_protocol::*;
 
 use crate::copies::with_two_away;
-use crate::links::{UNHELD, add};
+use crate::links::{UNHELD, add, change, withdraw};
 use crate::script::*;
 
 const ABSENT: u16 = 3;
@@ -458,4 +458,24 @@ fn a_request_that_returns_alone_follows_its_links_to_an_earlier_erasure_and_beyo
     let script = recovered_without_the_holder(&lost);
     assert!(script.hub.state().erasures().is_resolved(PATIENT));
     assert!(script.status(UNHELD).is_some() && script.status(beyond).is_some());
+}
+
+/// When the request was made, the first link still stood, since the ledger had lost its withdrawal.
+#[test]
+fn a_request_follows_a_restored_link_although_an_older_withdrawal_returns_with_it() {
+    let mut first = Script::founded(5);
+    first.call(BYSTANDER, add(&[&[PATIENT, UNHELD]]));
+    let mut lost = with_two_away(&first);
+    first.call(ABSENT, withdraw(&[PATIENT, UNHELD]));
+    lost.call(BYSTANDER, change(LinkAction::Restore, &[[PATIENT, UNHELD]]));
+    lost.erase();
+
+    let mut script = Script::started(5, &[], false);
+    (1..=5).for_each(|site| script.show(lost.memory(site)));
+    script.call(ABSENT, Call::RestoreRequests(first.readable(ABSENT)));
+    script.call(BYSTANDER, Call::RestoreRequests(lost.readable(BYSTANDER)));
+    (1..=5).for_each(|site| vouch(&mut script, site, &[]));
+    script.pass(LEASE_MS + 500, &[]);
+    assert!(script.hub.state().erasures().is_resolved(PATIENT));
+    assert!(script.status(UNHELD).is_some(), "the link became a draft");
 }
