@@ -5,12 +5,14 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
 use std::path::Path;
-use std::sync::{Arc, Mutex, MutexGuard, mpsc};
+use std::sync::{Arc, Mutex, MutexGuard, RwLock, mpsc};
 use std::time::Duration;
 
 use lsm_tree::compaction::Leveled;
 use lsm_tree::config::PinningPolicy;
+use lsm_tree::file::TABLES_FOLDER;
 use lsm_tree::{AbstractTree, AnyIngestion, AnyTree, Cache, Config, SequenceNumberCounter};
 use tamsin_tables::{Batch, Snapshot};
 
@@ -39,6 +41,10 @@ struct Shared {
     newest: Mutex<Arc<TreeSnapshot>>,
     /// Held for each merge.
     merging: Mutex<()>,
+    /// Shared by all who write files that are not listed yet.
+    writing: RwLock<()>,
+    /// Files are numbered, and those from this one on were written since the tree was opened.
+    first_own_file: u64,
     /// It comes last, so that it stays locked until the tree has let go of its files.
     folder: Arc<Folder>,
 }
@@ -85,6 +91,8 @@ impl Engine {
         let mut unchecked = UncheckedFiles::of(&newest)?;
         unchecked.check_for(CHECKING_AT_START)?;
         let shared = Arc::new(Shared {
+            first_own_file: tree.next_table_id(),
+            writing: RwLock::default(),
             tree,
             commits,
             newest: Mutex::new(newest),
@@ -116,11 +124,14 @@ impl Engine {
             ..
         } = &*self.shared;
         while tree.l0_run_count() >= UNMERGED_COMMITS_MAX && self.shared.merge()? {}
-        let mut batch = NewFiles(tree.ingestion().map_err(into_io_error)?);
-        write(&mut batch)?;
-        let mut newest = locked(newest);
-        batch.0.finish().map_err(into_io_error)?;
-        *newest = TreeSnapshot::new(tree, folder);
+        self.shared.write_files(|| {
+            let mut batch = NewFiles(tree.ingestion().map_err(into_io_error)?);
+            write(&mut batch)?;
+            let mut newest = locked(newest);
+            batch.0.finish().map_err(into_io_error)?;
+            *newest = TreeSnapshot::new(tree, folder);
+            Ok(())
+        })?;
         _ = self.wake.try_send(());
         Ok(())
     }
@@ -151,13 +162,34 @@ impl Shared {
         let before = self.tree.current_version().id();
         let strategy = Leveled::default().with_table_target_size(FILE_BYTES);
         // Snapshots hold on to their files, so a merge need not keep any replaced row for them.
-        match self.tree.compact(Arc::new(strategy), self.commits.get()) {
-            Ok(()) => {}
-            Err(lsm_tree::Error::Io(error)) => return Err(error),
-            Err(damage) => self.folder.give_up(into_io_error(damage)),
-        }
+        self.write_files(|| {
+            let merged = self.tree.compact(Arc::new(strategy), self.commits.get());
+            merged.map_err(into_io_error)
+        })?;
         locked(&self.newest).use_files_of(&self.tree);
         Ok(self.tree.current_version().id() != before)
+    }
+
+    /// Runs a commit or a merge. If that meets damage, the hub stops. If the disk refuses it, what it
+    /// has written is deleted, since the ledger needs the room more.
+    fn write_files(&self, work: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        let writing = self.writing.read();
+        let Err(error) = work() else { return Ok(()) };
+        drop(writing);
+        if matches!(error.kind(), InvalidData | NotFound | UnexpectedEof) {
+            self.folder.give_up(error);
+        }
+        let _alone = self.writing.write();
+        let version = self.tree.current_version();
+        for entry in fs::read_dir(self.folder.path().join(TABLES_FOLDER))? {
+            let entry = entry?;
+            let id = entry.file_name().to_string_lossy().parse::<u64>();
+            let is_listed = |id| version.iter_tables().any(|file| file.id() == id);
+            if id.is_ok_and(|id| id >= self.first_own_file && !is_listed(id)) {
+                _ = fs::remove_file(entry.path());
+            }
+        }
+        Err(error)
     }
 }
 

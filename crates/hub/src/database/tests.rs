@@ -250,6 +250,20 @@ async fn rows_that_the_disk_has_refused_are_saved_the_next_time() {
 }
 
 #[tokio::test]
+async fn a_commit_that_fails_midway_leaves_no_file_and_changes_no_answer() {
+    let rig = Rig::saved(0, 1).await;
+    let before = files(rig.dir.path());
+    let outcome = rig.database.engine.as_ref().unwrap().commit(|batch| {
+        batch.put(&ROOT_KEY, Some(&[0; 100_000]))?;
+        Err(io::ErrorKind::StorageFull.into())
+    });
+    assert!(outcome.is_err());
+    assert_eq!(files(rig.dir.path()), before);
+    let (dir, expected) = rig.stop();
+    assert!(answers(&StoredState::open(dir.path()).unwrap().state, 0) == expected);
+}
+
+#[tokio::test]
 async fn a_database_with_a_damaged_missing_or_foreign_file_is_passed_over() {
     let ((dir, _), (foreign, _)) = (stopped(0, 2).await, stopped(1, 2).await);
     for file in files(dir.path()) {
