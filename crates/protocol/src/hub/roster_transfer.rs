@@ -128,18 +128,18 @@ impl RosterTransfer {
     fn take_part(&mut self, state: &State) -> Vec<Listing> {
         let (site, count) = (self.site, self.copy.0.len());
         let roster = &state.member(site).expect("only sites have sessions").roster;
-        let mut listings = Vec::new();
-        while let Some(first) = self.unsent.pop_front() {
+        let mut part = Vec::new();
+        'buckets: while let Some(first) = self.unsent.pop_front() {
             let following = roster.starting_at(first.0).map(Pseudonym);
             let is_in_bucket = |&id: &Pseudonym| bucket_of(id, count) == bucket_of(first, count);
             for pseudonym in following.take_while(is_in_bucket) {
-                if listings.len() == PART_PATIENTS {
+                if part.len() == PART_PATIENTS {
                     self.unsent.push_front(pseudonym);
-                    return listings;
+                    break 'buckets;
                 }
-                listings.push((pseudonym, state.erasures().listing(site, pseudonym)));
+                part.push(pseudonym);
             }
         }
-        listings
+        state.erasures().listings(site, &part)
     }
 }

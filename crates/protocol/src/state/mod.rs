@@ -80,7 +80,7 @@ use crate::{
     TrainingPlans, Vocabulary,
 };
 
-/// Each entry [sweeps](Erasures::sweep) the rows of this many erasures away, in about 0.2 ms.
+/// Each entry [sweeps](Erasures::sweep) the rows of this many erasures away, in a millisecond at most.
 const SWEPT_AN_ENTRY: usize = 64;
 
 /// Why a leader listens to the members before it acts.

@@ -203,8 +203,7 @@ impl State {
             .into_iter()
             .flat_map(|member| member.roster.iter());
         let patients = pseudonyms.map(Pseudonym);
-        itertools::merge(patients, self.erasures.stays_at(site))
-            .map(|pseudonym| (pseudonym, self.erasures.listing(site, pseudonym)))
-            .collect()
+        let all = itertools::merge(patients, self.erasures.stays_at(site));
+        self.erasures.listings(site, &Vec::from_iter(all))
     }
 }

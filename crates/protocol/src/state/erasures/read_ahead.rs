@@ -1,9 +1,27 @@
 //! The erasures' part in [reading ahead](crate::state::read_ahead).
 
 use super::Erasures;
-use crate::{Pseudonym, SiteId};
+use crate::{Pseudonym, RosterStatus, SiteId};
+
+/// A roster is read ahead in parts of this size, since a table remembers only so many answers.
+const LISTINGS_AT_ONCE: usize = 16_384;
 
 impl Erasures {
+    /// The [listing](Self::listing) of each of these at `site`.
+    pub(crate) fn listings(
+        &self,
+        site: SiteId,
+        pseudonyms: &[Pseudonym],
+    ) -> Vec<(Pseudonym, RosterStatus)> {
+        let parts = pseudonyms.chunks(LISTINGS_AT_ONCE).flat_map(|part| {
+            self.read_indexes_ahead(part.iter().copied());
+            self.read_holdings_ahead(site, part.iter().copied());
+            part.iter()
+                .map(|&pseudonym| (pseudonym, self.listing(site, pseudonym)))
+        });
+        parts.collect()
+    }
+
     /// Whether each of these is erased.
     pub(in crate::state) fn read_indexes_ahead(&self, pseudonyms: impl Iterator<Item = Pseudonym>) {
         self.indexes.read_ahead(pseudonyms);
