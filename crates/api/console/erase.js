@@ -6,6 +6,7 @@ import { notFoundHint } from "./erasure.js";
 import { follow, followDraft, requestCells, rowAndId } from "./follow.js";
 import { listFields, owner, preview, send } from "./list.js";
 import { receiptsButton } from "./receipts.js";
+import { retentionPage } from "./retention.js";
 import { attempt, hospitalName } from "./site.js";
 import { stayPage } from "./stay.js";
 
@@ -27,6 +28,7 @@ export const leaveReview = () => reached.delete(REVIEW);
 
 export function erasePage(signal) {
   if (location.hash === "#erase/stay") return stayPage(signal);
+  if (location.hash === "#erase/retention") return retentionPage(signal);
   const steps = h("ol.steps");
   const body = h("div.stack", { tabindex: -1 });
   const step = (index, ...content) => {
@@ -67,7 +69,8 @@ function newForm() {
     h("p.note", { id: "reference-help" }, "Optional, such as DSR-42. It is kept for good, so it must not name a patient."),
     reference, fields.elements, message,
     h("div.actions", h("button.primary", "Review"), h("span.note", "The look-up is recorded. Nothing is erased until you confirm.")),
-    h("p.note", h("a", { href: "#erase/stay" }, "Remove only one stay of a patient")));
+    h("p.note", h("a", { href: "#erase/stay" }, "Remove only one stay of a patient")),
+    h("p.note", h("a", { href: "#erase/retention" }, "Set how long stays are kept")));
   return element;
 }
 

@@ -33,6 +33,8 @@ const ACTIONS = {
   workers_written_off: ["Wrote off a machine's workers"],
   written_off: ["Gave up missing records"],
   stays_replaced: ["Replaced stored stays", true],
+  retention_limit_set: ["Set how long stays are kept"],
+  retention_limit_lifted: ["Lifted the limit on how long stays are kept"],
   proposed: ["Proposed a change to the federation"],
   proposal_approved: ["Approved another hospital's proposal"],
   proposal_withdrawn: ["Withdrew a proposal"],
@@ -102,6 +104,7 @@ function row(event) {
   const { at, who, action, count: number, reference, detail, pseudonyms, asked_at_site, since, linked } = event;
   const [words, countsPatients] = ACTIONS[action] ?? [action];
   const notes = action === "gap" ? gapWords(event)
+    : action === "retention_limit_set" ? plural(number, "year")
     : since ? ["accepted ", moment(since)]
     : [detail, linked && `with ${plural(linked, "linked identifier")}`, !countsPatients && number > 1 && `${count(number)} times`].filter(Boolean).join(", ");
   return [

@@ -44,6 +44,7 @@ const FILES: &[(&str, &str, &str)] = &[
     embed!("receipts.js", SCRIPT),
     embed!("registries.js", SCRIPT),
     embed!("requests.js", SCRIPT),
+    embed!("retention.js", SCRIPT),
     embed!("search.js", SCRIPT),
     embed!("sign-in.js", SCRIPT),
     embed!("site.js", SCRIPT),

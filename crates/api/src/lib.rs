@@ -78,6 +78,7 @@ pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
         waiting_links: Default::default(),
         implausible_records: Default::default(),
         list_turn: Default::default(),
+        retention_changed: Default::default(),
         trail_place: Default::default(),
         site,
         columns,
@@ -93,6 +94,7 @@ pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
     tokio::spawn(routes::drafts::watch_links(app.clone()));
     tokio::spawn(standby::keep_trail(app.clone()));
     tokio::spawn(plausibility::watch(app.clone()));
+    tokio::spawn(routes::retention::enforce(app.clone()));
     tokio::spawn(routes::follower::run(app.clone()));
 
     let mut router = Router::from(routes::public()).route_layer(from_fn_with_state(

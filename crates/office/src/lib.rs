@@ -14,6 +14,7 @@ mod patients;
 mod register;
 mod registries;
 mod replicas;
+mod retention;
 #[cfg(test)]
 mod tests;
 mod throttle;
@@ -34,6 +35,7 @@ pub use register::{List, ListStage};
 pub use registries::registry_event;
 pub use replicas::Page;
 use replicas::{Replicas, Urgency};
+pub use retention::RETENTION_PREFIX;
 pub use tamsin_client::shapes::{Action, Event};
 use tamsin_client::shapes::{Request, Timestamp};
 use tamsin_node::Approval;
@@ -165,7 +167,11 @@ impl Office {
              may lack their references, and new ones may need a second person; mend the hub's ledger"
                 .to_owned()
         });
-        self.trouble.borrow().clone().or(unread)
+        let suspended = self.retention_limit().filter(|limit| limit.is_suspended).map(|_| {
+            "old stays are not leaving, because the limit on their age is suspended; see `tamsin retention`"
+                .to_owned()
+        });
+        self.trouble.borrow().clone().or(unread).or(suspended)
     }
 
     fn append(&self, register: &mut Register, event: Event, urgency: Urgency) {

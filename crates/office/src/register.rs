@@ -10,6 +10,7 @@ use tamsin_node::Approval;
 use tamsin_protocol::Pseudonym;
 
 use crate::registries::Registries;
+use crate::retention::LimitInForce;
 use crate::{Patients, Unread};
 
 /// An erasure shows this many of its requests. The trail has them all.
@@ -72,6 +73,7 @@ pub(crate) struct Register {
     /// Those that were recorded without being named: by a link, or by the approval of a link's draft.
     /// The ledger may not have erased them, so they still count against limits.
     uncounted: HashSet<Pseudonym>,
+    pub retention: LimitInForce,
     pub lists: BTreeMap<String, List>,
     pub registries: Registries,
     /// The ids of the lists that were opened since the site last started.
@@ -96,6 +98,7 @@ impl Register {
         if let Some(events) = &mut self.meanwhile {
             events.push(event.clone());
         }
+        self.retention.apply(event);
         match event.action {
             Action::Started => self.opened_since_start.clear(),
             Action::Gap | Action::Unwitnessed => self.doubt_lists(event.action),

@@ -32,6 +32,12 @@ impl Day {
         EPOCH + SignedDuration::from_secs(i64::from(self.0) * SECONDS_A_DAY)
     }
 
+    /// The same day of the year so many years earlier, or else the first day of 1970.
+    pub fn years_earlier(self, years: u8) -> Self {
+        let date = self.date().saturating_sub(jiff::Span::new().years(years));
+        Self((date.duration_since(EPOCH).as_secs() / SECONDS_A_DAY).max(0) as u16)
+    }
+
     /// Checks that a stay can have begun on `date`.
     pub fn of_admission(date: Date) -> Result<Self, Fault> {
         Self::of_numbered_admission(date.duration_since(EPOCH).as_secs() / SECONDS_A_DAY)

@@ -98,3 +98,14 @@ fn a_declared_measurement_of_the_same_name_is_still_a_measurement() {
     let columns = Columns::with_further(&["AdmissionDate".into()]).unwrap();
     assert_eq!(read(&["45352"], columns.schema(Labels::Required)), "none");
 }
+
+#[test]
+fn years_are_counted_by_the_calendar() {
+    let earlier = |day: &str, years| {
+        let day = tamsin_records::Day::read(day.as_bytes()).unwrap().unwrap();
+        day.years_earlier(years).to_string()
+    };
+    assert_eq!(earlier("2024-03-01", 10), "2014-03-01");
+    assert_eq!(earlier("2024-02-29", 1), "2023-02-28");
+    assert_eq!(earlier("2024-03-01", 100), "1970-01-01");
+}

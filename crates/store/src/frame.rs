@@ -13,6 +13,7 @@ use std::sync::Arc;
 use tamsin_protocol::holding::Corrections;
 use tamsin_protocol::{Holding, Pseudonym};
 
+use crate::ages::Ages;
 use crate::chart::{Chart, take};
 use crate::keys::Secret;
 use crate::likeness::Likeness;
@@ -31,6 +32,8 @@ pub struct Summary {
     pub rows: u32,
     /// It depends on the order of past loads, so training must never read it.
     pub holding: Holding,
+    /// How old the stays are. Training must never read it either.
+    pub ages: Ages,
     /// Those of the patient's stays.
     pub(crate) likenesses: Box<[Likeness]>,
 }
@@ -66,6 +69,7 @@ impl Frame {
             fingerprint: fingerprint(secret, pseudonym, &body),
             rows: chart.rows() as u32,
             holding: notes.0.clone(),
+            ages: chart.ages(),
             likenesses: chart.likenesses(),
         };
         Self {
@@ -149,12 +153,16 @@ impl Frame {
         let intact = check == secret.short_hash("frame", &[&bytes[..HEADER_BYTES + notes_length]])
             && claimed == fingerprint(secret, pseudonym, body);
         let mut unread = notes;
-        let (holding, likenesses) =
+        let (holding, likenesses, ages) =
             intact.then(|| Notes::take_for_index(magic, &mut unread).ok())??;
         let summary = Summary {
             fingerprint: claimed,
             rows,
             holding,
+            ages: ages.unwrap_or(Ages {
+                earliest: None,
+                undated_rows: rows,
+            }),
             likenesses,
         };
         let frame = Self {

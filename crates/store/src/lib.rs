@@ -22,6 +22,7 @@
 //! Invariant: a frame leaves the index before it is wiped, so a reader that finds a bad frame under
 //! an unchanged entry has found damage.
 
+mod ages;
 mod chart;
 mod disk;
 mod disputes;
@@ -46,6 +47,7 @@ mod times;
 mod unreadable;
 mod writer;
 
+pub use ages::Ages;
 pub use chart::Chart;
 pub use disk::{Disk, SystemDisk};
 pub use disputes::Disputes;

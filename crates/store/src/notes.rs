@@ -1,13 +1,14 @@
 //! What a frame has beside the records, in each format that was ever released.
 //!
 //! ```text
-//! TRF2: holding | ancestors | likenesses | corrections | history
+//! TRF2: holding | ancestors | likenesses | ages | corrections | history
 //! TRF1: holding | corrections | the history's versions and visits, unless it has none
 //! ```
 
 use tamsin_protocol::Holding;
 use tamsin_protocol::holding::Corrections;
 
+use crate::ages::Ages;
 use crate::chart::Chart;
 use crate::history::History;
 use crate::likeness::Likeness;
@@ -29,28 +30,35 @@ pub(crate) struct Notes {
 
 impl Notes {
     pub fn encode(holding: &Holding, corrections: &Corrections, chart: &Chart) -> Vec<u8> {
-        let for_index = (holding, &holding.ancestors, chart.likenesses());
+        let for_index = (
+            holding,
+            &holding.ancestors,
+            chart.likenesses(),
+            chart.ages(),
+        );
         let notes = (for_index, corrections, &chart.history);
         postcard::to_stdvec(&notes).expect("notes are plain data")
     }
 
-    /// Takes what the index needs off the front of `bytes`: the holding with its ancestors, and the
-    /// likenesses.
+    /// Takes what the index needs off the front of `bytes`: the holding with its ancestors, the
+    /// likenesses, and the ages unless the format has no dates.
     pub fn take_for_index(
         magic: [u8; 4],
         bytes: &mut &[u8],
-    ) -> postcard::Result<(Holding, Box<[Likeness]>)> {
+    ) -> postcard::Result<(Holding, Box<[Likeness]>, Option<Ages>)> {
         let (mut holding, mut rest) = postcard::take_from_bytes::<Holding>(bytes)?;
-        let mut likenesses = Box::default();
+        let (mut likenesses, mut ages) = (Box::default(), None);
         if magic != FIRST_MAGIC {
             ((holding.ancestors, likenesses), rest) = postcard::take_from_bytes(rest)?;
+            (ages, rest) =
+                postcard::take_from_bytes(rest).map(|(ages, rest)| (Some(ages), rest))?;
         }
         *bytes = rest;
-        Ok((holding, likenesses))
+        Ok((holding, likenesses, ages))
     }
 
     pub fn decode(magic: [u8; 4], mut bytes: &[u8]) -> postcard::Result<Self> {
-        let (holding, _) = Self::take_for_index(magic, &mut bytes)?;
+        let (holding, ..) = Self::take_for_index(magic, &mut bytes)?;
         let (corrections, rest) = postcard::take_from_bytes(bytes)?;
         let mut history = History::default();
         if magic != FIRST_MAGIC {

@@ -62,7 +62,7 @@ pub use scheduler::jobs::{Finished, Job};
 pub use scheduler::{Scheduler, Step};
 pub use settings::Settings;
 pub use status::{ChainEntry, ShardState, ShardStatus, Status};
-pub use stays::StoredStay;
+pub use stays::{OldStays, StoredStay};
 pub use tamsin_protocol::Keep;
 pub use tamsin_store::{AsOf, Scrub, StayRefusal};
 pub use training_plan::TrainingPlan;

@@ -58,6 +58,46 @@ impl StoredStay {
     }
 }
 
+/// The stays that began before some day.
+#[derive(Default)]
+pub struct OldStays {
+    /// Those that are not erased yet, in order of pseudonym, so that neighbours share their shards.
+    pub stays: Vec<StoredStay>,
+    /// How many patients they are of.
+    pub patients: u64,
+    /// How many of the site's records are of stays without a date, which may be as old.
+    pub undated_records: u64,
+}
+
+impl OldStays {
+    pub(crate) fn find(resources: &Resources, admitted_before: Day) -> Result<Self, Error> {
+        let (mut old, mut patients) = (Self::default(), Vec::new());
+        for (&patient, entry) in &resources.store.index.read().entries {
+            let ages = entry.summary.ages;
+            old.undated_records += u64::from(ages.undated_rows);
+            if ages.earliest.is_some_and(|day| day < admitted_before) {
+                patients.push(patient);
+            }
+        }
+        for patient in patients {
+            let Some(frame) = resources.store.read(patient)? else {
+                continue;
+            };
+            let (chart, count_before) = (frame.chart_with_history(), old.stays.len());
+            let dates = chart
+                .history
+                .admitted
+                .iter()
+                .filter(|&(_, &day)| day < admitted_before);
+            let stays = dates
+                .map(|(&encounter, _)| StoredStay::in_chart(resources, patient, &chart, encounter));
+            old.stays.extend(stays.filter(|stay| !stay.is_erased));
+            old.patients += u64::from(old.stays.len() > count_before);
+        }
+        Ok(old)
+    }
+}
+
 /// How one try at removing erased stays has ended.
 pub(crate) struct Removal {
     /// The stays that only dead frames have now, which the next purge wipes.

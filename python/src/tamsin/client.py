@@ -139,6 +139,18 @@ class StayPreview:
 
 
 @dataclass(frozen=True)
+class RetentionPreview:
+    """What keeping stays for `years` would erase today. No limit removes the `undated_records`."""
+
+    years: int
+    admitted_before: date
+    stays: int
+    records: int
+    patients: int
+    undated_records: int
+
+
+@dataclass(frozen=True)
 class Forecast:
     """What erasing one patient would find, across the network."""
 
@@ -381,6 +393,24 @@ class Client:
             StayPreview(one["id"], one["records"], _day(one["admission_date"]), one["already_requested"])
             for one in reply["stays"]
         ]
+
+    def retention(self) -> dict[str, Any]:
+        """This hospital's `limit` on the age of its stays, and the `batches` that have left, newest first."""
+        return dict(self._call("GET", "/v1/retention").json())
+
+    def preview_retention(self, years: int) -> RetentionPreview:
+        """What keeping each stay for so many years after its admission would erase today. It changes nothing."""
+        reply = self._call("POST", "/v1/retention/preview", json={"years": years}).json()
+        counts = {name: reply[name] for name in ("stays", "records", "patients", "undated_records")}
+        return RetentionPreview(years, date.fromisoformat(reply["admitted_before"]), **counts)
+
+    def set_retention(self, preview: RetentionPreview) -> None:
+        """Sets the limit that `preview_retention` has shown. The site refuses if more stays would leave by now."""
+        self._call("POST", "/v1/retention/limit", json={"years": preview.years, "stays_shown": preview.stays})
+
+    def lift_retention(self) -> None:
+        """Keeps stays for any length of time again. Those that have left do not come back."""
+        self._call("POST", "/v1/retention/limit", json={"years": None})
 
     def drafts(self, *, review: bool = False) -> list[dict[str, Any]]:
         """What waits for approval at this site, oldest first.

@@ -35,6 +35,10 @@ pub struct Options {
 }
 
 impl Options {
+    pub fn waiting_for(state: shapes::State) -> Self {
+        Self { wait: Some(state) }
+    }
+
     fn wait(&self) -> Option<(Stage, Duration)> {
         self.wait.map(|state| (state.into(), WAIT_MAX))
     }

@@ -62,10 +62,14 @@ async fn mark(app: &App, even_if_known: bool) -> Result<()> {
     Ok(())
 }
 
+/// Returns once the trail has been compared with the ledger, and any gap in it is marked.
+pub async fn check(app: &App) -> Result<TrailMark> {
+    catch_up(app, &mut *app.trail_place.lock().await).await
+}
+
 /// The ledger's mark, if the trail could be brought up to date in the time that a reader will wait.
 pub async fn catch_up_briefly(app: &App) -> Option<TrailMark> {
-    let caught_up = async { catch_up(app, &mut *app.trail_place.lock().await).await };
-    timeout(PATIENCE, caught_up).await.ok()?.ok()
+    timeout(PATIENCE, check(app)).await.ok()?.ok()
 }
 
 /// Gives the trail all that the ledger has for it now, and returns the ledger's mark.

@@ -23,6 +23,7 @@ mod proposals;
 mod records;
 mod recovery;
 pub mod registries;
+pub mod retention;
 mod room;
 mod scoring;
 mod search;
@@ -62,6 +63,8 @@ pub fn lanes() -> Vec<(Lane, OpenApiRouter<App>)> {
         lane!(&[Erase], 8192 => asking::erase),
         lane!(&[Erase], 256 => preview::preview, drafts::approve, drafts::cancel),
         lane!(&[Erase], 256 => stays::erase_stays, stays::preview_stays),
+        lane!(&[Erase], 4 => retention::preview_retention, retention::set_retention),
+        lane!(&[Erase, Audit], 16 => retention::retention),
         lane!(&[Erase], 4 => decisions::approve_many, decisions::cancel_many),
         lane!(&[Erase, Audit], 2048 =>
             erasures::list, erasures::addenda, erasures::erasure, erasures::lookup, preview::find,

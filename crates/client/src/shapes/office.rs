@@ -238,6 +238,10 @@ pub enum Action {
     RegistryErasureKept,
     /// Someone was about to write the model's inputs for these patients to a file, which no erasure reaches.
     InputsWritten,
+    /// Someone set the limit on the age of stays to `count` years.
+    RetentionLimitSet,
+    /// Someone lifted that limit.
+    RetentionLimitLifted,
 }
 
 impl fmt::Display for Action {

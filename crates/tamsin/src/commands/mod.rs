@@ -28,6 +28,7 @@ mod proposals;
 mod recover;
 mod registry;
 mod remove;
+mod retention;
 mod run;
 mod score;
 mod standby;
@@ -71,6 +72,7 @@ commands! {
     Missing => missing,
     Predict => predict,
     Erase => erase,
+    Retention => retention,
     Drafts => drafts,
     Registry => registry,
     Status => status,

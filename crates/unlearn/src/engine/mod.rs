@@ -11,7 +11,7 @@ use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
 use tamsin_protocol::{Holding, Layout, Pseudonym};
-use tamsin_records::Stay;
+use tamsin_records::{Day, Stay};
 use tamsin_store::{AsOf, Disk, Scrub, SystemDisk};
 
 use self::inbox::Inbox;
@@ -24,7 +24,7 @@ use crate::scheduler::batch::ErasureBatch;
 use crate::scheduler::{CandidateSample, Scheduler};
 use crate::settings::Settings;
 use crate::status::{ChainEntry, Status};
-use crate::stays::{Removal, StoredStay};
+use crate::stays::{OldStays, Removal, StoredStay};
 use crate::train::lineages::TrainingPlans;
 use crate::training_plan::TrainingPlan;
 
@@ -136,6 +136,11 @@ impl Engine {
         encounter_id: &str,
     ) -> Result<Option<StoredStay>, Error> {
         StoredStay::find(&self.resources, patient, encounter_id)
+    }
+
+    /// The stays that began before a day. It reads only the frames that have one.
+    pub fn old_stays(&self, admitted_before: Day) -> Result<OldStays, Error> {
+        OldStays::find(&self.resources, admitted_before)
     }
 
     /// Leaves patients out of the model (true), or takes them back (false). Their records are kept,
