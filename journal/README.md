@@ -39,6 +39,7 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [Subtract or replay](subtract-or-replay.md): two ways to train, and the default layout.
 - [Finish the run](finish-the-run.md): never restart a replay, and spend checkpoints on shards.
 - [Planning over a base](planning-over-a-base.md): what `tamsin plan` asks now, and why no layout saves members from a storm.
+- [How is one stay erased, and how do old stays leave?](erasing-one-stay.md) By an id that looks like a pseudonym and is on no roster.
 - [How can a member serve after its patient is erased, without a false fence?](serving-while-retraining.md) An offer is clean through less than it has taken in.
 - [What may answer when no lease does?](a-standby-model.md) A model of public records, which the site keeps apart from the federation's.
 - [How little can a holder do for an erasure, and for a load?](what-a-holder-does.md) Products of bytes, and checkpoints that are written afterwards.

@@ -70,6 +70,13 @@ def test_old_stays_leave_exactly_and_only_after_a_preview(
     assert await_dated_stays(net, 2)["model_version"] == expected
     (batch,) = json.loads(command("retention", site, "--json"))["batches"]
     assert batch["stays"] == 2
+    file, trust = tmp_path / "batch.json-seq", net.folder / "trust.json"
+    command("retention", site, "--certificate", batch["reference"], "--out", file)
+    assert command("verify", file, "--trust", trust, "--json").count('"valid":true') == 2
+    certificate = client.batch_certificate(batch["reference"])
+    assert "#2:" in tamsin.verify(certificate, trust, program=TAMSIN)
+    with pytest.raises(tamsin.TamsinError, match="1 of 2 files did not pass"):
+        tamsin.verify(certificate[:-100], trust, program=TAMSIN)
     assert post(net, KEPT + OLD) == {"stored": 0, "unchanged": 4, "suppressed": 4}
     events = net.persist("site-1", "/v1/audit-trail/latest")["events"]
     assert ("retention_limit_set", 8) in [(event["action"], event["count"]) for event in events]
@@ -127,5 +134,8 @@ def test_an_officer_sets_the_limit_in_the_console(federation: Callable[..., Fede
     press(page, "button", "Keep stays for 8 years")
     expect(region(page, "Batches")).to_contain_text("retention-")
     await_dated_stays(net, 2)
+    with page.expect_download() as download:
+        press(page, "button", "Download")
+    assert "#2:" in command("verify", download.value.path(), "--trust", net.folder / "trust.json")
     press(page, "button", "Lift the limit")
     expect(page.get_by_text("for any length of time")).to_be_visible()

@@ -1,15 +1,17 @@
 // How long this hospital keeps its stays.
 
-import { callout, count, h, moment, paged, plural, show } from "./dom.js";
+import { callout, count, download, h, moment, paged, plural, show } from "./dom.js";
 import { person } from "./erasure.js";
-import { ask, attempt, keepFresh } from "./site.js";
+import { ask, attempt, keepFresh, request } from "./site.js";
+
+const CERTIFICATES_PER_REQUEST = 32;
 
 export function retentionPage(signal) {
   const [standing, result, history] = [h("div.stack.narrow"), h("div.stack.narrow"), h("div")];
   const message = h("p.error", { role: "alert" });
   const years = h("input", { id: "years", type: "number", min: 1, max: 255, required: true });
-  const change = async (request) => {
-    draw(await ask("/v1/retention/limit", request));
+  const change = async (limit) => {
+    draw(await ask("/v1/retention/limit", limit));
     result.replaceChildren();
   };
   const lift = attempt(message, () => change({ years: null }));
@@ -20,7 +22,7 @@ export function retentionPage(signal) {
     if (batches.length === batchCount) return;
     batchCount = batches.length;
     history.replaceChildren(h("section.card", { "aria-label": "Batches" }, h("h2", "Batches"),
-      paged(batches, ["Requested", "Stays", "Case reference"], batchCells).element));
+      paged(batches, ["Requested", "Stays", "Case reference", "Certificate"], batchCells).element));
   }
   const onsubmit = attempt(message, async () => {
     const asked = years.valueAsNumber;
@@ -60,4 +62,17 @@ function review(years, { admitted_before, stays, records, patients, records_held
     h("div.actions", h("button.danger", { onclick }, `Keep stays for ${plural(years, "year")}`)), message);
 }
 
-const batchCells = ({ requested_at, stays, reference }) => [moment(requested_at), count(stays), h("span.reference", reference)];
+const batchCells = ({ requested_at, stays, reference }) => [moment(requested_at), count(stays), h("span.reference", reference), certificateButton(reference)];
+
+function certificateButton(reference) {
+  const message = h("span.error", { role: "alert" });
+  const onclick = attempt(message, async () => {
+    const [{ erasures }, parts] = [await ask("/v1/erasures/search", { text: reference }), []];
+    for (let start = 0; start < erasures.length; start += CERTIFICATES_PER_REQUEST) {
+      const reply = await request("/v1/erasures/certificates", { ids: erasures.slice(start, start + CERTIFICATES_PER_REQUEST) });
+      parts.push(await reply.blob());
+    }
+    download(`${reference}.json-seq`, new Blob(parts));
+  });
+  return [h("button", { onclick }, "Download"), message];
+}

@@ -412,6 +412,13 @@ class Client:
         """Keeps stays for any length of time again. Those that have left do not come back."""
         self._call("POST", "/v1/retention/limit", json={"years": None})
 
+    def batch_certificate(self, reference: str) -> bytes:
+        """The proof that a batch of `retention()` is erased, as one file to keep and to `verify`."""
+        if all(batch["reference"] != reference for batch in self.retention()["batches"]):
+            raise TamsinError("no batch has that reference")
+        ids = self._call("POST", "/v1/erasures/search", json={"text": reference}).json()["erasures"]
+        return b"".join(_RECORD_SEPARATOR + certificate for certificate in self.certificates(ids))
+
     def drafts(self, *, review: bool = False) -> list[dict[str, Any]]:
         """What waits for approval at this site, oldest first.
 

@@ -1,9 +1,14 @@
 //! `tamsin retention`.
 
+use std::fs;
 use std::num::NonZeroU8;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
-use tamsin_client::shapes::{Retention, RetentionChange, RetentionPreview, RetentionQuestion};
+use anyhow::{Context, Result, ensure};
+use tamsin_client::shapes::{
+    CERTIFICATES_MAX, Matches, RECORD_SEPARATOR, Retention, RetentionChange, RetentionPreview,
+    RetentionQuestion, Search,
+};
 use tamsin_client::{Client, retry};
 
 use crate::prompt::{confirm, is_interactive};
@@ -27,8 +32,20 @@ pub struct Args {
     /// Keep stays for any length of time again
     #[arg(long, group = "action")]
     lift: bool,
+    /// Save the certificate of the batch with this case reference
+    #[arg(
+        long,
+        group = "action",
+        value_name = "REFERENCE",
+        requires = "out",
+        conflicts_with = "json"
+    )]
+    certificate: Option<String>,
+    /// The file to save it in
+    #[arg(long, value_name = "FILE", requires = "certificate", conflicts_with_all = ["years", "lift"])]
+    out: Option<PathBuf>,
     /// Only show what the limit would remove
-    #[arg(long, requires = "years", conflicts_with = "lift")]
+    #[arg(long, requires = "years", conflicts_with_all = ["lift", "certificate"])]
     dry_run: bool,
     /// Do not ask first. A script must give this
     #[arg(long, short)]
@@ -41,6 +58,9 @@ pub struct Args {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<()> {
     let site = args.target.named_site("whose limit this is")?;
+    if let Some((reference, file)) = args.certificate.zip(args.out) {
+        return save_certificate(&site, reference, &file).await;
+    }
     let retention = if let Some(years) = args.years {
         let question = RetentionQuestion { years };
         let preview: RetentionPreview =
@@ -75,6 +95,27 @@ pub async fn run(args: Args) -> Result<()> {
 async fn change(site: &Client, years: Option<NonZeroU8>, stays_shown: u64) -> Result<Retention> {
     let change = RetentionChange { years, stays_shown };
     Ok(retry(PATIENCE, || site.post("/v1/retention/limit", &change)).await?)
+}
+
+async fn save_certificate(site: &Client, reference: String, file: &Path) -> Result<()> {
+    let Retention { batches, .. } = retry(PATIENCE, || site.get("/v1/retention")).await?;
+    ensure!(
+        batches.iter().any(|batch| batch.reference == reference),
+        "no batch has that reference; `tamsin retention` with no flag lists them"
+    );
+    let search = Search { text: reference };
+    let found: Matches = retry(PATIENCE, || site.post("/v1/erasures/search", &search)).await?;
+    let mut sequence = Vec::new();
+    for ids in found.erasures.chunks(CERTIFICATES_MAX) {
+        for certificate in retry(PATIENCE, || site.certificates(ids)).await? {
+            sequence.push(RECORD_SEPARATOR);
+            sequence.extend_from_slice(&certificate);
+        }
+    }
+    fs::write(file, sequence).with_context(|| format!("cannot write {}", file.display()))?;
+    let stays = found.erasures.len();
+    println!("{} certifies the erasure of {stays} stays.", file.display());
+    Ok(())
 }
 
 fn describe(preview: &RetentionPreview) -> String {

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use serde_json::json;
+use tamsin_client::shapes::RECORD_SEPARATOR;
 use tamsin_node::Trust;
 use tamsin_proof::{Explanation, Invalid};
 
@@ -41,19 +42,21 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let trust = Trust::read(&args.trust)?;
-    if let [file] = &args.files[..] {
-        return report(file, check(file, &trust), &args);
-    }
-    let mut failures = 0;
     let outcomes = args.files.chunks(FILES_AT_ONCE).flat_map(|files| {
-        let outcomes = files.par_iter().map(|file| check(file, &trust));
+        let outcomes = files.par_iter().flat_map(|file| check(file, &trust));
         outcomes.collect::<Vec<_>>()
     });
-    for (file, outcome) in args.files.iter().zip(outcomes) {
+    let mut outcomes = outcomes.peekable();
+    let (mut checked, mut failures) = (0, 0);
+    while let Some((file, outcome)) = outcomes.next() {
+        if checked == 0 && outcomes.peek().is_none() {
+            return report(&file, outcome, &args);
+        }
+        checked += 1;
         if !args.json {
             println!("{}:", file.display());
         }
-        if let Err(error) = report(file, outcome, &args) {
+        if let Err(error) = report(&file, outcome, &args) {
             eprintln!("{}: {error:#}", file.display());
             failures += 1;
         }
@@ -61,20 +64,29 @@ pub fn run(args: Args) -> Result<()> {
             println!();
         }
     }
-    ensure!(
-        failures == 0,
-        "{failures} of {} files did not pass",
-        args.files.len()
-    );
+    ensure!(failures == 0, "{failures} of {checked} files did not pass");
     Ok(())
 }
 
 /// The verdict on a file, or why the file cannot be read.
 type Outcome = Result<Result<Explanation, Invalid>>;
 
-fn check(file: &Path, trust: &Trust) -> Outcome {
-    let bytes = fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
-    Ok(tamsin_proof::verify(&bytes, trust))
+/// A batch's certificate is a sequence of files, which are named as in `batch.json-seq#1`.
+fn check(file: &Path, trust: &Trust) -> Vec<(PathBuf, Outcome)> {
+    let verify = |bytes: &[u8]| Ok(tamsin_proof::verify(bytes, trust));
+    let bytes = match fs::read(file).with_context(|| format!("cannot read {}", file.display())) {
+        Ok(bytes) => bytes,
+        Err(error) => return vec![(file.into(), Err(error))],
+    };
+    let Some(sequence) = bytes.strip_prefix(&[RECORD_SEPARATOR]) else {
+        return vec![(file.into(), verify(&bytes))];
+    };
+    let parts = Vec::from_iter(sequence.split(|&byte| byte == RECORD_SEPARATOR).zip(1..));
+    let name = |number: usize| format!("{}#{number}", file.display()).into();
+    let outcomes = parts
+        .par_iter()
+        .map(|&(part, number)| (name(number), verify(part)));
+    outcomes.collect()
 }
 
 /// Prints what a file proves, and fails unless it passes.

@@ -167,6 +167,8 @@ async fn each_route_admits_only_its_roles() {
             "POST /v1/registries/{name}/decisions",
             "POST /v1/registries/{name}/departures/name",
             "POST /v1/registries/{name}/list",
+            "POST /v1/retention/limit",
+            "POST /v1/retention/preview",
         ],
     );
     // All else can show which hospitals hold a patient, or is for admins.
