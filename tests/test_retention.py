@@ -116,6 +116,7 @@ def test_a_large_batch_waits_for_a_second_person_and_cancelling_it_suspends_the_
     assert client.retention()["limit"]["is_suspended"]
     client.set_retention(client.preview_retention(8))
     (draft,) = eventually(client.drafts)
+    assert "a list of 2 single stays" in command("drafts", "list", net.folder / "site-1")
     await_dated_stays(net, 4)
     second.approve_draft(draft["id"])
     await_dated_stays(net, 2)

@@ -9,7 +9,7 @@ import { hasRole } from "./sign-in.js";
 import { ask, attempt, hospitalName, session } from "./site.js";
 
 export const isList = (draft) => draft.kind === "list";
-export const titleOf = (draft) => (isList(draft) ? `A list of ${plural(draft.named, "patient")}` : "Another identifier of an erased patient");
+export const titleOf = (draft) => (isList(draft) ? `A list of ${plural(draft.named, draft.is_of_stays ? "single stay" : "patient")}` : "Another identifier of an erased patient");
 
 export const draftLink = (id) => h("button.quiet", { "data-key": id, onclick: () => openDraft(id) }, "Open the draft");
 
@@ -61,10 +61,12 @@ export function openDraft(id, approved) {
       earlier && change(earlier, draft),
       h("h3", titleOf(draft)), particulars(draft), linkedIdentifiers(draft, earlier),
       mayApprove && [
-        fold(isList(draft) ? "Check it against your copy of the list" : "Check it against an id that you have", comparison(draft, patientIds)),
+        !draft.is_of_stays && fold(isList(draft) ? "Check it against your copy of the list" : "Check it against an id that you have", comparison(draft, patientIds)),
         h("div.confirm",
-          h("p", h("strong", "This cannot be undone. "), "Every hospital deletes the records under these identifiers. If a link is wrong, they are somebody else's."),
-          h("button.danger", { onclick }, `Approve and erase ${plural(draft.patients, "identifier")}`)),
+          h("p", h("strong", "This cannot be undone. "), draft.is_of_stays
+            ? "This hospital deletes these stays, and keeps their patients' others."
+            : "Every hospital deletes the records under these identifiers. If a link is wrong, they are somebody else's."),
+          h("button.danger", { onclick }, `Approve and erase ${plural(draft.patients, draft.is_of_stays ? "stay" : "identifier")}`)),
       ]).children);
     body.querySelector(".callout")?.scrollIntoView();
   }

@@ -99,6 +99,9 @@ pub struct Draft {
     /// How many of those it names itself, before links are followed. For a list, that is its patients.
     #[serde(default)]
     pub named: u64,
+    /// Whether it is a list of single stays. The counts are then of stays.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_of_stays: bool,
     /// The case reference, if one was given.
     pub reference: Option<String>,
     /// Its author; null for a link that another hospital sent.

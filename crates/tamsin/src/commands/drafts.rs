@@ -258,6 +258,7 @@ fn line(draft: &Draft) -> String {
             "{} more of the identifiers of the person erased as {erasure}",
             draft.patients
         ),
+        None if draft.is_of_stays => format!("a list of {} single stays", draft.named),
         None if draft.patients > draft.named => format!(
             "a list of {}, with {} identifiers in all",
             draft.named, draft.patients
