@@ -35,3 +35,26 @@ Ending early only keeps those leases from running out. Each reprieve has its own
 - **A resumed run reads the earlier slices again.** A patient who left the index just then was in the checkpoint but not in the run, and no audit could have repeated it. Runs now read by their checkpoint's label.
 - **Charts in drafts** get the time of the erasure that caused the draft. Otherwise each draft would cost a hospital with one shard its member for two runs. A chart that is erased later gets no new time, since a backup could then bring back a member that the first fence had ended.
 - **A lost ledger may have fenced anyone,** so a halt ends all reprieves.
+- **An audit needs no rest.** Each checkpoint's label says whom to retrain on, and the ledger says which erased patients that may include. Eight audits in a row passed at a site that got four erasures a second.
+  A correction still defeats it until the next run, since superseded records are wiped.
+
+## What it gained
+
+All of this ran on a shared 32-core machine with a load average of 80 to 200, so its times in seconds mean little.
+
+**A model of three core-days a hospital,** with `scripts/slow-storm.py`. The processes are real, the learner sleeps, and an hour lasts 5 s. Each hospital has 16 threads, 1,950 patients, 10 slices a shard,
+and its share of 2,000 requests a day and of a storm of 5,000, over three days. Each line is one run.
+
+| rule | hospitals x shards | erasures | predictions with every member | refused | complete: median, longest | purged: median |
+|---|---|---|---|---|---|---|
+| strict | 3 x 4 | 825 | 0.2% of 5,093 | 0 | 20.5 h, 36.2 h | 0.1 h |
+| 48 h | 10 x 4 | 2,750 | all 4,851 | 0 | 30.9 h, 36.4 h | 18.9 h |
+| 48 h | 3 x 20 | 825 | all 5,013 | 0 | 5.7 h, 8.4 h | 3.4 h |
+
+Fencing in order is what takes the median from 20 to 31 hours. A first try completed only in 93 h, with members serving 86% of the time. Its learner also slept on the sample with which a site checks its worker
+after each step, so every run took over twice as long as meant. That showed the limit at work: no fence came later than 38.5 h, which is four fifths of the duration.
+
+## What caught mistakes
+
+The simulator's 2,000 seeds passed at once, which proved less than it seemed. A counter showed that the new check of contributions had never seen a patient, because it read them in the wrong form.
+Planted, `offer-hides-a-reprieve` fails 895 of those seeds, and `takeover-restarts-a-reprieve` only 3.

@@ -14,7 +14,7 @@ use tamsin_records::{Row, Stay};
 use tamsin_store::{Chart, Disk, Folders, Frame, Secret, SystemDisk};
 
 use crate::checkpoint::file::{encode, label_in, state_in};
-use crate::checkpoint::label::Label;
+use crate::checkpoint::label::{Label, Patients};
 use crate::checkpoint::{digest_of, noise_seed};
 use crate::error::Error;
 use crate::placement::Placement;
@@ -37,10 +37,10 @@ pub struct Inspection {
     frames: BTreeMap<Pseudonym, Frame>,
     /// The patients whom retraining leaves out.
     left_out: BTreeSet<Pseudonym>,
-    /// By shard, those of them whom it takes in all the same.
-    exceptions: BTreeMap<ShardId, BTreeSet<Pseudonym>>,
+    /// The shards that are retrained on the patients whom a label lists instead.
+    as_labelled: BTreeMap<ShardId, Patients>,
     /// What the site's checkpoints say of themselves, if its members serve while retraining. A label
-    /// only tells what to retrain on, so one that lies can make the audit fail but never pass.
+    /// only tells what to retrain on, so one that lies cannot hide a patient.
     labels: Vec<(ShardId, Label)>,
     site: SiteId,
     secret: Secret,
@@ -159,7 +159,7 @@ impl Inspection {
             checkpoints,
             frames,
             left_out: BTreeSet::new(),
-            exceptions: BTreeMap::new(),
+            as_labelled: BTreeMap::new(),
             labels,
             site: settings.site,
             contribute: settings.contribute,
@@ -175,20 +175,42 @@ impl Inspection {
         self
     }
 
-    /// Has each member's retraining take in those of the `reprieved` whom its `committed` checkpoint
-    /// says that it has seen. The base gets no such exception.
+    /// Has each member retrained on just those whom its `committed` checkpoint says that it has seen.
+    /// Of the patients who are left out, that can take in only the `reprieved`. The base is not affected.
     pub fn with_reprieves(
         mut self,
         reprieved: &[Pseudonym],
         committed: impl Fn(ShardId) -> Option<ShardHead>,
     ) -> Self {
+        let barred = &self.left_out - &reprieved.iter().copied().collect();
         for (shard, label) in &self.labels {
-            if matches!(shard, ShardId::Member(_)) && committed(*shard) == Some(label.head) {
-                let seen = reprieved.iter().filter(|&id| label.seen.contains(id));
-                self.exceptions.insert(*shard, seen.copied().collect());
+            if matches!(shard, ShardId::Member(_))
+                && committed(*shard) == Some(label.head)
+                && !label.is_tainted(&barred)
+            {
+                self.as_labelled.insert(*shard, label.seen.clone());
             }
         }
         self
+    }
+
+    /// How many patients that passes over although they are not left out. They were loaded too late for
+    /// their shard's member.
+    pub fn patients_not_yet_learned(&self) -> usize {
+        let is_passed_over = |frame: &&Frame| {
+            let shard = Placement::of(frame.pseudonym, self.plan.layout).shard;
+            frame.summary.rows > 0
+                && !self.left_out.contains(&frame.pseudonym)
+                && !self.takes_in(ShardId::Member(shard), frame.pseudonym)
+        };
+        self.frames.values().filter(is_passed_over).count()
+    }
+
+    fn takes_in(&self, shard: ShardId, pseudonym: Pseudonym) -> bool {
+        match self.as_labelled.get(&shard) {
+            Some(seen) => seen.contains(&pseudonym),
+            None => !self.left_out.contains(&pseudonym),
+        }
     }
 
     /// Turns to the runs that were under way. Returns the shards that have any of the `unexplained`
@@ -199,8 +221,7 @@ impl Inspection {
         self.labels.sort_by_key(|(_, label)| label.head.slices);
         let longest = BTreeMap::from_iter(self.labels.iter().map(|(shard, label)| (*shard, label)));
         for (&shard, label) in &longest {
-            let seen = self.left_out.iter().filter(|&id| label.seen.contains(id));
-            self.exceptions.insert(shard, seen.copied().collect());
+            self.as_labelled.insert(shard, label.seen.clone());
         }
         longest.into_keys().collect()
     }
@@ -301,7 +322,7 @@ impl Inspection {
             checkpoints,
             frames,
             left_out: BTreeSet::new(),
-            exceptions: BTreeMap::new(),
+            as_labelled: BTreeMap::new(),
             labels: Vec::new(),
             site: SiteId(1),
             contribute: true,
@@ -352,16 +373,11 @@ impl Inspection {
         let (site, plan, shard) = (&self.site, base.as_ref().unwrap_or(&self.plan), id.number());
         let (mut state, mut heads, mut rows) = (plan.start(*site, shard)?, Vec::new(), 0);
         let mut run = plan.run(*site, shard, self.threads);
-        let is_taken_in = |pseudonym: &Pseudonym| {
-            let exceptions = self.exceptions.get(&id);
-            !self.left_out.contains(pseudonym)
-                || exceptions.is_some_and(|all| all.contains(pseudonym))
-        };
         for at in (0..plan.layout.slices).map(|slice| Placement { shard, slice }) {
             let patients: Vec<Frame> = self
                 .frames
                 .range(at.pseudonyms(plan.layout))
-                .filter(|(pseudonym, _)| is_taken_in(pseudonym))
+                .filter(|(pseudonym, _)| self.takes_in(id, **pseudonym))
                 .map(|(_, frame)| frame.clone())
                 .collect();
             run.attribute(patients.iter().map(|frame| frame.pseudonym));

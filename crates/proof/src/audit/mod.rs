@@ -103,9 +103,30 @@ pub struct Files {
     pub unaccounted: Vec<String>,
     /// Files that could hide records in another form than the site stores them in.
     pub on_trust: Vec<String>,
-    /// The erased patients whose purge waited, if there were any, because members serve while retraining.
+    /// What members that serve while retraining had yet to catch up with, if anything.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub unpurged_patients: Option<usize>,
+    pub backlog: Option<Backlog>,
+}
+
+/// The patients who wait for the next member of their shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Backlog {
+    /// Those who are erased, and not purged yet.
+    pub unpurged: usize,
+    /// Those who were loaded, and whom only the base has learned from.
+    pub not_yet_learned: usize,
+}
+
+impl Backlog {
+    fn explain(self) -> String {
+        format!(
+            "Its members serve while retraining. So that includes {} whose erasure is open, and {} \
+             whom no member has learned from yet. The base was retrained without the erased, and a \
+             member only with those whom the ledger still allowed it to have seen.",
+            counted(self.unpurged, "patient"),
+            counted(self.not_yet_learned, "patient")
+        )
+    }
 }
 
 /// One shard, retrained from nothing.
@@ -291,14 +312,7 @@ impl Report {
                 "Its record files hold {patients}, all filed under identifiers that are on its \
                  roster and that it has not erased, and no superseded records or other bytes."
             ));
-            checked.extend(last.files.unpurged_patients.map(|count| {
-                format!(
-                    "That includes {} whose erasure is open, and whose purge waits because members \
-                     serve while retraining. The base was retrained without them, and a member \
-                     only with those whom the ledger still allowed it to have seen.",
-                    counted(count, "patient")
-                )
-            }));
+            checked.extend(last.files.backlog.map(Backlog::explain));
             let compared_checkpoints = last.files.stray_checkpoints.is_some();
             let is_of_erasure = matches!(self.scope, Scope::Erasure(_));
             let of_certificate = is_of_erasure.then_some((

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use serde_json::Value;
 use tamsin_client::retry;
 use tamsin_client::shapes::State;
-use tamsin_testbed::{PATIENCE, complete, erase, eventually};
+use tamsin_testbed::{PATIENCE, complete, erase, eventually, load};
 
 use crate::support::{Region, fenced, tamsin};
 use crate::workers::Flaky;
@@ -44,8 +44,12 @@ async fn a_member_serves_through_an_audit_and_a_restart_until_it_is_replaced() -
         Ok(())
     })
     .await?;
+    load(region.site(1), &[region.population.held_out(9)]).await?;
     until_members_serve(&region, 2).await?;
-    tamsin(region.dir(), "audit site-1").fails(0, "includes 5 patients whose erasure is open");
+    tamsin(region.dir(), "audit site-1").fails(
+        0,
+        "includes 5 patients whose erasure is open, and 1 patient whom",
+    );
 
     region.kill("site-1");
     until_members_serve(&region, 1).await?;

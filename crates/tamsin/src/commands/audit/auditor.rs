@@ -20,7 +20,9 @@ use indicatif::ProgressBar;
 use tamsin_client::{Client, retry};
 use tamsin_learn::budget;
 use tamsin_node::SiteConfig;
-use tamsin_proof::audit::{Annex, Challenge, Files, Reading, Replay, Report, Scope, Statement};
+use tamsin_proof::audit::{
+    Annex, Backlog, Challenge, Files, Reading, Replay, Report, Scope, Statement,
+};
 use tamsin_protocol::{Digest, Layout, Pseudonym, ShardId};
 use tamsin_unlearn::{Inspection, Retrained, TrainingPlan};
 use tamsin_worker::{Custody, Launch};
@@ -32,6 +34,9 @@ use crate::target::PATIENCE;
 
 /// One reading keeps about this many records in memory, or else one shard.
 const READING_ROWS: u64 = 5_000_000;
+
+/// Beside those of its member, a shard may have the checkpoints of a run and of the one that overwrites it.
+const RUNS_ON_DISK: usize = 2;
 
 /// Which shards to retrain.
 pub enum Choice {
@@ -280,9 +285,7 @@ impl Auditor<'_> {
         let erased_stays = Inspection::erased_stays(&settings, &erased);
         let (after, inspection, survey) = (self.challenge(false).await?, inspection?, survey?);
         let left_out = before.annex.set_aside.iter().chain(&before.annex.unpurged);
-        let committed = |shard| before.extract.extract.committed(shard);
-        let inspection = inspection.without(left_out.copied());
-        let mut inspection = inspection.with_reprieves(&before.annex.reprieved, committed);
+        let mut inspection = inspection.without(left_out.copied());
         // A site wipes superseded frames before it answers a challenge. Only a frame that was
         // superseded before the answer, and is still there after it, has been kept.
         let mut kept = inspection.superseded();
@@ -311,6 +314,11 @@ impl Auditor<'_> {
             && unchanged
             && extract.slot == after.extract.extract.slot;
 
+        if !at_rest {
+            inspection = inspection
+                .with_reprieves(&before.annex.reprieved, |shard| extract.committed(shard));
+        }
+        let not_yet_learned = inspection.patients_not_yet_learned();
         let retrain = |inspection: &Inspection, shards: &[ShardId]| {
             let places = || self.places_for_erasures();
             retrain_all(
@@ -356,9 +364,9 @@ impl Auditor<'_> {
             .collect();
         let tainted = tainted?;
         let mut strays = &inspection.checkpoints - &genuine;
-        let under_retraining = inspection.turn_to_runs(&strays);
-        if sees_all && !at_rest && !under_retraining.is_empty() {
-            for head in retrain(&inspection, &under_retraining)?
+        for _ in (0..RUNS_ON_DISK).filter(|_| sees_all && !at_rest) {
+            let shards = inspection.turn_to_runs(&strays);
+            for head in retrain(&inspection, &shards)?
                 .iter()
                 .flat_map(|run| &run.heads)
             {
@@ -393,7 +401,10 @@ impl Auditor<'_> {
             stray_checkpoints,
             unaccounted: survey.unaccounted,
             on_trust: survey.on_trust,
-            unpurged_patients: (unpurged > 0).then_some(unpurged),
+            backlog: (unpurged + not_yet_learned > 0).then_some(Backlog {
+                unpurged,
+                not_yet_learned,
+            }),
         };
         let standing = if at_rest {
             Standing::AtRest
