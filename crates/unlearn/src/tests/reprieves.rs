@@ -7,7 +7,7 @@ use tamsin_protocol::ShardId;
 
 use super::rig::Setup;
 use super::stepped::Stepped;
-use super::toy::{Person, marked, pseudonym};
+use super::toy::{FURTHER_STAY, Person, marked, pseudonym};
 use crate::Inspection;
 
 const PEOPLE: Person = 60;
@@ -164,6 +164,29 @@ fn a_chart_that_is_set_aside_uses_its_reprieve_until_it_is_taken_back_or_erased(
         site.run_all_but_replays();
         assert_eq!(is_reprieved(&site, person), is_erased);
         assert_eq!(left_out(&site), Some([].into()));
+        site.audit();
+    }
+}
+
+#[test]
+fn an_erased_stay_stops_the_member_although_its_patient_has_a_reprieve() {
+    for (is_erased, restarts) in [(false, false), (true, false), (false, true), (true, true)] {
+        let (mut site, slices) = site();
+        let (person, stay) = (slices[0][0], FURTHER_STAY + slices[0][0]);
+        site.load([stay], 0);
+        site.settle();
+        site.reprieve([person].into());
+        match is_erased {
+            true => site.erase([person]),
+            false => site.set_aside([person], true),
+        }
+        site.run_all_but_replays();
+        assert!(is_reprieved(&site, person));
+        site.erase([stay]);
+        if restarts {
+            site.restart(None);
+        }
+        site.run_until(|site| site.contribution.is_some() && !is_reprieved(site, person));
         site.audit();
     }
 }
