@@ -54,7 +54,7 @@ pub use patients::Patients;
 pub use persons::LinkViolation;
 pub use reprieves::FIRST_REPRIEVES_SEED;
 pub use scenario::{FIRST_CHARTS_SEED, FIRST_KEEPERS_SEED, Scenario};
-pub use stays::FIRST_STAYS_SEED;
+pub use stays::{FIRST_STAYS_SEED, REPRIEVES_AND_STAYS_SEEDS};
 use world::World;
 
 /// How much happened, which shows that passing was not trivial.

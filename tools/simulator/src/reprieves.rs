@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 use tamsin_protocol::{Entry, Event, Layout, Millis, ModelSpec, Pseudonym, State, TrainingPlan};
 
 use crate::dice::Dice;
-use crate::{FIRST_CHARTS_SEED, Fault, Patients, Scenario};
+use crate::{
+    FIRST_CHARTS_SEED, FIRST_STAYS_SEED, Fault, Patients, REPRIEVES_AND_STAYS_SEEDS, Scenario,
+};
 
 /// The hundred million seeds from this one on let members serve while they are retrained.
 pub const FIRST_REPRIEVES_SEED: u64 = 700_000_000;
@@ -19,7 +21,13 @@ impl Scenario {
     /// An ordinary scenario, or one with charts, whose members are slow and serve while retraining.
     pub(crate) fn about_reprieves(seed: u64) -> Self {
         let mut dice = Dice::new(seed, 0);
-        let first_seed = if dice.one_in(8) { FIRST_CHARTS_SEED } else { 0 };
+        let first_seed = if REPRIEVES_AND_STAYS_SEEDS.contains(&seed) {
+            FIRST_STAYS_SEED
+        } else if dice.one_in(8) {
+            FIRST_CHARTS_SEED
+        } else {
+            0
+        };
         let mut scenario = Self::of(seed - FIRST_REPRIEVES_SEED + first_seed);
         let is_rough = !scenario.always_serving;
         let added = [
@@ -96,7 +104,8 @@ impl TimeLimits {
                 let id = request.pseudonym;
                 let is_new =
                     before.erasures().get(id).is_none() && request.accepted_ms == entry.time_ms;
-                if is_new && !set_aside.has(id) {
+                // A single stay falls under the strict rule.
+                if is_new && !id.is_stay() && !set_aside.has(id) {
                     let limit = now + allowed_ms(before, self.duration_ms);
                     self.limits.insert(id, (now, limit));
                 }

@@ -16,6 +16,8 @@ use crate::{Fault, Patients, Scenario};
 /// The hundred million seeds from this one on erase single stays.
 pub const FIRST_STAYS_SEED: u64 = 900_000_000;
 pub(crate) const STAYS_SEEDS: Range<u64> = FIRST_STAYS_SEED..1_000_000_000;
+/// These seeds also let members serve while they are retrained.
+pub const REPRIEVES_AND_STAYS_SEEDS: Range<u64> = 750_000_000..800_000_000;
 
 pub(crate) const ENCOUNTER: &str = "further";
 pub(crate) const FIRST_NUMBER: u8 = 64;
@@ -82,6 +84,6 @@ impl Scenario {
     }
 
     pub(crate) fn has_stays(&self) -> bool {
-        STAYS_SEEDS.contains(&self.seed)
+        STAYS_SEEDS.contains(&self.seed) || REPRIEVES_AND_STAYS_SEEDS.contains(&self.seed)
     }
 }

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use tamsin_simulator::{
     Counts, FIRST_CHARTS_SEED, FIRST_KEEPERS_SEED, FIRST_LEASES_SEED, FIRST_REPRIEVES_SEED,
-    FIRST_STAYS_SEED, Fault, Scenario, Violation, run, run_seeds,
+    FIRST_STAYS_SEED, Fault, REPRIEVES_AND_STAYS_SEEDS, Scenario, Violation, run, run_seeds,
 };
 
 fn run_all(seeds: Range<u64>) -> Counts {
@@ -138,6 +138,13 @@ fn members_that_serve_while_retraining_keep_every_promise() {
         counts.reprieved_members > 2_000 && counts.kept_waiting > 100 && counts.recoveries > 100,
         "{counts:?}"
     );
+}
+
+#[test]
+fn stays_that_are_erased_while_members_serve_during_retraining_keep_every_promise() {
+    let first = REPRIEVES_AND_STAYS_SEEDS.start;
+    let counts = run_all(first..first + 500);
+    assert!(counts.reprieved_members > 100, "{counts:?}");
 }
 
 #[test]
