@@ -44,7 +44,8 @@ async fn a_member_serves_through_an_audit_and_a_restart_until_it_is_replaced() -
         Ok(())
     })
     .await?;
-    load(region.site(1), &[region.population.held_out(9)]).await?;
+    let newcomer = [region.population.held_out(9)];
+    load(region.site(1), &newcomer).await?;
     until_members_serve(&region, 2).await?;
     tamsin(region.dir(), "audit site-1").fails(
         0,
@@ -62,6 +63,7 @@ async fn a_member_serves_through_an_audit_and_a_restart_until_it_is_replaced() -
     fs::remove_file(flaky.file("fault"))?;
     complete(site, &ids).await?;
     let twin = region.twin_without(patients).await?;
+    load(twin.site(1), &newcomer).await?;
     assert_eq!(twin.settle().await?, region.settle().await?);
     let path = format!("/v1/erasures/{}/certificate", ids[0]);
     let mut certificate: Value = retry(PATIENCE, || site.get(&path)).await?;
