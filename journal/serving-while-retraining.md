@@ -42,6 +42,18 @@ Ending early only keeps those leases from running out. Each reprieve has its own
 
 All of this ran on a shared 32-core machine with a load average of 80 to 200, so its times in seconds mean little.
 
+**Accuracy in a storm,** by [the benchmark](../docs/reference/bench.md#the-command-for-each-figure) with one hub: 40 hospitals, 12M records, 3,000 predictions a second and 5,000 erasures, with `mlp` in one shard at a weight of 1.
+
+| rule | seed | AUROC before | lost at the worst sample | samples | least share of the members behind any prediction | refused |
+|---|---|---|---|---|---|---|
+| strict | 1 | 96.6 | 8.72 | 11 | 0% | 0 |
+| 1 h | 1 | 96.6 | 0.11 | 2 | 100% | 0 |
+| 1 h | 2 | 94.2 | 0.00 | 5 | 100% | 0 |
+| 1 h | 3 | 94.8 | 0.21 | 4 | 100% | 0 |
+
+The samples are few, so the share of members, which covers 300,000 predictions, is the stronger evidence. Seed 1 has only two because the benchmark then began to sample at the first fence, which now comes near the end.
+Seed 2 ended 0.13 below its start, so retraining alone moves the score about as much as these losses.
+
 **A model of three core-days a hospital,** with `scripts/slow-storm.py`. The processes are real, the learner sleeps, and an hour lasts 5 s. Each hospital has 16 threads, 1,950 patients, 10 slices a shard,
 and its share of 2,000 requests a day and of a storm of 5,000, over three days. Each line is one run.
 
