@@ -1,5 +1,6 @@
 //! Two histories of the ledger that gave one number to two newcomers.
 
+use tamsin_protocol::governance::{Attachment, Change};
 use tamsin_protocol::*;
 
 use crate::script::*;
@@ -19,8 +20,18 @@ fn vouch(script: &mut Script, site: u16, excused: &[u16]) {
 
 /// Admits the hospital whose key has this seed. That is also the number of its link.
 fn admit(script: &mut Script, seed: u16) {
-    let (ticket, key) = (Ticket(key(100 + seed)), key(seed).verifying_key());
+    let ticket = invite(script, seed);
+    join(script, seed, &ticket);
+}
+
+pub fn invite(script: &mut Script, seed: u16) -> Ticket {
+    let ticket = Ticket(key(100 + seed));
     script.decide(1, ticket.invitation(None, Succession::New, [0; 32]));
+    ticket
+}
+
+pub fn join(script: &mut Script, seed: u16, ticket: &Ticket) {
+    let key = key(seed).verifying_key();
     script.hub.connect(seed.into(), key);
     script.say(seed, ToHub::Apply(ticket.application("test", &key, None)));
     assert!(script.hub.state().site_of(key.as_bytes()).is_some());
@@ -70,6 +81,18 @@ fn a_removal_that_followed_the_displaced_newcomer_stands() {
     lost.decide(1, removal(3));
     recover(&mut kept, &lost);
     assert_eq!(kept.call(3, Call::erase([PATIENT])), Some(Reply::Removed));
+}
+
+#[test]
+fn a_longer_lease_that_followed_the_displaced_newcomer_stands() {
+    let (mut lost, mut kept) = rivals();
+    lost.decide(1, (Change::Lease(60_000), Attachment::None));
+    (1..=3).for_each(|site| kept.show(lost.memory(site)));
+    let state = kept.hub.state();
+    assert_eq!(
+        (state.lease_ms(), state.longest_lease_ms()),
+        (60_000, 60_000)
+    );
 }
 
 /// Whom the holder's trail names for Riverside's request, after a recovery that does or does not

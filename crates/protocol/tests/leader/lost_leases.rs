@@ -4,6 +4,7 @@ use tamsin_protocol::governance::{Attachment, Change, LEASES_MS};
 use tamsin_protocol::*;
 
 use crate::doubts::vouch;
+use crate::histories::{invite, join};
 use crate::lease_changes::last_granted_ms;
 use crate::links::UNHELD;
 use crate::long_leases::serving;
@@ -138,4 +139,36 @@ fn one_of_two_hospitals_cannot_lengthen_the_lease_by_removing_the_other() {
     script.hello(BYSTANDER, 0, None);
     script.pass(500, &[HOLDER]);
     assert_eq!(last_granted_ms(&script), LONG_MS);
+}
+
+/// The other hospital still counts two members, and so believes that a longer lease needs it.
+#[test]
+fn one_of_two_hospitals_cannot_lengthen_the_lease_by_admitting_a_third() {
+    for has_heard_of_it in [false, true] {
+        let mut script = serving(2, SHORT_MS);
+        let ticket = invite(&mut script, 3);
+        if !has_heard_of_it {
+            script.hub.disconnect(BYSTANDER.into());
+        }
+        join(&mut script, 3, &ticket);
+        script.hello(3, 0, None);
+        if has_heard_of_it {
+            let erased_at = script.erase();
+            script.offer(HOLDER, erased_at, "after");
+            script.pass(500, &[1, 2, 3]);
+            (1..=3).for_each(|site| script.cosign(site));
+            script.pass(500, &[1, 2, 3]);
+            assert_eq!(script.stage(), Stage::Fenced);
+            script.hub.disconnect(BYSTANDER.into());
+        }
+        let (id, _) = script.propose(HOLDER, (Change::Lease(LONG_MS), Attachment::None));
+        script.approve(3, id);
+        script.pass(1_000, &[HOLDER, 3]);
+        assert_eq!(script.hub.state().lease_ms(), LONG_MS);
+        assert_eq!(last_granted_ms(&script) == LONG_MS, has_heard_of_it);
+
+        script.hello(BYSTANDER, 0, None);
+        script.pass(500, &[HOLDER, 3]);
+        assert_eq!(last_granted_ms(&script), LONG_MS);
+    }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tamsin_protocol::governance::{Attachment, Change};
 use tamsin_protocol::*;
 
+use crate::completions::recovered;
 use crate::script::*;
 
 const DURATION_MS: Millis = 100_000;
@@ -13,6 +14,11 @@ const EARLY_MS: Millis = 16_000;
 const ALL: [u16; 3] = [HOLDER, BYSTANDER, 3];
 
 fn approve(script: &mut Script, duration_ms: Millis) {
+    switch_to(script, duration_ms);
+    offer_all_again(script);
+}
+
+fn switch_to(script: &mut Script, duration_ms: Millis) {
     let mut plan = plan(0);
     plan.spec.base = Some(String::new());
     plan.spec = plan.spec.serving_while_retraining(duration_ms);
@@ -21,7 +27,6 @@ fn approve(script: &mut Script, duration_ms: Millis) {
         (Change::Train(plan.name()), Attachment::Plan(plan.clone())),
     );
     script.decide(HOLDER, (Change::Switch(plan.name()), Attachment::None));
-    offer_all_again(script);
 }
 
 /// The site's base is clean of all its erasures, and its members of those up to `applied`.
@@ -198,4 +203,42 @@ fn a_base_gets_no_more_time_than_under_the_strict_rule() {
         ms_until(&mut script, &ALL, |script| !script.is_included(HOLDER)),
         10_000
     );
+}
+
+#[test]
+fn a_follower_times_a_reprieve_itself_in_case_the_leaders_wall_clock_was_ahead() {
+    let (mut before, _) = retraining();
+    let mut follower = hub(1, 1, 3, false);
+    let (seen, lost_ms) = (before.entries.len(), 1_000);
+    follower.observe(before.now - lost_ms, &before.entries, 0);
+    // This entry has the same date but comes later, so the wall clock has been set back meanwhile.
+    before.enrol(BYSTANDER, Pseudonym([8; 16]));
+    follower.observe(before.now, &before.entries[seen..], 1);
+    let mut script = Script {
+        hub: follower,
+        said: Vec::new(),
+        ..before
+    };
+    script.unanswered.clear();
+    script.write_all();
+    ALL.into_iter().for_each(|site| script.hello(site, 0, None));
+    offer_all_again(&mut script);
+    let left_ms = ms_until(&mut script, &ALL, has_ended);
+    assert_eq!(left_ms, DURATION_MS - EARLY_MS - lost_ms);
+}
+
+#[test]
+fn a_lost_ledger_never_makes_an_erasure_claim_the_strict_rule() {
+    let mut lost = Script::new();
+    switch_to(&mut lost, DURATION_MS);
+    lost.erase();
+    switch_to(&mut lost, 0);
+    lost.pass(1_000, &[HOLDER, BYSTANDER]);
+    for (receipts, duration_ms) in [
+        (lost.receipts(BYSTANDER), Some(DURATION_MS)),
+        (lost.readable(HOLDER), None),
+    ] {
+        let status = recovered(&lost, receipts, &[HOLDER]).status(PATIENT);
+        assert_eq!(status.unwrap().serve_while_retraining_ms, duration_ms);
+    }
 }
