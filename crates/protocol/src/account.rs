@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CompletionTimes, Era, ErasureRequest, Finding, Origin, Steps};
+use crate::{CompletionTimes, Era, ErasureRequest, Finding, Millis, Origin, Steps};
 
 /// All that one [`Era`] said of the erasure of one identifier.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,6 +17,8 @@ pub struct Account {
     pub ending: Option<(CompletionTimes, Finding)>,
     /// The steps that it had taken, if it was open.
     pub steps: Steps,
+    /// See [`State::serve_while_retraining_ms`](crate::State::serve_while_retraining_ms).
+    pub serve_while_retraining_ms: Option<Millis>,
 }
 
 /// See [`Account::rank`].
@@ -36,6 +38,7 @@ impl Account {
             origin,
             ending: None,
             steps: Steps::default(),
+            serve_while_retraining_ms: None,
         }
     }
 

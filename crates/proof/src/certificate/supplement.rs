@@ -82,8 +82,8 @@ impl Certificate {
                 self.summary.fenced_at
             )),
             None => Some(
-                "The hospitals have approved serving while retraining at some time. Whether that \
-                 applied to this request was lost with the ledger."
+                "The ledger was lost, and no longer knows whether the hospitals had approved serving \
+                 while retraining at the time of this request."
                     .into(),
             ),
         };

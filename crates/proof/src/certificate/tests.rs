@@ -161,6 +161,7 @@ fn of_two_requests_that_return_in_one_entry_the_certificate_shows_the_one_that_s
         origin: None,
         ending: None,
         steps: Default::default(),
+        serve_while_retraining_ms: Some(0),
     };
     let (mut story, site) = (Story::new(), SITES[0]);
     let (requests, accounts) = (vec![account(0).request], vec![account(0), account(1)]);
@@ -190,6 +191,7 @@ fn an_assigned_erasure_that_gives_way_to_another_request_is_certified_with_its_r
         origin: None,
         ending: None,
         steps: Default::default(),
+        serve_while_retraining_ms: Some(0),
     }];
     story.write([Event::Halt { epoch: 2 }]);
     story.write([Event::Accounts { site, accounts }]);

@@ -59,6 +59,10 @@ impl Governance {
 
         self.last_switch = self.last_switch.max(other.last_switch);
         self.last_training = self.last_training.max(other.last_training);
+        let pairs = other.pairs_that_grew.iter();
+        let pairs = Vec::from_iter(pairs.map(|&site| self.number_of(site, other)));
+        self.pairs_that_grew.extend(pairs);
+        self.leases.extend(&other.leases);
         self.abandoned.extend(&other.abandoned);
         self.ids.extend(&other.ids);
     }

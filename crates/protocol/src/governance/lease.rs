@@ -16,9 +16,15 @@ impl Governance {
         self.leases.last().map(|choice| choice.of)
     }
 
-    /// The hospitals whose removal left a single member. Such a hospital may not know of its removal, and
-    /// can then recover a lost ledger by itself. So it must know of a longer lease as a member does.
-    pub(crate) fn removed_by_the_only_other(&self) -> impl Iterator<Item = SiteId> {
+    /// The hospitals that were one of two members, until a removal or an admission that the other could
+    /// make alone.
+    pub(crate) fn once_one_of_two(&self) -> impl Iterator<Item = SiteId> {
+        let outgrown = self.pairs_that_grew.iter().copied();
+        self.removed_by_the_only_other().chain(outgrown)
+    }
+
+    /// The hospitals whose removal left a single member.
+    fn removed_by_the_only_other(&self) -> impl Iterator<Item = SiteId> {
         let mut removed = BTreeSet::new();
         self.removals.iter().filter_map(move |&(site, ref among)| {
             let is_first_removal = removed.insert(site);

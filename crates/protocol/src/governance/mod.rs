@@ -106,6 +106,8 @@ pub struct Governance {
     admissions: Vec<Admission>,
     /// Each removal, with the members among whom it was made.
     removals: Vec<(SiteId, Electorate)>,
+    /// The hospitals that were one of two members when a newcomer was admitted.
+    pairs_that_grew: BTreeSet<SiteId>,
     /// The tickets of approved invitations, and who proposed each.
     tickets: BTreeMap<[u8; 32], SiteId>,
     /// Each successor, and the removed hospital whose ids it took over.
@@ -139,6 +141,7 @@ impl Governance {
             },
             admissions: Vec::new(),
             removals: Vec::new(),
+            pairs_that_grew: BTreeSet::new(),
             tickets: BTreeMap::new(),
             predecessors: BTreeMap::new(),
             last_switch: None,
@@ -215,6 +218,11 @@ impl Governance {
         Ok(())
     }
 
+    /// Whether any other training plan has served than that of the founding.
+    pub(crate) fn has_switched_models(&self) -> bool {
+        self.last_switch.is_some()
+    }
+
     fn id(&self, record: &Record) -> Digest {
         match record {
             Record::Decision(ballot) => ballot.proposal.id(&self.origin),
@@ -224,6 +232,9 @@ impl Governance {
     }
 
     fn admit(&mut self, key: VerifyingKey, admission: &Admission, predecessor: Option<SiteId>) {
+        if self.membership.present().count() == 2 {
+            self.pairs_that_grew.extend(self.membership.present());
+        }
         self.membership.keys.push(key);
         self.admissions.push(admission.clone());
         let newcomer = SiteId(self.membership.keys.len() as u16);

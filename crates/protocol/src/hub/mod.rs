@@ -51,6 +51,7 @@ pub use quota::Allowance;
 use reach::Reach;
 pub use reconfiguring::PROPOSALS_A_SITE_MAX;
 pub use recovery::Precautions;
+use reprieves::Sightings;
 pub use roster_snapshot::{RosterSnapshot, SiteRoster};
 use settings::GRACE_MS;
 pub use settings::Settings;
@@ -87,6 +88,7 @@ pub struct Hub {
     witnessed: bool,
     /// When this hub applied the ledger's last entry.
     grown_at: Millis,
+    sightings: Sightings,
     /// Whether that has ceased to count, which takes effect once no write is in flight.
     is_doubting: bool,
     precautions: Precautions,
@@ -122,6 +124,7 @@ impl Hub {
             },
             witnessed: false,
             grown_at: now,
+            sightings: Sightings::default(),
             is_doubting: false,
             precautions: Precautions::default(),
             vouched_to: 0,
@@ -312,6 +315,7 @@ impl Hub {
         for entry in entries {
             self.state.apply(entry);
             self.grown_at = now;
+            self.sightings.note(&self.state, now);
         }
         self.vacancy = entries.last().map_or(self.vacancy, Vacancy::left_by);
         if *heartbeat != Some(latest_heartbeat) || !entries.is_empty() {
@@ -506,6 +510,7 @@ impl Hub {
         if let Some(entry) = &entry {
             self.state.apply(entry);
             self.grown_at = now;
+            self.sightings.note(&self.state, now);
         }
         self.vacancy = entry.as_ref().and_then(Vacancy::left_by);
         if self.vacancy.is_some() {
@@ -527,6 +532,8 @@ impl Hub {
             let mut leader = LeaderState::new(&self.state, now, &self.settings, &self.precautions);
             let quiet_ms = self.witnessed.then_some(quiet_ms);
             leader.slots.inherit(&self.state, now, quiet_ms);
+            let (timers, sightings) = (&mut leader.slots.reprieves, self.sightings.clone());
+            timers.take_over(&self.state, now, quiet_ms.unwrap_or(0), sightings);
             self.witnessed = true;
             self.role = Role::Leading(Box::new(leader));
         }

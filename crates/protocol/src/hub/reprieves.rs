@@ -55,6 +55,33 @@ impl Timer {
     }
 }
 
+/// When this hub first had the entries with the reprieves that are running, by its own steady clock.
+/// So a hub that takes the lead knows how long they have run at least, whatever wall clocks showed.
+#[derive(Clone, Default)]
+pub(super) struct Sightings(VecDeque<(LogIndex, Millis)>);
+
+impl Sightings {
+    /// The hub has just applied entries.
+    pub(super) fn note(&mut self, state: &State, now: Millis) {
+        let Some((oldest, newest)) = state.reprieves().span() else {
+            return self.0.clear();
+        };
+        self.0.drain(..self.position(oldest));
+        if self.position(newest) == self.0.len() {
+            self.0.push_back((newest, now));
+        }
+    }
+
+    fn position(&self, log_index: LogIndex) -> usize {
+        self.0.partition_point(|&(through, _)| through < log_index)
+    }
+
+    fn age_ms(&self, log_index: LogIndex, now: Millis) -> Millis {
+        let sighting = self.0.get(self.position(log_index));
+        sighting.map_or(0, |&(_, seen_at)| now.saturating_sub(seen_at))
+    }
+}
+
 /// It lives in memory only, and each new leader makes it again from the ledger.
 #[derive(Default)]
 pub(super) struct ReprieveTimers {
@@ -65,22 +92,28 @@ pub(super) struct ReprieveTimers {
     /// The duration that was in force after the last entry.
     duration_ms: Millis,
     /// Until the first write: how late it was at least at the takeover, by the last leader's wall
-    /// clock, and when the takeover was.
-    takeover: Option<(u64, Millis)>,
+    /// clock, when the takeover was, and what this hub had seen by then.
+    takeover: Option<(u64, Millis, Sightings)>,
 }
 
 impl ReprieveTimers {
     /// This hub has just claimed the lead, after the ledger had not grown for `quiet_ms` at least.
-    pub(super) fn take_over(&mut self, state: &State, now: Millis, quiet_ms: Millis) {
+    pub(super) fn take_over(
+        &mut self,
+        state: &State,
+        now: Millis,
+        quiet_ms: Millis,
+        sightings: Sightings,
+    ) {
         let last_ms = state.time_ms(state.last_index() - 1).unwrap_or(0);
-        self.takeover = Some((last_ms.saturating_add(quiet_ms), now));
+        self.takeover = Some((last_ms.saturating_add(quiet_ms), now, sightings));
         self.duration_ms = state.reprieves().duration_ms();
     }
 
-    /// Times the reprieves from before the takeover, by whichever leader's clock ends them sooner.
+    /// Times the reprieves from before the takeover, by whichever clock ends them soonest.
     /// If this hub's clock is well behind the last leader's, neither can be trusted, and they all end.
     pub(super) fn inherit(&mut self, state: &State, now: Millis, wall_ms: u64) {
-        let Some((takeover_ms, taken_over_at)) = self.takeover.take() else {
+        let Some((takeover_ms, taken_over_at, sightings)) = self.takeover.take() else {
             return;
         };
         let ledger_ms = takeover_ms.saturating_add(now - taken_over_at);
@@ -91,6 +124,7 @@ impl ReprieveTimers {
                     true => Millis::MAX,
                     false => latest_ms - allowance.accepted_ms,
                 };
+                let waited_ms = waited_ms.max(sightings.age_ms(reprieve.log_index, now));
                 let timer = Timer::new(reprieve.log_index, now, waited_ms);
                 self.start(state, site, timer, allowance);
             }

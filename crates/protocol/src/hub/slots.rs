@@ -221,7 +221,6 @@ impl Slots {
         };
         let left_ms = state.erasures().oldest_uncleared().and_then(left_ms);
         self.inherited_due_at = left_ms.map(|left_ms| now + left_ms);
-        self.reprieves.take_over(state, now, quiet_ms.unwrap_or(0));
     }
 
     /// A holder has one lease in which to restart. After that, its erasures are fenced without it.

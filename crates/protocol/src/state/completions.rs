@@ -188,6 +188,7 @@ impl State {
                 origin: self.erasures.origin(erased),
                 ending: Some((times, outcome)),
                 steps: Steps::default(),
+                serve_while_retraining_ms: self.serve_while_retraining_ms(erased),
             }));
             subjects.extend(holders.into_iter().map(|holder| {
                 Subject::Completion(Completion {

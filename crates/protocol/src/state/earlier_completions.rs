@@ -4,7 +4,7 @@ use imbl::Vector;
 use serde::{Deserialize, Serialize};
 use tamsin_tables::{Map, tables};
 
-use crate::{CompletionTimes, Era, Finding, LogIndex, Pseudonym, SiteId, Steps};
+use crate::{CompletionTimes, Era, Finding, LogIndex, Millis, Pseudonym, SiteId, Steps};
 
 /// What the ledger keeps of an [`Account`](crate::Account) besides its request.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -14,6 +14,7 @@ pub(super) struct Returned {
     pub(super) era: Era,
     pub(super) ending: Option<(CompletionTimes, Finding)>,
     pub(super) steps: Steps,
+    pub(super) serve_while_retraining_ms: Option<Millis>,
 }
 
 /// What sites have given back of the erasures that were complete in lost entries.

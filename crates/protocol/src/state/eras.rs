@@ -123,6 +123,7 @@ impl State {
                 era: account.era,
                 ending: account.ending,
                 steps: self.steps_to_adopt(account),
+                serve_while_retraining_ms: account.serve_while_retraining_ms,
             };
             let accounts = &mut self.earlier_completions.accounts;
             accounts.insert(pseudonym, returned);
@@ -172,6 +173,7 @@ impl State {
             origin: self.erasures.origin(erased),
             ending,
             steps: self.kept_steps(erased, reporter),
+            serve_while_retraining_ms: self.serve_while_retraining_ms(erased),
         })
     }
 }

@@ -40,4 +40,6 @@ pub(super) struct LostLeases {
     pub(super) members: Vec<SiteId>,
     /// Those of them that may have forgotten a lease, even if they have written their losses off.
     pub(super) unsure: BTreeSet<SiteId>,
+    /// The hospitals that have signed a head since they were last one of two members.
+    pub(super) know_of_three: BTreeSet<SiteId>,
 }

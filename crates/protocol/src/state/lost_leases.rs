@@ -7,7 +7,7 @@
 
 use super::lease_lengths::LostLeases;
 use super::{KEEPERS_MAX, State};
-use crate::{FenceHolds, LogIndex, SiteId};
+use crate::{Departure, FenceHolds, LogIndex, SiteId};
 
 /// How many of that many `members` must have saved a longer lease before it is granted.
 pub(crate) fn lease_witnesses(members: usize) -> usize {
@@ -15,6 +15,35 @@ pub(crate) fn lease_witnesses(members: usize) -> usize {
 }
 
 impl State {
+    /// The hospitals that may still believe themselves to be one of two members. Such a hospital could
+    /// recover a lost ledger alone and without a hold, so a longer lease waits until it has saved that.
+    pub(crate) fn may_count_two_members(&self) -> impl Iterator<Item = SiteId> {
+        let sites = self.governance.once_one_of_two();
+        sites.filter(|site| !self.lost_leases.know_of_three.contains(site))
+    }
+
+    /// A site that has signed a head knows the membership as of that head.
+    pub(super) fn note_who_knows_the_members(&mut self, departures: &[Departure]) {
+        if self.has_three_hospitals() && self.may_count_two_members().next().is_some() {
+            let configured_at = self.configured_at();
+            let is_recent = |departure: &&Departure| departure.cosigned.head.size >= configured_at;
+            let signers = departures
+                .iter()
+                .filter(is_recent)
+                .map(|departure| departure.site);
+            self.lost_leases.know_of_three.extend(signers);
+        }
+    }
+
+    /// Call this after each change of the membership.
+    pub(super) fn note_if_two_remain(&mut self) {
+        if !self.has_three_hospitals() {
+            for site in self.governance.membership().present() {
+                self.lost_leases.know_of_three.remove(&site);
+            }
+        }
+    }
+
     /// Whether a member that is away may hold a longer lease than any that the ledger knows of.
     pub(crate) fn may_lack_a_lease(&self) -> bool {
         let LostLeases {
@@ -60,6 +89,7 @@ impl State {
             holds,
             members,
             unsure,
+            ..
         } = &mut self.lost_leases;
         *holds = holds.join(earlier);
         if earlier.is_unfinished() {
@@ -68,14 +98,9 @@ impl State {
     }
 
     pub(super) fn release_fences(&mut self, log_index: LogIndex) {
-        let holds = FenceHolds {
-            ended_in: self.epoch(),
-            ..self.fence_holds()
-        };
-        self.lost_leases = LostLeases {
-            holds,
-            ..LostLeases::default()
-        };
+        self.lost_leases.holds.ended_in = self.epoch();
+        self.lost_leases.members.clear();
+        self.lost_leases.unsure.clear();
         self.erasures.release_fences(log_index);
     }
 

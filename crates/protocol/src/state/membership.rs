@@ -63,6 +63,7 @@ impl State {
             }
             self.member_mut(site).removed = membership.is_removed(site);
         }
+        self.note_if_two_remain();
     }
 
     pub(super) fn add_member(&mut self, key: VerifyingKey) -> SiteId {

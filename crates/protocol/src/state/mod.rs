@@ -384,7 +384,11 @@ impl State {
                 }
             }
             Event::Publish(publication) => self.publish(log_index, publication),
-            Event::Fence { watermark, .. } => {
+            Event::Fence {
+                watermark,
+                departures,
+            } => {
+                self.note_who_knows_the_members(departures);
                 self.fenced_watermark = *watermark;
                 self.erasures.fence(log_index, *watermark);
                 self.fence_set_aside(log_index, *watermark);

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use imbl::Vector;
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::{LogIndex, Millis, Reprieve, SiteId};
@@ -37,6 +38,15 @@ impl Reprieves {
         site: SiteId,
     ) -> impl DoubleEndedIterator<Item = (Reprieve, Allowance)> {
         self.running.get(&site).into_iter().flatten().copied()
+    }
+
+    /// The log indexes of the oldest and the newest of any holder's reprieves.
+    pub(crate) fn span(&self) -> Option<(LogIndex, LogIndex)> {
+        let lists = self.running.values();
+        let ends = lists.flat_map(|list| list.front().into_iter().chain(list.back()));
+        ends.map(|(reprieve, _)| reprieve.log_index)
+            .minmax()
+            .into_option()
     }
 
     /// The duration that is in force.

@@ -28,12 +28,17 @@ impl State {
     }
 
     /// The [duration](crate::ModelSpec::serve_while_retraining_ms) under which an erasure was
-    /// accepted. It is unknown if the request came back from a lost ledger, unless this ledger has
-    /// known only the strict rule.
+    /// accepted. It is unknown if the request came back from a lost ledger without a keeper's account
+    /// of it, unless the hospitals have never had another model than a strict one of their founding.
     pub fn serve_while_retraining_ms(&self, key: impl ErasureKey) -> Option<Millis> {
         let erasure = self.erasures.get(key)?;
-        let is_known = !erasure.restored || self.reprieves.was_always_strict();
-        is_known.then(|| self.reprieves.duration_at(erasure.accepted))
+        if self.reprieves.was_always_strict() && !self.governance.has_switched_models() {
+            return Some(0);
+        }
+        match self.earlier_completions.accounts.get(key.pseudonym()) {
+            Some(account) => account.serve_while_retraining_ms,
+            None => (!erasure.restored).then(|| self.reprieves.duration_at(erasure.accepted)),
+        }
     }
 
     fn allowance_of(&self, pseudonym: Pseudonym) -> Option<Allowance> {

@@ -183,11 +183,8 @@ impl Keeping {
         let members = state.governance().membership().present();
         let mut sizes = members.map(saved_size).sorted().rev();
         let witnessed = sizes.nth(lease_witnesses(sizes.len()) - 1).unwrap_or(0);
-        let removed = state
-            .governance()
-            .removed_by_the_only_other()
-            .map(saved_size);
-        removed.fold(self.kept.size.min(witnessed), LogIndex::min)
+        let unaware = state.may_count_two_members().map(saved_size);
+        unaware.fold(self.kept.size.min(witnessed), LogIndex::min)
     }
 
     /// How far `site` has been sent the history, if it saves its pages promptly.
@@ -239,9 +236,10 @@ impl Keeping {
             } else if guards.former.is_some() {
                 // A hospital that was just removed may be needed for the former guard's quorum.
                 (saved.size < guards.named_at).then_some(Content::Head)
-            } else if let Some(changed_at) = state.lease_changed_at().filter(|_| !belongs) {
-                // A longer lease may have to wait for a removed hospital.
-                (saved.size < changed_at).then_some(Content::Head)
+            } else if state.lease_changed_at() > Some(saved.size)
+                && state.may_count_two_members().contains(&site)
+            {
+                Some(Content::Head)
             } else if keepers.is_empty() || !belongs {
                 None
             } else {
