@@ -206,6 +206,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [A third attack on links, and a second reading of the model's new allowances](third-attack-on-links.md)
 - [A third attack, on leases that overtake](third-attack-on-leases.md)
 - [An attack on leases, stops, the gate and the standby](attack-on-leases-and-standbys.md)
+- [An attack on serving while retraining, and on what a recovery assumes](attack-on-retraining-and-lost-leases.md)
 - [An attack on the keepers](attack-on-the-keepers.md)
 - [An attack on who is one person](attack-on-who-is-one-person.md)
 - [An attack on contested numbers, rival copies and eras](attack-on-contested-numbers.md)
