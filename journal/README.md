@@ -16,6 +16,8 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [Cumulative slices](cumulative-slices.md): a step draws on every slice so far, and slicing stops costing accuracy.
 - [A base that always serves](a-base-that-always-serves.md): replayed members over the subtracted base, their share, and what hubs relay.
 - [Who sets the members' weight, and where is it kept?](the-members-weight.md) The hospitals, in the model spec but outside what is trained.
+- [Which layout stays within a point of pooled training?](the-gap-to-pooled-training.md) One or two shards a hospital, of a wider network.
+- [How can one shard train on several cores, with the same bits?](several-cores-for-one-shard.md) Each thread owns some of the units.
 - [Learners in Python](python-learners.md): our own ONNX interpreter, and what a worker costs.
 - [Ray only places workers](ray.md): keeping records out of Ray, telling slow from hung, and eight machines against one.
 - [Each hospital pins its own hardware](unlike-hardware.md): one model spec for processors and GPUs, and what a GPU showed.

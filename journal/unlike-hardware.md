@@ -28,4 +28,4 @@ divide its sums by the size of the caches, which a kind does not name.
 ## On a real GPU
 
 Not yet shown. No GPU was to be had, so `tamsin learner check` has run only with pretended ones. That it passes the GRU on a real one, and catches
-kernels that are not deterministic, remains to be seen.
+kernels that are not deterministic, remains to be seen. We asked for one again when shards came to use several cores, twice within an hour, and got none.

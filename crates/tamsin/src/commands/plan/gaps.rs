@@ -1,8 +1,8 @@
 //! How far `mlp` over the base lay below the same learner on all records pooled, with no erasure
 //! under way.
 //!
-//! Each figure is in points of AUROC, and is the mean of three seeds of the example `layout_gap` in
-//! `tamsin-evaluation`. docs/slow-models.md has the commands.
+//! Each figure is in points of AUROC, and is the mean of three seeds at 40 hospitals, or of two at 4.
+//! docs/slow-models.md has the command.
 
 use serde::Serialize;
 use tamsin_synth::Sign;
@@ -14,7 +14,7 @@ pub const MLP_SETTINGS: &str = "--setting width=64 --setting shrinkage=0.015";
 type BySign = [f64; 4];
 
 /// What the pooled learner adds to the base.
-const POOLED_ADDS: BySign = [11.0, 2.2, 10.2, 8.9];
+const POOLED_ADDS: BySign = [10.9, 2.3, 10.2, 8.9];
 
 /// A layout, and for members that are shared and that stay at home, the one weight with the least
 /// worst gap, and the gaps at that weight.
@@ -29,13 +29,13 @@ struct Measured {
 #[rustfmt::skip]
 const MEASURED: &[Measured] = &[
     Measured { hospitals: 40, shard_records: 300_000, slices: 1, shared: (0.75, [0.2, 0.0, -0.1, 0.0]), at_home: (0.5, [0.5, 0.7, 1.2, 1.2]) },
-    Measured { hospitals: 4, shard_records: 300_000, slices: 1, shared: (0.5, [0.1, 0.3, -0.4, -0.4]), at_home: (0.5, [0.4, 0.7, 0.9, 0.7]) },
-    Measured { hospitals: 4, shard_records: 300_000, slices: 4, shared: (0.5, [0.3, 0.3, -0.1, -0.1]), at_home: (0.5, [0.6, 0.5, 1.5, 1.7]) },
-    Measured { hospitals: 4, shard_records: 300_000, slices: 50, shared: (1.0, [0.6, 0.0, 0.8, 1.0]), at_home: (0.25, [0.6, 0.9, 2.2, 4.7]) },
-    Measured { hospitals: 4, shard_records: 150_000, slices: 1, shared: (0.5, [0.2, 0.4, 0.4, 0.1]), at_home: (0.5, [0.5, 0.6, 2.2, 2.2]) },
-    Measured { hospitals: 4, shard_records: 75_000, slices: 1, shared: (1.0, [1.2, 0.4, 2.4, 5.7]), at_home: (0.5, [0.7, 0.7, 5.7, 7.2]) },
-    Measured { hospitals: 4, shard_records: 15_000, slices: 50, shared: (0.5, [2.0, 1.9, 10.6, 9.8]), at_home: (0.5, [3.0, 2.0, 10.9, 10.1]) },
-    Measured { hospitals: 4, shard_records: 3_000, slices: 50, shared: (0.1, [10.9, 2.1, 9.9, 9.0]), at_home: (0.1, [10.9, 2.1, 9.9, 8.7]) },
+    Measured { hospitals: 4, shard_records: 300_000, slices: 1, shared: (0.75, [0.2, 0.0, -0.2, -0.2]), at_home: (0.5, [0.3, 0.5, 0.9, 0.7]) },
+    Measured { hospitals: 4, shard_records: 300_000, slices: 4, shared: (0.5, [0.1, 0.2, -0.1, -0.1]), at_home: (0.5, [0.4, 0.5, 1.5, 1.7]) },
+    Measured { hospitals: 4, shard_records: 300_000, slices: 50, shared: (1.0, [0.5, 0.1, 0.8, 1.0]), at_home: (0.25, [0.6, 0.9, 2.2, 4.7]) },
+    Measured { hospitals: 4, shard_records: 150_000, slices: 1, shared: (0.75, [0.4, 0.2, -0.2, -0.3]), at_home: (0.5, [0.5, 0.6, 2.2, 2.2]) },
+    Measured { hospitals: 4, shard_records: 75_000, slices: 1, shared: (1.0, [1.2, 0.4, 2.4, 5.7]), at_home: (0.5, [0.7, 0.8, 5.7, 7.2]) },
+    Measured { hospitals: 4, shard_records: 15_000, slices: 50, shared: (0.5, [2.1, 1.9, 10.6, 9.8]), at_home: (0.5, [3.2, 2.0, 10.9, 10.1]) },
+    Measured { hospitals: 4, shard_records: 3_000, slices: 50, shared: (0.1, [10.8, 2.1, 10.2, 9.0]), at_home: (0.1, [10.8, 2.2, 10.2, 9.0]) },
 ];
 
 /// One measurement.
