@@ -12,7 +12,7 @@ use tamsin_protocol::hub::{Hub, LinkId, Output, Settings, Write};
 use tamsin_protocol::{Genesis, LogIndex, Millis, Query, State, ToSite, Vocabulary};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::timeout_at;
 
 use crate::answers::Question;
 use crate::changeover::Reports;
@@ -137,10 +137,14 @@ impl Driver {
             pulse.begin_step(self.leading.then_some(self.written_length));
             self.bulletin
                 .post(&self.rules, &*self.ledger, self.caught_up);
-            _ = timeout(self.rest(), inbox.recv_many(&mut batch, INPUTS_MAX)).await;
-            for input in batch.drain(..) {
-                if let Err(error) = self.handle(input).and_then(|()| self.check_origin()) {
-                    return error;
+            let (step_at, mut may_rest) = (Instant::now() + self.rest(), true);
+            while may_rest {
+                _ = timeout_at(step_at.into(), inbox.recv_many(&mut batch, INPUTS_MAX)).await;
+                may_rest = batch.iter().all(Input::can_wait_for_tick) && Instant::now() < step_at;
+                for input in batch.drain(..) {
+                    if let Err(error) = self.handle(input).and_then(|()| self.check_origin()) {
+                        return error;
+                    }
                 }
             }
         }

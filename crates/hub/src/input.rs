@@ -48,6 +48,19 @@ pub(crate) enum Input {
     Failed(Error),
 }
 
+impl Input {
+    /// Whether the rules only take note of it, so that it need not cause a step.
+    ///
+    /// A step looks at every hospital, and every hospital asks for a lease five times a second. Those
+    /// requests ride on the next write in any case.
+    pub(crate) fn can_wait_for_tick(&self) -> bool {
+        match self {
+            Self::Message(_, message, _) => matches!(**message, ToHub::Ask { .. } | ToHub::Ping),
+            other => matches!(other, Self::Arriving(_)),
+        }
+    }
+}
+
 /// Runs `look` on the driver's thread; nothing if the driver has stopped.
 pub(crate) async fn inspect<T: Send + 'static>(
     inputs: &mpsc::Sender<Input>,
