@@ -17,6 +17,7 @@ mod entry_builder;
 mod erasing;
 mod gathering;
 mod handover;
+mod head_proofs;
 mod leader;
 mod leases;
 mod limited_linking;

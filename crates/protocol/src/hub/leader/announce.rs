@@ -357,7 +357,7 @@ impl LeaderState {
             "invariant 5: what a site is told rests on the last write"
         );
         if session.told < head.head.size {
-            let proof = state.tree().consistency(session.told, head.head.size);
+            let proof = self.head_proofs.consistency(state, session.told);
             outputs.push(Output::Send(session.link, ToSite::Head { head, proof }));
             session.told = head.head.size;
         }

@@ -19,6 +19,7 @@ use ed25519_dalek::VerifyingKey;
 
 use super::entry_builder::DeferredReply;
 use super::gathering::Gathering;
+use super::head_proofs::HeadProofs;
 use super::leases::Leases;
 use super::output::{LinkId, Output};
 use super::quota::{Quotas, Welcomes};
@@ -90,6 +91,7 @@ pub(super) struct LeaderState {
     survey: Option<Survey>,
     written_at: Millis,
     head: Option<SignedHead>,
+    head_proofs: HeadProofs,
     configuration: Option<Arc<SignedConfiguration>>,
     heard_at: Millis,
     ticked_at: Millis,
@@ -131,6 +133,7 @@ impl LeaderState {
             survey: Survey::of(state, precautions),
             written_at: now,
             head: None,
+            head_proofs: HeadProofs::default(),
             configuration: None,
             heard_at: now,
             ticked_at: now,

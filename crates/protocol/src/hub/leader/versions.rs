@@ -44,7 +44,8 @@ impl LeaderState {
         if !copies.is_empty() {
             self.tell(state, outputs, site, ToSite::Keys(copies));
         }
-        let provenance = state.provenance().expect("this version was published");
+        let provenance = self.head_proofs.provenance(state);
+        let provenance = provenance.expect("this version was published");
         let message = ToSite::Version {
             version: update.version.clone(),
             provenance: Box::new(provenance),
