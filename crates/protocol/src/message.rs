@@ -61,8 +61,8 @@ pub enum ToHub {
     /// These runs of the site will never answer a prediction again, so nothing need wait for their
     /// leases. If the sender's own run is among them, this is its last message.
     Ended(Vec<u64>),
-    /// Right behind the hello, the fingerprints of the covers that the site has from earlier sessions,
-    /// with their keys. The hub need not send those.
+    /// Right behind the hello, the fingerprints of the covers and of the keys that the site has from
+    /// earlier sessions. The hub need not send those.
     Holds(Vec<Digest>),
     /// The version at this log index has arrived, so the link has room for another.
     Received(LogIndex),

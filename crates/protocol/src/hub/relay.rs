@@ -4,10 +4,8 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tamsin_transparency::Hash;
-
 use crate::model::version_name;
-use crate::sealing::{Cover, KeyringTree, SealedContribution};
+use crate::sealing::{Cover, CoverChange, Keyring, KeyringTree, SealedContribution};
 use crate::{
     Budget, Digest, Layout, LogIndex, Manifest, Presence, ShardHead, SiteId, Slot, SlotUpdate,
     VersionUpdate, encoded_bytes,
@@ -52,7 +50,7 @@ impl Offer {
         let bytes = contribution.relayed_bytes();
         let outline = Arc::new(CoverOutline {
             fingerprint: cover.fingerprint(site, keyring.root),
-            keyring: keyring.root,
+            keyring: Keyring::fingerprint(site, keyring.root),
             parts: cover.part_fingerprints(),
         });
         let are_whole =
@@ -81,7 +79,7 @@ impl Offer {
     /// How many bytes of its cover a site lacks, if that has the offer `before`.
     pub(super) fn bytes_since(&self, before: Option<&Self>) -> usize {
         let known = before.map_or(&[][..], |before| &before.sealed.outline.parts);
-        encoded_bytes(&self.sealed.cover.change_from(known))
+        encoded_bytes(&self.sealed.change_from(known))
     }
 
     /// Whether every reader but `maker` has a copy of its key.
@@ -128,10 +126,16 @@ struct Sealed {
     outline: Arc<CoverOutline>,
 }
 
+impl Sealed {
+    fn change_from(&self, known_parts: &[Digest]) -> CoverChange {
+        self.cover.change_from(&self.outline.parts, known_parts)
+    }
+}
+
 /// Enough of a cover to tell how another differs from it.
 struct CoverOutline {
     fingerprint: Digest,
-    keyring: Hash,
+    keyring: Digest,
     parts: Vec<Digest>,
 }
 
@@ -230,7 +234,7 @@ impl Relay {
         update
     }
 
-    /// For a site that begins its session with the covers whose fingerprints are `held`.
+    /// For a site that begins its session with the covers and keys whose fingerprints are `held`.
     pub(super) fn first_update(&self, held: &BTreeSet<Digest>) -> Arc<Update> {
         Arc::new(self.update(&Outline::default(), held))
     }
@@ -255,11 +259,13 @@ impl Relay {
                 slots.extend((!has_presence).then_some(SlotUpdate::Kept(presence)));
                 continue;
             }
-            if cover_before.is_none_or(|known| known.keyring != sealed.keyring.root) {
+            let keyring = sealed.outline.keyring;
+            if !held.contains(&keyring) && cover_before.is_none_or(|known| known.keyring != keyring)
+            {
                 keyrings.push((*site, Arc::clone(&sealed.keyring)));
             }
             let known_parts = cover_before.map_or(&[][..], |known| &known.parts);
-            let change = sealed.cover.change_from(known_parts);
+            let change = sealed.change_from(known_parts);
             slots.push(SlotUpdate::Changed(presence, change));
         }
         let version = VersionUpdate {

@@ -16,7 +16,7 @@ const UNDER_WAY_VERSIONS_MAX: usize = 4;
 #[derive(Default)]
 pub(super) struct SentVersions {
     last: Option<Arc<Outline>>,
-    /// Until the first is sent, the fingerprints of the covers that the site has from earlier sessions.
+    /// Until the first is sent, the fingerprints of the covers and keys that the site has already.
     held: BTreeSet<Digest>,
     /// The log index and the bytes of each that the site has yet to say it has received.
     under_way: VecDeque<(LogIndex, usize)>,

@@ -101,12 +101,13 @@ impl Cover {
         self.parts.iter().map(fingerprint).collect()
     }
 
-    /// How it differs from the cover whose [parts](Self::part_fingerprints) are `known`.
-    pub(crate) fn change_from(&self, known: &[Digest]) -> CoverChange {
+    /// How it differs from the cover whose [parts](Self::part_fingerprints) are `known`. The caller
+    /// keeps this cover's `own` fingerprints, so that it is not hashed again for every hospital.
+    pub(crate) fn change_from(&self, own: &[Digest], known: &[Digest]) -> CoverChange {
         let places: BTreeMap<&Digest, usize> = known.iter().zip(0..).collect();
         let mut stretches = Vec::new();
-        for (part, fingerprint) in self.parts.iter().zip(self.part_fingerprints()) {
-            match (places.get(&fingerprint), stretches.last_mut()) {
+        for (part, fingerprint) in self.parts.iter().zip(own) {
+            match (places.get(fingerprint), stretches.last_mut()) {
                 (Some(&at), Some(Stretch::Kept { start, count })) if at == *start + *count => {
                     *count += 1
                 }

@@ -1,13 +1,13 @@
 //! A site's sender key, wrapped once for each other hospital.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
-use tamsin_transparency::{Branch, Hash, Tree, leaf_hash};
+use tamsin_transparency::{Branch, Hash, Tree, leaf_hash, root_of};
 
 use super::WrappedKey;
-use crate::SiteId;
 use crate::encoding::encode;
+use crate::{Digest, SiteId};
 
 /// Every copy of one sender key, in order of recipient. They form a Merkle tree, so that one
 /// signature covers them all and each hospital is sent only its own.
@@ -22,14 +22,18 @@ impl Keyring {
             && (self.0.iter()).all(|(_, wrapped)| wrapped.0.len() <= WrappedKey::BYTES)
     }
 
-    /// What a contribution names it by.
-    pub fn root(&self) -> Hash {
-        self.tree().root()
+    /// What a site names the keyring of `maker` by, to say that it has its copy of that key.
+    pub fn fingerprint(maker: SiteId, root: Hash) -> Digest {
+        Digest::of("tamsin keyring 1", &[&maker.0.to_le_bytes(), &root.0])
     }
 
-    fn tree(&self) -> Tree {
-        let leaves = self.0.iter().map(|(site, wrapped)| leaf(*site, wrapped));
-        leaves.collect()
+    /// What a contribution names it by.
+    pub fn root(&self) -> Hash {
+        root_of(&Vec::from_iter(self.leaves()))
+    }
+
+    fn leaves(&self) -> impl Iterator<Item = Hash> {
+        self.0.iter().map(|(site, wrapped)| leaf(*site, wrapped))
     }
 }
 
@@ -54,17 +58,17 @@ impl KeyCopy {
 /// A keyring as a hub keeps it, ready to be handed out.
 pub(crate) struct KeyringTree {
     keyring: Arc<Keyring>,
-    tree: Tree,
+    /// Made when the first copy is needed. After a change of leader, most sites have theirs already.
+    tree: OnceLock<Tree>,
     pub(crate) root: Hash,
 }
 
 impl KeyringTree {
     pub(crate) fn new(keyring: Arc<Keyring>) -> Self {
-        let tree = keyring.tree();
         Self {
+            root: keyring.root(),
             keyring,
-            root: tree.root(),
-            tree,
+            tree: OnceLock::new(),
         }
     }
 
@@ -74,9 +78,10 @@ impl KeyringTree {
 
     pub(crate) fn copy_for(&self, recipient: SiteId) -> Option<KeyCopy> {
         let index = self.find(recipient)?;
+        let tree = self.tree.get_or_init(|| self.keyring.leaves().collect());
         Some(KeyCopy {
             wrapped: self.keyring.0[index].1.clone(),
-            branch: self.tree.branch(index as u64),
+            branch: tree.branch(index as u64),
         })
     }
 

@@ -126,8 +126,21 @@ impl Opener {
     }
 
     /// The keyring from which it has the sender key of `site`.
-    pub(crate) fn keyring(&self, site: SiteId) -> Option<Hash> {
+    fn keyring(&self, site: SiteId) -> Option<Hash> {
         Some(self.senders.get(&site)?.keyring)
+    }
+
+    /// Each hospital whose sender key it has, and the keyring that the key is from.
+    pub(crate) fn keyrings(&self) -> impl Iterator<Item = (SiteId, Hash)> {
+        let senders = self.senders.iter();
+        senders.map(|(&site, sender)| (site, sender.keyring))
+    }
+
+    pub(crate) fn with_keys_only(self) -> Self {
+        Self {
+            senders: self.senders,
+            ..Self::default()
+        }
     }
 
     /// Opens a version whose name is known to be in the ledger. `others` are the hospitals that

@@ -131,7 +131,8 @@ impl Core {
     /// Ends every lease, and lets go of all that was learned from patients.
     pub(super) fn withdraw(&mut self) {
         self.serving.withdraw(&mut self.outputs);
-        (self.exchange, self.versions) = Default::default();
+        self.exchange = Exchange::default();
+        self.versions.forget_contributions();
     }
 
     /// Passes changes to whom the site sets aside on to training.

@@ -15,7 +15,7 @@ use super::exchange::Exchange;
 use super::interface::{Output, Settings, Trouble, Verdict};
 use super::serving::Serving;
 use crate::parcels::Fetcher;
-use crate::sealing::{Covers, KeyCopy, Members, Opener, Unopened};
+use crate::sealing::{Covers, KeyCopy, Keyring, Members, Opener, Unopened};
 use crate::{
     Digest, Fetch, LogIndex, Millis, Piece, Presence, SiteId, SlotUpdate, Version, VersionUpdate,
 };
@@ -65,10 +65,22 @@ impl Versions {
 
     /// See [`ToHub::Holds`](crate::ToHub::Holds).
     pub(super) fn held(&self) -> Vec<Digest> {
-        let covers = self.covers.iter();
-        covers
-            .filter_map(|(&site, cover)| Some(cover.fingerprint(site, self.opener.keyring(site)?)))
-            .collect()
+        let mut held = Vec::new();
+        for (site, keyring) in self.opener.keyrings() {
+            let cover = self.covers.get(&site);
+            held.extend(cover.map(|cover| cover.fingerprint(site, keyring)));
+            held.push(Keyring::fingerprint(site, keyring));
+        }
+        held
+    }
+
+    /// Lets go of all that was learned from patients. The other hospitals' sender keys stay, because a
+    /// leader may already have been told that the site has them.
+    pub(super) fn forget_contributions(&mut self) {
+        *self = Self {
+            opener: std::mem::take(&mut self.opener).with_keys_only(),
+            ..Self::default()
+        };
     }
 
     /// Takes the keys of the version that follows. They may not open the last.

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tamsin_protocol::sealing::{Body, SealedContribution};
-use tamsin_protocol::{Budget, Digest, Parcel, SiteId, ToHub, ToSite};
+use tamsin_protocol::sealing::{Body, Keyring, SealedContribution};
+use tamsin_protocol::{Budget, Digest, Hello, Parcel, SiteId, ToHub, ToSite};
 
 use crate::members::{offer_parts, set_parts};
 use crate::script::*;
@@ -156,4 +156,42 @@ fn a_switch_makes_a_version_even_if_the_new_spec_trains_the_same_members() {
         _ => None,
     });
     assert_eq!(specs.last(), Some(new_spec));
+}
+
+#[test]
+fn a_site_that_names_a_key_is_sent_a_new_cover_without_that_key() {
+    let [ToHub::Keys(keyring), _] = offer(&[BYSTANDER], 0, "newer", 1) else {
+        panic!("an offer begins with its keys");
+    };
+    for (named_maker, is_key_sent) in [(HOLDER, false), (BYSTANDER, true)] {
+        let mut script = Script::new();
+        for message in offer(&[BYSTANDER], 0, "newer", 1) {
+            script.say(HOLDER, message);
+        }
+        script.said.clear();
+        script.unanswered.clear();
+        let hello = Hello {
+            recovering: false,
+            ..script.memory(BYSTANDER)
+        };
+        let link = BYSTANDER.into();
+        script.hub.disconnect(link);
+        script.hub.connect(link, key(BYSTANDER).verifying_key());
+        script.hub.receive(script.now, link, ToHub::Hello(hello));
+        let held = Keyring::fingerprint(SiteId(named_maker), keyring.root());
+        script.say(BYSTANDER, ToHub::Holds(vec![held]));
+
+        let has_heard = |is_wanted: fn(&ToSite) -> bool| {
+            let mut said = script.said.iter();
+            said.any(|(site, message)| *site == BYSTANDER && is_wanted(message))
+        };
+        assert!(has_heard(|message| matches!(
+            message,
+            ToSite::Version { .. }
+        )));
+        assert_eq!(
+            has_heard(|message| matches!(message, ToSite::Keys(_))),
+            is_key_sent
+        );
+    }
 }

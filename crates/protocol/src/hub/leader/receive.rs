@@ -97,7 +97,7 @@ impl LeaderState {
             ToHub::RosterPartReceived => std::mem::take(&mut session.roster.is_part_under_way),
             ToHub::Ended(runs) => self.end_runs(now, site, runs),
             ToHub::Holds(mut fingerprints) => {
-                fingerprints.truncate(state.members().count());
+                fingerprints.truncate(2 * state.members().count());
                 session.versions.note_held(fingerprints);
                 true
             }
