@@ -78,9 +78,12 @@ impl Leases {
 
     pub(super) fn cosign(&mut self, state: &State, incarnation: Incarnation, cosigned: SignedHead) {
         // An earlier run that never joined will never lapse either.
-        self.accounts.retain(|other, _| {
-            other.site != incarnation.site || state.incarnations().contains(other)
-        });
+        let [first, last] = [0, u64::MAX].map(|run| Incarnation { run, ..incarnation });
+        let has_not_joined =
+            |run: &Incarnation, _: &mut Account| !state.incarnations().contains(run);
+        self.accounts
+            .extract_if(first..=last, has_not_joined)
+            .for_each(drop);
         self.accounts.entry(incarnation).or_default().cosigned = Some(cosigned);
     }
 
@@ -115,17 +118,19 @@ impl Leases {
                 .cosigned
                 .filter(|signed| signed.head.watermark >= watermark)
         };
-        let &(watermark, _) = self
-            .watermarks
-            .iter()
-            .rev()
-            .find(|&&(watermark, raised_at)| {
-                self.in_ledger(state).all(|(incarnation, account)| {
-                    signed(account, watermark).is_some()
-                        || self.has_ended(incarnation)
-                        || now >= account.granted_at.min(raised_at) + state.longest_lease_ms()
-                })
-            })?;
+        if self.watermarks.is_empty() {
+            return None;
+        }
+        let has_run_out = |granted_at: Millis| now >= granted_at + state.longest_lease_ms();
+        let leased = self.in_ledger(state).filter(|&(incarnation, account)| {
+            !self.has_ended(incarnation) && !has_run_out(account.granted_at)
+        });
+        let signed_by_all = leased
+            .map(|(_, account)| account.cosigned.map_or(0, |signed| signed.head.watermark))
+            .fold(LogIndex::MAX, LogIndex::min);
+        let &(watermark, _) = self.watermarks.iter().rfind(|&&(watermark, raised_at)| {
+            watermark <= signed_by_all || has_run_out(raised_at)
+        })?;
         assert!(
             state.fenced_watermark() < watermark && watermark <= state.watermark(),
             "invariant 8: a fence only moves forward, and never past the low watermark"
