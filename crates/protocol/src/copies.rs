@@ -49,6 +49,11 @@ pub struct Reach {
 }
 
 impl Reach {
+    /// How many changes of all kinds lie before it.
+    pub(crate) fn changes(self) -> usize {
+        self.links + self.requests + self.completions
+    }
+
     pub(crate) fn covers(self, other: Self) -> bool {
         self.links >= other.links
             && self.requests >= other.requests

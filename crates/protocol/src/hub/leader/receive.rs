@@ -107,7 +107,7 @@ impl LeaderState {
                 true
             }
             ToHub::Kept(bookmark) => {
-                self.keeping.note(state, site, bookmark);
+                self.keeping.note(state, now, site, bookmark);
                 true
             }
             ToHub::Keys(_) | ToHub::Offer { .. } | ToHub::Fetch(_) if !state.belongs(site) => true,

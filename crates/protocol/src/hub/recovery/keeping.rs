@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use itertools::Itertools;
 
 use super::Precautions;
-use super::pages::Pages;
+use super::pages::{PageLength, Pages};
 use super::spares::{self, PROMPT_MS, SPARE_WAIT_MS};
 use crate::hub::settings::GRACE_MS;
 use crate::state::{KEEPERS_MAX, lease_witnesses, quorum_of};
@@ -43,6 +43,7 @@ struct Saver {
     wants_page: bool,
     /// The end of the page that it has yet to save, and since when it has had one to save.
     unsaved: Option<(Bookmark, Millis)>,
+    page_length: PageLength,
     heard_at: Millis,
     /// Since when it has been a [spare](spares) with a long page to come.
     spare_since: Option<Millis>,
@@ -101,10 +102,18 @@ impl Keeping {
     }
 
     /// `site` has saved its copies up to `bookmark`, and asks for the next page.
-    pub(in crate::hub) fn note(&mut self, state: &State, site: SiteId, bookmark: Option<Bookmark>) {
+    pub(in crate::hub) fn note(
+        &mut self,
+        state: &State,
+        now: Millis,
+        site: SiteId,
+        bookmark: Option<Bookmark>,
+    ) {
         if let Some(saver) = self.savers.get_mut(&site) {
             saver.bookmark = bookmark.filter(|bookmark| state.has_bookmark(bookmark));
-            saver.unsaved.take_if(|(end, _)| Some(*end) == bookmark);
+            if let Some((_, since)) = saver.unsaved.take_if(|(end, _)| Some(*end) == bookmark) {
+                saver.page_length.note_saved(now.saturating_sub(since));
+            }
             if saver.unsaved.is_some() {
                 // It is not sound until it has saved a page, so it gets one even without news.
                 (saver.needs_head, saver.has_dropped) = (true, false);
@@ -261,7 +270,10 @@ impl Keeping {
             }
             let start = saver.saved().reach;
             let (copies, reach) = match content {
-                Content::Copies => self.pages.after(state, start, &mut may_seal),
+                Content::Copies => {
+                    self.pages
+                        .after(state, start, &mut saver.page_length, &mut may_seal)
+                }
                 Content::Head | Content::Relief => (Vec::new(), start),
             };
             if content == Content::Copies && reach == start && start != end {
@@ -280,7 +292,20 @@ impl Keeping {
             let replaces_all = content == Content::Relief;
             messages.push((site, ToSite::Page { page, replaces_all }));
         }
+        if may_seal {
+            self.seal_ahead(state);
+        }
         messages
+    }
+
+    fn seal_ahead(&mut self, state: &State) {
+        for site in state.keepers() {
+            if let Some((end, _)) = self.savers.get(site).and_then(|saver| saver.unsaved)
+                && self.pages.seal_ahead(state, end.reach)
+            {
+                return;
+            }
+        }
     }
 }
 

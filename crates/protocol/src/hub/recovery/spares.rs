@@ -26,11 +26,10 @@ pub(super) fn may_wait(
     keepers: &[SiteId],
     sent_to: impl Fn(SiteId) -> Option<Reach>,
 ) -> bool {
-    let changes = |reach: Reach| reach.links + reach.requests + reach.completions;
-    if changes(end) < changes(saved) + LONG_PAGE_CHANGES {
+    if end.changes() < saved.changes() + LONG_PAGE_CHANGES {
         return false;
     }
-    let with_rank = |&keeper| Some((Reverse(changes(sent_to(keeper)?)), keeper));
+    let with_rank = |&keeper| Some((Reverse(sent_to(keeper)?.changes()), keeper));
     let ranked = keepers.iter().filter_map(with_rank).sorted().collect_vec();
     let first = ranked.get(..=quorum_of(keepers));
     first.is_some_and(|first| first.iter().all(|&(_, keeper)| keeper != site))
