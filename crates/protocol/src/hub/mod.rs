@@ -15,6 +15,7 @@ mod depot;
 mod election;
 mod entry_builder;
 mod erasing;
+mod fan_out;
 mod gathering;
 mod handover;
 mod head_proofs;

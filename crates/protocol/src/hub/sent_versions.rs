@@ -9,7 +9,7 @@ use crate::{Digest, LogIndex};
 
 /// A site is sent no version while this many bytes of earlier ones are on their way to it. So a
 /// narrow link skips versions, and holds up no other site.
-const UNDER_WAY_BYTES_MAX: usize = 16 << 10;
+pub(super) const UNDER_WAY_BYTES_MAX: usize = 16 << 10;
 /// Nor is it sent one while this many are on their way, however small they are.
 const UNDER_WAY_VERSIONS_MAX: usize = 4;
 

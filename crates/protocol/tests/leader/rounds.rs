@@ -200,3 +200,42 @@ fn links_that_never_take_their_version_hold_up_no_erasure_for_good() {
         }
     }
 }
+
+/// Takes the versions that were sent. Returns their sites, and their bytes in all.
+fn take_versions(script: &mut Script) -> (Vec<u16>, usize) {
+    let (mut sites, mut bytes) = (Vec::new(), 0);
+    for (site, message) in std::mem::take(&mut script.said) {
+        if matches!(message, ToSite::Version { .. }) {
+            sites.push(site);
+            bytes += encoded_bytes(&message);
+        }
+    }
+    (sites, bytes)
+}
+
+#[test]
+fn a_very_long_version_goes_to_the_sites_in_turns_and_a_site_that_does_not_answer_loses_its_turn() {
+    let sites = Vec::from_iter(1..=120);
+    let mut script = Script::founded(120);
+    script.pass(500, &sites);
+    for &site in &sites {
+        offer_parts(&mut script, site, 0, &format!("{site:4000}"), &[]);
+    }
+    script.said.clear();
+    script.write_all();
+    let (mut served, bytes) = take_versions(&mut script);
+    assert!((19 << 20..21 << 20).contains(&bytes), "{bytes}");
+
+    script.say(served[0], ToHub::Ping);
+    let (next, _) = take_versions(&mut script);
+    assert_eq!(next.len(), 1, "one answer makes room for one more site");
+    served.extend(next);
+
+    for _ in 0..18 {
+        script.pass(50, &[]);
+        let (next, bytes) = take_versions(&mut script);
+        assert!(bytes < 21 << 20, "{bytes}");
+        served.extend(next);
+    }
+    assert_eq!(served, sites);
+}

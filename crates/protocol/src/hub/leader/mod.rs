@@ -18,6 +18,7 @@ use std::sync::Arc;
 use ed25519_dalek::VerifyingKey;
 
 use super::entry_builder::DeferredReply;
+use super::fan_out::FanOut;
 use super::gathering::Gathering;
 use super::head_proofs::HeadProofs;
 use super::leases::Leases;
@@ -66,6 +67,7 @@ pub(super) struct LeaderState {
     welcomes: Welcomes,
     leases: Leases,
     pub(super) slots: Slots,
+    fan_out: FanOut,
     roster_snapshots: RosterSnapshots,
     /// What to say once the write in flight succeeds.
     deferred: Vec<(LinkId, DeferredReply)>,
@@ -117,6 +119,7 @@ impl LeaderState {
             welcomes: Welcomes::default(),
             leases: Leases::inherit(state, now),
             slots: Slots::new(state, now),
+            fan_out: FanOut::default(),
             roster_snapshots: RosterSnapshots::default(),
             deferred: Vec::new(),
             meanwhile: None,
@@ -210,6 +213,8 @@ impl LeaderState {
             self.heard_at += deaf_ms;
         }
         self.serve_keepers(state, outputs, now);
+        self.fan_out.end_overdue_turns(now);
+        self.send_versions(state, outputs);
         self.fetch_members(outputs, now);
         self.tell_ended_reprieves(state, outputs, now);
     }

@@ -114,6 +114,7 @@ impl LeaderState {
             ToHub::Received(log_index) => {
                 let versions = session.versions.note_received(log_index);
                 self.slots.pace.received(now, versions);
+                self.fan_out.note_received(site, log_index);
                 self.tell_version(state, outputs, site);
                 true
             }

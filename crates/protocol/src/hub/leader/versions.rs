@@ -25,8 +25,20 @@ impl LeaderState {
         self.slots.pace.sent(now, log_index, sites, sites * bytes);
     }
 
-    /// Sends what the site lacks of the newest version, after its copies of any new keys.
+    /// Sends `site` the newest version, now or in its [turn](crate::hub::fan_out).
     pub(super) fn tell_version(&mut self, state: &State, outputs: &mut Vec<Output>, site: SiteId) {
+        self.fan_out.enqueue(site);
+        self.send_versions(state, outputs);
+    }
+
+    pub(super) fn send_versions(&mut self, state: &State, outputs: &mut Vec<Output>) {
+        while let Some(site) = self.fan_out.next_site() {
+            self.send_version(state, outputs, site);
+        }
+    }
+
+    /// Sends what the site lacks of the newest version, after its copies of any new keys.
+    fn send_version(&mut self, state: &State, outputs: &mut Vec<Output>, site: SiteId) {
         if state.is_halted() || !state.belongs(site) {
             return;
         }
@@ -37,6 +49,8 @@ impl LeaderState {
         else {
             return;
         };
+        let log_index = update.version.log_index;
+        self.fan_out.note_sent(site, log_index, update.bytes);
         let others = update.keyrings.iter().filter(|(maker, _)| *maker != site);
         let copies: Vec<_> = others
             .map(|(maker, keyring)| (*maker, keyring.copy_for(site)))
