@@ -11,7 +11,7 @@ use crate::{LogIndex, Millis, SiteId};
 
 /// No further site is sent a version while this much is under way. It fills a gigabit line even if each
 /// site takes four round trips of 40 ms to receive its part.
-const WINDOW_BYTES: usize = 20 << 20;
+pub(super) const WINDOW_BYTES: usize = 20 << 20;
 /// A site that takes longer than this stops counting, so narrow and dead links hold up no others.
 const TURN_MS: Millis = 400;
 

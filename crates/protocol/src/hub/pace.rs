@@ -8,6 +8,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
+use super::fan_out::WINDOW_BYTES;
 use crate::{LogIndex, Millis, SiteId};
 
 /// Versions of so few bytes, to all sites together, hold up nothing while they are under way.
@@ -140,7 +141,9 @@ impl Pace {
         let busy_ms = (now - began_at) * version.sites as Millis / version.awaited() as Millis;
         let busy_ms = busy_ms.min((version.bytes / BYTES_A_MS_MIN) as Millis);
         (self.quickest_ms, self.received_at) = (Some(quickest_ms), now);
-        self.repaid_at = self.repaid_at.max(version.sent_at) + 2 * busy_ms;
+        // Other messages have passed between the turns of a long version, and waited for one window at most.
+        let rest_ms = busy_ms / version.bytes.div_ceil(WINDOW_BYTES).max(1) as Millis;
+        self.repaid_at = self.repaid_at.max(version.sent_at) + busy_ms + rest_ms;
         if version.has_refreshes {
             // Offers for erasures may have been most of that version.
             let refreshing_ms = busy_ms.min(2 * PORTION_MS);
