@@ -106,3 +106,39 @@ fn a_trail_is_given_just_the_erasures_that_its_site_took_or_holds() {
         assert!(next.items.is_empty());
     }
 }
+
+#[test]
+fn a_version_that_changes_a_hundred_hospitals_is_written_ahead_of_their_attestations() {
+    let (mut script, sites) = (Script::founded(100), Vec::from_iter(1..=100));
+    for &site in &sites {
+        script.enrol(site, PATIENT);
+    }
+    let erased_at = script.erase();
+    script.entries.clear();
+    for &site in &sites {
+        let purge = Attested {
+            pseudonyms: vec![PATIENT],
+            work: Work::Listed(Vec::new()),
+        };
+        let attestation = script.attestation(site, vec![purge]);
+        for message in offer(&sites, erased_at, "clean", 1)
+            .into_iter()
+            .chain([attestation])
+        {
+            script.hub.receive(script.now, site.into(), message);
+        }
+    }
+    script.write_all();
+    let attestations = |entry: &Entry| {
+        let events = entry.events.iter();
+        events
+            .filter(|event| matches!(event, Event::Attest { .. }))
+            .count()
+    };
+    assert_eq!(
+        Vec::from_iter(script.entries.iter().map(attestations)),
+        [0, 100]
+    );
+    sites.iter().for_each(|&site| script.cosign(site));
+    assert_eq!(script.stage(), Stage::Complete);
+}

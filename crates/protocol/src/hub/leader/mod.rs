@@ -88,6 +88,8 @@ pub(super) struct LeaderState {
     /// The [`State::common_subjects`] for which the sites have been sent receipts.
     told_subjects: Vec<Subject>,
     built_at: Millis,
+    /// Whether the last entry left the attestations and calls waiting. No two in a row do.
+    was_last_entry_brief: bool,
     /// Until the ledger says that it is over, the leader acts on nothing. It then goes on listening
     /// until enough keepers have been heard.
     survey: Option<Survey>,
@@ -133,6 +135,7 @@ impl LeaderState {
             lookups_taken: 0,
             told_subjects: Vec::new(),
             built_at: now,
+            was_last_entry_brief: false,
             survey: Survey::of(state, precautions),
             written_at: now,
             head: None,

@@ -67,7 +67,8 @@ impl LeaderState {
         }
         let mut entry = EntryBuilder::new(state, self.receipt_key, now, wall_ms);
         let trusted = self.is_trusted(state);
-        let mut has_queue = false;
+        let was_brief = self.was_last_entry_brief;
+        let (mut has_queue, mut is_brief) = (false, false);
         // Nobody is heard before all have shown what they know: one of them may have been removed.
         if !state.is_surveying() {
             if self.evidence.may_resume(state, now) {
@@ -103,7 +104,10 @@ impl LeaderState {
                 .events
                 .extend(self.leases.settle(state, now, kept_size));
             entry.take_share(|| self.slots.next_publishing());
-            entry.take_share(|| self.slots.next_attestation());
+            is_brief = !was_brief && entry.events.iter().any(is_wide_version);
+            if !is_brief {
+                entry.take_share(|| self.slots.next_attestation());
+            }
             entry.resolve_persons(&mut self.slots.held_back);
             self.add_applications(&mut entry);
         }
@@ -123,7 +127,10 @@ impl LeaderState {
         if has_only_queries && self.is_touching() {
             return None;
         }
-        self.add_calls(&mut entry);
+        self.was_last_entry_brief = is_brief;
+        if !is_brief {
+            self.add_calls(&mut entry);
+        }
         self.add_lookups(&mut entry);
         if must_begin_setting_aside(&entry, trusted) {
             entry.events.insert(0, Event::BeginSettingAside);
@@ -327,6 +334,13 @@ impl LeaderState {
         }
         entry.events.extend(expired.into_iter().map(Event::Lapse));
     }
+}
+
+/// Whether `event` publishes a version that will keep the leader's line busy for long. Its entry takes
+/// no attestations or calls, so that it starts sooner. They are written while it is under way.
+fn is_wide_version(event: &Event) -> bool {
+    const CHANGED_SLOTS_MIN: usize = 100;
+    matches!(event, Event::Publish(version) if version.changes.len() >= CHANGED_SLOTS_MIN)
 }
 
 /// Whether `entry` is the first that may cause a draft, or finds one that an earlier release left.
