@@ -14,6 +14,9 @@ use crate::{Error, locked};
 
 pub(super) const PART_BYTES: usize = 64 << 10;
 const PARTS_IN_FLIGHT_MAX: usize = 4;
+/// The limit rises to this many, by one for each part that is stored within `PART_VERY_QUICK`.
+const WIDE_PARTS_IN_FLIGHT_MAX: usize = 16;
+const PART_VERY_QUICK: Duration = Duration::from_millis(70);
 /// Old entries for another hub are not urgent, and the link of etcd's leader carries each part to
 /// every member. So they leave room on it.
 const OLD_PARTS_IN_FLIGHT_MAX: usize = 2;
@@ -34,11 +37,15 @@ impl Pace {
     /// Learns from a write with parts that began at `began_at`.
     pub fn measure(&self, began_at: Instant, now: Instant) {
         let quick_writes = PART_QUICK.div_duration_f64(now - began_at) as usize;
+        let before = self.parts_at_once(now);
         let parts = match quick_writes {
             0 => 1,
-            _ => quick_writes.max(self.parts_at_once(now) + 1),
+            _ => quick_writes.max(before + 1),
         };
-        *locked(&self.0) = Some((parts.min(PARTS_IN_FLIGHT_MAX), now));
+        let is_very_quick = now - began_at <= PART_VERY_QUICK;
+        let limit = (before + usize::from(is_very_quick))
+            .clamp(PARTS_IN_FLIGHT_MAX, WIDE_PARTS_IN_FLIGHT_MAX);
+        *locked(&self.0) = Some((parts.min(limit), now));
     }
 }
 
@@ -57,8 +64,8 @@ pub(super) async fn put_all(client: &Guarded, parts: Vec<Op>) -> Result<(), Erro
     Ok(())
 }
 
-/// Stores the first parts of a new entry. Returns the last ones, as many as may be in flight at once,
-/// which save a round trip by going with the swap of the head.
+/// Stores the first parts of a new entry. Returns the last few, which save a round trip by
+/// going with the swap of the head.
 ///
 /// Each part goes in a copy of `touch`, which changes the heartbeat. So a leader is not taken for dead
 /// as long as its entry is getting through, however slowly.
@@ -71,7 +78,7 @@ pub(super) async fn put_first(
     let (mut parts, mut puts) = (parts.into_iter(), JoinSet::new());
     loop {
         let at_once = pace.parts_at_once(Instant::now());
-        if parts.len() > at_once
+        if parts.len() > at_once.min(PARTS_IN_FLIGHT_MAX)
             && puts.len() < at_once
             && let Some(part) = parts.next()
         {
@@ -106,10 +113,20 @@ mod tests {
     use super::*;
 
     #[test]
+    fn more_than_four_parts_go_at_once_only_on_a_wide_link() {
+        let (pace, start) = (Pace::default(), Instant::now());
+        for (took_ms, parts) in [(100, 4), (45, 16), (200, 16), (251, 1)] {
+            let now = start + Duration::from_millis(took_ms);
+            (0..20).for_each(|_| pace.measure(start, now));
+            assert_eq!(pace.parts_at_once(now), parts, "after {took_ms} ms");
+        }
+    }
+
+    #[test]
     fn several_parts_go_at_once_only_just_after_a_quick_one() {
         let (pace, start) = (Pace::default(), Instant::now());
         assert_eq!(pace.parts_at_once(start), 1);
-        for (took_ms, parts) in [(200, 2), (300, 1), (60, 4), (0, 4), (251, 1), (60, 4)] {
+        for (took_ms, parts) in [(200, 2), (300, 1), (60, 4), (0, 5), (251, 1), (60, 4)] {
             let now = start + Duration::from_millis(took_ms);
             pace.measure(start, now);
             assert_eq!(pace.parts_at_once(now), parts, "after {took_ms} ms");
