@@ -112,9 +112,18 @@ impl<'a> EntryBuilder<'a> {
     }
 
     /// Takes events from `next` until they fill one share of the entry.
-    pub(super) fn take_share(&mut self, mut next: impl FnMut() -> Option<Event>) {
+    pub(super) fn take_share(&mut self, next: impl FnMut() -> Option<Event>) {
+        self.take_up_to(SHARE_BYTES, next);
+    }
+
+    /// Takes events from `next` until they have `limit_bytes` or more.
+    pub(super) fn take_up_to(
+        &mut self,
+        limit_bytes: usize,
+        mut next: impl FnMut() -> Option<Event>,
+    ) {
         let mut bytes = 0;
-        while bytes < SHARE_BYTES
+        while bytes < limit_bytes
             && let Some(event) = next()
         {
             bytes += encoded_bytes(&event);

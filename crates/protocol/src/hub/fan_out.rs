@@ -39,6 +39,10 @@ impl FanOut {
         }
     }
 
+    pub(super) fn has_queue(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
     /// The site whose turn it is, if the line has room.
     pub(super) fn next_site(&mut self) -> Option<SiteId> {
         let site = self.queue.pop_front_if(|_| self.bytes < WINDOW_BYTES)?;

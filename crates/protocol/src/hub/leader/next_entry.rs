@@ -30,6 +30,10 @@ const STATUSES_MAX: usize = 8_192;
 /// that would then do the same.
 const WELCOME_PATIENTS_MAX: usize = crate::hub::roster_transfer::PART_PATIENTS;
 
+/// No site gets its turn for a version while an entry is being applied. This much of attestations takes
+/// under 100 ms, for which the turns that are under way keep the line busy.
+const ATTESTED_BETWEEN_TURNS_BYTES: usize = 240 << 10;
+
 impl LeaderState {
     /// The events of the next write, which may be none, or nothing if no write is due.
     pub(in crate::hub) fn next_events(
@@ -106,7 +110,11 @@ impl LeaderState {
             entry.take_share(|| self.slots.next_publishing());
             is_brief = !was_brief && entry.events.iter().any(is_wide_version);
             if !is_brief {
-                entry.take_share(|| self.slots.next_attestation());
+                let limit_bytes = match self.fan_out.has_queue() {
+                    true => ATTESTED_BETWEEN_TURNS_BYTES,
+                    false => SHARE_BYTES,
+                };
+                entry.take_up_to(limit_bytes, || self.slots.next_attestation());
             }
             entry.resolve_persons(&mut self.slots.held_back);
             self.add_applications(&mut entry);
