@@ -2,7 +2,7 @@
 
 use ed25519_dalek::VerifyingKey;
 use tamsin_protocol::hub::{Hub, LinkId};
-use tamsin_protocol::{CallId, Entry, LogIndex, Reply, ToHub, ToSite};
+use tamsin_protocol::{Call, CallId, Entry, LogIndex, Query, Reply, ToHub, ToSite};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
 use crate::Error;
@@ -52,10 +52,13 @@ impl Input {
     /// Whether the rules only take note of it, so that it need not cause a step.
     ///
     /// A step looks at every hospital, and every hospital asks for a lease five times a second. Those
-    /// requests ride on the next write in any case.
+    /// requests ride on the next write in any case. Nobody waits for its routine question about runs.
     pub(crate) fn can_wait_for_tick(&self) -> bool {
         match self {
-            Self::Message(_, message, _) => matches!(**message, ToHub::Ask { .. } | ToHub::Ping),
+            Self::Message(_, message, _) => matches!(
+                **message,
+                ToHub::Ask { .. } | ToHub::Ping | ToHub::Call(_, Call::Query(Query::Runs))
+            ),
             other => matches!(other, Self::Arriving(_)),
         }
     }
