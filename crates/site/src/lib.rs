@@ -4,6 +4,7 @@
 //! saves requests, the [`Engine`] keeps records and trains, and `serving` holds the model. A
 //! prediction touches only the last of these, and takes no lock.
 
+mod accepting;
 mod arriving;
 mod audit;
 mod candidate;
@@ -107,6 +108,8 @@ pub struct Site {
     layout_trouble: Arc<ArcSwapOption<String>>,
     /// The number of the hub that last said that it leads.
     last_leader: Arc<AtomicU8>,
+    /// When a long list of erasures last failed.
+    long_list_failed_at: Arc<ArcSwapOption<std::time::Instant>>,
     loads: Arc<audit::LoadGate>,
     /// Lets one load of whole stays at a time look for other copies and write.
     whole_stays_turn: Arc<tokio::sync::Mutex<()>>,
@@ -169,6 +172,7 @@ impl Site {
             process_file: process_file.ok().map(Arc::new),
             layout_trouble: Arc::default(),
             last_leader: Arc::default(),
+            long_list_failed_at: Arc::default(),
             loads: Arc::default(),
             whole_stays_turn: Arc::default(),
             rows_arriving: Arc::default(),
@@ -224,23 +228,7 @@ impl Site {
         wait: Option<(Stage, Duration)>,
     ) -> Result<Vec<ErasureStatus>, Error> {
         let pseudonyms: Vec<Pseudonym> = orders.iter().map(|order| order.pseudonym).collect();
-        let mut accepted = Vec::with_capacity(orders.len());
-        loop {
-            let rest = &orders[accepted.len()..];
-            let some = persons::batches(rest, CALL_PATIENTS_MAX, persons::weight)[0];
-            let reply = self.call(ClientRequest::Erase(some.to_vec())).await?;
-            let ordered = &pseudonyms[accepted.len()..][..some.len()];
-            if let Reply::Accepted(list) = &reply
-                && let Some(statuses) = list.of_accepted(ordered)
-            {
-                accepted.extend(statuses);
-            } else {
-                return Err(reply.into());
-            }
-            if accepted.len() == orders.len() {
-                break;
-            }
-        }
+        let accepted = self.accept_orders(&orders).await?;
         let Some((stage, limit)) =
             wait.filter(|(stage, _)| accepted.iter().any(|status| status.stage < *stage))
         else {
