@@ -7,7 +7,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use tamsin_client::shapes::{IDS_MAX, LinkReply, Systems as KnownSystems};
+use futures_util::{StreamExt, stream};
+use tamsin_client::shapes::{LinkReply, Systems as KnownSystems};
 use tamsin_client::{Client, Error, retry};
 use tamsin_protocol::PERSON_IDENTIFIERS_MAX;
 use tamsin_protocol::systems::Meaning;
@@ -17,8 +18,11 @@ use tamsin_site::Checker;
 use crate::exit::Exit;
 use crate::target::PATIENCE;
 
-/// However many ids each has, this many people fit in one request.
-const REQUEST_PERSONS: usize = IDS_MAX / PERSON_IDENTIFIERS_MAX;
+/// A request has people with about this many pairs of ids in all. The leader's work grows with those.
+const REQUEST_PAIRS: usize = 5_000;
+/// A request spends much of its time waiting for disks and networks, so this many are under way. With
+/// six, other hospitals' erasures took over two seconds meanwhile.
+const REQUESTS_AT_ONCE: usize = 3;
 
 /// An id as a file has it.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -143,12 +147,18 @@ impl Links {
     /// reply counts its `withdrawn` rows through all the batches.
     pub async fn send(&self, site: &Client, restore: bool) -> Result<LinkReply> {
         let mut total = LinkReply::default();
-        for batch in self.batches() {
+        let send_batch = async |batch: Range<usize>| {
             let rows = &self.rows[batch.clone()];
             let reply = match restore {
                 true => retry(PATIENCE, || site.restore_links(rows)).await,
                 false => retry(PATIENCE, || site.link(rows)).await,
             };
+            (batch, reply)
+        };
+        let mut replies = stream::iter(self.batches())
+            .map(send_batch)
+            .buffered(REQUESTS_AT_ONCE);
+        while let Some((batch, reply)) = replies.next().await {
             let reply = reply.map_err(|error| self.blame(&batch, error))?;
             total.erasures.extend(reply.erasures);
             total.drafts.extend(reply.drafts);
@@ -209,9 +219,16 @@ impl Links {
         text
     }
 
-    fn batches(&self) -> impl Iterator<Item = Range<usize>> {
-        let starts = (0..self.len()).step_by(REQUEST_PERSONS);
-        starts.map(|start| start..self.len().min(start + REQUEST_PERSONS))
+    fn batches(&self) -> Vec<Range<usize>> {
+        let (mut batches, mut start, mut pairs) = (Vec::new(), 0, 0);
+        for (ids, end) in self.rows.iter().zip(1..) {
+            pairs += ids.len() * (ids.len() - 1) / 2;
+            if pairs >= REQUEST_PAIRS || end == self.len() {
+                batches.push(start..end);
+                (start, pairs) = (end, 0);
+            }
+        }
+        batches
     }
 
     /// The person in a `row` of `batch`, which the site counts from 1.
@@ -232,7 +249,7 @@ pub fn blame(error: Error, place_of: impl Fn(u64) -> Option<String>) -> anyhow::
     {
         let rule = problem.detail.trim_start_matches(&format!("row {row}: "));
         return anyhow::anyhow!(
-            "{place}: {rule}; earlier lines may have taken effect, and it is safe to run again"
+            "{place}: {rule}; other lines may have taken effect, and it is safe to run again"
         );
     }
     anyhow::Error::from(error).context("not all links were sent; it is safe to run again")
