@@ -9,12 +9,12 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::body::Bytes;
 use tamsin_client::shapes::Timestamp;
 use tamsin_office::{Office, Undeposited, Unread};
-use tamsin_protocol::sealing::{open_batches, seal_batch};
+use tamsin_protocol::sealing::{PieceSize, open_batches, seal_batch};
 use tamsin_protocol::trail::{DamagedDeposit, Deposit, Deposited};
 use tamsin_protocol::{Answer, LogIndex, Query};
 use tamsin_site::{Error, Site};
@@ -29,12 +29,17 @@ const PATIENCE: Duration = Duration::from_secs(3);
 /// How long a reply waits for the ledger to give it back.
 const FETCH_PATIENCE: Duration = Duration::from_secs(10);
 
+/// Pieces are large for as long as full ones are taken this quickly.
+const QUICK_PIECE: Duration = Duration::from_millis(1_500);
+
 /// What the ledger has of the trail, and what it lacks.
 #[derive(Clone)]
 struct Standing {
     deposited: Deposited,
     /// The rest of a batch. Beginning it again after each refusal could spend the quota for ever.
     unsent: VecDeque<Deposit>,
+    /// How the next batch will be cut.
+    piece_size: PieceSize,
     /// What the ledger lacks besides.
     undeposited: Undeposited,
     /// The deposits that the trail may lack, because the ledger could not read them.
@@ -222,6 +227,7 @@ impl Deposits {
         Ok(Standing {
             deposited,
             unsent: VecDeque::new(),
+            piece_size: PieceSize::Small,
             undeposited,
             damaged,
         })
@@ -242,8 +248,14 @@ impl Deposits {
         loop {
             while let Some(next) = standing.unsent.front().cloned() {
                 let after = standing.deposited;
+                let (sent_at, bytes) = (Instant::now(), next.piece.len());
                 standing.deposited = self.site.deposit(Deposit { after, ..next }).await?;
                 standing.unsent.pop_front();
+                if sent_at.elapsed() > QUICK_PIECE {
+                    standing.piece_size = PieceSize::Small;
+                } else if bytes >= PieceSize::Small.content_bytes() {
+                    standing.piece_size = PieceSize::Large;
+                }
             }
             if is_last {
                 return Ok(());
@@ -253,7 +265,13 @@ impl Deposits {
                 return Ok(());
             };
             let secret = &self.site.config().secret;
-            let mut pieces = seal_batch(secret, &batch.bytes, batch.has_requests).into_iter();
+            let mut pieces = seal_batch(
+                secret,
+                &batch.bytes,
+                batch.has_requests,
+                standing.piece_size,
+            )
+            .into_iter();
             while let Some(piece) = pieces.next() {
                 let prefix = if pieces.len() == 0 {
                     batch.prefix

@@ -11,14 +11,33 @@ use crate::trail::Deposit;
 
 /// A piece is padded to a multiple of this, so that its size does not give away a name's length.
 const PADDING_BYTES: usize = 1_024;
-/// Well below the most that a hub takes, since a piece must cross a narrow link within one request.
-const CONTENT_BYTES_MAX: usize = Deposit::BYTES_MAX / 4;
+/// Pieces of each size are numbered apart. A batch that is cut twice must not have its pieces mixed.
+const FIRST_LARGE_NUMBER: u32 = 1 << 31;
+
+/// How to cut a batch. A piece must cross the link within one request, and each takes a ledger write.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum PieceSize {
+    /// For a link that may be narrow.
+    Small,
+    /// The most that a hub takes.
+    Large,
+}
+
+impl PieceSize {
+    /// How much of a batch one piece has at most.
+    pub const fn content_bytes(self) -> usize {
+        match self {
+            Self::Small => Deposit::BYTES_MAX / 4,
+            Self::Large => Deposit::BYTES_MAX - 2 * PADDING_BYTES,
+        }
+    }
+}
 
 /// The batch's name, the piece's number in it, and its content.
 type Piece = (Digest, u32, Vec<u8>);
 
 /// Cuts a batch into pieces that each fit a [`Deposit`], and encrypts them with the site's secret.
-pub fn seal_batch(secret: &Key, batch: &[u8], has_requests: bool) -> Vec<Bytes> {
+pub fn seal_batch(secret: &Key, batch: &[u8], has_requests: bool, size: PieceSize) -> Vec<Bytes> {
     let name = name_of(batch);
     let seal = |(content, number): (&[u8], u32)| {
         let mut plain = encode(&(name, number, content));
@@ -30,7 +49,12 @@ pub fn seal_batch(secret: &Key, batch: &[u8], has_requests: bool) -> Vec<Bytes> 
         }
         Bytes::from([&salt[..], &encrypt(&key(secret, &salt), &plain)].concat())
     };
-    batch.chunks(CONTENT_BYTES_MAX).zip(0..).map(seal).collect()
+    let first_number = match size {
+        PieceSize::Small => 0,
+        PieceSize::Large => FIRST_LARGE_NUMBER,
+    };
+    let contents = batch.chunks(size.content_bytes());
+    contents.zip(first_number..).map(seal).collect()
 }
 
 /// The batches of which `pieces` has every piece, in any order and however often.
@@ -39,11 +63,12 @@ pub fn open_batches(secret: &Key, pieces: impl IntoIterator<Item = Bytes>) -> Ve
         let (salt, sealed) = piece.split_first_chunk()?;
         postcard::from_bytes::<Piece>(&decrypt(&key(secret, salt), sealed)?).ok()
     };
-    let mut batches = BTreeMap::<Digest, BTreeMap<u32, Vec<u8>>>::new();
+    let mut batches = BTreeMap::<(Digest, bool), BTreeMap<u32, Vec<u8>>>::new();
     for (name, number, content) in pieces.into_iter().filter_map(open) {
-        batches.entry(name).or_default().insert(number, content);
+        let cut = (name, number >= FIRST_LARGE_NUMBER);
+        batches.entry(cut).or_default().insert(number, content);
     }
-    let if_whole = |(name, contents): (Digest, BTreeMap<u32, Vec<u8>>)| {
+    let if_whole = |((name, _), contents): ((Digest, bool), BTreeMap<u32, Vec<u8>>)| {
         let batch = Vec::from_iter(contents.into_values().flatten());
         (name_of(&batch) == name).then_some(batch)
     };
@@ -65,7 +90,7 @@ mod tests {
     #[test]
     fn a_batch_opens_only_whole_and_only_at_its_own_site() {
         let batch = b"DSR-42".repeat(Deposit::BYTES_MAX / 2);
-        let mut pieces = seal_batch(&[1; 32], &batch, false);
+        let mut pieces = seal_batch(&[1; 32], &batch, false, PieceSize::Large);
         for piece in &pieces {
             assert!(piece.len() <= Deposit::BYTES_MAX);
             assert!(!piece.windows(6).any(|bytes| bytes == b"DSR-42"));
@@ -78,8 +103,19 @@ mod tests {
     }
 
     #[test]
+    fn a_batch_opens_although_it_was_first_begun_in_pieces_of_the_other_size() {
+        let batch = b"DSR-42".repeat(Deposit::BYTES_MAX / 2);
+        let sealed = |size| seal_batch(&[1; 32], &batch, true, size);
+        let (small, large) = (sealed(PieceSize::Small), sealed(PieceSize::Large));
+        for (whole, begun) in [(&small, &large), (&large, &small)] {
+            let pieces = whole.iter().chain(&begun[..1]).cloned();
+            assert!(open_batches(&[1; 32], pieces) == [batch.clone()]);
+        }
+    }
+
+    #[test]
     fn a_piece_hides_how_long_a_name_is() {
-        let size = |name: &[u8]| seal_batch(&[1; 32], name, true)[0].len();
+        let size = |name: &[u8]| seal_batch(&[1; 32], name, true, PieceSize::Small)[0].len();
         assert_eq!(size(b"ann"), size(b"bartholomew"));
     }
 }
