@@ -1,6 +1,7 @@
 //! The links between identifiers, as a graph whose components are persons.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
 use itertools::Itertools;
@@ -15,6 +16,9 @@ use crate::{
 
 /// A [`PatientLink`] without its ends, which are its key.
 type Details = ([Tag; 2], LinkState, [bool; 2], ListMark, Author, Position);
+
+/// The neighbours of one identifier in order, and whether each pair [joins](Pair::joins) its ends.
+type Ways = Arc<[(Pseudonym, bool)]>;
 
 /// A number, a hospital, and a chart of that hospital.
 type CarrierKey = (Pseudonym, SiteId, Pseudonym);
@@ -35,8 +39,9 @@ pub(crate) struct Links {
     cancelled: Map<(Position, [Pseudonym; 2]), [u8; 4]>,
     /// When a list was last taken back from any pair of an identifier.
     retracted_lists: Map<(Pseudonym, [u8; 4]), Position>,
-    /// Those not withdrawn, once from each end, and whether each [joins](Pair::joins) its ends.
-    neighbours: Map<[Pseudonym; 2], bool, { 1 << 20 }>,
+    /// The pairs that are not withdrawn, once from each end. Each identifier has one row, so that the
+    /// database's filters can tell without a search that a new or unknown identifier has none.
+    neighbours: Map<Pseudonym, Ways, { 1 << 19 }>,
     /// What each number is to the charts that have ever had it.
     carriers: Map<CarrierKey, Relation>,
     /// Each chart with each number that it has ever had, and with itself.
@@ -110,15 +115,21 @@ impl Links {
         for (number, &word) in (0..).zip(words) {
             self.words.insert((ends, number), details(word));
         }
-        for way in [ends, [ends[1], ends[0]]] {
-            match link.holds() {
-                true => self
-                    .neighbours
-                    .insert(way, !link.is_suggestion() || pair.joins()),
-                false => self.neighbours.remove(way),
+        let joins = link.holds().then(|| !link.is_suggestion() || pair.joins());
+        self.set_ways(ends, joins);
+        self.changes.push((log_index, ends));
+    }
+
+    /// Notes at both ends whether a pair `joins` them, or else that it does not hold.
+    fn set_ways(&mut self, [one, other]: [Pseudonym; 2], joins: Option<bool>) {
+        for (from, to) in [(one, other), (other, one)] {
+            let others = self.ways(from).filter(|&(neighbour, _)| neighbour != to);
+            let ways = Ways::from_iter(others.merge(joins.map(|joins| (to, joins))));
+            match ways.is_empty() {
+                true => self.neighbours.remove(from),
+                false => self.neighbours.insert(from, ways),
             }
         }
-        self.changes.push((log_index, ends));
     }
 
     pub(super) fn note(
@@ -147,9 +158,8 @@ impl Links {
             self.has_charts = true;
             self.has_limited |= evidence.is_limited;
         }
-        if matches!(remark, Remark::Crossed { .. }) && self.neighbours.get(ends).is_some() {
-            self.neighbours.insert(ends, true);
-            self.neighbours.insert([ends[1], ends[0]], true);
+        if matches!(remark, Remark::Crossed { .. }) && self.neighbours(ends[0]).contains(&ends[1]) {
+            self.set_ways(ends, Some(true));
         }
         if remark.travels() {
             self.changes.push((log_index, ends));
@@ -248,9 +258,8 @@ impl Links {
         &self,
         identifiers: impl Iterator<Item = Pseudonym> + Clone,
     ) {
+        self.neighbours.read_ahead(identifiers.clone());
         let least_keys = identifiers.map(|identifier| [identifier, Pseudonym::default()]);
-        self.neighbours
-            .read_groups_ahead(least_keys.clone(), |[from, _]| from);
         self.numbers
             .read_groups_ahead(least_keys, |[chart, _]| chart);
     }
@@ -274,9 +283,8 @@ impl Links {
 
     /// Each neighbour, and whether its pair [joins](Pair::joins) the two.
     fn ways(&self, of: Pseudonym) -> impl Iterator<Item = (Pseudonym, bool)> {
-        let first = [of, Pseudonym::default()];
-        let ways = self.neighbours.group(first, |[from, _]| from);
-        ways.map(|([_, to], joins)| (to, joins))
+        let row = self.neighbours.get(of).into_iter();
+        row.flat_map(|ways| (0..ways.len()).map(move |place| ways[place]))
     }
 
     /// The pairs that changed at `log_index` or after it. One that changed twice comes twice.
