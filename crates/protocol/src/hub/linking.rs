@@ -31,8 +31,12 @@ impl Attempt<'_> {
     fn say_anew(&mut self, link: PatientLink) {
         let pair = self.graph.pair(link.ends);
         let remarks = pair.remarks_for(&link, self.is_in_doubt, self.started_at);
-        self.note_all(link.ends, remarks);
-        self.say(link);
+        if remarks.is_empty() {
+            self.say_after(&pair, link);
+        } else {
+            self.note_all(link.ends, remarks);
+            self.say(link);
+        }
     }
 
     /// The same for a word that makes a link.
@@ -60,9 +64,13 @@ impl Attempt<'_> {
 
     /// Adds a word to its pair. Returns whether that was news.
     pub(super) fn say(&mut self, link: PatientLink) -> bool {
-        let before = self.graph.pair(link.ends);
+        self.say_after(&self.graph.pair(link.ends), link)
+    }
+
+    /// The same, where the pair has been looked up already.
+    fn say_after(&mut self, before: &Pair, link: PatientLink) -> bool {
         let after = before.with(link);
-        let is_news = after != before;
+        let is_news = after != *before;
         if is_news {
             self.graph.set(link.ends, after);
             self.changed.push(link);
@@ -91,6 +99,7 @@ impl<'a> EntryBuilder<'a> {
         | LinkAction::AddForErasure(lists)
         | LinkAction::Restore(lists)
         | LinkAction::Withdraw(lists) = &change.action
+            && self.state.erasures().has_unresolved()
         {
             self.state.read_lists_ahead(lists);
             let undecided = lists
@@ -126,9 +135,10 @@ impl<'a> EntryBuilder<'a> {
             .sorted()
             .dedup_by(|a, b| a.pseudonym == b.pseudonym)
             .collect_vec();
+        let is_late = sorted.iter().any(|end| self.is_erased(end.pseudonym));
         let list = ListMark {
             hash: ListMark::hash_of(sorted.iter().map(|end| end.pseudonym)),
-            late: sorted.iter().any(|end| self.is_erased(end.pseudonym)),
+            late: is_late,
         };
         let pairs = sorted.into_iter().tuple_combinations();
         pairs
@@ -136,7 +146,7 @@ impl<'a> EntryBuilder<'a> {
                 ends: ends(one.pseudonym, other.pseudonym),
                 systems: [one.system, other.system],
                 state: LinkState::Made,
-                late: self.is_erased(one.pseudonym) || self.is_erased(other.pseudonym),
+                late: is_late && (self.is_erased(one.pseudonym) || self.is_erased(other.pseudonym)),
                 seconded: false,
                 list,
                 author,
@@ -183,7 +193,7 @@ impl<'a> EntryBuilder<'a> {
                 if takes_spare_room {
                     link.list.hash = ListMark::hash_of(link.ends.into_iter());
                 }
-                let is_spent = link.ends.iter().all(|&end| self.is_erased(end));
+                let is_spent = link.late && link.ends.iter().all(|&end| self.is_erased(end));
                 match pair.list_of(&link) {
                     _ if is_spent && pair.summary().is_some_and(|known| known.holds()) => {}
                     None if has_centre && takes_spare_room => continue,

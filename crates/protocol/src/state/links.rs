@@ -354,8 +354,8 @@ impl Carrier {
 #[derive(Clone)]
 pub(crate) struct Graph<'a> {
     written: &'a Links,
-    /// The summaries of `pairs`, once from each end.
-    unwritten: OrdMap<[Pseudonym; 2], PatientLink>,
+    /// Each of `pairs` that has a word, once from each end. If it holds, this says whether it joins them.
+    unwritten: OrdMap<[Pseudonym; 2], Option<bool>>,
     pairs: OrdMap<[Pseudonym; 2], Pair>,
     /// What `pairs` add to the indexes of the same names in [`Links`].
     carriers: OrdMap<CarrierKey, Relation>,
@@ -364,7 +364,7 @@ pub(crate) struct Graph<'a> {
 
 impl Graph<'_> {
     pub(crate) fn get(&self, ends: [Pseudonym; 2]) -> Option<PatientLink> {
-        let unwritten = self.unwritten.get(&ends).copied();
+        let unwritten = self.pairs.get(&ends).and_then(Pair::summary);
         unwritten.or_else(|| self.written.get(ends))
     }
 
@@ -376,8 +376,9 @@ impl Graph<'_> {
     pub(crate) fn set(&mut self, [one, other]: [Pseudonym; 2], pair: Pair) {
         // A recovery brings back a pair's remarks ahead of its words.
         if let Some(link) = pair.summary() {
-            self.unwritten.insert([one, other], link);
-            self.unwritten.insert([other, one], link);
+            let joins = link.holds().then(|| !link.is_suggestion() || pair.joins());
+            self.unwritten.insert([one, other], joins);
+            self.unwritten.insert([other, one], joins);
         }
         for evidence in pair.evidence() {
             let Carrier { chart, number, .. } = Carrier::new([one, other], evidence);
@@ -455,9 +456,7 @@ impl Graph<'_> {
         // Nearly every entry has no links of its own, and even an empty range is slow to make.
         let unwritten = (!self.unwritten.is_empty()).then(|| self.unwritten.range(ways));
         let unwritten = unwritten.into_iter().flatten();
-        let unwritten = unwritten.filter(|(_, link)| link.holds());
-        let joins = |link: &PatientLink| !link.is_suggestion() || self.pairs[&link.ends].joins();
-        written.chain(unwritten.map(move |(&[_, to], link)| (to, joins(link))))
+        written.chain(unwritten.filter_map(|(&[_, to], &joins)| Some((to, joins?))))
     }
 
     /// Whether no link joins `pseudonym` to any other identifier, so that a search would find nobody.

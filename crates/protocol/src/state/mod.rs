@@ -535,13 +535,20 @@ impl State {
         })
     }
 
+    /// Only such a pair can be in a draft, or change what an erasure reaches.
+    pub(crate) fn has_erased_end(&self, ends: [Pseudonym; 2]) -> bool {
+        ends.iter().any(|&end| self.erasures.locate(end).is_some())
+    }
+
     fn link(&mut self, log_index: LogIndex, links: &[PatientLink]) {
         let mut overtaken = Vec::new();
         for &link in links {
             let before = self.links.pair(link.ends);
             let after = before.with(link);
-            overtaken.extend(self.overtaken(link.ends, &before, &after));
-            self.refile_drafts(&before, &after);
+            if self.has_erased_end(link.ends) {
+                overtaken.extend(self.overtaken(link.ends, &before, &after));
+                self.refile_drafts(&before, &after);
+            }
             self.links.set(log_index, &after);
             self.note_retraction(link);
             self.reconsider(&link.ends);

@@ -373,8 +373,11 @@ fn statuses(state: &State, pseudonyms: &[Pseudonym]) -> Vec<ErasureStatus> {
 
 /// What `site` should keep of the links that it has named, and what it is told of them.
 fn conclude_linking(state: &State, site: SiteId, reply: LinkReply) -> (Vec<Subject>, Linked) {
-    let named = reply.links.iter();
-    let named = named.unique_by(|link| (link.ends, link.list.hash));
+    let mut of_the_erased = reply.links.clone();
+    of_the_erased.retain(|link| state.has_erased_end(link.ends));
+    let named = of_the_erased
+        .iter()
+        .unique_by(|link| (link.ends, link.list.hash));
     let links = named.filter_map(|link| {
         let pair = state.links().pair(link.ends);
         pair.list_of(link)
@@ -404,7 +407,7 @@ fn conclude_linking(state: &State, site: SiteId, reply: LinkReply) -> (Vec<Subje
         withdrawn: reply.withdrawn,
         still_linked: reply.still_linked,
     };
-    let ends = reply.links.iter().flat_map(|link| link.ends);
+    let ends = of_the_erased.iter().flat_map(|link| link.ends);
     let mut subjects = state.subjects_for(ends.filter(|&end| state.erasures().get(end).is_some()));
     let pairs = reply
         .links

@@ -84,7 +84,7 @@ impl Erasures {
             .all(|index| index < self.assigned && !self.persons.unresolved().contains(&index))
     }
 
-    pub(in crate::state) fn has_unresolved(&self) -> bool {
+    pub(crate) fn has_unresolved(&self) -> bool {
         !self.persons.unresolved().is_empty()
     }
 
