@@ -92,6 +92,7 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [Quotas, and nothing too large](quotas-and-sizes.md): what one hospital may write.
 - [How can a quota bound a hostile hospital, and never an honest one?](quotas-that-honest-work-never-meets.md) A quota for each kind of work, and a yearly reserve for bursts.
 - [How can a weekly list of millions cost only its difference?](following-a-registry.md) The audit trail remembers who is on it.
+- [What holds up a first list of millions, and a national index?](long-lists-and-large-indexes.md) Linking became faster, and both aims are missed.
 - [Loss by content](loss-by-content.md): recognising lost rows inside a stay that went on, and the scrub.
 - [A member that forgets](a-member-that-forgets.md): etcd after a wipe or a restore.
 - [How can a few hospitals guard the ledger for all?](keepers.md) Quorums of keepers that meet in two.
