@@ -23,7 +23,7 @@ With the new code, 1.5M ids in pairs took 40 s, which is 37,000 a second, and ot
 They were measured only together, and together with the database's reading ahead. What each gained by itself is not known.
 
 - `tamsin link` sent 781 persons at a time and waited for each reply. It now sends 5,000 pairs in a request. The runs above had six requests under way. Since that held up other erasures, there are now three, which was not measured.
-- A site had three calls of 5,000 erasures under way, instead of one. **This is left out.** The leader put all three in one entry, between whose steps it renews no lease, and a test of that bound failed. Other erasures also waited twice as long.
+- A site had three calls of 5,000 erasures under way, instead of one. **This is left out.** The leader put all three in one entry, during which it renews no lease, and a test of that bound failed. Other erasures also waited twice as long.
   So the table's gain for erasing cannot be claimed for the code that stays.
 - A site without a mirror deposits its trail in pieces of 128 kB, one for each ledger write. A list's 16 bytes for each id outran that, so every other reply at that site waited its full 3 s for the deposit.
   Pieces now have 510 kB for as long as they are taken quickly. Taking such a piece back needs a link of about 0.6 Mbit/s.
@@ -36,8 +36,9 @@ We also wrote a change by which a registry's `registry_joined` event points to i
 We took round trips for the limit of a long list, and expected three calls at once to make it nearly three times as fast. It gained a quarter. The leader's thread took about 45 µs for each of those requests, and the leader sent 700 bytes for each.
 We did not split those bytes by kind, nor find what the leader waited for during the other half of the time.
 
-On loopback and a busy machine, before these changes, a list of 1M nearly all unknown ids took 34 s, of which the leader's thread ran for 21 s. At that price 4M would take 82 s of that thread alone. A third of its samples were in finding rows,
+On loopback, with one hub and four sites on a busy machine and before these changes, one run of a first list of 4M took 120 s. Nearly all its ids were unknown. Erasures at another site took at most 0.6 s meanwhile, and those at the sending site 3 s.
+That site's memory peaked at 1.2 GB. The leader's thread ran for 87 s. In a profile of a list of 1M, about a third of that thread's samples were in finding rows,
 in `Map::find` and `List::at`. The next steps are to keep a list's newest rows in an array, and to answer a list's calls without making a status for each request.
-A later list of 1M with 6,250 new ids took 4.7 s, nearly all of it in reading and hashing at the site.
+The next list of 4M, with 25,000 new ids and 10,000 gone, took 13 s. Nearly all of that was at the site, and the leader's thread ran for 0.8 s.
 
 Linking 1.5M ids cost the leader's thread 26 µs for each link, so pairs cannot pass 77,000 ids a second until that falls. Nothing was run near 60M ids. `tamsin link` reads its whole file into memory, and a site keeps a tag of each link that it has sent.
