@@ -17,6 +17,8 @@ Only the last was built. The purge writes the patient's other stays anew before 
 
 - **A recovery signed a roster that had the stays' ids in it,** so the ledger could never be vouched for. The simulator found that in 338 of 3,000 seeds.
 - **A dozen more seeds failed, and we first blamed the budget for checkpoints.** The cause was the simulator's own members, which had grown long enough to be read as real ones.
+- **A hospital's successor stored the erased stays again,** since it has a new secret and was never told their ids. It is now told them, and knows the stays if it is given the old secret. Without that it cannot, and nothing stops the load.
+  An id keyed with the federation's key would need no such step. But the released frames have only the hash under the site's secret, so no old backup could be purged by it.
 
 ## The limit on age
 

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 from browsing import fact, press, shoot, sign_in, token_of
-from federation import TAMSIN, Federation, eventually
+from federation import TAMSIN, Federation, eventually, free_ports
 from federation import tamsin as command
 from playwright.sync_api import Page, expect
 
@@ -179,3 +179,26 @@ def test_an_officer_erases_a_stay_in_the_console(federation: Callable[..., Feder
     press(page, "button", "Erase this stay")
     expect(fact(page, "Status")).to_have_text("One stay: erased")
     assert not is_on_disk(net) and status(net)["records"] == 8 * len(OTHERS) + 4
+
+
+def test_a_successor_with_the_former_secret_keeps_the_stay_out(
+    federation: Callable[..., Federation], tmp_path: Path
+) -> None:
+    net = fill(federation(2), OTHER_STAY + MISFILED)
+    old, other, invitation = net.folder / "site-1", net.folder / "site-2", tmp_path / "invitation.json"
+    command("erase", old, "MRN-wrong", "--stay", "V-2", "--yes")
+    command("remove", other, "site-1", "--yes")
+    command("invite", other, "--output", invitation, "--succeeds", "site-1")
+    said = command("join", tmp_path / "again", "--invitation", invitation, "--port", free_ports(4))
+    new = Path(shutil.move(tmp_path / "again/site-3", net.folder))
+    (new / "former-secrets").mkdir()
+    shutil.copy(old / "secret.key", new / "former-secrets")
+    net.launch("site-3")
+
+    table = tmp_path / "table.csv"
+    table.write_text(HEADER + OTHER_STAY + MISFILED)
+    load = [TAMSIN, "load", new, table, "--json"]
+    loaded = json.loads(eventually(lambda: subprocess.run(load, stdout=subprocess.PIPE, check=False).stdout))
+    assert (loaded["stored"], loaded["suppressed"]) == (4, 4)
+    assert "former-secrets" in said
+    command("audit", new)

@@ -76,6 +76,8 @@ pub struct SiteConfig {
     pub pseudonym_key: PseudonymKey,
     /// Known to this site alone; keys its digests and noise.
     pub secret: [u8; 32],
+    /// The secrets of the hospitals that this one succeeds, by which it knows the stays that they erased.
+    pub former_secrets: Vec<[u8; 32]>,
     /// Each hub's `host:port`, in the order of [`Trust::hubs`].
     pub hubs: Vec<String>,
     /// How long it may serve after asking for a lease.
@@ -192,6 +194,7 @@ impl SiteConfig {
             trust,
             pseudonym_key,
             secret: keys::read(&folder.join(files::SITE_SECRET))?,
+            former_secrets: keys::read_all(&folder.join(files::FORMER_SECRETS))?,
             lease: settings.lease,
             min_serving_share: settings.min_serving_share,
             padded_id_width: settings.padded_id_width,

@@ -23,6 +23,8 @@ pub const IDENTITY_KEY: &str = "identity.key";
 pub const RECEIPT_KEY: &str = "receipt.key";
 pub const PSEUDONYM_KEY: &str = "pseudonym.key";
 pub const SITE_SECRET: &str = "secret.key";
+/// A folder with a copy of the [`SITE_SECRET`] of each hospital that the site succeeds.
+pub const FORMER_SECRETS: &str = "former-secrets";
 pub const ACCESS: &str = "access.toml";
 pub const ADMIN_TOKEN: &str = "admin.token";
 pub const CA: &str = "ca.pem";

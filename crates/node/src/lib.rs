@@ -27,7 +27,7 @@ pub mod wire;
 
 pub use config::{HubConfig, Node, SiteConfig, witness_path};
 pub use error::Error;
-pub use files::{Stamp, replace as replace_file};
+pub use files::{FORMER_SECRETS, Stamp, replace as replace_file};
 pub use host::Host;
 pub use init::{InitOptions, LEASE_DEFAULT, init};
 pub use join::{InvitationFile, join};

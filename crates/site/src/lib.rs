@@ -369,6 +369,7 @@ pub fn engine_settings(config: &SiteConfig) -> tamsin_unlearn::Settings {
         mirror: config.mirror.clone(),
         site: config.id,
         secret: config.secret,
+        former_secrets: config.former_secrets.clone(),
         threads: config.threads,
         checkpoints: config.checkpoints,
         contribute: config.contribute,

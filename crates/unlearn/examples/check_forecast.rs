@@ -62,6 +62,7 @@ fn run(scenario: Scenario, hour: Duration) -> Result<Measured> {
         mirror: None,
         site: SiteId(1),
         secret: [1; 32],
+        former_secrets: Vec::new(),
         threads: scenario.cores as usize,
         checkpoints: None,
         contribute: true,

@@ -55,6 +55,7 @@ fn measure(case: &str) -> Result<()> {
         mirror: None,
         site: SiteId(1),
         secret: [1; 32],
+        former_secrets: Vec::new(),
         threads: THREADS,
         checkpoints,
     };

@@ -56,14 +56,19 @@ impl Patient {
     fn enter_into(
         &self,
         chart: &mut Chart,
-        secret: &Secret,
+        resources: &Resources,
         erased: &BTreeSet<Pseudonym>,
         mode: LoadMode,
         as_of: AsOf,
     ) -> StoredLoad {
-        let mut outcome = StoredLoad::default();
+        let (mut outcome, secret) = (StoredLoad::default(), &resources.secret);
         for (index, stay) in self.stays.iter().enumerate() {
             let encounter = secret.encounter(self.pseudonym, &stay.encounter);
+            // A copy that was stored before the former secret came needs an erasure of its own.
+            let is_erased = erased.contains(&self.pseudonym.stay(encounter));
+            let is_kept_out = !is_erased
+                && resources.was_erased_by_predecessor(self.pseudonym, &stay.encounter)
+                && !chart.known_stays().contains(&encounter);
             let (taken, rows_sent) = if mode.is_whole() {
                 let is_vouched_for = mode == LoadMode::ReplaceStays;
                 let taken = chart.take_stay(encounter, &stay.rows, as_of, is_vouched_for);
@@ -75,7 +80,10 @@ impl Patient {
             if let (Some(day), Ok(taken)) = (stay.admitted, taken) {
                 chart.take_date(encounter, day, taken, as_of);
             }
-            if erased.contains(&self.pseudonym.stay(encounter)) {
+            if is_kept_out {
+                chart.forget_stay(encounter);
+            }
+            if is_kept_out || is_erased {
                 outcome.suppressed += rows_sent;
                 outcome.erased_stays.push((self.pseudonym, index));
                 continue;
@@ -284,7 +292,7 @@ impl Loader {
             ..
         } = stored;
         let erased = store.erased_stays_of(pseudonym);
-        let outcome = patient.enter_into(&mut chart, secret, &erased, mode, as_of);
+        let outcome = patient.enter_into(&mut chart, resources, &erased, mode, as_of);
         let is_erased = |encounter: u128| erased.contains(&pseudonym.stay(encounter));
         let with_erased_stays = match erased.is_empty() {
             true => Vec::new(),

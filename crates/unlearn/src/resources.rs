@@ -12,6 +12,7 @@ use crate::checkpoint::store::CheckpointStore;
 pub(crate) struct Resources {
     pub site: SiteId,
     pub secret: Secret,
+    pub former_secrets: Vec<Secret>,
     pub contribute: bool,
     pub store: Store,
     pub checkpoint_store: Arc<CheckpointStore>,
@@ -20,6 +21,14 @@ pub(crate) struct Resources {
 }
 
 impl Resources {
+    /// Whether a hospital that this one succeeds has erased the patient's stay with this id.
+    pub fn was_erased_by_predecessor(&self, patient: Pseudonym, encounter_id: &str) -> bool {
+        self.former_secrets.iter().any(|secret| {
+            let id = patient.stay(secret.encounter(patient, encounter_id));
+            self.store.index.read().erased_stays.contains(&id)
+        })
+    }
+
     /// Has loads leave these patients and stays out from now on.
     pub fn suppress(&self, ids: &[Pseudonym]) {
         let patients = ids.iter().filter(|id| !id.is_stay());

@@ -43,7 +43,10 @@ impl Visits {
         for (pseudonym, stay) in stays {
             let id = pseudonym.stay(secret.encounter(*pseudonym, &stay.encounter));
             // A stay that is erased, or only removes values, makes no second copy.
-            if stay.records_that_count() == 0 || store.index.read().erased_stays.contains(&id) {
+            if stay.records_that_count() == 0
+                || resources.was_erased_by_predecessor(*pseudonym, &stay.encounter)
+                || store.index.read().erased_stays.contains(&id)
+            {
                 answers.push(false);
                 continue;
             }

@@ -54,6 +54,7 @@ impl Engine {
             mirror: choice.is_multiple_of(5).then(|| "/mirror".into()),
             site: site_id(index),
             secret: [index as u8; 32],
+            former_secrets: Vec::new(),
             threads: 1 + (choice / 2 % 2) as usize,
             checkpoints: choice.is_multiple_of(3).then_some(Keep::EverySlice),
         };

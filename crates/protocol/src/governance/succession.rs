@@ -14,8 +14,12 @@ impl Governance {
     /// The first hospital in the line of succession that leads to `site`. That is `site` itself,
     /// unless it was invited to succeed another.
     pub fn original(&self, site: SiteId) -> SiteId {
-        let line = std::iter::successors(Some(site), |site| self.predecessors.get(site).copied());
-        line.last().unwrap_or(site)
+        self.predecessors_of(site).last().unwrap_or(site)
+    }
+
+    /// The hospital that `site` succeeds, the one that that succeeded, and so on.
+    pub(crate) fn predecessors_of(&self, site: SiteId) -> impl Iterator<Item = SiteId> {
+        std::iter::successors(Some(site), |site| self.predecessors.get(site).copied()).skip(1)
     }
 
     /// The permanent name of the system in which `site` numbers its patients, if it was ever

@@ -83,9 +83,7 @@ impl RosterTransfer {
         }
         listings.extend(named);
         // Erased stays are on no roster, so no digest covers them.
-        let (site, erasures) = (self.site, state.erasures());
-        let stays = erasures.stays_at(site).into_iter();
-        listings.extend(stays.map(|stay| (stay, erasures.listing(site, stay))));
+        listings.extend(state.stay_listings(self.site));
         listings.sort_by_key(|&(pseudonym, _)| pseudonym);
         listings.dedup();
         let finished = std::mem::replace(self, Self::new(self.site, RosterSummary::default()));

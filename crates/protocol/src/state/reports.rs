@@ -196,14 +196,25 @@ impl State {
         }))
     }
 
-    /// Where each pseudonym of a site's roster stands, and each stay that it has asked to erase.
+    /// Where each pseudonym of a site's roster stands, and each stay that it must keep out.
     pub fn listings(&self, site: SiteId) -> Vec<(Pseudonym, RosterStatus)> {
         let pseudonyms = self
             .member(site)
             .into_iter()
             .flat_map(|member| member.roster.iter());
-        let patients = pseudonyms.map(Pseudonym);
-        let all = itertools::merge(patients, self.erasures.stays_at(site));
-        self.erasures.listings(site, &Vec::from_iter(all))
+        let patients = Vec::from_iter(pseudonyms.map(Pseudonym));
+        let mut listings = self.erasures.listings(site, &patients);
+        listings.extend(self.stay_listings(site));
+        listings.sort_by_key(|&(id, _)| id);
+        listings
+    }
+
+    /// The stays that `site` must keep out, in no order. It owes nothing for its predecessors'.
+    pub(crate) fn stay_listings(&self, site: SiteId) -> Vec<(Pseudonym, RosterStatus)> {
+        let mut listings = self.erasures.listings(site, &self.erasures.stays_at(site));
+        let predecessors = self.governance.predecessors_of(site);
+        let inherited = predecessors.flat_map(|former| self.erasures.stays_at(former));
+        listings.extend(inherited.map(|stay| (stay, RosterStatus::Attested)));
+        listings
     }
 }

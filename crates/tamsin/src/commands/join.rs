@@ -69,7 +69,10 @@ pub async fn run(
         );
         if let Some(removed) = &invitation.succeeds {
             println!(
-                "It succeeds {removed}: its patients have the same ids, and the erased stay out."
+                "It succeeds {removed}: its patients have the same ids, and the erased stay out.\n\
+                 BEFORE YOU START IT, copy the secret.key of {removed} into a new folder {}, or it \
+                 will store the single stays that {removed} erased.",
+                dir.join(name).join(tamsin_node::FORMER_SECRETS).display()
             );
         }
         println!(

@@ -121,6 +121,7 @@ impl Scheduler {
             contribute: settings.contribute,
             site,
             secret,
+            former_secrets: Vec::from_iter(settings.former_secrets.iter().copied().map(Secret)),
             store,
             checkpoint_store,
             threads,

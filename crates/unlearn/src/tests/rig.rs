@@ -36,6 +36,7 @@ impl Setup {
             mirror: None,
             site: SiteId(3),
             secret: SECRET,
+            former_secrets: Vec::new(),
             threads: 3,
             checkpoints: None,
         };

@@ -234,7 +234,7 @@ impl Erasures {
     }
 
     /// The stays that `site` has erased, or is erasing, in order.
-    pub(crate) fn stays_at(&self, site: SiteId) -> Vec<Pseudonym> {
+    pub(in crate::state) fn stays_at(&self, site: SiteId) -> Vec<Pseudonym> {
         let pending = self.pending.get(&site).into_iter();
         let stays = pending.flat_map(|pending| pending.stays.starting_at(Pseudonym::default()));
         stays.map(|(stay, ())| stay).collect()
