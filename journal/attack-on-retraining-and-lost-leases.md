@@ -37,4 +37,4 @@ We guessed that a brief pause would leave a holder's slot empty until its retrai
 
 - **Neither `tamsin-lab chaos` nor `scripts/promises` ran under this rule** when this was written. The simulator does, but it stops checking the time limit of open erasures when the ledger is rolled back.
 - With a duration under about three minutes, leases are cut short before the member is dropped. With 45 s, a site that was cut off predicted for 14 s of its 27 s lease, and the fence came after 57 s.
-- `tamsin evaluate --retrain`, which is for test federations, also trains on patients whose purge is waiting. This was found by reading.
+- `tamsin evaluate --retrain`, which is for test federations, also trained on patients whose purge was waiting. That was found by reading, then shown by a test, and is now fixed.

@@ -210,11 +210,11 @@ impl Records {
         let folder = configs.first().map(|config| config.folder.clone());
         let learner = tamsin_worker::learner(&spec, folder.as_deref())?;
         let budget = tamsin_learn::budget::in_force(&*learner, budget, configs.len());
-        let mut set_aside = Vec::new();
+        let mut left_out = Vec::new();
         for site in &sites {
-            set_aside.push(set_aside_at(site).await?);
+            left_out.push(left_out_at(site, &spec).await?);
         }
-        let inspect = |(config, set_aside): (&SiteConfig, Vec<Pseudonym>)| {
+        let inspect = |(config, left_out): (&SiteConfig, Vec<Pseudonym>)| {
             let layout = config.layout.unwrap_or(layout);
             let plan = tamsin_unlearn::TrainingPlan {
                 spec: spec.clone(),
@@ -225,13 +225,13 @@ impl Records {
             let shards = plan.shards();
             Ok(
                 Inspection::read(&tamsin_site::engine_settings(config), plan, &shards)?
-                    .without(set_aside),
+                    .without(left_out),
             )
         };
         let names = sites.iter().map(|site| site.name().into()).collect();
         let sites = configs
             .par_iter()
-            .zip(set_aside)
+            .zip(left_out)
             .map(inspect)
             .collect::<Result<_>>()?;
         Ok(Self {
@@ -288,9 +288,11 @@ impl Records {
     }
 }
 
-/// The patients whom a site holds and leaves out of the model, since they wait in drafts.
-async fn set_aside_at(site: &Client) -> Result<Vec<Pseudonym>> {
-    if retry(PATIENCE, || site.status()).await?.patients_set_aside == 0 {
+/// The patients whose records a site still has but may not train on. They wait in drafts, or are erased
+/// while a member that saw them serves.
+async fn left_out_at(site: &Client, spec: &ModelSpec) -> Result<Vec<Pseudonym>> {
+    let set_aside = retry(PATIENCE, || site.status()).await?.patients_set_aside;
+    if set_aside == 0 && spec.serve_while_retraining_ms() == 0 {
         return Ok(Vec::new());
     }
     let challenge = Challenge {
@@ -298,5 +300,5 @@ async fn set_aside_at(site: &Client) -> Result<Vec<Pseudonym>> {
         pause_loads: false,
     };
     let statement: Statement = retry(PATIENCE, || site.post("/v1/audit", &challenge)).await?;
-    Ok(statement.annex.set_aside)
+    Ok([statement.annex.set_aside, statement.annex.reprieved].concat())
 }

@@ -6,9 +6,10 @@ use anyhow::{Result, ensure};
 use serde_json::Value;
 use tamsin_client::retry;
 use tamsin_client::shapes::State;
+use tamsin_records::to_csv;
 use tamsin_testbed::{PATIENCE, complete, erase, eventually, load};
 
-use crate::support::{Region, fenced, tamsin};
+use crate::support::{Region, fenced, stays, tamsin};
 use crate::workers::Flaky;
 
 /// Two hospitals of one shard each, whose training stands still from now on.
@@ -97,4 +98,31 @@ async fn a_shorter_duration_fences_and_purges_although_the_training_hangs() -> R
     .await?;
     fs::remove_file(flaky.file("fault"))?;
     complete(site, &ids).await.map(drop)
+}
+
+#[tokio::test]
+#[ignore = "needs the Python environment that scripts/test makes"]
+async fn evaluate_retrains_without_the_patients_whose_purge_waits() -> Result<()> {
+    let flaky = Flaky::new()?;
+    let region = stalled(&flaky).await?;
+    fs::write(region.dir().join("ward.csv"), to_csv(&stays(100)))?;
+    let retrained_score = || {
+        let line = "evaluate . ward.csv --retrain --resamples=40 --json";
+        tamsin(region.dir(), line).json()["groups"][0]["models"][1]["brier"].clone()
+    };
+    let site = region.site(2);
+    let before = region.answers(site).await?;
+    let ids = erase(site, &region.held_by(&[1])[..5]).await?;
+    eventually("the base to be subtracted", PATIENCE, || async {
+        ensure!(region.answers(site).await? != before);
+        Ok(())
+    })
+    .await?;
+    // The command needs workers too. It reads the records before the site's run can have ended.
+    fs::remove_file(flaky.file("fault"))?;
+    let while_open = retrained_score();
+    assert!(!while_open.is_null());
+    complete(site, &ids).await?;
+    assert_eq!(while_open, retrained_score());
+    Ok(())
 }
