@@ -20,7 +20,7 @@ use super::checksums::{self, UncheckedFiles};
 use super::snapshot::{Folder, TreeSnapshot, into_io_error};
 
 /// The cache of blocks. The system's own cache of files lies behind it.
-const CACHE_BYTES: u64 = if cfg!(test) { 0 } else { 384 << 20 };
+const CACHE_BYTES: u64 = if cfg!(test) { 0 } else { 192 << 20 };
 /// Each file is synced whole, and the ledger's own syncs may queue behind that.
 const FILE_BYTES: u64 = 32 << 20;
 /// Every read looks into each commit that has not been merged, so a commit waits when there are so many.

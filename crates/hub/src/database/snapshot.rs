@@ -7,20 +7,27 @@ use std::fs::{self, File};
 use std::io;
 use std::ops::{Bound, RangeBounds};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::thread;
+use std::sync::{Arc, LazyLock};
 
 use arc_swap::ArcSwap;
 use lsm_tree::merge::Merger;
 use lsm_tree::mvcc_stream::MvccStream;
 use lsm_tree::table::filter::standard_bloom::Builder as Filter;
 use lsm_tree::{AbstractTree, AnyTree, InternalValue, SeqNo, Slice, Table as SortedFile};
+use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use tamsin_tables::{RawRow, Snapshot};
 
-/// A storm's reads are shared among this many threads. That hides a slow disk's waits even on few cores.
-const READERS_MAX: usize = 8;
-/// Fewer reads than this take little longer than starting a thread.
-const READS_A_THREAD_MIN: usize = 32;
+/// The threads that share a storm's reads. They hide a slow disk's waits even on few cores.
+///
+/// They last, because each new thread may get another of the allocator's arenas, and every arena keeps
+/// the most memory that it ever held.
+static READERS: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
+    let readers = ThreadPoolBuilder::new().num_threads(8);
+    readers.thread_name(|_| "reading".into()).build().ok()
+});
+/// Fewer reads than this take little longer than waking a thread.
+const READS_A_THREAD_MIN: usize = 16;
 
 /// The database's folder, which is locked for as long as anything reads or writes in it.
 pub(super) struct Folder {
@@ -132,20 +139,14 @@ impl Snapshot for TreeSnapshot {
     }
 
     fn run_reads(&self, count: usize, read: &(dyn Fn(usize) + Sync)) {
-        let share = count.div_ceil(READERS_MAX).max(READS_A_THREAD_MIN);
-        let read_share = |start: usize| (start..count.min(start + share)).for_each(read);
-        thread::scope(|scope| {
-            for start in (share..count).step_by(share) {
-                let reader = thread::Builder::new().name("reading".into());
-                if reader
-                    .spawn_scoped(scope, move || read_share(start))
-                    .is_err()
-                {
-                    read_share(start);
-                }
-            }
-            read_share(0);
-        });
+        let reads = (0..count).into_par_iter().with_min_len(READS_A_THREAD_MIN);
+        match (count > READS_A_THREAD_MIN)
+            .then(|| READERS.as_ref())
+            .flatten()
+        {
+            Some(readers) => readers.install(|| reads.for_each(read)),
+            None => (0..count).for_each(read),
+        }
     }
 
     fn kept_rows_max(&self) -> usize {
