@@ -105,6 +105,7 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [What becomes of a chart while its draft waits?](setting-a-chart-aside.md) It is kept and unlearned, and the fence waits for that.
 - [What may a data feed say of other hospitals' patients?](a-token-speaks-for-its-hospital.md) Nothing, and its links are judged when somebody is erased.
 - [How far does a data feed's link lead?](a-feed-knows-only-its-charts.md) To and from its own charts, and never from one shared number to another hospital.
+- [Where does a hub keep sixty million patients?](a-hubs-database.md) In an embedded database; and why a fence keeps every signature.
 - [Years of requests](years-of-requests.md): a hub's memory and restart at five million.
 - [Libraries or handwork](libraries-or-handwork.md): what we gave up to libraries, and why a map and the etcd messages stay ours.
 - [What happens to a complete erasure when a holder turns up?](a-completion-never-changes.md) [A second reading](attacking-addenda.md) found nine faults in that.

@@ -1,5 +1,7 @@
 # A hub's memory grew with every load
 
+[A database](a-hubs-database.md) has since replaced the spool and the snapshots that this page describes, and their tests.
+
 **How it showed.** Each load added 240 to 500 bytes to every hub's memory for good, so 40 loads a second would have filled 16 GB within
 weeks.
 
