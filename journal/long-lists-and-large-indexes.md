@@ -23,7 +23,7 @@ With the new code, 1.5M ids in pairs took 40 s, which is 37,000 a second, and ot
 They were measured only together, and together with the database's reading ahead. What each gained by itself is not known.
 
 - `tamsin link` sent 781 persons at a time and waited for each reply. It now sends 5,000 pairs in a request. The runs above had six requests under way. Since that held up other erasures, there are now three, which was not measured.
-- A site had three calls of 5,000 erasures under way, instead of one. **This is left out.** The leader put all three in one entry, during which it renews no lease, and a test of that bound failed. Other erasures also waited twice as long.
+- A site had three calls of 5,000 erasures under way, instead of one. **This is left out,** and commit 03d9d071 has its code. The leader put all three in one entry, during which it renews no lease, and a test of that bound failed. Other erasures also waited twice as long.
   So the table's gain for erasing cannot be claimed for the code that stays.
 - A site without a mirror deposits its trail in pieces of 128 kB, one for each ledger write. A list's 16 bytes for each id outran that, so every other reply at that site waited its full 3 s for the deposit.
   Pieces now have 510 kB for as long as they are taken quickly. Taking such a piece back needs a link of about 0.6 Mbit/s.

@@ -25,7 +25,8 @@ An hour of merges later, on an otherwise idle machine, it took 12 minutes. Five 
 
 The next run shared the machine with two checks of promises, at a load of 600 to 830, and two other tests failed. One found a real race: `tamsin model switch --wait` gave up if a hospital ceased to be ready between its last look and the switch. It now goes on waiting.
 The other, `loads_whose_senders_have_hung_up_keep_their_places`, needs 256 of 384 requests to reach the site within half a second each. We blamed the load, and it then failed with the machine to itself.
-Its tries all used one nonce, so the ten-second timer of each earlier pause ended a later one, and only the first tries could fill the lane. Each try now has its own nonce. That cause was found by reading.
+Its tries all used one nonce, so the ten-second timer of each earlier pause ended a later one, and only the first tries could fill the lane. Each try now has its own nonce. That cause was found by reading, and it was not the main one: the test failed again.
+A sender that hangs up loses its connection, so each half second also had to cover 64 TLS handshakes. That made it a timed test, whose passes took from 4 to 84 s. The half second now begins once the sender is connected.
 
 A third run failed in two Python tests. `test_a_damaged_deposit_hides_no_other_and_lifts_no_limit` found its deposit as the ledger's least compressible stretch, and a packed entry is now as incompressible. It now damages both, with the same assertions.
 And a pytest worker died of a segmentation fault in gRPC's own thread, during a test that does not use gRPC. That has been seen once, and is not fixed.

@@ -221,9 +221,19 @@ async fn loads_whose_senders_have_hung_up_keep_their_places() -> Result<()> {
     let impatient_load = || async {
         let request = site.request(Method::POST, "/v1/records");
         let request = request.header("content-type", CSV);
-        let request = request.body(format!("{HEADER}{}", rows("p", 1, 0..1)));
-        let reply = request.timeout(Duration::from_millis(500)).send().await;
-        reply.ok()?.text().await.ok()
+        let (mut sender, body) = Channel::<Bytes, Infallible>::new(1);
+        // The channel holds one part, so the sender's patience begins once it is connected.
+        let patience = async move {
+            for part in [HEADER.to_owned(), rows("p", 1, 0..1)] {
+                _ = sender.send_data(part.into()).await;
+            }
+            drop(sender);
+            tokio::time::sleep(Duration::from_millis(500)).await;
+        };
+        tokio::select! {
+            reply = request.body(Body::wrap(body)).send() => reply.ok()?.text().await.ok(),
+            () = patience => None,
+        }
     };
     let tries = std::sync::atomic::AtomicU32::new(0);
     // The lane has 256 places, and no more than 64 senders are ever waiting.
