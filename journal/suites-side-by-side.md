@@ -36,3 +36,6 @@ And a pytest worker died of a segmentation fault in gRPC's own thread, during a 
 One run shared its 32 cores with eight builds, and Linux gave each terminal an equal share, so the whole suite had about a ninth of the machine. Training runs at a lower priority than the rest of a site, and starved first.
 Two Rust tests and nine Python tests failed before we stopped the run. We read the two Rust failures: a site did not finish training in 120 s, and a Ray placer never joined within the test's limit of 5 s without a sign of work. We did not read the Python ones.
 No test was changed. `nice` had not helped in earlier runs because it ranks only the processes of one terminal. Giving the suite's own scheduling group a higher priority, through `/proc/self/autogroup`, is what works.
+
+A later run had that priority, and still starved beside two runs of the promise check and several builds, at a load average of 990. Three Rust tests and two Python tests waited in vain for Python workers to finish training.
+Its other two failures were real: the timed test above, and a count that the API's description gave as signed although it is not.

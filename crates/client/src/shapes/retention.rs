@@ -27,6 +27,7 @@ pub struct RetentionChange {
     pub years: Option<NonZeroU8>,
     /// The `stays` of the preview that you have seen. The change is refused if more would leave now.
     #[serde(default)]
+    #[schema(format = "uint64")]
     pub stays_shown: u64,
 }
 
