@@ -11,7 +11,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use lsm_tree::Table as SortedFile;
-use lsm_tree::file::CURRENT_VERSION_FILE;
+use lsm_tree::file::{CURRENT_VERSION_FILE, TABLES_FOLDER};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::snapshot::TreeSnapshot;
@@ -25,6 +25,19 @@ pub(super) fn check_list_of_files(folder: &Path) -> io::Result<()> {
     let (&number, &checksum) = fields.ok_or(io::ErrorKind::UnexpectedEof)?;
     let list = folder.join(format!("v{}", u64::from_le_bytes(number)));
     check(&list, u128::from_le_bytes(checksum))
+}
+
+/// `lsm-tree` panics on a folder among its files, which would stop the hub at every start. Some backup
+/// programs and file systems leave one.
+pub(super) fn check_for_subfolders(folder: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(folder.join(TABLES_FOLDER))? {
+        let path = entry?.path();
+        if path.is_dir() {
+            let reason = format!("{} is a folder", path.display());
+            return Err(io::Error::new(io::ErrorKind::InvalidData, reason));
+        }
+    }
+    Ok(())
 }
 
 fn check(path: &Path, checksum: u128) -> io::Result<()> {

@@ -57,6 +57,7 @@ impl Engine {
         }
         let folder = Folder::lock(path)?;
         checksums::check_list_of_files(path)?;
+        checksums::check_for_subfolders(path)?;
         Self::start(folder).map(Some)
     }
 

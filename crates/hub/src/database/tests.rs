@@ -281,6 +281,10 @@ async fn a_database_with_a_damaged_missing_or_foreign_file_is_passed_over() {
         };
         let whole = fs::read(dir.path().join(&file)).unwrap();
         check("missing", &|path| fs::remove_file(path).unwrap());
+        check("a folder", &|path| {
+            fs::remove_file(path).unwrap();
+            fs::create_dir(path).unwrap();
+        });
         check("foreign", &|path| {
             _ = fs::copy(foreign.path().join(&file), path).unwrap()
         });
