@@ -1,6 +1,7 @@
 """Following a registry that sends its whole list each time, from Python, a terminal, HTTP and the console."""
 
 import json
+import shutil
 import subprocess
 from collections import Counter
 from collections.abc import Callable
@@ -158,6 +159,36 @@ def test_an_interrupted_list_is_trouble_until_it_is_sent_again_and_then_costs_on
     site.registry(NAME).send(ids(1, 9_000))
     assert all(are_erased(net, ids(0, 9_000)))
     eventually(lambda: site.status()["trouble"] is None)
+
+
+def test_requests_that_the_ledger_has_lost_are_trouble_until_the_next_list_makes_them_again(
+    federation: Callable[..., Federation], tmp_path: Path
+) -> None:
+    net = federation(1)
+    settings = net.folder / "site-1/site.toml"
+    settings.write_text(f'mirror = "{net.folder / "mirror"}"\n' + settings.read_text())
+    net.start()
+    client(net).registry(NAME).send(ids(0, 10), first=True)
+    nodes = ["hub-1", "site-1"]
+    for node in nodes:
+        net.kill(node)
+        shutil.copytree(net.folder / node / "data", tmp_path / "backups" / node)
+    net.start()
+    client(net).registry(NAME).send(ids(0, 14))
+
+    for node in nodes:
+        net.kill(node)
+        shutil.rmtree(net.folder / node / "data")
+        shutil.copytree(tmp_path / "backups" / node, net.folder / node / "data")
+    net.start()
+    run("recover", net.folder)
+    site = client(net)
+    assert are_erased(net, ids(0, 14)) == [True] * 10 + [False] * 4
+    assert counts(site.registry(NAME).send(ids(0, 14), dry_run=True)) == (14, 4, 0)
+    eventually(lambda: "send it again" in (site.status()["trouble"] or ""))
+    site.registry(NAME).send(ids(0, 14))
+    assert all(are_erased(net, ids(0, 14)))
+    assert [(one["listed"], one["state"]) for one in site.registries()] == [(14, "taken")]
 
 
 def test_at_a_terminal(federation: Callable[..., Federation], tmp_path: Path) -> None:

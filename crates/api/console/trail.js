@@ -52,6 +52,7 @@ const ACTIONS = {
   registry_list_compared: ["Compared a list with a registry's last one", true],
   registry_joined: ["Patients joined a registry's list", true],
   registry_left: ["Patients left a registry's list", true],
+  registry_requests_lost: ["The ledger lost the requests of patients on a registry's list", true],
   registry_list_taken: ["A registry's list was taken whole", true],
   registry_erasure_kept: ["Decided that patients who left a registry's list stay erased", true],
   gap: ["Gap: events are missing here"],

@@ -50,4 +50,6 @@ pub struct ListTurn {
     pub turn: Mutex<()>,
     /// The registry whose list is being taken.
     pub in_progress: watch::Sender<Option<String>>,
+    /// Whether this process has made sure that the ledger has the requests of the earlier lists.
+    pub is_checked: AtomicBool,
 }

@@ -102,6 +102,7 @@ impl Register {
         match event.action {
             Action::Started => self.opened_since_start.clear(),
             Action::Gap | Action::Unwitnessed => self.doubt_lists(event.action),
+            Action::RegistryRequestsLost => self.registries.apply(event, &self.lists),
             _ => {}
         }
         let Some(who) = &event.who else { return };

@@ -2,7 +2,7 @@
 //!
 //! Like the rest of the register, this follows from the trail. A patient joins a list there only once
 //! the ledger has the request, or a draft has it. So whatever the trail loses, the next list is at worst
-//! requested again.
+//! requested again. A patient whose request the ledger has lost is taken off the list in the same way.
 
 use std::collections::{BTreeMap, HashSet};
 use std::ops::Bound;
@@ -12,6 +12,7 @@ use tamsin_client::shapes::{
     Action, Departure, Departures, DeparturesDecided, Event, ListState, Registry, Timestamp,
 };
 use tamsin_protocol::Pseudonym;
+use tamsin_protocol::trail::TrailMark;
 
 use crate::replicas::Urgency;
 use crate::{List, ListStage, Office, lock};
@@ -26,6 +27,8 @@ struct Followed {
     departures: BTreeMap<Pseudonym, Timestamp>,
     /// The patients whose requests wait in a draft, by its id.
     drafted: BTreeMap<String, Vec<Pseudonym>>,
+    /// When the ledger was last seen to take requests of its patients.
+    requested_at: Option<Timestamp>,
     received_at: Timestamp,
     sent_by: String,
     is_taken: bool,
@@ -45,6 +48,7 @@ impl Registries {
             Action::RegistryJoined => {
                 let registry = self.named_in(event);
                 Arc::make_mut(&mut registry.listed).extend(patients);
+                registry.requested_at = registry.requested_at.max(Some(event.at));
                 registry.stop_waiting_for(patients);
                 if let Some(draft) = &event.draft {
                     registry.drafted.insert(draft.clone(), patients.clone());
@@ -57,12 +61,17 @@ impl Registries {
                 registry.departures.extend(departures);
             }
             Action::RegistryErasureKept => self.named_in(event).stop_waiting_for(patients),
+            Action::RegistryRequestsLost => {
+                let registry = self.named_in(event);
+                registry.forget(patients);
+                registry.is_taken = false;
+            }
             _ => {}
         }
         if let Some(id) = &event.draft {
             let stage = drafts.get(id).map(|draft| draft.stage);
             for registry in self.0.values_mut() {
-                registry.follow_draft(id, stage);
+                registry.follow_draft(id, stage, event.at);
             }
         }
     }
@@ -73,6 +82,7 @@ impl Registries {
             listed: Arc::default(),
             departures: BTreeMap::new(),
             drafted: BTreeMap::new(),
+            requested_at: None,
             received_at: event.at,
             sent_by: String::new(),
             is_taken: false,
@@ -96,10 +106,13 @@ impl Followed {
     }
 
     /// The patients of a draft that ends without being submitted count as new on the next list.
-    fn follow_draft(&mut self, id: &str, stage: Option<ListStage>) {
+    fn follow_draft(&mut self, id: &str, stage: Option<ListStage>, now: Timestamp) {
         match stage {
             Some(ListStage::Waiting | ListStage::InDoubt | ListStage::Approved) => {}
-            Some(ListStage::Submitted) => _ = self.drafted.remove(id),
+            Some(ListStage::Submitted) => {
+                let submitted_at = self.drafted.remove(id).map(|_| now);
+                self.requested_at = self.requested_at.max(submitted_at);
+            }
             Some(ListStage::Cancelled | ListStage::Spent) | None => {
                 if let Some(patients) = self.drafted.remove(id) {
                     self.forget(&patients);
@@ -141,6 +154,22 @@ impl Office {
     pub fn registry_list(&self, name: &str) -> Option<Arc<HashSet<Pseudonym>>> {
         let register = lock(&self.register);
         Some(Arc::clone(&register.registries.0.get(name)?.listed))
+    }
+
+    /// The listed patients whose requests a ledger may lack if it has `witnessed` only so much of the
+    /// trail, by registry. A ledger that has a later mark also has all that was requested before it.
+    pub fn unwitnessed_listings(&self, witnessed: TrailMark) -> Vec<(String, Vec<Pseudonym>)> {
+        // Ids are times in microseconds.
+        let witnessed_at = Some(Timestamp(witnessed.last_id as u64 / 1000));
+        let register = lock(&self.register);
+        let registries = register.registries.0.iter();
+        let unwitnessed = registries.filter(|(_, registry)| registry.requested_at >= witnessed_at);
+        let requested = |(name, registry): (&String, &Followed)| {
+            let drafted: HashSet<_> = registry.drafted.values().flatten().copied().collect();
+            let patients = registry.listed.difference(&drafted);
+            (name.clone(), patients.copied().collect())
+        };
+        unwitnessed.map(requested).collect()
     }
 
     /// Up to `limit` of those who have left the list, in order, beginning `after` this one.

@@ -12,6 +12,7 @@ use tamsin_site::Error;
 use tokio::time::{sleep, timeout};
 
 use super::lists::label;
+use super::lost_requests;
 use crate::app::App;
 use crate::problem::{Refusal, Result};
 
@@ -46,12 +47,19 @@ pub async fn witness(app: &App) -> Result<()> {
     mark(app, true).await
 }
 
+/// Returns once no registry's list counts a request that the ledger has lost.
+pub async fn check_registries(app: &App) -> Result<()> {
+    let mut place = app.trail_place.lock().await;
+    lost_requests::note(app, catch_up(app, &mut place).await?).await
+}
+
 /// The ledger may have a mark that no keeper has saved. Only the reply to a mark says that they have,
 /// and so the caller may have it sent `even_if_known`.
 async fn mark(app: &App, even_if_known: bool) -> Result<()> {
     // Held to the end, so that an older mark never overtakes a newer one.
     let mut place = app.trail_place.lock().await;
     let witnessed = catch_up(app, &mut place).await?;
+    lost_requests::note(app, witnessed).await?;
     // A new mark replaces the evidence of a gap. Catching up has made the gap's own line durable.
     let mark = *app.office.marks().borrow();
     // Events that cannot be deposited, as when the quota is used up, must still be missed.

@@ -14,6 +14,7 @@ mod lease;
 mod lineage;
 mod links;
 mod lists;
+mod lost_requests;
 mod members;
 mod model;
 mod predict;

@@ -226,7 +226,7 @@ pub enum Action {
     StandbyBegan,
     /// The standby model stopped answering, after `count` requests.
     StandbyEnded,
-    /// Someone sent a registry's whole list, of `count` patients. In this event and the next five, the
+    /// Someone sent a registry's whole list, of `count` patients. In this event and the next six, the
     /// `reference` is the registry's name.
     RegistryListReceived,
     /// Someone compared a list with the registry's last one, which changed nothing.
@@ -239,6 +239,8 @@ pub enum Action {
     RegistryListTaken,
     /// Someone decided that these patients stay erased, although they have left the list.
     RegistryErasureKept,
+    /// The ledger has lost the requests of these listed patients, who count as new on the next list.
+    RegistryRequestsLost,
     /// Someone was about to write the model's inputs for these patients to a file, which no erasure reaches.
     InputsWritten,
     /// Someone set the limit on the age of stays to `count` years.

@@ -7,6 +7,7 @@ mod reading;
 mod taking;
 
 use std::collections::{BTreeMap, HashMap};
+use std::sync::atomic::Ordering;
 
 use axum::Json;
 use axum::extract::{Request, State};
@@ -20,7 +21,7 @@ use tamsin_protocol::Pseudonym;
 use utoipa::IntoParams;
 
 use self::taking::Taking;
-use super::lists;
+use super::{follower, lists};
 use crate::app::App;
 use crate::extract::{Named, Object, Params, Upload, Who, limit_ids};
 use crate::list::Listed;
@@ -118,6 +119,9 @@ fn check_name(name: &str) -> Result<()> {
 async fn take(taking: Taking, upload: Upload, options: ListOptions) -> Result<ListDifference> {
     let (app, name) = (&taking.app, &taking.registry);
     let _turn = app.list_turn.turn.lock().await;
+    if !app.list_turn.is_checked.load(Ordering::SeqCst) {
+        follower::check_registries(app).await?;
+    }
     let last_list = app.office.registry_list(name).unwrap_or_default();
     let comparison = reading::compare(app, upload, options.ignore, last_list).await?;
     let kept_for_good = [name.clone(), taking.reference.clone()];
