@@ -68,3 +68,71 @@ def test_a_date_changes_no_model_and_its_loss_is_noticed(
     frame.assign(admission_date="2024-02-29").to_csv(tmp_path / "dated.csv", index=False)
     command("load", net.folder / "site-1", tmp_path / "dated.csv")
     eventually(lambda: not net.persist("site-1", "/v1/status")["records_missing"])
+
+
+MISTYPED, RIGHT = "2002-01-01", "2022-01-01"
+TABLE, WHOLE, REPLACE = "/v1/records", "/v1/stays", "/v1/stays?replace=true"
+EARLIER, LATER = "?as_of=2023-01-01T00:00:00Z", "?as_of=2024-01-01T00:00:00Z"
+
+
+def send(net: Federation, route: str, patient: str, date: str, visit: int = 1) -> None:
+    rows = "patient_id,encounter_id,hour,HR,SepsisLabel,admission_date\n"
+    rows += f"{patient},{patient}-{visit},1,80,0,{date}\n"
+    net.persist("site-1", route, data=rows, headers={"Content-Type": "text/csv"})
+
+
+def stored_date(net: Federation, patient: str) -> str:
+    stays = {"stays": [{"patient_id": patient, "encounter_id": f"{patient}-1"}]}
+    return net.persist("site-1", "/v1/erasures/stays/preview", json=stays)["stays"][0]["admission_date"]
+
+
+def test_an_old_load_does_not_undo_the_correction_of_a_date(federation: Callable[..., Federation]) -> None:
+    net = federation(1).start()
+    expected = {
+        (REPLACE, TABLE): RIGHT,
+        (WHOLE, TABLE): RIGHT,
+        (WHOLE, WHOLE): RIGHT,
+        (TABLE, TABLE + EARLIER): RIGHT,
+        (TABLE, TABLE): MISTYPED,
+        (WHOLE, REPLACE): MISTYPED,
+        (WHOLE + EARLIER, TABLE + LATER): MISTYPED,
+    }
+    found = {}
+    for number, (correcting, resending) in enumerate(expected):
+        patient = f"MRN-{number}"
+        send(net, TABLE, patient, MISTYPED)
+        send(net, correcting, patient, RIGHT)
+        send(net, resending, patient, MISTYPED)
+        found[correcting, resending] = stored_date(net, patient)
+    assert found == expected
+
+
+def test_a_mirror_that_returns_brings_back_a_corrected_date(
+    federation: Callable[..., Federation], tmp_path: Path
+) -> None:
+    net = federation(1)
+    data, mirror, settings = (net.folder / name for name in ("site-1/data", "mirror", "site-1/site.toml"))
+    settings.write_text(f'mirror = "{mirror}"\n' + settings.read_text())
+    net.start()
+    patients = ["MRN-untouched", "MRN-corrected-again"]
+    for patient in patients:
+        send(net, TABLE, patient, MISTYPED)
+    net.kill("site-1")
+    shutil.copytree(data, tmp_path / "backup")
+    net.start("site-1")
+    for patient in patients:
+        send(net, TABLE, patient, RIGHT)
+
+    net.kill("site-1")
+    shutil.move(mirror, tmp_path / "away")
+    shutil.rmtree(data)
+    shutil.copytree(tmp_path / "backup", data)
+    net.start("site-1")
+    send(net, TABLE, "MRN-untouched", RIGHT, visit=2)
+    send(net, TABLE, "MRN-corrected-again", "2022-02-02")
+    net.kill("site-1")
+    shutil.rmtree(mirror)
+    shutil.move(tmp_path / "away", mirror)
+    net.start("site-1").settle()
+    eventually(lambda: not net.persist("site-1", "/v1/status")["records_missing"])
+    assert [stored_date(net, patient) for patient in patients] == [RIGHT, "2022-02-02"]

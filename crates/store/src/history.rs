@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use tamsin_records::{Day, MEASUREMENT_COUNT, Row};
 
 use crate::chart::Chart;
+use crate::dates::DateCorrections;
 use crate::disputes::Disputes;
 use crate::join::SinceLoss;
 use crate::likeness::Likeness;
@@ -43,6 +44,8 @@ pub struct History {
     pub(crate) likenesses: BTreeMap<u128, Likeness>,
     /// The date of admission of each stay that was sent with one.
     pub admitted: BTreeMap<u128, Day>,
+    /// The stays whose date has been corrected.
+    pub(crate) date_corrections: BTreeMap<u128, DateCorrections>,
 }
 
 impl History {
@@ -66,6 +69,7 @@ impl History {
             unvouched,
             likenesses,
             admitted,
+            date_corrections,
             disputes,
         } = self;
         versions.retain(|&(stay, _), _| stay != encounter);
@@ -75,6 +79,7 @@ impl History {
         sendings.remove(&encounter);
         likenesses.remove(&encounter);
         admitted.remove(&encounter);
+        date_corrections.remove(&encounter);
         disputes.forget_stay(encounter);
         if let Some(since_loss) = since_loss {
             since_loss.forget_stay(encounter);

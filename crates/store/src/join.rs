@@ -7,7 +7,8 @@ use tamsin_protocol::Holding;
 use tamsin_records::Row;
 
 use crate::chart::Chart;
-use crate::intake::Guard;
+use crate::dates::SentDate;
+use crate::intake::{Guard, Taken};
 use crate::times::AsOf;
 
 /// The loads that a chart has taken since it was found to lack confirmed records. Should those turn
@@ -22,6 +23,8 @@ pub struct SinceLoss {
     replaced: BTreeSet<u128>,
     /// The stays whose present labels came with a whole stay.
     labelled: BTreeMap<u128, WholeLoad>,
+    /// The last date of admission that each stay has taken.
+    pub(crate) dated: BTreeMap<u128, SentDate>,
 }
 
 /// What a load of whole stays said about itself.
@@ -54,6 +57,7 @@ impl SinceLoss {
             hours: BTreeMap::new(),
             replaced: BTreeSet::new(),
             labelled: BTreeMap::new(),
+            dated: BTreeMap::new(),
         }
     }
 
@@ -61,6 +65,7 @@ impl SinceLoss {
         self.hours.remove(&encounter);
         self.replaced.remove(&encounter);
         self.labelled.remove(&encounter);
+        self.dated.remove(&encounter);
     }
 }
 
@@ -160,6 +165,12 @@ impl Chart {
             self.copy_hours(missed, encounter, &restored);
             self.absorb_history(missed, encounter);
         }
+        for (&encounter, &sent) in &since.dated {
+            missed.take_date(encounter, sent, Taken::default());
+        }
+        self.history.admitted.extend(&missed.history.admitted);
+        let corrections = missed.history.date_corrections.clone();
+        self.history.date_corrections.extend(corrections);
         self.absorb_visits(missed);
     }
 

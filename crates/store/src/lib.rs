@@ -24,6 +24,7 @@
 
 mod ages;
 mod chart;
+mod dates;
 mod disk;
 mod disputes;
 mod erased_stays;
@@ -49,6 +50,7 @@ mod writer;
 
 pub use ages::Ages;
 pub use chart::Chart;
+pub use dates::SentDate;
 pub use disk::{Disk, SystemDisk};
 pub use disputes::Disputes;
 pub use error::Error;

@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use tamsin_protocol::holding::{Corrections, Load, RowHash};
 use tamsin_protocol::{Holding, Pseudonym};
 use tamsin_records::Stay;
-use tamsin_store::{AsOf, Chart, Entry, Frame, Likeness, Secret, StayRefusal};
+use tamsin_store::{AsOf, Chart, Entry, Frame, Likeness, Secret, SentDate, StayRefusal};
 
 use crate::error::Error;
 use crate::resources::Resources;
@@ -62,6 +62,7 @@ impl Patient {
         as_of: AsOf,
     ) -> StoredLoad {
         let (mut outcome, secret) = (StoredLoad::default(), &resources.secret);
+        let is_vouched_for = mode == LoadMode::ReplaceStays;
         for (index, stay) in self.stays.iter().enumerate() {
             let encounter = secret.encounter(self.pseudonym, &stay.encounter);
             // A copy that was stored before the former secret came needs an erasure of its own.
@@ -70,7 +71,6 @@ impl Patient {
                 && resources.was_erased_by_predecessor(self.pseudonym, &stay.encounter)
                 && !chart.known_stays().contains(&encounter);
             let (taken, rows_sent) = if mode.is_whole() {
-                let is_vouched_for = mode == LoadMode::ReplaceStays;
                 let taken = chart.take_stay(encounter, &stay.rows, as_of, is_vouched_for);
                 (taken, stay.records_that_count())
             } else {
@@ -78,7 +78,13 @@ impl Patient {
                 (Ok(taken), stay.rows.len() as u64)
             };
             if let (Some(day), Ok(taken)) = (stay.admitted, taken) {
-                chart.take_date(encounter, day, taken, as_of);
+                let sent = SentDate {
+                    day,
+                    as_of,
+                    is_whole: mode.is_whole(),
+                    is_vouched_for,
+                };
+                chart.take_date(encounter, sent, taken);
             }
             if is_kept_out {
                 chart.forget_stay(encounter);

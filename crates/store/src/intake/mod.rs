@@ -5,9 +5,10 @@ mod tests;
 
 use std::collections::BTreeSet;
 
-use tamsin_records::{Day, MEASUREMENT_COUNT, Row};
+use tamsin_records::{MEASUREMENT_COUNT, Row};
 
 use crate::chart::Chart;
+use crate::dates::SentDate;
 use crate::history::{cell, of_hour};
 use crate::join::{SentHour, WholeLoad};
 use crate::times::{AsOf, StayTimes};
@@ -179,15 +180,26 @@ impl Chart {
 
     /// Gives a stored stay the date of admission of a load that has `taken` its rows. An outdated load
     /// may add a date, but not correct one.
-    pub fn take_date(&mut self, encounter: u128, day: Day, taken: Taken, as_of: AsOf) {
+    pub fn take_date(&mut self, encounter: u128, sent: SentDate, taken: Taken) {
         if self.stay(encounter).is_empty() {
             return;
         }
-        let is_outdated =
-            taken.rows_left_out > 0 || is_later(self.times(encounter).latest(), as_of.values_ms);
-        let stored = self.history.admitted.entry(encounter).or_insert(day);
-        if !is_outdated {
-            *stored = day;
+        let (times, history) = (self.times(encounter), &mut self.history);
+        let stored = history.admitted.entry(encounter).or_insert(sent.day);
+        if *stored != sent.day {
+            let corrections = history.date_corrections.get(&encounter);
+            let is_outdated = taken.rows_left_out > 0
+                || is_later(times.latest(), sent.as_of.values_ms)
+                || corrections.is_some_and(|corrections| !corrections.admit(sent));
+            if is_outdated {
+                return;
+            }
+            let corrections = history.date_corrections.entry(encounter).or_default();
+            corrections.note(*stored, sent, times.of_arrival(sent.as_of.received_ms));
+            *stored = sent.day;
+        }
+        if let Some(since) = &mut history.since_loss {
+            since.dated.insert(encounter, sent);
         }
     }
 
