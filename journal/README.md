@@ -180,6 +180,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [Requests get 503 once half the hospitals have closed, and lookups while too few keepers are up](attack-on-the-keepers.md)
 - [A hub's memory grew with every load](hub_growth.md)
 - [`records_missing` stayed true after a full resend](records_missing_never_clears.md)
+- [Every welcome lists all of a site's erased stays](attack-on-stays-and-registries.md#what-is-left)
 - [Which limits have no fix, and why?](limits-without-a-fix.md)
 
 ### Suspects, and attacks on the fixes
@@ -215,6 +216,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [An attack on the keepers](attack-on-the-keepers.md)
 - [An attack on who is one person](attack-on-who-is-one-person.md)
 - [An attack on contested numbers, rival copies and eras](attack-on-contested-numbers.md)
+- [An attack on single stays, old records, registries, digests and the hub's database](attack-on-stays-and-registries.md)
 
 ### Fixed
 
