@@ -98,7 +98,7 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [How can a few hospitals guard the ledger for all?](keepers.md) Quorums of keepers that meet in two.
 - [How can an erasure wait for only three writes?](three-writes.md) Other work rides on them, and touches run beside them.
 - [What must the leader's thread do for a storm?](the-leaders-thread.md) A quarter of the processor time, by searching each table once.
-- [What limits a storm at 400 hospitals?](four-hundred-hospitals.md) One round of bases on the leader's line, and the leader's thread before and after it.
+- [What limits a storm at 400 hospitals?](four-hundred-hospitals.md) One round of bases on the leader's line, and the leader's thread before and after it. Still open: a new leader's welcomes took 20 s after many storms.
 - [What did the keepers gain?](what-the-keepers-gain.md) A regional storm takes 1.9 s instead of 5.1, and a single erasure one round trip more.
 - [What did the work on speed gain as a whole?](what-the-speed-work-gained.md) A regional storm takes 1.2 s instead of 4.4, loads wait longer, and most aims are missed.
 - [Rot and rollbacks at the hubs](rot-and-rollbacks.md): mend in place, seal the end, and ask the peers.
@@ -172,6 +172,7 @@ One page for each: how it showed, its cause, the fix and its test, and what the 
 These are the README's [known issues](../README.md#known-issues). Most are fixed in part, and their pages say what remains.
 
 - [Without a base, a storm's fence waits for members](members-travel-apart.md#what-it-gained)
+- [A new leader needed 20 s for its welcomes after many storms](four-hundred-hospitals.md#open-a-new-leader-after-many-storms)
 - [The system `MRN` joined two hospitals' patients](fhir_local_system_name_joins_hospitals.md)
 - [A survey can overlook a loss after a removal](checking-the-changed-fault-tests.md#seeds-that-new-messages-led-onto-other-paths)
 - [Some carriers of a contested number get their drafts late](whose-number-is-it.md)
