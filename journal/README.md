@@ -101,6 +101,7 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [What limits a storm at 400 hospitals?](four-hundred-hospitals.md) One round of bases on the leader's line, and the leader's thread before and after it. Still open: a new leader's welcomes took 20 s after many storms.
 - [What did the keepers gain?](what-the-keepers-gain.md) A regional storm takes 1.9 s instead of 5.1, and a single erasure one round trip more.
 - [What did the work on speed gain as a whole?](what-the-speed-work-gained.md) A regional storm takes 1.2 s instead of 4.4, loads wait longer, and most aims are missed.
+- [Did the work for large federations slow down a small one?](what-the-database-and-copies-cost.md) Erasures wait about as long, and the leader sends 9% more in a storm. A storm with neural networks misses its aims.
 - [Rot and rollbacks at the hubs](rot-and-rollbacks.md): mend in place, seal the end, and ask the peers.
 - [What becomes of a chart while its draft waits?](setting-a-chart-aside.md) It is kept and unlearned, and the fence waits for that.
 - [What may a data feed say of other hospitals' patients?](a-token-speaks-for-its-hospital.md) Nothing, and its links are judged when somebody is erased.

@@ -15,7 +15,13 @@ Only the last was built. It splits no sum, so the golden digests did not change,
 A step takes about 14 microseconds for each block, so the threads spin when they meet. That would be ruinous when one of them has no core. They therefore work in rounds of 25 ms,
 and a round in which they mostly waited halves the next one's threads.
 
-**What it gains on free cores is not measured,** since we had none. These are two runs of the example `mlp_cores`, with 50,000 records and a width of 256, at a load average of about 95 on 32 cores. Every run gave the same digest.
+**On free cores, four train 2.9 times as fast as one, and sixteen 4.7 times,** by the medians. These are three runs of the example `mlp_cores` at eadcfb3f, with 100,000 records and a width of 256, on an idle VM with 32 AMD EPYC cores. All gave the same digest.
+
+| cores allowed | 1 | 4 | 16 |
+|---|---|---|---|
+| seconds | 3.65, 3.66, 3.22 | 1.46, 1.28, 1.24 | 0.77, 0.72, 0.83 |
+
+A busy machine gains little. These are two runs with 50,000 records and a width of 256, at a load average of about 95 on 32 cores. Every run gave the same digest.
 
 | cores allowed | 1 | 2 | 4 | 16 |
 |---|---|---|---|---|
