@@ -8,6 +8,7 @@ import re
 from bisect import bisect
 from collections import Counter, defaultdict
 from datetime import datetime
+from functools import cache
 from itertools import accumulate, combinations, permutations, product
 from operator import itemgetter
 
@@ -50,6 +51,7 @@ class History:
         self.named = [(e, p, id) for e in self.ok("preview") for p, id in zip(e["patient_ids"], e["got"])]
         self.named += [(e, p, r["id"]) for e in self.ok("erase") for p, r in zip(e["patient_ids"], e["got"]["erasures"])]
         self.id, self.patient = {p: id for _, p, id in self.named}, {id: p for _, p, id in self.named}
+        self.stays = {e["patient_ids"][0] for e in self.by_op["preview"] if "stays" in e}
         self.follow_requests(), self.follow_doubts(), self.follow_states(), self.follow_records(), self.follow_lineage()
         self.grown = defaultdict(lambda: [(0, 0)])  # for each epoch, the greatest size of the ledger that had been seen by each time
         for e in sorted(self.ok("head"), key=itemgetter("t1")):
@@ -216,7 +218,7 @@ class History:
     def follow_lineage(self):
         """Which contributions and checkpoints saw whom. A settled site's contribution has everyone whom it had confirmed and nobody had
         yet asked to erase, and so has the checkpoint of each one's shard. If the site says that it has set charts aside, it may lack those that
-        could be waiting in a draft. Certificates name more, on the holder's own word."""
+        could be waiting in a draft. Certificates name more, on the holder's own word, and the Python learner's members say whom they saw."""
         self.slots = {e["name"]: {s["site"]: s["contribution"] for s in e["got"]["sites"]} for e in self.ok("version")}
         self.parts, self.saw, placed = {e["name"]: e["got"] for e in self.ok("contribution")}, defaultdict(set), defaultdict(dict)
         for e in reversed(self.ok("place")):  # The first answer counts, since a removed hospital drops its members and then gives places in its base.
@@ -232,13 +234,34 @@ class History:
         for e in self.ok("certificate"):
             for site, id, checkpoint in e["got"]["retired"]:
                 self.saw[site, checkpoint].add(self.patient[id])
+        for e in self.by_op["member"]:
+            checkpoint = e["names"][1]  # Of the three digests in a file's name, the second is the checkpoint's own.
+            self.saw[e["site"], checkpoint].update(p for p in e["patients"] if min(self.may[p], self.doubted[p]) < NEVER)
 
     def first_of(self, times):
         """For each contribution and checkpoint, the earliest of these times among those whom it saw, and whose that is."""
         return defaultdict(lambda: (NEVER, None), {key: min((times[p], p) for p in seen) for key, seen in self.saw.items() if seen})
 
-    def served_after(self, times):
+    def member_limit(self, p: str, site: str) -> float:
+        """When a member of that site which saw the patient must have stopped. Only patients get the approved time,
+        and they lose it if the holder is out of reach for long, or the ledger is emptied."""
+        asked = self.must[p]
+        if p in self.stays or asked == NEVER:
+            return self.after_grace(asked)
+        ends = [asked + self.terms.get("approved_seconds", 0)]
+        ends += [end for o in self.outages(site) if (end := self.after_grace(max(asked, o["t0"]))) < o["t1"]]
+        for loss in self.by_op["ledger-lost"]:
+            if asked < loss["t0"] < ends[0]:
+                emptied = {d["node"] for d in self.by_op["disk"] if d["how"] == "empty" and loss["t0"] < d["t0"] < loss["t1"]}
+                ends += [self.after_grace(loss["t1"])] if emptied >= set(self.terms["hubs"]) else []
+        return max(self.after_grace(asked), min(ends))
+
+    def served_after(self, times, member_limit=None):
+        """If there is a `member_limit`, it replaces `times` for members' checkpoints, but not for the base or for a settled contribution."""
         first, barred = self.first_of(times), {}
+        if member_limit:
+            members = {(site, s["checkpoint"]) for slots in self.slots.values() for site, name in slots.items() for s in self.parts.get(name, {}).get("shards", [])}
+            first |= {key: min((member_limit(p, key[0]), p) for p in self.saw[key]) for key in members if self.saw.get(key)}
         for version, slots in self.slots.items():
             names = [(site, name) for site, name in slots.items()]
             names += [(site, s["checkpoint"]) for site, name in slots.items() for part in self.parts.get(name, {}).values() for s in part or []]
@@ -418,7 +441,18 @@ def clean_once_fenced(h):
 
 @promise(18)
 def stops_serving(h):
-    return h.served_after(Earliest({p: h.after_grace(time) for p, time in h.must.items()}))
+    """Under `--serve-while-retraining`, a run counts as a test only if some member did serve for longer than the strict rule allows."""
+    strict = Earliest({p: h.after_grace(time) for p, time in h.must.items()})
+    if not (approved := h.terms.get("approved_seconds")):
+        yield from h.served_after(strict)
+        return
+    is_test = not all(kept for kept, _, _ in h.served_after(strict))
+    yield from ((kept, e, seen) for kept, e, seen in h.served_after(strict, cache(h.member_limit)) if is_test or not kept)
+    for e, p, r in h.said:
+        if r and e["op"] == "lookup" and p not in h.stays:
+            stated = r.get("serve_while_retraining_ms")
+            if stated != 1000 * approved and not (stated is None and h.epoch(e)):
+                yield False, e, f"{p} was accepted under {approved} s, and its status says {stated} ms"
 
 @promise(19)
 def lease_ends(h):
@@ -576,11 +610,11 @@ def documented(h):
     yield from ((e["exit"] is None, e, f"{e['node']} exited by itself") for e in h.by_op["alive"])
     leaving = {e["leaving"] for e in h.by_op["propose"]}
     also = {"erase": [409], "approve": [403, 404, 409], "cancel": [404, 409], "certificate": [404, 409], "draft": [404], "version": [404], "contribution": [404],
-            "me": [401], "meddle": [403]}
+            "me": [401], "meddle": [403], "mistyped": [422]}
     for e in h.events:
         if "status" in e:
             forbidden = e["site"] in leaving or (e["op"], e["who"]) == ("erase", "feed")
-            yield e["status"] in (200, 202, 204, *UNSURE, *also.get(e["op"], []), *[403] * forbidden), e, "an undocumented reply"
+            yield e["status"] in (200, 202, 204, *UNSURE, *also.get(e["op"], []), *[403] * forbidden, *[422] * ("stays" in e)), e, "an undocumented reply"
 
 @promise(54)
 def removal(h):

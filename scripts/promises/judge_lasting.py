@@ -1,4 +1,5 @@
 """The judges of what must never go back, each with its lie for the self-test."""
+from bisect import bisect
 from collections import defaultdict
 from collections.abc import Iterator
 from datetime import datetime
@@ -117,9 +118,12 @@ def own_line(h: History) -> Iterator:
 
 @promise(82)
 def acceptance_stands(h: History) -> Iterator:
-    """A step may be taken again if a recovery has left out all who had saved it, which takes more than one hospital."""
+    """A step may be taken again if a recovery has left out all who had saved it, which takes a quorum of the keepers.
+    Keepers that lost their disks with that ledger count as left out."""
     first, steps = {}, {}
-    gaps = [e["t0"] for e in h.by_op["recover"] if len(e["without"]) > 1]
+    quorum = min([e["got"]["quorum"] for e in h.ok("keepers")], default=3)
+    gaps = [e["t0"] for e in h.by_op["recover"] if len(e["without"]) > 1
+            and len({*e["without"], *(site for site, loss in h.forgetful if bisect(h.losses, loss) == h.epoch(e))}) >= quorum]
     for e, p, r in statuses(h):
         if r and e["op"] == "lookup":
             yield first.setdefault(p, r["accepted_at"]) == r["accepted_at"], e, f"{p} was accepted at {first[p]}, and now at {r['accepted_at']}"

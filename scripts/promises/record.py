@@ -21,6 +21,7 @@ from keepers import KeeperScenes
 from lasting import LastingScenes
 from nodes import HUBS, LAST_PATIENCE, LEASE, LIMIT, LIMITED, MIRRORED, NEWCOMER, SITES, now, system, tamsin
 from persons import PersonStories
+from retraining import RetrainingScenes
 from serving import ServingScenes
 
 LEARNERS = {"ridge": [], "mlp": ["--learner", "mlp", "--shards", "3", "--slices", "4", "--setting", "epochs=100"]}
@@ -29,7 +30,7 @@ LEARNERS["python"] = ["--shards", 2, "--slices", 2]  # and --worker
 TREES = Path(__file__).resolve().with_name("marked_trees.py")
 
 
-class Run(KeeperScenes, LastingScenes, PersonStories, ServingScenes):
+class Run(KeeperScenes, LastingScenes, PersonStories, ServingScenes, RetrainingScenes):
     """The faults, the operator who follows the runbooks after each, and the end."""
 
     @contextmanager
@@ -86,11 +87,13 @@ class Run(KeeperScenes, LastingScenes, PersonStories, ServingScenes):
             "revoke-token": (None, lambda: self.token_revoked(site)),
             "backup-turns-up": (None, self.backup_turns_up),
             **self.keeper_faults(),
+            **self.stay_faults(),
             "join": (None, self.newcomer_forgotten),
             "remove-site": (None, self.removed)}
         if self.worker:
             deck |= {"kill-workers": ([], lambda: self.workers_struck(site, signal.SIGKILL)),
-                     "pause-workers": ([], lambda: self.workers_struck(site, signal.SIGSTOP))}
+                     "pause-workers": ([], lambda: self.workers_struck(site, signal.SIGSTOP)),
+                     **self.retraining_faults(site)}
         return deck if len(HUBS) == 1 else deck | {
             "kill-leader": ([], lambda: self.killed(leader)),
             "pause-leader": ([], lambda: self.paused(leader, send=rng.choice([os.kill, os.killpg]))),
@@ -278,7 +281,7 @@ class Run(KeeperScenes, LastingScenes, PersonStories, ServingScenes):
 
     def play(self, kinds, seconds):
         self.note("begin", seed=self.seed, lease=LEASE, limit=LIMIT, limited=LIMITED, sites=[*SITES, NEWCOMER], hubs=HUBS,
-                  only_faults=kinds, clock=time.time() - now())
+                  only_faults=kinds, approved_seconds=self.approved_seconds, clock=time.time() - now())
         self.firewall(), self.start(*SITES, *HUBS)
         together(*(lambda site=site: self.admit(random.Random(site), site, 100) for site in SITES))
         self.heal()
@@ -304,6 +307,7 @@ def options():
     parser.add_argument("--seconds", type=float, default=120, help="the faults go on for longer if some have not had their turn")
     parser.add_argument("--learner", choices=LEARNERS, default="ridge")
     parser.add_argument("--python", type=Path, default="target/venv/bin/python", help="for --learner python: one that has tamsin and LightGBM")
+    parser.add_argument("--serve-while-retraining", type=int, default=0, metavar="SECONDS", help="with --learner python or mlp; 15 suits the scenes")
     parser.add_argument("--hubs", choices=["1", "3"], default="3")
     parser.add_argument("--sites", choices=["5", "8"], default="5", help="with 8, there are seven keepers and a hospital that can replace one")
     parser.add_argument("--faults", type=lambda text: text.split(","), help="only these kinds, as in kill-site,lose-ledger")
@@ -324,7 +328,10 @@ if __name__ == "__main__":
     sys.setswitchinterval(0.001)
     given.out.mkdir(parents=True, exist_ok=True)
     worker = given.learner == "python" and f"{given.python.absolute()} -m tamsin.worker {TREES}"
-    run = Run(given.out.resolve(), LEARNERS[given.learner] + ["--worker", worker] * bool(worker), given.seed, worker)
+    flags = LEARNERS[given.learner] + ["--worker", worker] * bool(worker)
+    if given.serve_while_retraining:
+        flags += ["--serve-while-retraining", f"{given.serve_while_retraining}s"]
+    run = Run(given.out.resolve(), flags, given.seed, worker, given.serve_while_retraining)
     run.stories = given.stories or run.stories
     try:
         run.play(given.faults, given.seconds)

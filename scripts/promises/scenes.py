@@ -28,9 +28,10 @@ from nodes import (
 
 
 class Scenes(Clients):
-    def __init__(self, out, flags, seed, worker):
+    def __init__(self, out, flags, seed, worker, approved_seconds):
         super().__init__(out, flags, seed)
         self.worker, self.threads = worker, []
+        self.approved_seconds = approved_seconds  # for how long members may serve while they are retrained
 
     def attend(self, site):
         self.threads += [self.repeat(turn, site, pause) for turn, pause in
@@ -286,7 +287,7 @@ class Scenes(Clients):
         """Asks for an erasure whose purge the fault should not hold up."""
         t0 = now()
         any(self.request(site, patient, patience=5) for site in asked_at)
-        self.follow([patient], asked_at[-1:], 20, "purged_at")
+        self.follow([patient], asked_at[-1:], 20 + self.approved_seconds, "purged_at")
         self.note("unblocked", t0=t0, patient=patient)
 
     @contextmanager
