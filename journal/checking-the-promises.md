@@ -343,6 +343,47 @@ A smaller run reached its end at 41019653: `--sites 4 --records 200k --hubs 3 --
 It **failed `never-early` 389 times,** and broke no other promise. Each case is a `purged_at` that was reported while a recovery had left a hospital out, and each is dated before the ledger was lost.
 Since f9dffe8b a recovered ledger keeps that time on purpose, whereas that judge demanded that there be none.
 
+## With serving while retraining, and single stays
+
+Until now the check inferred whom a checkpoint saw from a site that had settled. A site that serves while it retrains seldom settles, so the Python learner now writes
+each patient's serial number into its checkpoints, and a client reads them from the disks. In seed 72005 it read 319 of the 327 members that contributions named.
+Promise 18 gives the approved time only to members, and not to the base, to a stay, to a holder that is out of reach, or after an emptied ledger. It counts as tested only if some member outlasted the strict limit.
+Promise 14 waits the approved time longer. No other limit changed.
+
+The record names a stay as if it were a patient, so every judge of an erasure and the twin cover stays too. Judges 83 to 85 add what is special about them.
+Judge 82 used to excuse any recovery that left out two hospitals. It now needs a quorum of keepers to be left out or lost, though it only counts them and does not ask who the keepers were.
+
+Each run had 3 hubs and 5 sites. The Python runs served while retraining for 15 s. Seeds 72006 to 72008 shared 73 of the 81 kinds of fault, and ran side by side during the whole test suite.
+They lacked the eight faults that end a full run, so promises 74, 75 and 77 are untested under that rule.
+
+| commit | seed | learner | faults | requests | erasures | promises broken, and how often |
+|---|---|---|---|---|---|---|
+| 0c53210e, before the check was widened | 72004 | `ridge` | all 69 | 560,096 | 9,496 | none; all 64 were tested, and it exited with 0 |
+| 84d93062 | 72005 | Python | 4 | 28,322 | 246 | 65 (1); 10 (103) by a mistake of the check |
+| 84d93062 | 72006 | Python | 25 | 123,182 | 1,003 | none |
+| 84d93062 | 72007 | Python | 24 | 112,147 | 1,177 | 72 (1) |
+| 84d93062 | 72008 | Python | 24 | 159,965 | 1,433 | none |
+
+- **Promise 65 is open.** A site acknowledged a stay's erasure, and its disks were rolled back in place 0.8 s later. Its trail has `request_recovered`, which keeps promise 48, but no `gap`,
+  and its export has no line with that case. A site reports its trail's length only about a second after each event, which is the likely cause. The judge is unchanged.
+- **Promise 72 is open.** After a reboot, an erasure was acknowledged and fenced in time, and purged within 0.4 s. It completed after 34.3 s, and the scene waits 30 s.
+  It waited only for its own holder, which was up, so slow retraining on the busy machine is the likely cause. The judge is unchanged, and the run was not repeated.
+- **The mistake:** a checkpoint's file name has three digests, and the judge took each for the checkpoint's own, although files share the third. Judged again with the right one, the record keeps promise 10.
+
+### A second reading of changed fault tests
+
+These verdicts come from reading the changes. No bug was planted to try them.
+
+| change | is it as strict as before? |
+|---|---|
+| a1a0de64, open addenda in the simulator | It is stricter, since it excuses fewer erasures. |
+| 63eec1c3, the chaos judge's `never-early` | It accepts one more case, a purge dated before the loss, which promise 82 now requires. A later or contradicted date still fails. |
+| 2d51bd77, the tests of abuse | Yes. Each floods the quota that now pays for its work, and the bound on contributions is halved. Those in crates/protocol run without a reserve. |
+| 93d937fd, stays in the simulator | Yes, for patients. For stays it excuses more than promise 83 does: a disk that was *ever* full may take part with a restored stay, even when it has room again. |
+| 8a96acab, shorter simulated models | Yes, as long as a scenario with stays has at most eight patients. Nothing asserts that. |
+| 146a8e39, welcomes in the simulator | It is stricter, since it compares the roster of each welcome with the ledger's. |
+| 04d3f6b7, senders that hang up | Yes. Each still hangs up, and at most 64 wait at once. A site that never took the connection would now hang the sender. |
+
 ## Two mistakes of the check
 
 In the runs of c79a756, every violation but these began in `roll-back-past-request`.
@@ -369,6 +410,7 @@ and that erasing every such patient again could hide a lost request. Both are co
 - **Keepers** beyond promises 69 to 73: most of them lost together with the ledger, four replaced at once, and a recovery that leaves out a whole quorum. A reboot only takes a node's files in `/dev/shm`.
   The second of promise 69 counts on top of the slowest request just before the fault, and that a keeper counts for nothing until it has caught up shows only if a later loss depends on it.
 - **Leases** other than 1.5 and 14 s, and a recovery that leaves out every hospital which knew of the longer one. The clerks pause while a copy of a site runs.
-- **Serving while retraining,** and the erasure of a single stay.
+- **Serving while retraining** with a duration that changes, or with an audit in mid-storm. Shared members do not say whom they saw.
+- **A limit on the age of stays,** and drafts of stays.
 - **Which members a subset has.** It is judged as if it had all those of its version. Nor does the check try to train a standby on the federation's patients.
 - A lost withdrawal or load is staged while the clerks pause, so that it is told apart from a lost request. A request that no second member could save is never combined with `--without`.
