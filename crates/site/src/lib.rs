@@ -4,6 +4,7 @@
 //! saves requests, the [`Engine`] keeps records and trains, and `serving` holds the model. A
 //! prediction touches only the last of these, and takes no lock.
 
+mod accepting;
 mod arriving;
 mod audit;
 mod candidate;
@@ -223,23 +224,7 @@ impl Site {
         wait: Option<(Stage, Duration)>,
     ) -> Result<Vec<ErasureStatus>, Error> {
         let pseudonyms: Vec<Pseudonym> = orders.iter().map(|order| order.pseudonym).collect();
-        let mut accepted = Vec::with_capacity(orders.len());
-        loop {
-            let rest = &orders[accepted.len()..];
-            let some = persons::batches(rest, CALL_PATIENTS_MAX, persons::weight)[0];
-            let reply = self.call(ClientRequest::Erase(some.to_vec())).await?;
-            let ordered = &pseudonyms[accepted.len()..][..some.len()];
-            if let Reply::Accepted(list) = &reply
-                && let Some(statuses) = list.of_accepted(ordered)
-            {
-                accepted.extend(statuses);
-            } else {
-                return Err(reply.into());
-            }
-            if accepted.len() == orders.len() {
-                break;
-            }
-        }
+        let accepted = self.accept_orders(&orders).await?;
         let Some((stage, limit)) =
             wait.filter(|(stage, _)| accepted.iter().any(|status| status.stage < *stage))
         else {

@@ -187,16 +187,6 @@ impl Site {
     }
 }
 
-/// How many identifiers an order counts as. A leader renews no lease while it carries out a call,
-/// and only a review tells beforehand how many the links will add.
-pub(crate) fn weight(order: &tamsin_protocol::ErasureOrder) -> usize {
-    const UNREVIEWED_IDENTIFIERS: usize = 10;
-    match order.reviewed {
-        Some(_) => order.identifiers(),
-        None => UNREVIEWED_IDENTIFIERS,
-    }
-}
-
 /// Cuts `items` into runs that weigh at most `limit`, or that have one item.
 pub(crate) fn batches<T>(items: &[T], limit: usize, weight: fn(&T) -> usize) -> Vec<&[T]> {
     let (mut batches, mut start, mut total) = (Vec::new(), 0, 0);
