@@ -192,9 +192,13 @@ def test_whichever_histories_meet_each_hour_has_its_last_value_or_the_site_says_
     # For each patient and hour, the number of its last load and its pulse.
     known: dict[tuple[str, int], tuple[int, int]] = {}
     backups, load_numbers = [], itertools.count()
+    # The loads of which the present history knows, and the same for each backup.
+    seen: set[int] = set()
+    seen_by = []
 
     def load(pulses: dict[tuple[str, int], int]) -> int:
         number = next(load_numbers)
+        seen.add(number)
         known.update({key: (number, pulse) for key, pulse in pulses.items()})
         rows = "".join(f"{patient},e,{hour},{pulse},0\n" for (patient, hour), pulse in pulses.items())
         return post(net, "/v1/records", rows)["stored"] if rows else 0
@@ -202,21 +206,38 @@ def test_whichever_histories_meet_each_hour_has_its_last_value_or_the_site_says_
     def send_again(chosen: set[str]) -> int:
         return load({key: pulse for key, (_, pulse) in known.items() if key[0] in chosen})
 
+    def in_conflict(one: int, other: int) -> set[str]:
+        """Those who have an hour in which two backups differ, although neither knows the other's load."""
+        patients = set()
+        for key in backups[one].keys() & backups[other].keys():
+            (number, pulse), (other_number, other_pulse) = backups[one][key], backups[other][key]
+            if pulse != other_pulse and number not in seen_by[other] and other_number not in seen_by[one]:
+                patients.add(key[0])
+        return patients
+
     for step in range(12):
         load({(patient, dice.randrange(3)): dice.randrange(70, 72) for patient in dice.sample(patients, 400)})
         net.settle()
         net.close()
         backups.append(known)
+        seen_by.append(seen)
         of_nodes, of_mirror = dice.randrange(step + 1), dice.randrange(step + 1)
         for name, folder in folders.items():
             copy(folder, tmp_path / f"{name}-{step}")
             copy(tmp_path / f"{name}-{of_mirror if name == 'mirror' else of_nodes}", folder)
         known = dict(sorted([*backups[of_nodes].items(), *backups[of_mirror].items()]))
+        seen = seen_by[of_nodes] | seen_by[of_mirror]
         net.start().settle()
 
         asked = net.persist("site-1", "/v1/records/missing", json={"patient_ids": patients})
         listed = set(itertools.compress(patients, asked["missing"]))
         assert send_again(set(dice.sample(patients, 150)) - listed) == 0
-        assert send_again(listed) >= len(listed)
+        disputed = in_conflict(of_nodes, of_mirror)
+        assert disputed <= listed
+        assert send_again(listed - disputed) >= len(listed - disputed)
+        ledgers = backups[of_nodes]
+        outdated = {key[0] for key, (_, pulse) in known.items() if key in ledgers and ledgers[key][1] != pulse}
+        assert send_again(disputed - outdated) == 0
+        send_again(disputed & outdated)
         assert not is_missing(net)
     tamsin("audit", net.folder / "site-1")

@@ -197,8 +197,24 @@ def test_an_abandoned_mirror_does_not_change_a_row_that_was_since_sent_unchanged
     hospital.post(TABLE, RIGHT)
     abandon(hospital, dated(first), WRONG)
     hospital.post(dated(second), RIGHT)
-    hospital.restore("abandoned", MIRROR)
+    if second:
+        hospital.restore("abandoned", MIRROR)
+    else:
+        hospital.net.kill("site-1")
+        hospital.put_back("abandoned", MIRROR)
+        hospital.net.start("site-1")
     assert not hospital.is_missing() and hospital.has(RIGHT)
+
+
+def test_two_undated_histories_that_only_a_clock_orders_raise_the_alarm(hospital: Hospital) -> None:
+    """After the reboot, the same files would be there if the mirror's load had come last, by a slow clock."""
+    hospital.post(TABLE, RIGHT)
+    abandon(hospital, TABLE, WRONG)
+    hospital.post(TABLE, RIGHT)
+    confirmed = hospital.model()
+    hospital.restore("abandoned", MIRROR)
+    assert hospital.is_missing() and hospital.model() == confirmed
+    assert hospital.has(RIGHT) and not hospital.is_missing()
 
 
 def test_an_abandoned_mirror_alone_does_not_pass_for_rows_since_sent_unchanged(hospital: Hospital) -> None:

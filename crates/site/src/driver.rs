@@ -95,6 +95,10 @@ impl Driver {
         recovery_log: RecoveryLog,
         inbox: mpsc::UnboundedReceiver<Input>,
     ) -> io::Result<()> {
+        let witness = tamsin_node::witness_path(&site.config.folder);
+        if let Ok(runs) = crate::witness::add_run(&witness, site.engine.run()) {
+            site.engine.note_runs_since_boot(runs);
+        }
         let driver = Self {
             rules,
             disk: SiteDisk {

@@ -8,6 +8,8 @@
 //! The witness also has the ledger's head at the last acknowledgement of any kind, and at the last page
 //! of copies. A disk with an earlier head has gone back, and the same head exposes a ledger that went
 //! back too.
+//!
+//! After that note, the file lists the site's runs, which orders the histories that they have made.
 
 use std::fs::{self, File};
 use std::io;
@@ -20,6 +22,8 @@ use crate::log_record::{decode, encode};
 
 /// Room for a mark and the largest head.
 const NOTE_BYTES: usize = 256;
+/// Earlier runs count as from before the boot.
+const RUNS_MAX: usize = 256;
 
 pub(crate) type Mark = [u8; 16];
 
@@ -43,7 +47,7 @@ impl Witness {
             _ = fs::remove_file(path);
         });
         let (file, found) = opened.ok().unzip();
-        let noted = found.and_then(|found| decode(&found).ok()?);
+        let noted = found.and_then(|found| decode(found.get(..NOTE_BYTES)?).ok()?);
         let (mark, head): (Option<Mark>, _) = noted.unwrap_or_default();
         let mark = mark.filter(|mark| marks.contains(mark));
         Self { file, mark, head }
@@ -63,11 +67,25 @@ impl Witness {
         mark: Option<Mark>,
         head: Option<SignedHead>,
     ) -> io::Result<()> {
-        if let Some(file) = &self.file {
-            let written = file.write_all_at(&encode(&(mark, head), NOTE_BYTES), 0);
-            file.set_len(written.map_or(0, |()| NOTE_BYTES as u64))?;
+        let note = encode(&(mark, head), NOTE_BYTES);
+        if let Some(file) = &self.file
+            && file.write_all_at(&note, 0).is_err()
+        {
+            file.set_len(0)?;
         }
         (self.mark, self.head) = (mark, head);
         Ok(())
     }
+}
+
+/// Adds `run` to the runs that the witness at `path` lists, and returns them all, oldest first.
+pub(crate) fn add_run(path: &Path, run: u64) -> io::Result<Vec<u64>> {
+    let (file, found) = tamsin_ledger::open_in_memory(path)?;
+    let (earlier, _) = found.get(NOTE_BYTES..).unwrap_or_default().as_chunks();
+    let kept = &earlier[earlier.len().saturating_sub(RUNS_MAX - 1)..];
+    let runs = [kept, &[run.to_le_bytes()]].concat();
+    // A list that lacks this run would later call it older than all the others.
+    file.write_all_at(runs.as_flattened(), NOTE_BYTES as u64)
+        .inspect_err(|_| _ = file.set_len(NOTE_BYTES as u64))?;
+    Ok(runs.into_iter().map(u64::from_le_bytes).collect())
 }

@@ -63,6 +63,7 @@ pub use join::SinceLoss;
 pub use keys::Secret;
 pub use likeness::Likeness;
 pub use scrub::Scrub;
+pub use sendings::RunsSinceBoot;
 pub use store::Store;
 pub use times::AsOf;
 pub use unreadable::Held;

@@ -69,6 +69,22 @@ enum Verdict {
     Rival,
     /// The own one stays, but the rival's may be the newer.
     Disputed,
+    /// The same, although the site's clock makes the rival's the older. A restore may have set it back.
+    SeemsOlder,
+}
+
+/// The site's processes since its machine was started, oldest first. Neither a restored disk nor a clock
+/// changes this order.
+#[derive(Default)]
+pub struct RunsSinceBoot(pub Vec<u64>);
+
+impl RunsSinceBoot {
+    /// Whether the holding named `one` was made after `other`. Nothing if both are from before the boot.
+    fn is_later(&self, one: Stamp, other: Stamp) -> Option<bool> {
+        let place = |stamp: Stamp| self.0.iter().rposition(|&run| stamp.is_of_run(run));
+        let (one, other) = (place(one), place(other));
+        (one != other).then_some(one > other)
+    }
 }
 
 impl Chart {
@@ -125,6 +141,7 @@ impl Chart {
         own_holding: &Holding,
         rival: &Self,
         rival_holding: &Holding,
+        runs: &RunsSinceBoot,
     ) -> BTreeSet<(u128, u32)> {
         let mut disputed = BTreeSet::new();
         for (&encounter, StaySendings(rival_hours)) in &rival.history.sendings {
@@ -135,13 +152,15 @@ impl Chart {
                     continue;
                 }
                 let verdict = match self.sending(encounter, hour).or(of_absent_hours) {
-                    Some(ours) => judge(ours, own_holding, theirs, rival_holding),
+                    Some(ours) => judge(ours, own_holding, theirs, rival_holding, runs),
                     None => Verdict::Rival,
                 };
                 let differs = self.row(encounter, hour) != rival.row(encounter, hour);
                 match verdict {
-                    Verdict::Own => {}
-                    Verdict::Disputed if differs => _ = disputed.insert((encounter, hour)),
+                    Verdict::Disputed | Verdict::SeemsOlder if differs => {
+                        disputed.insert((encounter, hour));
+                    }
+                    Verdict::Own | Verdict::SeemsOlder => {}
                     // An equal hour takes the later load too, against which a third copy is judged.
                     Verdict::Rival | Verdict::Disputed => _ = newer.insert(hour, theirs),
                 }
@@ -185,11 +204,23 @@ impl Chart {
 
 /// Compares two versions of an hour. The own holding does not list the rival's load among
 /// its ancestors.
-fn judge(ours: Sending, own: &Holding, theirs: Sending, rival: &Holding) -> Verdict {
+fn judge(
+    ours: Sending,
+    own: &Holding,
+    theirs: Sending,
+    rival: &Holding,
+    runs: &RunsSinceBoot,
+) -> Verdict {
     let has_later_revision = ours.stamp.may_precede(theirs.stamp);
-    let seems_later = match ours.received_ms.zip(theirs.received_ms) {
-        Some((our_ms, their_ms)) => their_ms > our_ms,
-        None => has_later_revision,
+    let (seems_later, rests_on_clock) = match ours.received_ms.zip(theirs.received_ms) {
+        Some((our_ms, their_ms)) => {
+            let is_later = runs.is_later(theirs.stamp, ours.stamp);
+            (
+                their_ms > our_ms || is_later == Some(true),
+                is_later.is_none(),
+            )
+        }
+        None => (has_later_revision, false),
     };
     let disputed_if = |is_in_doubt| match is_in_doubt {
         true => Verdict::Disputed,
@@ -209,7 +240,8 @@ fn judge(ours: Sending, own: &Holding, theirs: Sending, rival: &Holding) -> Verd
     match (ours.as_of_ms, theirs.as_of_ms) {
         (Some(our_ms), Some(their_ms)) if their_ms > our_ms => rival_wins,
         (Some(our_ms), Some(their_ms)) if their_ms < our_ms => Verdict::Own,
-        (Some(our_ms), None) => disputed_if(seems_later || theirs.received_ms > Some(our_ms)),
+        (Some(our_ms), None) if theirs.received_ms > Some(our_ms) => Verdict::Disputed,
+        _ if rests_on_clock && !seems_later => Verdict::SeemsOlder,
         _ => disputed_if(seems_later),
     }
 }

@@ -281,7 +281,7 @@ pub(crate) struct Loader {
     /// Lets one portion at a time read, merge and write, so that two loads of a patient both count.
     turn: Mutex<()>,
     /// Names this process in the holdings that it makes.
-    run: u64,
+    pub run: u64,
     pub visits: Visits,
 }
 

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use parking_lot::RwLock;
 use tamsin_protocol::{Holding, Pseudonym, SiteId};
-use tamsin_store::{Secret, Store};
+use tamsin_store::{RunsSinceBoot, Secret, Store};
 
 use crate::aliases::NamedAliases;
 use crate::checkpoint::store::CheckpointStore;
@@ -15,6 +16,7 @@ pub(crate) struct Resources {
     pub secret: Secret,
     pub former_secrets: Vec<Secret>,
     pub named_aliases: NamedAliases,
+    pub runs_since_boot: RwLock<RunsSinceBoot>,
     pub contribute: bool,
     pub members_needed: f64,
     pub store: Store,

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use tamsin_protocol::holding::{Checksum, Corrections, RowHash};
 use tamsin_protocol::{Holding, Pseudonym};
-use tamsin_store::{Chart, Disputes, Frame, Held, Secret, SinceLoss, date_key};
+use tamsin_store::{Chart, Disputes, Frame, Held, SinceLoss, date_key};
 
 use crate::error::Error;
 use crate::resources::Resources;
@@ -71,7 +71,7 @@ impl Stored {
             None => stored.chart.assume_sent_up_to(own.stamp()),
         }
         for other in frames {
-            stored.join(&resources.secret, own, newest.unwrap_or(own), other);
+            stored.join(resources, own, newest.unwrap_or(own), other);
         }
         stored.disputed.sort_by_key(|row| (row.stay, row.hour));
         stored.disputed.dedup_by_key(|row| (row.stay, row.hour));
@@ -95,7 +95,8 @@ impl Stored {
 
     /// Joins `other` to the leading frame, whose holding is `own`. `newest` is that holding too,
     /// unless it does not descend from the confirmed one.
-    fn join(&mut self, secret: &Secret, own: &Holding, newest: &Holding, other: Frame) {
+    fn join(&mut self, resources: &Resources, own: &Holding, newest: &Holding, other: Frame) {
+        let (secret, runs) = (&resources.secret, resources.runs_since_boot.read());
         let (mut chart, holding) = (other.chart_with_history(), other.summary.holding);
         let since_loss = &mut self.chart.history.since_loss;
         // A frame of an earlier release does not say what it has missed, so any row may be of that.
@@ -114,7 +115,10 @@ impl Stored {
             let mut disputed = BTreeSet::from_iter(dates.map(|stay| (date_key(stay), 0)));
             if !own.lacks(newest) {
                 chart.assume_sent_up_to(holding.stamp());
-                disputed.extend(self.chart.adopt_newer_hours(newest, &chart, &holding));
+                disputed.extend(
+                    self.chart
+                        .adopt_newer_hours(newest, &chart, &holding, &runs),
+                );
             }
             let mut rows = chart.hashes(secret);
             rows.retain(|row| disputed.contains(&(row.stay, row.hour)));

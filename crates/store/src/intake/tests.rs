@@ -256,11 +256,10 @@ proptest! {
     }
 }
 
-/// A known issue: see `journal/correction_is_dropped_after_a_clock_went_back.md`.
-#[test]
-#[should_panic(expected = "the hour is disputed")]
-fn a_correction_from_a_history_whose_clock_went_back_is_not_dropped_in_silence() {
-    let history = |run, pulse, received_ms| {
+/// Whether the first hour is disputed once the run 1 has sent it, and the run 2 another value by an earlier
+/// clock. If the first `follows_loss`, it cannot name all its ancestors.
+fn is_disputed(runs_since_boot: &[u64], follows_loss: bool) -> bool {
+    let history = |run, pulse, received_ms, confirmed| {
         let (mut chart, as_of) = (
             Chart::default(),
             AsOf {
@@ -273,14 +272,41 @@ fn a_correction_from_a_history_whose_clock_went_back_is_not_dropped_in_silence()
         let (holding, _) = Load {
             run,
             after,
+            confirmed,
+            has_hours_new_to_run: true,
             ..Load::default()
         }
         .holding();
         chart.sign(holding.stamp(), run, as_of);
         (chart, holding)
     };
-    let (mut first, confirmed) = history(1, 250.0, NOW_MS);
-    let (second, holding) = history(2, 85.0, NOW_MS - 1);
-    let disputed = first.adopt_newer_hours(&confirmed, &second, &holding);
-    assert!(!disputed.is_empty(), "the hour is disputed");
+    let lost = [3, 4].into_iter().fold(None, |confirmed, run| {
+        let (_, holding) = history(run, 250.0, NOW_MS, confirmed);
+        Some(holding.seal(&[0; 32]).open(&[0; 32]))
+    });
+    let (mut first, confirmed) = history(1, 250.0, NOW_MS, lost.filter(|_| follows_loss));
+    let (second, holding) = history(2, 85.0, NOW_MS - 1, None);
+    let runs = crate::RunsSinceBoot(runs_since_boot.into());
+    let disputed = first.adopt_newer_hours(&confirmed, &second, &holding, &runs);
+    !disputed.is_empty()
+}
+
+#[test]
+fn a_correction_from_a_history_whose_clock_went_back_is_not_dropped_in_silence() {
+    for runs in [&[][..], &[2], &[1, 2]] {
+        assert!(is_disputed(runs, false), "after {runs:?}");
+    }
+    assert!(is_disputed(&[1, 2], true));
+}
+
+#[test]
+fn an_hour_that_the_machine_knows_to_be_the_later_is_not_disputed() {
+    assert!(!is_disputed(&[1], false) && !is_disputed(&[2, 1], false));
+}
+
+/// A known issue: see `journal/correction_is_dropped_after_a_clock_went_back.md`.
+#[test]
+#[should_panic(expected = "the hour is disputed")]
+fn a_clock_that_went_back_drops_no_correction_after_a_lost_disk_and_a_reboot() {
+    assert!(is_disputed(&[], true), "the hour is disputed");
 }

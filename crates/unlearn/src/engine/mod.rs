@@ -85,6 +85,17 @@ impl Engine {
         })
     }
 
+    /// Names this process in the holdings that it makes.
+    pub fn run(&self) -> u64 {
+        self.loader.run
+    }
+
+    /// These are the site's [runs](Self::run) since its machine was started, oldest first. Without them, no
+    /// two histories' corrections of one hour can be ordered unless both state a time.
+    pub fn note_runs_since_boot(&self, runs: Vec<u64>) {
+        self.resources.runs_since_boot.write().0 = runs;
+    }
+
     /// Contributes for `serving`, trains `candidate` beside it, and collects all other lineages.
     ///
     /// A new layout of the same model spec is trained beside the old one, which contributes until

@@ -11,7 +11,7 @@ use super::toy::{marked, patient, pseudonym};
 use crate::Patient;
 
 /// A site that holds patient 2 is backed up, has both its disks emptied and is sent the patient
-/// again. The backup is then restored over one of its folders.
+/// again. The backup is then restored over one of its folders. Its machine stays up from that resend on.
 #[derive(Clone, Copy)]
 struct Restore {
     folder: &'static str,
@@ -75,7 +75,10 @@ impl Restore {
             disk.write(&path, 0, &bytes).unwrap();
         }
         let in_ledger = confirmed.seal(&[7; 32]).open(&[7; 32]);
-        (Rig::on(setup, disk, &[]), in_ledger)
+        let restored = Rig::on(setup, disk, &[]);
+        let runs = vec![new.engine.run(), restored.engine.run()];
+        restored.engine.note_runs_since_boot(runs);
+        (restored, in_ledger)
     }
 
     fn keeps_the_newer_values(self) {
@@ -163,6 +166,25 @@ fn an_old_mirror_does_not_outrank_newer_data() {
         };
         restore.keeps_the_newer_values();
     }
+}
+
+#[test]
+fn after_a_reboot_the_confirmed_values_stand_and_those_of_a_lost_ledger_are_reported() {
+    let setup = Setup::subtracted(1, 1).mirrored();
+    let (rig, confirmed) = OLD_MIRROR.before_the_ledger_is_heard(&setup, patient(2, 3));
+    rig.engine.note_runs_since_boot(vec![rig.engine.run()]);
+    let compared = rig.engine.compare(vec![(pseudonym(2), Some(confirmed))]);
+    let (_, held) = compared.unwrap().remove(0);
+    assert!(held.has_lost());
+    let everyone = (10..30).map(|person| (person, 0)).chain([(2, 3)]);
+    assert_eq!(rig.settle(), setup.twin(everyone));
+
+    let resend = Patient {
+        confirmed: Some(held),
+        ..patient(2, 3)
+    };
+    let loaded = rig.engine.load(vec![resend]).unwrap();
+    assert!(loaded.stored == 0 && !loaded.holdings[0].1.has_lost());
 }
 
 #[test]
