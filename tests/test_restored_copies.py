@@ -349,15 +349,28 @@ def test_an_erasure_takes_the_hours_that_were_written_off(hospital: Hospital, is
     assert not hospital.is_missing() and not is_on_disk()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a known issue: the ledger's checksum is not among the copy's rows"
-)
 def test_an_hour_from_before_a_write_off_stays_out_although_the_copy_lacks_another(hospital: Hospital) -> None:
+    empty = hospital.model()
     write_off_a_removal(hospital)
     before = hospital.model()
     hospital.post(TABLE, "p,e,3,70,0\n")
     hospital.restore("old", DATA, MIRROR)
-    assert hospital.model() == before
+    # Nothing shows which of the copy's two hours was given up.
+    assert hospital.model() == empty and hospital.is_missing()
+    hospital.restore(None)
+    assert hospital.model() == empty
+    assert hospital.has(RIGHT)
+    assert hospital.model() == before and hospital.is_missing()
+    tamsin("audit", hospital.net.folder / "site-1")
+
+
+def test_a_copy_from_after_a_write_off_is_trained_on_although_it_lacks_an_hour(hospital: Hospital) -> None:
+    write_off_a_removal(hospital)
+    before = hospital.model()
+    hospital.back_up("later")
+    hospital.post(TABLE, "p,e,3,70,0\n")
+    hospital.restore("later", DATA, MIRROR)
+    assert hospital.model() == before and hospital.is_missing()
 
 
 def test_an_hour_from_before_a_write_off_leaves_the_model_once_the_others_are_back(hospital: Hospital) -> None:
@@ -506,8 +519,13 @@ def test_a_stay_that_was_erased_just_before_a_loss_need_not_be_sent_again(hospit
     assert not hospital.is_missing()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/left_out_hour_prolongs_the_alarm.md")
-def test_an_hour_that_was_left_out_once_does_not_prolong_the_alarm(hospital: Hospital) -> None:
+PROLONGED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/left_out_hour_prolongs_the_alarm.md"
+)
+
+
+@pytest.mark.parametrize("resends", [pytest.param(1, marks=PROLONGED), 2])
+def test_an_hour_that_was_left_out_once_does_not_prolong_the_alarm(hospital: Hospital, resends: int) -> None:
     def send_tables() -> None:
         hospital.post(dated(1), SECOND_HOUR)
         hospital.post(TABLE, SECOND_HOUR)
@@ -517,7 +535,8 @@ def test_an_hour_that_was_left_out_once_does_not_prolong_the_alarm(hospital: Hos
     hospital.back_up("old")
     send_tables()
     hospital.restore("old", DATA, MIRROR)
-    send_tables()
+    for _ in range(resends):
+        send_tables()
     assert not hospital.is_missing()
 
 

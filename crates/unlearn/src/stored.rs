@@ -89,8 +89,17 @@ impl Stored {
         self.chart.history.disputes = Disputes::default();
         self.chart.assume_all_sent_up_to(confirmed.stamp());
         if may_be_ancestor(own, confirmed) {
-            self.chart.history.unvouched = self.chart.hours().collect();
+            self.doubt_hours(self.chart.hours().collect(), own, confirmed);
         }
+    }
+
+    /// Only an `old` copy has these `hours`. If it has missed a write-off, they stay out of the model
+    /// until they are sent again, or the checksum of `newest` shows which of them it has.
+    fn doubt_hours(&mut self, hours: BTreeSet<(u128, u32)>, old: &Holding, newest: &Holding) {
+        if old.has_missed_write_off(newest) {
+            self.chart.history.given_up.extend(&hours);
+        }
+        self.chart.history.unvouched.extend(hours);
     }
 
     /// Joins `other` to the leading frame, whose holding is `own`. `newest` is that holding too,
@@ -135,7 +144,7 @@ impl Stored {
             }
             if may_be_ancestor(&holding, newest) && !is_loss_unexplained {
                 let added = &BTreeSet::from_iter(self.chart.hours()) - &earlier_hours;
-                self.chart.history.unvouched.extend(added);
+                self.doubt_hours(added, &holding, newest);
             }
         }
         self.joined.push(holding);

@@ -10,6 +10,8 @@ use std::ops::Range;
 use itertools::{EitherOrBoth, Itertools};
 use serde::{Deserialize, Serialize};
 
+use super::Stamp;
+
 /// Some of this many terms add up to a given 128 bits by chance once in 2^40 times.
 const TERMS_MAX: usize = 88;
 /// How many tries look for late rows, and the terms of each. Together they err as seldom.
@@ -61,6 +63,21 @@ impl Checksum {
             edges,
             rows: rows.len() as u32,
         }
+    }
+
+    /// Stands for the write-off of what the holding named `stamp` was missing. It has no rows, so it takes the
+    /// place of a lost checksum in frames and seals without being one.
+    pub(super) fn write_off_mark(stamp: Stamp) -> Self {
+        let mut sum = [u8::MAX; 16];
+        sum[..12].copy_from_slice(stamp.to_bytes().as_flattened());
+        Self {
+            sum: u128::from_le_bytes(sum),
+            ..Self::default()
+        }
+    }
+
+    pub(super) fn is_in_use(&self) -> bool {
+        *self != Self::default()
     }
 
     pub(super) fn has_rows(&self) -> bool {

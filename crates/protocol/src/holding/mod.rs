@@ -39,7 +39,7 @@ pub struct Holding {
     stamp: Stamp,
     held: Checksum,
     /// Records that were acknowledged, and are not known to be among those held. Unused places are
-    /// empty.
+    /// empty, except that the last has the [mark](Checksum::write_off_mark) of the latest write-off, if any.
     lost: [Checksum; LOSSES_MAX],
     /// Only a frame keeps these, so they take no part in telling whether two holdings are the same.
     #[serde(skip)]
@@ -154,6 +154,9 @@ impl Load<'_> {
             lost: Default::default(),
             ..base.clone()
         };
+        let gives_up_rows = self.write_off && !base.checksums().all(|sum| is_back(&sum));
+        let mark = gives_up_rows.then(|| Checksum::write_off_mark(base.stamp));
+        next.lost[LOSSES_MAX - 1] = mark.or(base.write_off_mark()).unwrap_or_default();
         for sum in base.checksums().filter(is_lost) {
             next.lose(sum);
         }
@@ -287,9 +290,22 @@ impl Holding {
         !self.accounts_for(confirmed) && !may_be_given_up && confirmed.checksums().all(may_be_among)
     }
 
-    /// Whether this may be from before a write-off that has left `confirmed` with fewer rows.
+    /// Whether this may be from before a write-off of `confirmed`. Earlier releases left no mark of one,
+    /// so fewer rows are a sign of it too.
     pub fn may_precede_write_off(&self, confirmed: &Self) -> bool {
-        confirmed.may_follow(self) && !confirmed.has_lost() && confirmed.held.rows < self.held.rows
+        let has_more_rows = !confirmed.has_lost() && confirmed.held.rows < self.held.rows;
+        (confirmed.may_follow(self) && has_more_rows) || self.has_missed_write_off(confirmed)
+    }
+
+    /// Whether `confirmed` has had a write-off that this lacks, and which may have given up any of its rows.
+    pub fn has_missed_write_off(&self, confirmed: &Self) -> bool {
+        let mark = confirmed.write_off_mark();
+        let may_be_ancestor = confirmed.may_follow(self) || confirmed.supersedes(self);
+        mark.is_some() && mark != self.write_off_mark() && may_be_ancestor
+    }
+
+    fn write_off_mark(&self) -> Option<Checksum> {
+        Some(self.lost[LOSSES_MAX - 1]).filter(|last| last.is_in_use() && !last.has_rows())
     }
 
     /// A holding that asks for all the records of two, of which neither is known to be the newer.
@@ -345,13 +361,13 @@ impl Holding {
     }
 
     fn lose(&mut self, sum: Checksum) {
-        match self
-            .lost
+        let places = LOSSES_MAX - usize::from(self.write_off_mark().is_some());
+        match self.lost[..places]
             .iter()
             .position(|lost| !lost.has_rows() || *lost == sum)
         {
             Some(place) => self.lost[place] = sum,
-            None => self.lost[LOSSES_MAX - 1] = self.lost[LOSSES_MAX - 1].join(sum),
+            None => self.lost[places - 1] = self.lost[places - 1].join(sum),
         }
     }
 }

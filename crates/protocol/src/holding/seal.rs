@@ -9,8 +9,8 @@ use super::{Checksum, Holding, LOSSES_MAX, Stamp};
 
 const CHECKSUM_BYTES: usize = 28;
 
-/// A [`Holding`] that only its own site can read. Its size shows whether records are missing, and
-/// nothing else.
+/// A [`Holding`] that only its own site can read. Its size shows whether records are missing or
+/// were written off, and nothing else.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seal {
     /// A keyed hash of the holding, so that no two are hidden by the same bytes.
@@ -32,7 +32,7 @@ impl Holding {
             nonce: part(hash.as_bytes(), 0),
             version: self.stamp.to_bytes(),
             held: encode(self.held),
-            lost: self.lost.map(|lost| lost.has_rows().then(|| encode(lost))),
+            lost: self.lost.map(|lost| lost.is_in_use().then(|| encode(lost))),
         };
         plain.masked(secret)
     }
