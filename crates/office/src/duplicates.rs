@@ -63,6 +63,11 @@ impl Office {
         }
     }
 
+    /// The same for pairs that the site has found by itself.
+    pub fn note_stored_duplicates(&self, pairs: &[[Pseudonym; 2]]) {
+        self.note_duplicates(AUTHOR, pairs);
+    }
+
     /// For each of these patients, opens a draft of the copies that others have of their stays, if any.
     pub(crate) fn draft_duplicates_of(&self, erased: BTreeSet<Pseudonym>) {
         let mut register = lock(&self.register);

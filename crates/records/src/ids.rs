@@ -131,6 +131,15 @@ pub fn rewritten_numbers(value: &str) -> Vec<String> {
     all
 }
 
+/// The number that has `value` among its [`rewritten_numbers`], if any.
+pub fn number_rewritten_as(value: &str) -> Option<String> {
+    let whole = value.chars().take_while(char::is_ascii_digit).collect();
+    let ungrouped = value.replace(GROUP_MARKS, "");
+    let float = value.parse::<f64>().map(|number| format!("{number:.0}"));
+    let mut numbers = [whole, ungrouped].into_iter().chain(float);
+    numbers.find(|number| rewritten_numbers(number).iter().any(|other| other == value))
+}
+
 fn is_word_for_nobody(value: &str) -> bool {
     if value.bytes().any(|byte| byte.is_ascii_digit()) {
         return false;
@@ -193,6 +202,16 @@ fn is_filler(value: &str) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn each_rewriting_leads_back_to_its_number() {
+        for number in ["7", "412000", "412345", "100000000", "987654321012345"] {
+            for other in rewritten_numbers(number) {
+                assert_eq!(number_rewritten_as(&other).as_deref(), Some(number));
+            }
+        }
+        assert_eq!(number_rewritten_as("1.23E+11"), None);
+    }
 
     #[track_caller]
     fn check(values: &str, expected: Option<NotAnId>) {

@@ -37,7 +37,9 @@ pub use self::delimited::{CsvWriter, to_csv};
 pub use self::encounter::{Encounter, paddings};
 pub use self::error::Error;
 pub use self::files::{check_files, read_file, scan};
-pub use self::ids::{NotAnId, is_null_marker, is_placeholder, rewritten_numbers};
+pub use self::ids::{
+    NotAnId, is_null_marker, is_placeholder, number_rewritten_as, rewritten_numbers,
+};
 pub use self::listing::{Listing, stem, unused_partitions};
 pub use self::panics::{contain_panic, contain_panics_of_this_thread, panic_is_contained};
 pub use self::parquet::{ParquetWriter, rehearse_parquet};

@@ -5,10 +5,12 @@
 //! an id that somebody names. A federation that never stored any sets `padded_id_width` to 0, and
 //! `rewritten_ids` to false.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
-use tamsin_protocol::{Answer, Identifier, Query};
-use tamsin_records::{PatientId, is_padding, paddings, rewritten_numbers};
+use tamsin_protocol::{Answer, Identifier, Pseudonym, Query};
+use tamsin_records::{
+    NotAnId, PatientId, is_padding, number_rewritten_as, paddings, rewritten_numbers,
+};
 use tokio::task::coop::consume_budget;
 
 use crate::identifiers::is_known;
@@ -44,16 +46,16 @@ impl Site {
     /// A link from each of `ids` to each other spelling of it that the ledger knows. They are pairs,
     /// because a longer list is skipped whole once any of its links has been withdrawn.
     ///
-    /// A rewritten number counts only if the ids `are_to_be_erased`, and it is not erased itself. Operators
+    /// A rewritten number counts only `with_numbers`, and if it is not erased itself. Operators
     /// were told to erase such ids as written and load the real ones, which a link would erase too.
     pub async fn other_spellings(
         &self,
         ids: &[PatientId],
-        are_to_be_erased: bool,
+        with_numbers: bool,
     ) -> Result<Vec<Vec<Identifier>>, Error> {
         let width = usize::from(self.config.padded_id_width);
         let mut links: Vec<Vec<Identifier>> = Vec::new();
-        let seeks_numbers = are_to_be_erased && self.config.rewritten_ids;
+        let seeks_numbers = with_numbers && self.config.rewritten_ids;
         if width == 0 && !seeks_numbers {
             return Ok(links);
         }
@@ -95,6 +97,54 @@ impl Site {
             }
         }
         Ok(links)
+    }
+
+    /// Those of these patients who are erased, and may still be stored under a rewritten number.
+    pub async fn erased_numbers(
+        &self,
+        patients: &BTreeMap<Pseudonym, PatientId>,
+    ) -> Result<Vec<PatientId>, Error> {
+        let is_number = |id: &PatientId| id.split().1.bytes().all(|byte| byte.is_ascii_digit());
+        let numbers = patients
+            .iter()
+            .filter(|(_, id)| self.config.rewritten_ids && is_number(id));
+        let (pseudonyms, ids): (Vec<Pseudonym>, Vec<_>) = numbers.unzip();
+        let (persons, _) = self.preview(&pseudonyms).await?;
+        let erased = std::iter::zip(ids, persons).filter(|(_, person)| person.erased);
+        Ok(erased.map(|(id, _)| PatientId::clone(id)).collect())
+    }
+
+    /// Refuses a rewritten number whose erasure would take the real one along, unless `ids` names that too.
+    /// Its sender may only mean to clear away the records that were stored wrongly.
+    pub async fn ensure_real_numbers_are_meant(&self, ids: &[PatientId]) -> Result<(), Error> {
+        let systems = self.known_systems();
+        let (mut rewritten, mut real) = (Vec::new(), Vec::new());
+        for (row, id) in ids.iter().enumerate() {
+            if NotAnId::of(id.split().1) == Some(NotAnId::Rewritten)
+                && let Ok((id, _)) = systems.check(id)
+                && let Some(number) = number_rewritten_as(id.value)
+            {
+                rewritten.push(self.pseudonym(id.system, id.value));
+                real.push((row, self.pseudonym(id.system, &number)));
+            }
+            consume_budget().await;
+        }
+        if rewritten.is_empty() {
+            return Ok(());
+        }
+        let named = HashSet::<_>::from_iter(self.identify_for_lookup(ids).await?);
+        let (persons, _) = self.preview(&rewritten).await?;
+        for ((row, number), person) in real.into_iter().zip(persons) {
+            let mut linked = person.linked.iter().map(|(other, _)| other.pseudonym);
+            if !person.erased && !named.contains(&number) && linked.any(|other| other == number) {
+                let rule = "this rewritten number is linked to the real one; to erase the patient, name \
+                            the real number, and to erase only the records under this one, withdraw \
+                            that link first";
+                let rule = rule.into();
+                return Err(Error::Identifier { row, rule });
+            }
+        }
+        Ok(())
     }
 }
 

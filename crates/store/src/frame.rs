@@ -17,7 +17,7 @@ use crate::ages::Ages;
 use crate::chart::{Chart, take};
 use crate::keys::Secret;
 use crate::likeness::Likeness;
-use crate::notes::{MAGIC, Notes, is_magic};
+use crate::notes::{MAGIC, Notes, is_magic, is_unexplained};
 
 /// Frames start at multiples of this, which is how a scan finds the next one after damage.
 pub(crate) const ALIGNMENT_BYTES: usize = 16;
@@ -36,6 +36,8 @@ pub struct Summary {
     pub holding: Holding,
     /// How old the stays are. Training must never read it either.
     pub ages: Ages,
+    /// See [`History::is_unexplained`](crate::history::History::is_unexplained).
+    pub(crate) is_unexplained: bool,
     /// Those of the patient's stays.
     pub(crate) likenesses: Box<[Likeness]>,
 }
@@ -81,6 +83,7 @@ impl Frame {
             rows_held: chart.rows() as u32,
             holding,
             ages: chart.ages(),
+            is_unexplained: is_unexplained(magic),
             likenesses: chart.likenesses(),
         };
         Self {
@@ -119,6 +122,7 @@ impl Frame {
             history: notes.history,
             ..self.chart()
         };
+        chart.history.is_unexplained = self.summary.is_unexplained;
         chart.history.given_up = given_up.hours().collect();
         for (&encounter, rows) in &given_up.stays {
             chart.merge(encounter, rows);
@@ -186,6 +190,7 @@ impl Frame {
                 earliest: None,
                 undated_rows: rows,
             }),
+            is_unexplained: is_unexplained(magic),
             likenesses,
         };
         let frame = Self {

@@ -83,6 +83,10 @@ pub struct History {
     /// [`Frame`](crate::Frame) keeps their rows apart from those that training reads.
     #[serde(skip)]
     pub given_up: BTreeSet<(u128, u32)>,
+    /// Whether only a release that took padded and rewritten ids has been sent the patient. No erasure
+    /// may ever name the id that the records are stored under.
+    #[serde(skip)]
+    pub is_unexplained: bool,
 }
 
 /// Another key of a stay, which its erasure must take along.
@@ -135,6 +139,7 @@ impl History {
             later_likenesses,
             forgotten_ms: _,
             may_have_padding: _,
+            is_unexplained: _,
             erased_stays: _,
             unordered_dates,
             unordered_rows,

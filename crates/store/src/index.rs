@@ -18,6 +18,12 @@ pub struct Entry {
     pub extent: Extent,
 }
 
+impl Entry {
+    fn has_unexplained_rows(&self) -> bool {
+        self.summary.is_unexplained && self.summary.rows_held > 0
+    }
+}
+
 /// Which patients the store holds, and in what condition.
 #[derive(Default)]
 pub struct Index {
@@ -30,6 +36,8 @@ pub struct Index {
     pub rows: u64,
     /// How many of the entries have a row.
     pub patients: u64,
+    /// How many have a row under an id that may be padded or rewritten.
+    pub unexplained: u64,
     /// Patients who are erased or being erased. Loads leave them out.
     pub suppressed: HashSet<Pseudonym>,
     /// Patients whose records are kept like any others, but whom training leaves out.
@@ -91,6 +99,13 @@ impl Index {
         self.likenesses.range(patients).map(|&(_, patient)| patient)
     }
 
+    /// The patients who share a likeness with another.
+    pub fn patients_alike(&self) -> BTreeSet<Pseudonym> {
+        let neighbours = self.likenesses.iter().zip(self.likenesses.iter().skip(1));
+        let alike = neighbours.filter(|(one, other)| one.0 == other.0);
+        alike.flat_map(|(one, other)| [one.1, other.1]).collect()
+    }
+
     /// Returns the entry that this one replaces, whose frame is then dead.
     pub fn insert(&mut self, pseudonym: Pseudonym, entry: Entry) -> Option<Entry> {
         let old = self.entries.get(&pseudonym).cloned();
@@ -98,6 +113,7 @@ impl Index {
         self.dead.extend(superseded.map(|old| old.extent));
         self.rows += u64::from(entry.summary.rows);
         self.patients += u64::from(entry.summary.rows > 0);
+        self.unexplained += u64::from(entry.has_unexplained_rows());
         self.frameless.remove(&pseudonym);
         for &likeness in &entry.summary.likenesses {
             self.likenesses.insert((likeness, pseudonym));
@@ -188,6 +204,7 @@ impl Index {
         }
         self.rows -= u64::from(entry.summary.rows);
         self.patients -= u64::from(entry.summary.rows > 0);
+        self.unexplained -= u64::from(entry.has_unexplained_rows());
         self.damaged.remove(&pseudonym);
         self.degraded.remove(&pseudonym);
         Some(entry)

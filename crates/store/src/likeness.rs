@@ -51,6 +51,14 @@ impl Chart {
         first.chain(later.flatten()).copied()
     }
 
+    /// The stays whose likeness an earlier release has noted, and that were not sent since.
+    pub fn stays_with_earlier_likeness(&self) -> impl Iterator<Item = u128> {
+        let stays = self.history.likenesses.keys().copied();
+        stays.filter(|stay| {
+            self.stays.contains_key(stay) && !self.history.later_likenesses.contains_key(stay)
+        })
+    }
+
     /// The likenesses of the stays that have records.
     pub(crate) fn likenesses(&self) -> Box<[Likeness]> {
         let stays = self.stays.keys();

@@ -1,6 +1,7 @@
 //! What a frame has beside the records, in each format that was ever released.
 //!
 //! ```text
+//! TRU3: all that TRG3 has, of a patient whom no load has named since a frame of the first format
 //! TRG3: the rows that were given up | all that TRF3 has
 //! TRF3: holding | ancestors | likenesses | ages | corrections | history
 //! TRF2: the same, but the history ends after the dates, with a time and some former days of each
@@ -17,15 +18,21 @@ use crate::dates::DateNotes;
 use crate::history::History;
 use crate::likeness::Likeness;
 
-/// Begins every frame that this release makes, unless it has rows that were given up.
+/// Begins every frame that this release makes, unless one of the next two does.
 pub(crate) const MAGIC: [u8; 4] = *b"TRF3";
 const GIVEN_UP_MAGIC: [u8; 4] = *b"TRG3";
+const UNEXPLAINED_MAGIC: [u8; 4] = *b"TRU3";
 const SECOND_MAGIC: [u8; 4] = *b"TRF2";
 const FIRST_MAGIC: [u8; 4] = *b"TRF1";
 
 /// Whether a frame of any format can begin so.
 pub(crate) fn is_magic(bytes: &[u8]) -> bool {
-    bytes == MAGIC || bytes == GIVEN_UP_MAGIC || bytes == SECOND_MAGIC || bytes == FIRST_MAGIC
+    bytes == MAGIC || bytes == GIVEN_UP_MAGIC || bytes == SECOND_MAGIC || is_unexplained(bytes)
+}
+
+/// See [`History::is_unexplained`].
+pub(crate) fn is_unexplained(magic: &[u8]) -> bool {
+    magic == FIRST_MAGIC || magic == UNEXPLAINED_MAGIC
 }
 
 pub(crate) struct Notes {
@@ -61,9 +68,14 @@ impl Notes {
             &history.aliases,
         );
         let notes = (for_index, corrections, history, newer_fields);
-        let (magic, bytes) = match given_up {
-            Some(rows) => (GIVEN_UP_MAGIC, postcard::to_stdvec(&(rows.encode(), notes))),
-            None => (MAGIC, postcard::to_stdvec(&notes)),
+        let magic = match given_up {
+            _ if history.is_unexplained => UNEXPLAINED_MAGIC,
+            Some(_) => GIVEN_UP_MAGIC,
+            None => MAGIC,
+        };
+        let bytes = match magic {
+            MAGIC => postcard::to_stdvec(&notes),
+            _ => postcard::to_stdvec(&(given_up.map(Chart::encode).unwrap_or_default(), notes)),
         };
         // Hardly any frame has these, so the others end without them.
         let bytes = bytes.and_then(|bytes| match history.unordered_rows.is_empty() {
@@ -75,7 +87,7 @@ impl Notes {
 
     /// Takes the rows that were given up off the front of `bytes`, and names the format of the rest.
     pub fn take_given_up(magic: [u8; 4], bytes: &mut &[u8]) -> Option<(Chart, [u8; 4])> {
-        if magic != GIVEN_UP_MAGIC {
+        if magic != GIVEN_UP_MAGIC && magic != UNEXPLAINED_MAGIC {
             return Some((Chart::default(), magic));
         }
         let rows;

@@ -25,6 +25,28 @@ pub struct Duplicate {
     pub(crate) likenesses: Vec<Likeness>,
 }
 
+/// The id of each stay that an earlier release stored under two patients, with that of its copy. That
+/// release only told the sender.
+pub(crate) fn stored_earlier(store: &Store) -> Result<Vec<[Pseudonym; 2]>, Error> {
+    let (patients, mut pairs) = (store.index.read().patients_alike(), Vec::new());
+    for patient in patients {
+        let chart = store.read(patient)?.map(|frame| frame.chart_with_history());
+        let chart = chart.unwrap_or_default();
+        for (index, encounter) in chart.stays_with_earlier_likeness().enumerate() {
+            let mut stay = Duplicate {
+                patient,
+                index,
+                id: patient.stay(encounter),
+                copies: Vec::new(),
+                likenesses: chart.likenesses_of(encounter).collect(),
+            };
+            stay.find_copies(store)?;
+            pairs.extend(stay.copies.iter().map(|&copy| [stay.id, copy]));
+        }
+    }
+    Ok(pairs)
+}
+
 impl Duplicate {
     pub(crate) fn find_copies(&mut self, store: &Store) -> Result<(), Error> {
         let (index, mut others) = (store.index.read(), BTreeSet::new());

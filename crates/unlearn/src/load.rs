@@ -71,6 +71,7 @@ impl Patient {
     ) -> StoredLoad {
         let (mut outcome, secret) = (StoredLoad::default(), &resources.secret);
         let new_ids = reading.new_ids;
+        chart.history.is_unexplained &= self.stays.is_empty();
         for (index, stay) in self.stays.iter().enumerate() {
             let rows_sent = match mode.is_whole() {
                 true => stay.records_that_count(),

@@ -162,6 +162,9 @@ async fn catch_up(app: &App, place: &mut Option<TrailPlace>) -> Result<TrailMark
             other => return Err(other.into()),
         };
         office.check_for_gap(page.mark);
+        if place.is_none() {
+            office.note_stored_duplicates(&site.engine().earlier_copies());
+        }
         let (own, tag_of) = (site.config().id, |who: &str| site.tag_of(who));
         office.note_erasures(own, &page.items, |site| label(site, &names), tag_of);
         *place = Some(page.reached);

@@ -1,6 +1,6 @@
 //! Saying that identifiers are one person, and taking that back.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use axum::Json;
 use axum::extract::State;
@@ -154,7 +154,7 @@ async fn refuse_fillers(
     Ok(())
 }
 
-/// Links each of `ids` to the spellings with outer spaces under which an earlier release knew it.
+/// Links each of `ids` to the other spellings under which an earlier release knew it.
 /// Previews, erasures and certificates then follow those links like any others.
 pub async fn link_spellings(
     app: &App,
@@ -162,7 +162,31 @@ pub async fn link_spellings(
     may_erase: bool,
     ids: &[PatientId],
 ) -> Result<()> {
-    let persons = app.site.other_spellings(ids, false).await?;
+    let persons = app.site.other_spellings(ids, true).await?;
+    make_for_spellings(app, who, may_erase, persons).await
+}
+
+/// The same for the patients of a load whom the site does not hold. Their numbers are linked to rewritten
+/// ones only if they are erased, since an operator who loads the real numbers may erase the others next.
+pub async fn link_spellings_of_new(
+    app: &App,
+    caller: &Caller,
+    patients: BTreeMap<Pseudonym, PatientId>,
+) -> Result<()> {
+    let (who, may_erase) = (&caller.name, caller.may(Role::Erase));
+    let erased = app.site.erased_numbers(&patients).await?;
+    link_spellings(app, who, may_erase, &erased).await?;
+    let ids = Vec::from_iter(patients.into_values());
+    let persons = app.site.other_spellings(&ids, false).await?;
+    make_for_spellings(app, who, may_erase, persons).await
+}
+
+async fn make_for_spellings(
+    app: &App,
+    who: &str,
+    may_erase: bool,
+    persons: Spellings,
+) -> Result<()> {
     for some in persons.chunks(SPELLINGS_A_CALL) {
         let sender = Sender::of_spellings(who, may_erase);
         make(app, sender, some, Options { restore: false }).await?;
@@ -178,6 +202,7 @@ pub async fn reach_spellings(
     may_erase: bool,
     ids: &[PatientId],
 ) -> Result<Vec<Pseudonym>> {
+    app.site.ensure_real_numbers_are_meant(ids).await?;
     let persons = app.site.other_spellings(ids, true).await?;
     let mut parts = Vec::from_iter(persons.chunks(SPELLINGS_A_CALL).map(<[_]>::to_vec));
     let mut unreached = Vec::new();

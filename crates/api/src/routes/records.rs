@@ -16,7 +16,7 @@ use tamsin_records::{Batch, Labels, PatientId, Schema};
 use tamsin_site::LoadCounts;
 use tamsin_unlearn::{AsOf, LoadMode};
 
-use super::links::link_spellings;
+use super::links::link_spellings_of_new;
 use crate::app::App;
 use crate::authors::on_record;
 use crate::extract::{Check, Object, Params, Patients, Who, check_ids, table};
@@ -220,11 +220,13 @@ async fn read(
         batch = crate::plausibility::require(batch).await?;
     }
     let pseudonyms = identify_stays(app, caller, &batch).await?;
-    if app.site.config().padded_id_width > 0 {
+    if app.site.config().padded_id_width > 0 || app.site.config().rewritten_ids {
         let patients = std::iter::zip(&batch.stays, &pseudonyms);
         let new = patients.filter(|&(_, &patient)| app.site.engine().records(patient) == 0);
-        let new = Vec::from_iter(new.map(|(stay, _)| stay.patient.clone()));
-        link_spellings(app, &caller.name, caller.may(Role::Erase), &new).await?;
+        let new = new
+            .map(|(stay, &patient)| (patient, stay.patient.clone()))
+            .collect();
+        link_spellings_of_new(app, caller, new).await?;
     }
     let pseudonyms = batch.unite(pseudonyms)?;
     Ok((batch, pseudonyms))

@@ -38,6 +38,8 @@ pub struct Engine {
     scheduler: Option<JoinHandle<()>>,
     /// Other processes are kept out while these are open.
     locks: Vec<File>,
+    /// Found before the first purge, which may take one of the two patients.
+    earlier_copies: Vec<[Pseudonym; 2]>,
 }
 
 impl Engine {
@@ -56,6 +58,7 @@ impl Engine {
             .collect::<Result<_, _>>()?;
         let mut engine = Self::open_on(Arc::new(SystemDisk), settings, Box::new(report))?;
         engine.locks = locks;
+        engine.earlier_copies = crate::duplicates::stored_earlier(&engine.resources.store)?;
         Ok(engine)
     }
 
@@ -82,6 +85,7 @@ impl Engine {
             loader,
             scheduler,
             locks: Vec::new(),
+            earlier_copies: Vec::new(),
         })
     }
 
@@ -167,6 +171,18 @@ impl Engine {
         let stays = stays.iter().filter(|id| id.is_stay());
         stays
             .flat_map(|&stay| index.patients_of_stay(stay))
+            .collect()
+    }
+
+    /// The stays that an earlier release stored under two patients, in pairs, unless either was erased by itself.
+    pub fn earlier_copies(&self) -> Vec<[Pseudonym; 2]> {
+        let index = self.resources.store.index.read();
+        let is_open =
+            |pair: &[Pseudonym; 2]| !pair.iter().any(|id| index.erased_stays.contains(id));
+        self.earlier_copies
+            .iter()
+            .copied()
+            .filter(is_open)
             .collect()
     }
 
@@ -312,6 +328,11 @@ impl Engine {
         Ok(self
             .load_as(LoadMode::Compare, AsOf::default(), patients)?
             .holdings)
+    }
+
+    /// How many patients an earlier release has stored under an id that no load has named since.
+    pub fn patients_unexplained(&self) -> u64 {
+        self.resources.store.index.read().unexplained
     }
 
     /// How many intact records of a patient are held.
