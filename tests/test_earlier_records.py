@@ -14,6 +14,8 @@ import pytest
 from archives import Unpacked, pack
 from federation import Federation, eventually
 
+import tamsin
+
 Upgrade = Callable[[str], Federation]
 HEADER = "patient_id,encounter_id,hour,HR,SepsisLabel,admission_date\n"
 PATIENTS = [f"p{n}" for n in range(50)]
@@ -49,6 +51,16 @@ def rewritten_number(net: Federation) -> None:
     send(net, rows("412345.0", [1, 2, 3]) + rows("500002", [1, 2]), site="site-2")
 
 
+def linked_numbers(net: Federation) -> None:
+    send(net, rows("412345.0", [1]) + rows("412346.0", [1]) + rows("500001", [1]))
+    net.persist("site-1", "/v1/links", json={"links": [["412345", "900001"]]})
+    net.erase("site-1", ["412346"], "complete")
+
+
+def duplicated_stay(net: Federation) -> None:
+    send(net, rows("wrong", [1, 2], "V-7781") + rows("right", [1, 2], "V-7781") + rows("other", [1, 2]))
+
+
 def loss_made_good(net: Federation) -> None:
     def send_all(pulse: int) -> None:
         send(net, "".join(rows(patient, [1, 2]) + rows(patient, [3], pulse=pulse) for patient in PATIENTS))
@@ -77,6 +89,8 @@ PASTS = {
     "6881317d-loss-made-good": loss_made_good,
     "d5d8d780-padded-stay": padded_stay,
     "d5d8d780-dates": dates,
+    "6881317d-linked-numbers": linked_numbers,
+    "d5d8d780-duplicated-stay": duplicated_stay,
 }
 
 
@@ -107,6 +121,42 @@ def test_erasing_a_rewritten_number_as_written_spares_the_real_one(upgrade: Upgr
     net.persist("site-1", "/v1/erasures/preview", json={"patient_ids": ["412345"]})
     assert [status(net, site)["records"] for site in net.sites] == [4, 5]
     assert not net.persist("site-1", "/v1/drafts")["drafts"]
+
+
+def test_an_erasure_reaches_the_rewritten_number_of_a_linked_id(upgrade: Upgrade) -> None:
+    net = upgrade("6881317d-rewritten-number")
+    net.persist("site-1", "/v1/links", json={"links": [["412345", "900001"]]})
+    net.erase("site-1", ["900001"], "complete")
+    assert [status(net, site)["records"] for site in net.sites] == [2, 2]
+
+
+def test_a_rewritten_number_that_is_linked_does_not_take_the_real_one_along(upgrade: Upgrade) -> None:
+    net = upgrade("6881317d-rewritten-number")
+    net.persist("site-1", "/v1/links", json={"links": [["412345", "900001"]]})
+    for route in ["/v1/erasures/preview", "/v1/erasures"]:
+        refusal = net.call("site-2", route, json={"patient_ids": ["412345.0"]})
+        assert refusal.status_code == 422 and "withdraw" in refusal.text
+    net.persist("site-2", "/v1/links/withdraw", json={"links": [["412345", "412345.0"]]})
+    net.erase("site-2", ["412345.0"], "complete")
+    assert [status(net, site)["records"] for site in net.sites] == [4, 2]
+
+
+def test_the_next_index_and_load_mend_a_link_and_an_erasure_from_before_the_upgrade(upgrade: Upgrade) -> None:
+    net = upgrade("6881317d-linked-numbers")
+    assert send(net, rows("412346", [1]))["suppressed"] == 1
+    eventually(lambda: status(net)["records"] == 2)
+    net.persist("site-1", "/v1/links", json={"links": [["412345", "900001"]]})
+    net.erase("site-1", ["900001"], "complete")
+    assert status(net)["records"] == 1
+
+
+def test_a_stay_that_was_stored_under_two_patients_gets_a_draft(upgrade: Upgrade) -> None:
+    net = upgrade("d5d8d780-duplicated-stay")
+    net.erase("site-1", ["right"], "complete")
+    net.persist("site-1", "/v1/audit-trail/latest")
+    (draft,) = eventually(lambda: net.persist("site-1", "/v1/drafts")["drafts"])
+    tamsin.Client.from_cluster(net.folder).approve_draft(draft["id"])
+    eventually(lambda: status(net)["records"] == 2)
 
 
 def test_a_loss_that_was_made_good_does_not_return(upgrade: Upgrade) -> None:

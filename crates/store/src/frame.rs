@@ -83,7 +83,7 @@ impl Frame {
             rows_held: chart.rows() as u32,
             holding,
             ages: chart.ages(),
-            is_unexplained: is_unexplained(magic),
+            is_unexplained: is_unexplained(&magic),
             likenesses: chart.likenesses(),
         };
         Self {
@@ -190,7 +190,7 @@ impl Frame {
                 earliest: None,
                 undated_rows: rows,
             }),
-            is_unexplained: is_unexplained(magic),
+            is_unexplained: is_unexplained(&magic),
             likenesses,
         };
         let frame = Self {

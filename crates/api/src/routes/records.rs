@@ -9,7 +9,7 @@ use tamsin_client::shapes::{
     FurtherColumns, LoadReply, Missing, PatientIds, Placement, Placements, RecordsOptions,
     RecordsReply, StaysOptions, StaysReply, Timestamp, WriteOff, WrittenOff,
 };
-use tamsin_node::access::{Caller, Role};
+use tamsin_node::access::Caller;
 use tamsin_office::{Action, Event};
 use tamsin_protocol::Pseudonym;
 use tamsin_records::{Batch, Labels, PatientId, Schema};

@@ -115,6 +115,17 @@ fn a_start_wipes_nothing_that_it_cannot_read() {
     }
 }
 
+/// A known issue: see `journal/open-faults-of-stored-records.md`.
+#[test]
+#[should_panic(expected = "the site starts")]
+fn an_unreadable_block_keeps_no_site_from_starting() {
+    let setup = Setup::subtracted(1, 1);
+    let rig = Rig::holding(&setup, 0..100);
+    spoil(&rig.disk);
+    let opened = Rig::open(&setup, rig.disk.after_kill());
+    assert!(opened.is_ok(), "the site starts");
+}
+
 #[test]
 fn compaction_spares_records_that_come_back_while_it_is_under_way() {
     let setup = Setup::subtracted(1, 1);
