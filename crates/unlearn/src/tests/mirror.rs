@@ -116,9 +116,20 @@ fn a_rival_frame_outlasts_upkeep_and_power_losses_until_the_ledger_has_chosen() 
         rig = Rig::on(&setup, rig.disk.after_power_loss(seed), &[]);
     }
     rig.settle();
-    compare(&rig, confirmed);
+    let patients = vec![(pseudonym(2), Some(confirmed.clone()))];
+    let (_, held) = rig.engine.compare(patients).unwrap().remove(0);
+    assert!(held.follows(&confirmed) && rig.engine.rivals().is_empty());
     let everyone = (10..30).map(|person| (person, 0)).chain([(2, 3)]);
     assert_eq!(rig.settle(), setup.twin(everyone));
+
+    // The power losses have left nothing but a clock to show that the mirror's values are the older.
+    assert!(held.has_lost());
+    let resend = Patient {
+        confirmed: Some(held),
+        ..patient(2, 3)
+    };
+    let loaded = rig.engine.load(vec![resend]).unwrap();
+    assert!(loaded.stored == 0 && !loaded.holdings[0].1.has_lost());
 }
 
 #[test]
@@ -166,25 +177,6 @@ fn an_old_mirror_does_not_outrank_newer_data() {
         };
         restore.keeps_the_newer_values();
     }
-}
-
-#[test]
-fn after_a_reboot_the_confirmed_values_stand_and_those_of_a_lost_ledger_are_reported() {
-    let setup = Setup::subtracted(1, 1).mirrored();
-    let (rig, confirmed) = OLD_MIRROR.before_the_ledger_is_heard(&setup, patient(2, 3));
-    rig.engine.note_runs_since_boot(vec![rig.engine.run()]);
-    let compared = rig.engine.compare(vec![(pseudonym(2), Some(confirmed))]);
-    let (_, held) = compared.unwrap().remove(0);
-    assert!(held.has_lost());
-    let everyone = (10..30).map(|person| (person, 0)).chain([(2, 3)]);
-    assert_eq!(rig.settle(), setup.twin(everyone));
-
-    let resend = Patient {
-        confirmed: Some(held),
-        ..patient(2, 3)
-    };
-    let loaded = rig.engine.load(vec![resend]).unwrap();
-    assert!(loaded.stored == 0 && !loaded.holdings[0].1.has_lost());
 }
 
 #[test]
