@@ -327,6 +327,19 @@ def test_the_right_backup_is_whole_after_one_from_before_a_write_off_was_tried(h
     assert not hospital.is_missing()
 
 
+@pytest.mark.parametrize("backup", ["old", "whole"])
+def test_a_load_does_not_make_the_ledger_expect_the_hours_that_were_written_off(
+    hospital: Hospital, backup: str
+) -> None:
+    write_off_a_removal(hospital)
+    before = hospital.model()
+    hospital.back_up("whole")
+    hospital.restore("old", DATA, MIRROR)
+    hospital.post(TABLE, RIGHT)
+    hospital.restore(backup, DATA, MIRROR)
+    assert hospital.model() == before and hospital.is_missing() == (backup == "old")
+
+
 @pytest.mark.parametrize("is_stay", [False, True])
 def test_an_erasure_takes_the_hours_that_were_written_off(hospital: Hospital, is_stay: bool) -> None:
     def is_on_disk() -> bool:
@@ -634,4 +647,29 @@ def test_the_alarm_lasts_while_a_resend_has_displaced_the_backups_right_value(
         hospital.post(*table)
         assert hospital.is_missing()
     assert hospital.post(now(), current)["stored"] == 1
+    assert not hospital.is_missing()
+
+
+@pytest.mark.parametrize("mistake", ["250,0,2022-01-01", "85,0,2002-01-01"], ids=["a value", "a date"])
+def test_a_replacement_that_is_sent_again_does_not_end_the_alarm_with_its_mistake(
+    hospital: Hospital, mistake: str
+) -> None:
+    def send(route: str, cells: str, hours: int) -> None:
+        rows = "".join(f"p,e,{hour + 1},{cells}\n" for hour in range(hours))
+        table = HEADER.replace("\n", ",admission_date\n") + rows
+        hospital.net.persist("site-1", route, data=table, headers={"Content-Type": "text/csv"})
+
+    right = "85,0,2022-01-01"
+    send(TABLE, right, 2)
+    hospital.back_up("old")
+    send(REPLACE, mistake, 2)
+    correction = now()
+    send(correction, right, 2)
+    hospital.post(TABLE, "p,other,1,60,0\n")
+    hospital.restore("old", DATA, MIRROR)
+    send(REPLACE, mistake, 2)
+    send(correction, right, 2)
+    hospital.post(TABLE, "p,other,1,60,0\n")
+    assert hospital.is_missing()
+    send(now(), right, 2)
     assert not hospital.is_missing()

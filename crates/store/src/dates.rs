@@ -177,7 +177,9 @@ impl Chart {
         (notes.changes, notes.stated_ms) = (changes, notes.stated_ms.max(stated_ms));
         notes.replaced.extend(former.iter().chain(shown));
         // A load as of an earlier time may only repeat the mistake of an old table.
-        let is_current = stated_ms.is_some() && stated_ms >= notes.corrected_ms;
+        // So may a replacement without a time that is sent again, ahead of a lost load that had one.
+        let may_be_resent = sent.as_of.values_ms.is_none() && self.history.forgotten_ms.is_some();
+        let is_current = stated_ms.is_some() && stated_ms >= notes.corrected_ms && !may_be_resent;
         self.set_date_notes(encounter, sent.day, notes);
         let is_resent = self.history.unordered_dates.contains_key(&encounter);
         if is_current || former.is_some_and(|former| shown.contains(&former)) {

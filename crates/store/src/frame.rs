@@ -99,7 +99,7 @@ impl Frame {
     /// The holding and its corrections.
     pub fn notes(&self) -> (Holding, Corrections) {
         let (notes, _) = self.decode_notes();
-        (notes.holding, notes.corrections)
+        (self.summary.holding.clone(), notes.corrections)
     }
 
     /// The notes, and the rows that were given up.

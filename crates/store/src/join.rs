@@ -106,7 +106,7 @@ impl Chart {
         }
     }
 
-    /// Doubts each change from `before` to `after`. A table without a time has made them, and may be
+    /// Doubts each change from `before` to `after`. A load without a time has made them, and may be
     /// older than a lost load that had one.
     pub fn doubt_changes(&mut self, before: &[RowHash], after: &[RowHash]) {
         let hash_in = |rows: &[RowHash], key| {

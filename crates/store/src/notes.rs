@@ -36,7 +36,6 @@ pub(crate) fn is_unexplained(magic: &[u8]) -> bool {
 }
 
 pub(crate) struct Notes {
-    pub holding: Holding,
     pub corrections: Corrections,
     pub history: History,
 }
@@ -113,7 +112,7 @@ impl Notes {
     }
 
     pub fn decode(magic: [u8; 4], mut bytes: &[u8]) -> postcard::Result<Self> {
-        let (holding, ..) = Self::take_for_index(magic, &mut bytes)?;
+        Self::take_for_index(magic, &mut bytes)?;
         let (corrections, mut rest) = postcard::take_from_bytes(bytes)?;
         let mut history = History::default();
         if magic == MAGIC {
@@ -147,7 +146,6 @@ impl Notes {
         }
         history.may_have_padding |= magic != MAGIC;
         Ok(Self {
-            holding,
             corrections,
             history,
         })

@@ -40,7 +40,7 @@ impl FoundFrame {
     /// Whether `other` has nothing to add to this frame. An ancestor does if it may have the records
     /// that this frame notes as lost.
     fn replaces(&self, other: &Self) -> bool {
-        self.notes == other.notes || (self.descends_from(other) && !self.holding().has_lost())
+        self.notes == other.notes || (self.descends_from(other) && self.holding().is_whole())
     }
 }
 

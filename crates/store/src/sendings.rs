@@ -230,9 +230,9 @@ fn judge(
         return disputed_if(seems_later);
     }
     // A copy that lacks records may have taken a load that those records would have kept out.
-    let rival_wins = match rival.has_lost() {
-        true => Verdict::Disputed,
-        false => Verdict::Rival,
+    let rival_wins = match rival.is_whole() {
+        true => Verdict::Rival,
+        false => Verdict::Disputed,
     };
     if has_later_revision && rival.has_seen(ours.stamp) {
         return rival_wins;

@@ -447,10 +447,10 @@ impl Loader {
         let (after, write_off) = (chart.hashes(secret), mode == LoadMode::WriteOff);
         match (as_of.values_ms, mode.sent()) {
             (Some(time_ms), _) => chart.vouch_for_changes(time_ms),
-            (None, Sent::VouchedFor) => chart.vouch_for_changes(u64::MAX),
-            (None, Sent::Rows) if chart.history.forgotten_ms.is_some() => {
+            (None, Sent::Rows | Sent::VouchedFor) if chart.history.forgotten_ms.is_some() => {
                 chart.doubt_changes(&stored.before, &after)
             }
+            (None, Sent::VouchedFor) => chart.vouch_for_changes(u64::MAX),
             (None, _) => {}
         }
         let rows_of = |hours: &BTreeSet<(u128, u32)>| {
@@ -488,14 +488,14 @@ impl Loader {
         .holding_and_given_up();
         chart.history.given_up = given_up.iter().map(|row| (row.stay, row.hour)).collect();
         chart.sign(notes.0.stamp(), self.run, as_of);
-        if !notes.0.has_lost() {
+        if notes.0.is_whole() {
             chart.end_loss();
             chart.history.forgotten_ms.take_if(|_| write_off);
         }
         // A frame that is only old keeps its holding, so that a newer one which turns up later still
         // descends from it.
         let may_join = has_rivals && unreadable.is_none();
-        let is_only_old = notes.0.has_lost()
+        let is_only_old = !notes.0.is_whole()
             || Option::zip(old.as_ref(), confirmed).is_some_and(|(old, confirmed)| {
                 old.summary.holding.may_precede_write_off(confirmed)
             });

@@ -118,7 +118,7 @@ impl Stored {
             self.found = Some(since.missed);
         } else {
             let earlier_hours = BTreeSet::from_iter(self.chart.hours());
-            let may_be_old = may_be_ancestor(&holding, newest) || holding.has_lost();
+            let may_be_old = may_be_ancestor(&holding, newest) || !holding.is_whole();
             let dates = self.chart.adopt_newer_dates(&chart, may_be_old).into_iter();
             let dates = dates.filter(|_| !newest.follows(&holding));
             let mut disputed = BTreeSet::from_iter(dates.map(|stay| (date_key(stay), 0)));
@@ -142,8 +142,11 @@ impl Stored {
                 self.chart.history.disputes.add_rows(&chart, &dropped);
                 self.chart.history.disputes.add_loss(loss);
             }
+            let added = &BTreeSet::from_iter(self.chart.hours()) - &earlier_hours;
+            let given_up = &added & &chart.history.given_up;
+            self.chart.history.unvouched.extend(&given_up);
+            self.chart.history.given_up.extend(given_up);
             if may_be_ancestor(&holding, newest) && !is_loss_unexplained {
-                let added = &BTreeSet::from_iter(self.chart.hours()) - &earlier_hours;
                 self.doubt_hours(added, &holding, newest);
             }
         }

@@ -22,7 +22,7 @@ def write_past(net: Federation) -> None:
     other, invitation, home, table = net.folder / "site-2", scratch() / "invitation.json", scratch() / "new", scratch() / "table.csv"
     tamsin("remove", other, "site-1", "--yes")
     tamsin("invite", other, "--output", invitation, "--succeeds", "site-1")
-    tamsin("join", home, "--invitation", invitation, "--port", int(net.url("site-2").rpartition(":")[2]) + 4)
+    tamsin("join", home, "--invitation", invitation, "--port", int(net.url("site-2").rpartition(":")[2]) + 8)
     new = shutil.move(home / "site-3", net.folder / "site-3")
     (new / "former-secrets").mkdir()
     shutil.copy(net.folder / "site-1/secret.key", new / "former-secrets")

@@ -45,6 +45,7 @@ pub struct Holding {
     #[serde(skip)]
     pub ancestors: Ancestors,
     /// Likewise known only of a frame: it keeps some rows from training, because they were written off.
+    /// They are in no checksum, so the ledger never comes to expect them.
     #[serde(skip)]
     pub has_given_up_rows: bool,
 }
@@ -142,6 +143,7 @@ impl Load<'_> {
         let is_back = |sum: &Checksum| {
             self.found.is_some_and(|found| found.held == *sum)
                 || self.settled.contains(sum)
+                || (last.has_given_up_rows && last.held == *sum && !self.before.is_empty())
                 || sum.is_among(self.before, &[])
                 || sum.is_among(self.after, &terms)
                 || sum.is_among(self.with_erased_stays, &terms)
@@ -187,12 +189,16 @@ impl Load<'_> {
             given_up = surplus(self.unvouched, self.after, self.missed, &terms)
                 .or_else(|| surplus(self.unvouched, self.before, self.missed, &[]))
                 .unwrap_or(given_up);
-            if !given_up.is_empty() {
-                next.lose(Checksum::of(&given_up));
-            }
+        }
+        next.has_given_up_rows = !given_up.is_empty();
+        if next.has_given_up_rows {
+            let apart = BTreeSet::from_iter(given_up.iter().map(|row| row.hash));
+            let rest = self.after.iter().filter(|row| !apart.contains(&row.hash));
+            next.held = Checksum::of(&Vec::from_iter(rest.copied()));
         }
         let is_merger = parents.iter().any(|parent| !base.follows(parent));
-        let has_new_notes = self.has_hours_new_to_run || (self.lists_more_hours && next.has_lost());
+        let has_new_notes =
+            self.has_hours_new_to_run || (self.lists_more_hours && !next.is_whole());
         if next != *base || is_merger || has_new_notes || self.later_time_ms.is_some() {
             next.descend_from(&parents, self.run);
             next.stamp = next.stamp.dated(self.later_time_ms.unwrap_or(0));
@@ -225,8 +231,8 @@ impl Holding {
     /// Whether a disk with this holding lacks any record that was acknowledged when the ledger took
     /// `confirmed`. A disk with nothing of the patient has the default holding.
     pub fn lacks(&self, confirmed: &Self) -> bool {
-        if self.follows(confirmed) {
-            self.has_lost()
+        if self.follows(confirmed) || self.has_given_up_rows {
+            !self.is_whole()
         } else if confirmed.is_empty() {
             // Everything was written off, perhaps with the removal of these very rows.
             self.held.has_rows() && self.stamp.may_precede(confirmed.stamp)
@@ -343,6 +349,11 @@ impl Holding {
     /// Whether it knows of acknowledged records that it does not hold.
     pub fn has_lost(&self) -> bool {
         self.lost.iter().any(Checksum::has_rows)
+    }
+
+    /// Whether it has neither lost any rows, nor any that were given up.
+    pub fn is_whole(&self) -> bool {
+        !self.has_lost() && !self.has_given_up_rows
     }
 
     /// The checksum of all that `other` holds, if this holding notes just that as lost.
