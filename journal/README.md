@@ -689,7 +689,10 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [An upgrade revived a loss that had been made good](upgrade_revives_a_loss_that_was_made_good.md)
 - [An upgrade revived a loss that had been written off](upgrade_revives_a_loss_that_was_written_off.md)
 - [A copy from before a write-off put removed hours in the model](copy_from_before_a_write_off_is_trained_on.md)
-- [A correction is dropped in silence after a clock went back](correction_is_dropped_after_a_clock_went_back.md)
+- [A correction was dropped in silence after a clock went back](correction_is_dropped_after_a_clock_went_back.md)
+- [A second restore trained on written-off hours in silence](second_restore_trains_on_written_off_hours_in_silence.md)
+- [A replacement that was sent again ended the alarm with a mistyped date](resent_replacement_ends_alarm_with_mistyped_date.md)
+- [A stay that d5d8d780 stored under two patients got no draft](earlier_copy_of_a_stay_gets_no_draft.md)
 - [A resend over a backup ended the alarm with a mistyped value](resend_over_a_backup_ends_alarm_with_mistyped_value.md)
 - [A dated repeat in a resend ended the alarm with a mistyped date](dated_repeat_in_a_resend_ends_alarm_with_mistyped_date.md)
 - [A successor's limit on age stopped in silence](successors_limit_on_age_stops_in_silence.md)

@@ -28,7 +28,7 @@ It refuses them without the old secret, or under a leader of d5d8d780. An alias 
 
 ## What is left
 
-No alias is known, and none is erased, in these cases. They have no test.
+No alias is known, and none is erased, in these cases. The first has two scripts, for [capitals](../tests/known_bugs/stays/earlier_erased_stay_returns_in_capitals.py) and for [the old site](../tests/known_bugs/stays/earlier_erased_stay_remains_at_the_predecessor.py). The others have no test.
 
 - An earlier release erased the stay. A load still tries both cases of the first eight letters for those.
 - The frame is from an earlier release or from before the old secret was copied, the stay was not sent since, and this process was not told its id. That is so for a limit on age, and for a draft that has outlasted a restart.

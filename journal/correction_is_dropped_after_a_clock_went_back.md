@@ -1,19 +1,20 @@
-# A correction is dropped in silence after a clock went back
+# A correction was dropped in silence after a clock went back
 
-**Found by** reading [the rule for two histories](which-hour-is-newer.md). It is open.
+**Found by** reading [the rule for two histories](which-hour-is-newer.md).
 
-**How it shows.** Two histories each change an hour without stating a time, and the later one's clock is behind. When their copies meet, the ledger's value stands and no alarm sounds.
+**How it showed.** Two histories each changed an hour without stating a time, and the later one's clock was behind. When their copies met, the ledger's value stood and no alarm sounded.
 
-**The cause.** The site disputes the other copy's hour only if its own clock calls that the later one.
+**The cause.** The site disputed the other copy's hour only if its own clock called that the later one.
 
-**The attempt.** The commit "Dispute an hour that two histories changed, whatever the clock says" does what its title says, and passes this bug's test. Sending the hour again ends the alarm.
-But the alarm then also sounds whenever an old mirror or backup of a lost history returns after its hours were sent with other values, since that past leaves the same bytes.
+**The first attempt** disputed every such hour. Six fault tests demanded silence, and it was reverted. Both sides were partly wrong. In three of those tests the machine stays up after the confirmed load, or may do, so the order can be known. In the other three it is rebooted, and their files are the very ones that the bug leaves.
 
-Six fault tests demand silence there. That commit replaces the three in Python, and its random histories work out exactly who must be listed. The other three are in `unlearn/src/tests/mirror.rs`.
-We reverted it, because nobody else had checked those replacements, and the judges under load had not run with it. It can be applied again once that is done.
+**The fix.** The site's witness, which lies in the machine's memory, now lists its runs. A load of a later run is later than one of an earlier run, or of one from before the boot. The site is silent only if that list and the clock both call the confirmed load the later. Otherwise the confirmed value stays, and `records_missing` is true until the hour is sent again.
 
-**What it would leave.** The clock would still decide where the other copy may be an ancestor whose trace was lost with a disk, and which of two equal hours a third copy is compared with.
+**The cost.** After a reboot, a copy from an abandoned history raises the alarm for each undated hour in which it differs. A container with a `/dev/shm` of its own is rebooted at each start.
 
-**What else was weighed.** A list of the site's runs in the machine's memory would order them without a clock, but a restore mostly comes with a reboot.
+**The fault tests.** One is unchanged. Two in `unlearn/src/tests/mirror.rs` now say that the machine stays up, and demand what they did. The three with reboots demand the alarm, the confirmed value, and a resend that changes nothing and ends the alarm. The random histories work out exactly who must be listed.
 
-**The test.** `a_correction_from_a_history_whose_clock_went_back_is_not_dropped_in_silence` in `crates/store`, which is expected to fail.
+**What is left.** If the confirmed history has lost the patient's frame, it cannot name its ancestors, and every older backup looks like a rival. After a reboot the clock still decides there, or each restore of such a backup beside a whole mirror would raise the alarm. That case has an expected failure in `crates/store`.
+The clock also decides if the site ran on another machine while this one stayed up, and which of two equal hours a third copy is compared with. Those have no test.
+
+**The tests.** `test_two_undated_histories_that_only_a_clock_orders_raise_the_alarm` in `tests/test_restored_copies.py`, which was seen to fail, and `a_correction_from_a_history_whose_clock_went_back_is_not_dropped_in_silence` in `crates/store`, which was an expected failure.

@@ -8,6 +8,6 @@
 
 **What was weighed.** Without that note, a removal that is sent again before its rows would never end the alarm. The note could be tried both ways against the checksum, as padded keys are. But in the test the hour comes before the patient's other lost rows, when no checksum can match yet. Taking it unchecked would revive an hour that may have been removed, which is worse than the alarm.
 
-**Until then,** send the current records with `--as-of`.
+**Until then,** send the tables once more, since the checksum can match once the other rows are back. Or send the current records with `--as-of`.
 
-**The test.** `test_an_hour_that_was_left_out_once_does_not_prolong_the_alarm` in `tests/test_restored_copies.py`, which is expected to fail.
+**The test.** `test_an_hour_that_was_left_out_once_does_not_prolong_the_alarm` in `tests/test_restored_copies.py`, which is expected to fail with one resend, and passes with two.

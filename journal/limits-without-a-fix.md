@@ -124,12 +124,12 @@ No rule can refuse the first and load the second. The site [reports the likely o
 
 A backup has an hour, the disks are lost, the resend lacks the hour, and the operator writes it off. Either the hour had been removed, or the source has only lost it. The note of a removal went with the disks,
 and the ledger's checksum cannot show it once any other row has changed. When the backup returns, dropping the hour may destroy its last copy, and keeping it may revive a wrong one. The site keeps it, and says `records_missing`.
-It [keeps the hour out of the model](copy_from_before_a_write_off_is_trained_on.md) once it has the patient's other rows.
+It [keeps the hour out of the model](copy_from_before_a_write_off_is_trained_on.md).
 
 ## Two histories have corrected one hour
 
 Every node goes back to a backup, so the second history knows nothing of the first. If its clock went back too, the same files result whichever was run first.
-The site then [keeps the value that the present ledger confirms](which-hour-is-newer.md). An alarm [has been tried](correction_is_dropped_after_a_clock_went_back.md).
+The site then [keeps the value that the present ledger confirms](which-hour-is-newer.md). It also [raises the alarm](correction_is_dropped_after_a_clock_went_back.md).
 
 ## A FHIR deletion comes without its Observation
 

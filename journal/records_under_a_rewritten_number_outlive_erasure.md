@@ -8,8 +8,11 @@
 
 **The fix.** A request to erase, and its preview, also link the id to each rewriting that has kept all its digits, if the ledger knows it and it is not erased.
 
-**What else was weighed.** Loads and links could make these links too, as they do for padding. But d5d8d780 told operators to erase `412345.0` as written and to load the real number, and a link would then have erased that patient. `padded_id_width` could not be the switch, since 6881317d founded federations with 0. To set aside every stored patient whom no id explains would cover all spellings. It needs every hospital's list of ids and a new kind of entry, and was not built.
+**The second fix.** Links and charts now make those links too, so an erasure reaches the rewriting of a linked id. A load makes them for ids that are erased, which mends an erasure from before the upgrade.
+But d5d8d780 told operators to erase `412345.0` as written and to load the real number, and a link would then erase that patient. So other loads make no link, and a request that names only the rewriting gets 422 while the two are linked.
 
-**The cost, and what is left.** In an upgraded federation, erasing a number costs one more question to the hubs, until `rewritten_ids = false` is set. Still missed are rewritings that lost digits, those of a linked id, those whose patient was erased before the upgrade, and those of a hospital whose roster the ledger has lost.
+**What else was weighed.** A link that leads one way would be an exception in every rule for drafts. The site could withdraw the link by itself, but a mere preview would then part the two for good.
 
-**The test.** `test_an_erasure_reaches_a_number_that_a_program_had_rewritten` and the test after it in `tests/test_earlier_records.py`.
+**The cost, and what is left.** In an upgraded federation, erasing, linking or first loading a number costs one more question to the hubs, until `rewritten_ids = false` is set. [Some spellings are still missed](records_under_an_untried_spelling_outlive_erasure.md).
+
+**The tests.** The first five in `tests/test_earlier_records.py`. The three of the second fix were seen to fail.

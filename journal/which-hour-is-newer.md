@@ -60,4 +60,4 @@ The alarm still sounds at first, because two pasts look alike. In both, the hubs
 The only trace of run W was in the frame that was lost. If no copy of revision 1 comes back either, the site cannot even know which hours its checksum covers, so a resend of other values proves nothing.
 That case still needs a write-off, and `tests/test_restored_copies.py` has its expected failure.
 
-Where both histories were sent an hour without a time, and the ledger is the earlier history's, only the site's clock shows that the rival came later. If that clock was set back too, [the ledger's value stands without an alarm](correction_is_dropped_after_a_clock_went_back.md).
+Where both histories were sent an hour without a time, [the machine's list of runs orders them, or else the alarm sounds](correction_is_dropped_after_a_clock_went_back.md). That page says where a clock still decides.

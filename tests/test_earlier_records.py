@@ -71,6 +71,18 @@ def loss_made_good(net: Federation) -> None:
     send_all(90)
 
 
+def write_off(net: Federation) -> None:
+    """Leaves a backup with an hour that was written off, and without a later one."""
+    send(net, rows("anna", [1, 2]))
+    net.kill("site-1")
+    shutil.copytree(net.folder / "site-1/data", net.folder / "backup")
+    net.start("site-1")
+    lose_records(net)
+    send(net, rows("anna", [1]))
+    net.persist("site-1", "/v1/records/write-off", json={"all": True})
+    send(net, rows("anna", [3]))
+
+
 def padded_stay(net: Federation) -> None:
     send(net, rows("anna", [1, 2], PADDED))
 
@@ -89,6 +101,7 @@ PASTS = {
     "6881317d-loss-made-good": loss_made_good,
     "d5d8d780-padded-stay": padded_stay,
     "d5d8d780-dates": dates,
+    "d5d8d780-write-off": write_off,
     "6881317d-linked-numbers": linked_numbers,
     "d5d8d780-duplicated-stay": duplicated_stay,
 }
@@ -157,6 +170,17 @@ def test_a_stay_that_was_stored_under_two_patients_gets_a_draft(upgrade: Upgrade
     (draft,) = eventually(lambda: net.persist("site-1", "/v1/drafts")["drafts"])
     tamsin.Client.from_cluster(net.folder).approve_draft(draft["id"])
     eventually(lambda: status(net)["records"] == 2)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/copy_from_before_a_write_off_is_trained_on.md"
+)
+def test_an_hour_that_an_earlier_release_wrote_off_stays_out_of_the_model(upgrade: Upgrade) -> None:
+    net = upgrade("d5d8d780-write-off")
+    net.kill("site-1")
+    shutil.rmtree(net.folder / "site-1/data")
+    shutil.move(net.folder / "backup", net.folder / "site-1/data")
+    assert status(net.start("site-1"))["records"] < 2
 
 
 def test_a_loss_that_was_made_good_does_not_return(upgrade: Upgrade) -> None:

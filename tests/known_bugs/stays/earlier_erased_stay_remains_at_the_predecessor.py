@@ -30,6 +30,8 @@ def write_past(net: Federation) -> None:
     table.write_text("patient_id,encounter_id,hour,HR,SepsisLabel\n" + ROWS)
     eventually(lambda: subprocess.run([TAMSIN, "load", new, table], capture_output=True, check=False).returncode == 0)
     tamsin("erase", new, "anna", "--stay", "V-7781", "--yes")
+    # A removed site never settles.
+    net.kill("site-1")
 
 
 def check() -> str:

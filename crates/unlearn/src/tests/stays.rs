@@ -68,6 +68,24 @@ fn an_erased_stay_leaves_the_model_of_a_twin_and_is_never_stored_again() {
     });
 }
 
+/// A known issue: see `journal/open-faults-of-stored-records.md`.
+#[test]
+#[should_panic(expected = "the stay is purged with Some(0) bytes free")]
+fn a_full_disk_holds_up_no_purge_of_a_stay() {
+    for free_bytes in [None, Some(0)] {
+        let mut site = holding_the_stay(&Setup::subtracted(1, 1));
+        site.disk.set_free_bytes(free_bytes);
+        site.erase([STAY]);
+        site.remove_stays();
+        site.run_all_but_replays();
+        let is_purged = !on_disk(&site.disk).contains(&STAY);
+        assert!(
+            is_purged,
+            "the stay is purged with {free_bytes:?} bytes free"
+        );
+    }
+}
+
 #[test]
 fn a_learner_that_subtracts_is_given_only_the_stay() {
     let mut site = holding_the_stay(&Setup::subtracted(2, 3));
