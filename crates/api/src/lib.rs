@@ -68,6 +68,7 @@ pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
         &Vec::from_iter(disks.into_iter().flatten()),
         Owner::of(config.signing_key.verifying_key().as_bytes()),
         config.approval,
+        site.was_restored(),
     )
     .map_err(Error::Thread)?;
     office.note_start(site.was_restored());

@@ -102,6 +102,7 @@ impl Chronicle {
         );
         (missing > 0).then(|| Event {
             count: missing,
+            witnessed: Some(witnessed),
             since: Some(since),
             ..Event::anonymous(Action::Gap).detail(&detail)
         })

@@ -25,6 +25,13 @@ pub struct Undeposited {
     except: Arc<HashSet<i64>>,
 }
 
+impl Undeposited {
+    /// Whether the event with this id is among them.
+    pub fn contains(&self, id: i64) -> bool {
+        id > self.after && !self.except.contains(&id)
+    }
+}
+
 /// That the ledger cannot give back some of the deposits, because their entries are damaged.
 #[derive(Clone, Copy)]
 pub struct Unread {
@@ -153,7 +160,7 @@ impl Office {
         (outcome.await).expect("the writer answers every task, and a panic ends the process")
     }
 
-    async fn with_replicas<T: Send + 'static>(
+    pub(crate) async fn with_replicas<T: Send + 'static>(
         &self,
         work: impl FnOnce(&mut Replicas) -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
@@ -207,6 +214,7 @@ fn merge(
             && let Ok(event) = row.event()
         {
             lock(chronicle).replay(id, &event);
+            replicas.returns.replay(id, &event);
             replicas.push_again(row, event.action);
         }
     }

@@ -19,6 +19,7 @@ mod register;
 mod registries;
 mod replicas;
 mod retention;
+mod returns;
 mod spending;
 #[cfg(test)]
 mod tests;
@@ -28,6 +29,7 @@ mod writer;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::PathBuf;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
 
 use chronicle::Chronicle;
@@ -43,6 +45,7 @@ pub use registries::registry_event;
 pub use replicas::Page;
 use replicas::{Replicas, Urgency};
 pub use retention::{batch_reference, is_batch};
+pub use returns::Unwitnessed;
 use spending::Spending;
 pub use tamsin_client::shapes::{Action, Event};
 use tamsin_client::shapes::{Allowance, Request, Timestamp};
@@ -70,8 +73,7 @@ pub struct Office {
     /// Locked after the register, if both are.
     chronicle: Arc<Mutex<Chronicle>>,
     mark: watch::Receiver<TrailMark>,
-    first_returned: Option<i64>,
-    had_link_calls_at_start: bool,
+    has_links_to_show: Arc<AtomicBool>,
 }
 
 /// What became of a request to erase.
@@ -85,22 +87,26 @@ pub enum Ruling {
 
 /// The audit trail.
 impl Office {
-    /// Opens the trail, of which each of `disks` has a copy. Fails only for want of a thread.
+    /// Opens the trail, of which each of `disks` has a copy, and notes whether the site's folder
+    /// `was_restored`. Fails only for want of a thread.
     pub fn open(
         disks: &[PathBuf],
         owner: Owner,
         approval: Option<Approval>,
+        was_restored: bool,
     ) -> std::io::Result<Self> {
         let register = Arc::new(Mutex::new(Register::new(approval)));
         let chronicle = Arc::<Mutex<Chronicle>>::default();
         let (its_register, its_chronicle) = (register.clone(), chronicle.clone());
-        let mut had_link_calls_at_start = false;
-        let replicas = Replicas::open(disks, owner, |id, event| {
-            had_link_calls_at_start |= event.link_call.is_some();
+        let mut replicas = Replicas::open(disks, owner, |id, event| {
             lock(&register).apply(&event);
             lock(&chronicle).replay(id, &event);
         });
-        let (mark, first_returned) = (replicas.mark.subscribe(), replicas.first_added());
+        if was_restored {
+            replicas.note_restored_folder();
+        }
+        let mark = replicas.mark.subscribe();
+        let has_links_to_show = Arc::clone(&replicas.returns.has_links_to_show);
         let ((tasks, queue), (report, trouble)) = (mpsc::channel(), watch::channel(None));
         std::thread::Builder::new()
             .name("audit-trail".into())
@@ -113,19 +119,8 @@ impl Office {
             trouble,
             chronicle,
             mark,
-            first_returned,
-            had_link_calls_at_start,
+            has_links_to_show,
         })
-    }
-
-    /// Whether the trail had any link or withdrawal that could be shown to the ledger again.
-    pub fn had_link_calls_at_start(&self) -> bool {
-        self.had_link_calls_at_start
-    }
-
-    /// The id of the oldest event that the data folder lacked at the start, and got from a backup or the mirror.
-    pub fn first_returned(&self) -> Option<i64> {
-        self.first_returned
     }
 
     /// Adds an event, and returns once it is durable.

@@ -14,7 +14,8 @@ pub(crate) struct LostRequests {
 
 impl LostRequests {
     pub(crate) fn apply(&mut self, event: &Event) {
-        if event.action == Action::LinksRestored {
+        use Action::{DraftApproved, DraftCancelled, LinksRestored};
+        if matches!(event.action, LinksRestored | DraftApproved | DraftCancelled) {
             for id in &event.pseudonyms {
                 self.withdrawals.remove(id);
             }

@@ -16,6 +16,7 @@ use crate::database::{Database, Fault, PAGE_BYTES, Row, Span};
 use crate::error::Error;
 use crate::owner::Owner;
 use crate::register::Register;
+use crate::returns::{FOLDER_RESTORED, Returns};
 
 /// Under the data folder, and under the mirror.
 const FOLDER: &str = "office";
@@ -127,6 +128,7 @@ pub(crate) struct Replicas {
     queued: TrailMark,
     /// Their ids.
     pub(crate) originals: BTreeSet<i64>,
+    pub(crate) returns: Returns,
     /// Those that there were at the last write that succeeded. It counts those that wait for a full
     /// disk too, or else the loss of any later event would not show.
     pub(crate) mark: watch::Sender<TrailMark>,
@@ -160,6 +162,7 @@ impl Replicas {
             last_id: 0,
             queued: TrailMark::default(),
             originals: BTreeSet::new(),
+            returns: Returns::default(),
             mark: watch::Sender::default(),
             is_replay_due: false,
             dropped: 0,
@@ -179,7 +182,7 @@ impl Replicas {
         let Some(mut known) = self.known.take() else {
             return;
         };
-        let mut faults = Vec::new();
+        let (mut faults, known_before) = (Vec::new(), known.len());
         for Replica {
             folder, database, ..
         } in &mut self.replicas
@@ -192,7 +195,7 @@ impl Replicas {
             faults.extend(merged.err().map(|it| format!("{}: {it}", folder.display())));
         }
         if let [first, second] = Vec::from_iter(self.databases())[..] {
-            let copy = |from: &Database, to: &Database| from.scan(|rows| to.insert(rows));
+            let copy = |from: &Database, to: &Database| from.scan(|rows| to.take_back(rows));
             if let Err(fault) = copy(second, first).and(copy(first, second)) {
                 faults.push(format!("its copies cannot be made alike: {fault}"));
             }
@@ -207,6 +210,7 @@ impl Replicas {
                         self.queued.add(self.queued.last_id.max(row.id));
                         self.originals.insert(row.id);
                     }
+                    self.returns.replay(row.id, &event);
                     replay(row.id, event);
                 }
                 Ok(())
@@ -218,13 +222,36 @@ impl Replicas {
                 faults.push(fault.to_string());
             }
         }
+        if known.len() > known_before {
+            self.read_returned();
+        }
         self.known = (!faults.is_empty()).then_some(known);
         self.fault_in_opening = faults.into_iter().next();
     }
 
-    /// The id of the oldest event that the first copy has gained since it was opened.
-    pub(crate) fn first_added(&self) -> Option<i64> {
-        self.replicas.first()?.database.as_ref()?.first_added.get()
+    /// Notes that the site's whole folder was emptied or restored.
+    pub(crate) fn note_restored_folder(&mut self) {
+        self.returns.follows_restore = true;
+        // A first start is on an empty folder too.
+        if !self.originals.is_empty() {
+            self.read_returned();
+        }
+    }
+
+    fn read_returned(&mut self) {
+        let read = |database: &Database| {
+            if self.returns.follows_restore {
+                // A site with a full disk must still open its trail.
+                _ = database.note_returned(FOLDER_RESTORED);
+            }
+            database.returned().unwrap_or([FOLDER_RESTORED].into())
+        };
+        let noted = self.databases().map(read).collect();
+        self.returns.read(noted);
+    }
+
+    pub(crate) fn forget_returned(&self) {
+        self.databases().for_each(Database::forget_returned);
     }
 
     /// Whether every copy has been opened, and given what the other had.
@@ -330,6 +357,7 @@ impl Replicas {
             let rows = database.page(span)?;
             Ok(Page {
                 last_id: rows.last().map(|row| row.id),
+                ids: rows.iter().map(|row| row.id).collect(),
                 events: rows.iter().map(Row::event).collect::<Result<_, _>>()?,
             })
         })
@@ -394,14 +422,18 @@ impl Replicas {
 pub struct Page {
     /// In the order asked for.
     pub events: Vec<Event>,
+    /// Their ids.
+    pub ids: Vec<i64>,
     /// What to ask for the next page with; none at the end.
     pub last_id: Option<i64>,
 }
 
 /// A damaged database is set aside, and replaced by an empty one.
 fn open_or_salvage(folder: &Path) -> Result<Database, Fault> {
-    let checked =
-        Database::open(folder).and_then(|database| database.scan(|_| Ok(())).map(|()| database));
+    let checked = Database::open(folder).and_then(|database| {
+        database.scan(|_| Ok(()))?;
+        database.returned().map(|_| database)
+    });
     let fault = match checked {
         Err(fault) if fault.is_damage() => fault,
         other => return other,
@@ -423,7 +455,7 @@ fn merge_restored(
     for entry in fs::read_dir(folder)? {
         let entry = entry?;
         let (restored, name) = (entry.path(), entry.file_name().display().to_string());
-        let merge = || Database::open(&restored)?.scan(|rows| database.insert(rows));
+        let merge = || Database::open(&restored)?.scan(|rows| database.take_back(rows));
         if name.starts_with(DAMAGED) {
             _ = merge();
         }

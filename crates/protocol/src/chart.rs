@@ -4,6 +4,8 @@
 //! evidence of that, since clerks mistype numbers and families share them. So a chart *asserts* its
 //! numbers, and the leader judges the evidence when somebody is erased.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Identifier, Position, Pseudonym, SiteId, Tag};
@@ -23,13 +25,6 @@ impl Traits {
         let bytes = postcard::to_stdvec(&self).expect("traits are plain data");
         let crate::Digest([a, b, c, d, ..]) = crate::Digest::of("tamsin traits 1", &[&bytes]);
         u32::from_be_bytes([a, b, c, d])
-    }
-
-    /// Such a digest as a recalled chart carries it.
-    pub fn tag_of_digest(digest: u32) -> crate::Tag {
-        let mut tag = crate::Tag::default();
-        tag.0[..4].copy_from_slice(&digest.to_be_bytes());
-        tag
     }
 
     /// The place of the year of birth.
@@ -119,6 +114,19 @@ pub struct Assertion {
     pub others: Vec<Asserted>,
     /// When the hospital last changed the chart, in seconds since 1970, if it says. An assertion that
     /// is older than the ledger's changes nothing, and only a later one brings back what the chart has lost.
+    pub updated_s: Option<u32>,
+}
+
+/// What an audit trail keeps of an [`Assertion`].
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RecalledChart {
+    /// The chart's own id.
+    pub id: Pseudonym,
+    /// That id, with the chart's merges and numbers.
+    pub kept: BTreeSet<Pseudonym>,
+    /// The [digest](Traits::digest) of its traits.
+    pub traits: u32,
+    /// See [`Assertion::updated_s`].
     pub updated_s: Option<u32>,
 }
 

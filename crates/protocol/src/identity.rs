@@ -265,9 +265,10 @@ pub enum LinkAction {
     RecallWithdrawals(Vec<Vec<Identifier>>),
     /// Shows links from that trail. Those that the ledger lacks lead only to drafts.
     RecallLinks(Vec<Vec<Identifier>>),
-    /// Shows charts from that trail, each as its id with its merges and numbers. Any others that the ledger
-    /// has for them lead only to drafts. In place of its system, the id has [its traits](crate::Traits::tag_of_digest).
-    RecallCharts(Vec<Vec<Identifier>>),
+    /// Shows versions of charts from that trail. What they would take away leads only to drafts.
+    RecallCharts(Vec<crate::RecalledChart>),
+    /// Like [`LinkAction::RecallLinks`], also for links that the ledger has as withdrawn.
+    RecallRestorations(Vec<Vec<Identifier>>),
 }
 
 impl LinkChange {
@@ -284,10 +285,10 @@ impl LinkChange {
 
     /// Whether it comes from an audit trail, and not from a client. It then needs wire format 9.
     pub(crate) fn is_recalled(&self) -> bool {
-        use LinkAction::{RecallCharts, RecallLinks, RecallWithdrawals};
+        use LinkAction::{RecallCharts, RecallLinks, RecallRestorations, RecallWithdrawals};
         matches!(
             self.action,
-            RecallWithdrawals(_) | RecallLinks(_) | RecallCharts(_)
+            RecallWithdrawals(_) | RecallLinks(_) | RecallCharts(_) | RecallRestorations(_)
         )
     }
 
@@ -304,10 +305,11 @@ impl LinkChange {
             | LinkAction::Restore(lists)
             | LinkAction::RecallWithdrawals(lists)
             | LinkAction::RecallLinks(lists)
-            | LinkAction::RecallCharts(lists)
+            | LinkAction::RecallRestorations(lists)
             | LinkAction::Withdraw(lists) => {
                 lists.iter().map(|list| Self::links_in(list).max(1)).sum()
             }
+            LinkAction::RecallCharts(charts) => charts.iter().map(|chart| chart.kept.len()).sum(),
             LinkAction::Cancel(links) => links.len(),
             LinkAction::Assert(charts) => charts.iter().map(|chart| 1 + chart.others.len()).sum(),
         }
@@ -321,10 +323,15 @@ impl LinkChange {
             | LinkAction::Restore(lists)
             | LinkAction::RecallWithdrawals(lists)
             | LinkAction::RecallLinks(lists)
-            | LinkAction::RecallCharts(lists)
+            | LinkAction::RecallRestorations(lists)
             | LinkAction::Withdraw(lists) => {
                 lists.iter().flatten().map(|end| end.pseudonym).collect()
             }
+            LinkAction::RecallCharts(charts) => charts
+                .iter()
+                .flat_map(|chart| &chart.kept)
+                .copied()
+                .collect(),
             LinkAction::Cancel(links) => links.iter().flat_map(|link| link.ends).collect(),
             LinkAction::Assert(charts) => {
                 Vec::from_iter(charts.iter().map(|each| each.chart.identifier.pseudonym))

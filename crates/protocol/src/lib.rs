@@ -59,7 +59,7 @@ pub use account::Account;
 pub use addendum::{Addendum, CompletionDetail, LateHolding};
 pub use admission::{Admission, Application, Denial, Invitation, Succession, Ticket};
 pub use budget::{Budget, Overrun};
-pub use chart::{Asserted, Assertion, CARRIERS_MAX, Evidence, Relation, Traits};
+pub use chart::{Asserted, Assertion, CARRIERS_MAX, Evidence, RecalledChart, Relation, Traits};
 pub use configuration::{Configuration, SignedConfiguration};
 pub use copies::{Bookmark, CopyName, Page, RESTORED_BYTES, Reach, SealedCopies};
 pub use encoding::encoded_bytes;

@@ -6,8 +6,8 @@ use tamsin_protocol::hub::CALL_PATIENTS_MAX;
 use tamsin_protocol::site::ClientRequest;
 use tamsin_protocol::{
     Answer, DRAFT_PAGE_LINKS, Identifier, LinkAction, LinkChange, LinkRefusal, Linked,
-    PERSON_IDENTIFIERS_MAX, PatientLink, Position, Preview, Pseudonym, Query, Reply, SiteId, Tag,
-    WaitingLink,
+    PERSON_IDENTIFIERS_MAX, PatientLink, Position, Preview, Pseudonym, Query, RecalledChart, Reply,
+    SiteId, Tag, WaitingLink,
 };
 use tamsin_records::PatientId;
 
@@ -76,6 +76,19 @@ impl Site {
             kept += some.len();
         }
         Ok(all)
+    }
+
+    /// Shows the ledger versions of charts from the audit trail. Returns the charts on which the two disagree.
+    pub async fn recall_charts(&self, charts: &[RecalledChart]) -> Result<Vec<Pseudonym>, Error> {
+        let (parts, mut lacking) = (batches(charts, PART_LINKS, |it| it.kept.len()), Vec::new());
+        for some in parts.into_iter().filter(|some| !some.is_empty()) {
+            let action = LinkAction::RecallCharts(some.to_vec());
+            // A chart is its hospital's, whoever has sent it.
+            let reply = self.send_links(LinkChange::new(Tag::default(), action));
+            let rows = reply.await?.still_linked.into_iter();
+            lacking.extend(rows.filter_map(|row| Some(some.get(row)?.id)));
+        }
+        Ok(lacking)
     }
 
     /// The links that wait in this site's drafts, oldest first; or those of one `draft`, which any

@@ -203,6 +203,7 @@ impl Links {
             LinkAction::Assert(_) => unreachable!("charts have a model of their own"),
             LinkAction::RecallWithdrawals(_)
             | LinkAction::RecallLinks(_)
+            | LinkAction::RecallRestorations(_)
             | LinkAction::RecallCharts(_) => {
                 unreachable!("simulated sites have no audit trail")
             }

@@ -69,14 +69,14 @@ pub async fn assert_charts(
     }
 
     let (who, may_erase) = (&caller.name, caller.may(Role::Erase));
+    super::follower::check_links(&app).await?;
     app.site.ensure_spellings_are_known().await?;
     link_spellings(&app, who, may_erase, &ids).await?;
     let mut event = Event::new(Action::Linked, who).about(pseudonyms);
-    let traits = assertions.iter().map(|each| each.chart.traits.digest());
     event.link_call = Some(LinkCall::of_charts(
         is_limited(&caller),
         &lists,
-        traits.collect(),
+        &assertions,
     ));
     app.office.record_if_room(event).await?;
     let mut linked = app

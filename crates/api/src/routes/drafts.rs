@@ -9,11 +9,11 @@ use axum::extract::State;
 use axum::response::Response;
 use itertools::Itertools;
 use serde::Deserialize;
-use tamsin_client::shapes::{DEADLINE_MS, Draft, DraftKind, Drafts, Receipts, Timestamp};
+use tamsin_client::shapes::{DEADLINE_MS, Draft, DraftKind, Drafts, LinkCall, Receipts, Timestamp};
 use tamsin_office::{Action, Error, Event, List, ListStage, Patients};
 use tamsin_protocol::{
-    Answer, ErasureOrder, ErasureStatus, LinkRefusal, ListMark, Position, Pseudonym, Query, Tag,
-    WaitingLink,
+    Answer, ErasureOrder, ErasureStatus, Identifier, LinkRefusal, ListMark, Position, Pseudonym,
+    Query, Tag, WaitingLink,
 };
 use utoipa::IntoParams;
 
@@ -459,7 +459,14 @@ async fn cancel_links(app: &App, who: &str, position: Position, shown: Shown) ->
             let review = Review::of(app, waiting_ends(&links)).await?;
             shown.confirm(&id, &[], &review.patients())?;
         }
-        let event = Event::new(Action::DraftCancelled, who).about(waiting_ends(&links));
+        let mut event = Event::new(Action::DraftCancelled, who).about(waiting_ends(&links));
+        let ends = |WaitingLink { link, .. }: &WaitingLink| {
+            [0, 1].map(|end| Identifier {
+                pseudonym: link.ends[end],
+                system: link.systems[end],
+            })
+        };
+        event.link_call = Some(LinkCall::of_cancellation(links.iter().map(ends).collect()));
         app.office.record(event.of_draft(&id)).await?;
     } else if app.site.links_of_draft(position).await?.is_empty() {
         let approved = app.office.approved_links(&id);

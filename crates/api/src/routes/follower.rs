@@ -73,8 +73,12 @@ pub async fn make_known(app: &App, event: i64, weight: Weight) -> Result<()> {
     app.deposits.ensure_fetched().await?;
     let mut place = app.trail_place.lock().await;
     if !is_marked() {
+        let held_deposits_back = app.office.has_links_to_show();
         lost_requests::note(app, catch_up(app, &mut place).await?).await?;
         let mark = *app.office.marks().borrow();
+        if held_deposits_back {
+            deposit_before_marking(app).await;
+        }
         send(app, mark).await?;
     }
     Ok(())
@@ -89,9 +93,7 @@ pub async fn check_registries(app: &App) -> Result<()> {
 
 /// Returns once no erasure can follow a link whose withdrawal only this site's trail remembers.
 pub async fn check_links(app: &App) -> Result<()> {
-    let has_gone_back = app.site.was_restored() || app.office.first_returned().is_some();
-    let is_checked = app.list_turn.is_checked.load(Ordering::SeqCst);
-    if has_gone_back && !is_checked && app.office.had_link_calls_at_start() {
+    if app.office.has_links_to_show() {
         check_registries(app).await?;
     }
     Ok(())

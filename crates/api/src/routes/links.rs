@@ -68,6 +68,7 @@ pub async fn link(
         return Ok(NoContent.into_response());
     }
     let (who, may_erase) = (&caller.name, caller.may(Role::Erase));
+    super::follower::check_links(&app).await?;
     app.site.ensure_spellings_are_known().await?;
     link_spellings(&app, who, may_erase, &ids).await?;
     let sender = Sender {

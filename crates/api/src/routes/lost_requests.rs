@@ -2,12 +2,15 @@
 //!
 //! That takes the ledger and its keepers going back together, as when all are restored from one night's
 //! backups. The audit trail can outlast that, and would go on counting those patients as requested.
+//!
+//! A request is lost if the ledger has no such erasure. A change to links leaves no such trace, so it is lost
+//! only if the ledger has neither a mark nor a deposit of its event. Its answer has waited for one of those.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
 
 use tamsin_client::shapes::IDS_MAX;
-use tamsin_office::{Action, Event};
+use tamsin_office::{Action, Event, Unwitnessed};
 use tamsin_protocol::trail::TrailMark;
 use tamsin_protocol::{ErasureOrder, Pseudonym};
 
@@ -23,9 +26,71 @@ const ON_ITS_WAY_MS: u64 = 10_000;
 /// replaces the one that the ledger has `witnessed`, which tells whether anybody need be looked up.
 pub async fn note(app: &App, witnessed: TrailMark) -> Result<()> {
     let is_checked = &app.list_turn.is_checked;
-    if is_checked.load(Ordering::SeqCst) && !witnessed.is_stale {
+    if is_checked.load(Ordering::SeqCst) && !witnessed.is_stale && !app.office.has_links_to_show() {
         return Ok(());
     }
+    // A removed hospital may neither look an erasure up nor ask for one.
+    if !app.site.with_rules(|rules| rules.is_removed()).await? {
+        compare(app, witnessed).await?;
+    } else {
+        look_for_listed_requests(app, witnessed).await?;
+    }
+    app.office.end_comparison().await?;
+    is_checked.store(true, Ordering::SeqCst);
+    Ok(())
+}
+
+async fn compare(app: &App, witnessed: TrailMark) -> Result<()> {
+    let mut unwitnessed = app.office.beyond_mark(witnessed).await?;
+    let undeposited = app.deposits.lacked().await;
+    let mut calls = std::mem::take(&mut unwitnessed.link_calls);
+    calls.retain(|&id| undeposited.contains(id));
+    let (withdrawals, changes) = lost_changes(app, &calls, witnessed).await?;
+    let mut lost_links = Lost::default();
+    // These go first, since any erasure may follow a link until then.
+    if unwitnessed.follows_restore {
+        withdrawals.recall(app, &mut lost_links).await?;
+    }
+    look_for_listed_requests(app, witnessed).await?;
+    let later = later_events(app, &unwitnessed).await?;
+    let lost = unknown_to_ledger(app, later.erased.clone()).await?;
+    // A call that a crash cut off is in no ledger either, so it takes some sign of a loss.
+    if !unwitnessed.follows_restore {
+        if lost.is_empty() {
+            return Ok(());
+        }
+        withdrawals.recall(app, &mut lost_links).await?;
+    }
+    name_lost_requests(app, unwitnessed.after, &later).await?;
+    if !lost.is_empty() {
+        restore(app, &lost, later.linked, &later.claimed).await?;
+    }
+    recall_links(app, &calls, &withdrawals, &mut lost_links).await?;
+    changes.note_lost(app, lost_links).await
+}
+
+/// What the lost `calls` did, as far as no later call has undone it.
+async fn lost_changes(
+    app: &App,
+    calls: &BTreeSet<i64>,
+    witnessed: TrailMark,
+) -> Result<(Withdrawals, LinkChanges)> {
+    let (mut withdrawals, mut changes) = (Withdrawals::default(), LinkChanges::default());
+    let mut after = calls.first().map(|id| id - 1);
+    while let Some(id) = after {
+        let page = app.office.page(id, 0..u64::MAX).await?;
+        for (id, event) in std::iter::zip(&page.ids, &page.events) {
+            withdrawals.add(event, calls.contains(id));
+            // After a recovery, only the hubs can tell a loss from a later change elsewhere.
+            changes.add(event, calls.contains(id) && !witnessed.is_stale);
+        }
+        after = page.last_id;
+    }
+    Ok((withdrawals, changes))
+}
+
+/// Hands the lost requests of each registry back to its next list.
+async fn look_for_listed_requests(app: &App, witnessed: TrailMark) -> Result<()> {
     for (registry, patients) in app.office.unwitnessed_listings(witnessed) {
         for some in patients.chunks(IDS_MAX) {
             let statuses = app.site.lookup(some.to_vec()).await?;
@@ -38,66 +103,33 @@ pub async fn note(app: &App, witnessed: TrailMark) -> Result<()> {
             }
         }
     }
-    super::registries::request_lost_departures(app, witnessed).await?;
-    // A removed hospital may neither look an erasure up nor ask for one.
-    if !app.site.with_rules(|rules| rules.is_removed()).await? {
-        look_for_other_requests(app, witnessed).await?;
-    }
-    is_checked.store(true, Ordering::SeqCst);
-    Ok(())
+    super::registries::request_lost_departures(app, witnessed).await
 }
 
-/// Asks again for what the trail proves was erased, and notes the other requests that the ledger lacks.
-async fn look_for_other_requests(app: &App, witnessed: TrailMark) -> Result<()> {
-    let (was_restored, first_returned) = (app.site.was_restored(), app.office.first_returned());
-    // A backup of the trail may be merged only after a start has moved the mark past its events.
-    let compared_id = match first_returned {
-        Some(id) if !was_restored => witnessed.last_id.min(id - 1),
-        _ => witnessed.last_id,
-    };
-    let mut later = later_events(app, compared_id, witnessed).await?;
-    // A restore may merge the whole trail. Of its older events, only those that prove an erasure count.
-    if let Some(id) = first_returned.filter(|&id| id <= compared_id) {
-        let merged = later_events(app, id - 1, witnessed).await?;
-        (later.erased, later.linked, later.claimed) =
-            (merged.erased, merged.linked, merged.claimed);
-    }
-    let lost = unknown_to_ledger(app, later.erased.clone()).await?;
-    // A request that a crash cut off is in no ledger either, so it takes some sign of a loss.
-    let may_have_lost = !lost.is_empty() || was_restored || first_returned.is_some();
-    let mut lost_links = Lost::default();
-    if may_have_lost {
-        later.withdrawals.recall(app, &mut lost_links).await?;
-        // Ids are times in microseconds.
-        let since_ms = (compared_id as u64 / 1000).saturating_sub(ON_ITS_WAY_MS);
-        let started_ms = app.site.started_ms();
-        // This process has a receipt for each request that it has acknowledged, and others may be on their way.
-        let own = app.office.requests_within(&(started_ms..u64::MAX));
-        let mut explained = BTreeSet::from_iter(own.into_iter().map(|(id, _)| id));
-        explained.extend(later.erased.union(&later.listed));
-        let mut cases = BTreeMap::<_, BTreeSet<Pseudonym>>::new();
-        for (id, request) in app.office.requests_within(&(since_ms..started_ms)) {
-            if !explained.contains(&id) && !app.office.is_noted_as_unconfirmed(&request) {
-                cases
-                    .entry(request.reference.clone())
-                    .or_default()
-                    .insert(id);
-            }
-        }
-        for (reference, asked) in cases {
-            for some in unknown_to_ledger(app, asked).await?.chunks(IDS_MAX) {
-                let event = Event::anonymous(Action::RequestsLost).about(some.to_vec());
-                let reference = reference.clone();
-                app.office.record(Event { reference, ..event }).await?;
-            }
+/// Notes the requests after the event `compared_id` that the ledger lacks, and that no later event explains.
+async fn name_lost_requests(app: &App, compared_id: i64, later: &LaterEvents) -> Result<()> {
+    // Ids are times in microseconds.
+    let since_ms = (compared_id as u64 / 1000).saturating_sub(ON_ITS_WAY_MS);
+    let started_ms = app.site.started_ms();
+    // This process has a receipt for each request that it has acknowledged, and others may be on their way.
+    let own = app.office.requests_within(&(started_ms..u64::MAX));
+    let mut explained = BTreeSet::from_iter(own.into_iter().map(|(id, _)| id));
+    explained.extend(later.erased.union(&later.listed));
+    let mut cases = BTreeMap::<_, BTreeSet<Pseudonym>>::new();
+    for (id, request) in app.office.requests_within(&(since_ms..started_ms)) {
+        if !explained.contains(&id) && !app.office.is_noted_as_unconfirmed(&request) {
+            cases
+                .entry(request.reference.clone())
+                .or_default()
+                .insert(id);
         }
     }
-    if !lost.is_empty() {
-        restore(app, &lost, later.linked, &later.claimed).await?;
-    }
-    if may_have_lost {
-        recall_links(app, compared_id, &mut lost_links).await?;
-        later.link_changes.note_lost(app, lost_links).await?;
+    for (reference, asked) in cases {
+        for some in unknown_to_ledger(app, asked).await?.chunks(IDS_MAX) {
+            let event = Event::anonymous(Action::RequestsLost).about(some.to_vec());
+            let reference = reference.clone();
+            app.office.record(Event { reference, ..event }).await?;
+        }
     }
     Ok(())
 }
@@ -170,17 +202,16 @@ struct LaterEvents {
     listed: BTreeSet<Pseudonym>,
     /// Those who were held here or named in a link, and so are more than a number on a chart.
     claimed: BTreeSet<Pseudonym>,
-    link_changes: LinkChanges,
-    withdrawals: Withdrawals,
 }
 
-async fn later_events(app: &App, compared_id: i64, mark: TrailMark) -> Result<LaterEvents> {
-    let (mut later, mut after) = (LaterEvents::default(), Some(compared_id));
-    // A chart's number can look unlinked although the ledger has it, so older links are not judged.
-    let unmarked_ms = mark.last_id as u64 / 1000..app.site.started_ms();
+async fn later_events(app: &App, unwitnessed: &Unwitnessed) -> Result<LaterEvents> {
+    // No mark counts the lines that prove an erasure, so all those that have returned are read.
+    let before_returned = unwitnessed.first_returned.map_or(i64::MAX, |id| id - 1);
+    let mut after = Some(unwitnessed.after.min(before_returned));
+    let mut later = LaterEvents::default();
     while let Some(id) = after {
         let page = app.office.page(id, 0..u64::MAX).await?;
-        for event in page.events {
+        for (id, event) in std::iter::zip(page.ids, page.events) {
             match event.action {
                 Action::PatientsErased | Action::RequestRecovered => {
                     later.claimed.extend(&event.pseudonyms);
@@ -190,16 +221,11 @@ async fn later_events(app: &App, compared_id: i64, mark: TrailMark) -> Result<La
                     later.erased.extend(&event.pseudonyms);
                     later.linked.extend(event.pseudonyms);
                 }
-                Action::RegistryRequestsLost => later.listed.extend(event.pseudonyms),
-                _ => {
-                    later.withdrawals.add(app, &event);
-                    // After a recovery, only the hubs can tell a loss from a later change elsewhere.
-                    let is_judged = !mark.is_stale && unmarked_ms.contains(&event.at.0);
-                    later.link_changes.add(&event, is_judged);
-                    if makes_links(&event) {
-                        later.claimed.extend(event.pseudonyms);
-                    }
+                Action::RegistryRequestsLost if id > unwitnessed.after => {
+                    later.listed.extend(event.pseudonyms)
                 }
+                _ if makes_links(&event) => later.claimed.extend(event.pseudonyms),
+                _ => {}
             }
         }
         after = page.last_id;

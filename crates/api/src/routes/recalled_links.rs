@@ -1,11 +1,11 @@
-//! Shows the ledger the links and withdrawals that the audit trail remembers. The hubs see to it that
-//! those which the ledger lacks lead to drafts.
+//! Shows the ledger the changes to links that it has lost, and that the audit trail remembers. The hubs
+//! see to it that they lead to drafts.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use tamsin_office::{Action, Event};
-use tamsin_protocol::{Identifier, LinkAction, Pseudonym, Traits};
+use tamsin_protocol::{Identifier, LinkAction, Pseudonym, RecalledChart};
 use tamsin_site::Error;
 
 use super::lost_links::Lost;
@@ -20,55 +20,67 @@ struct Sender {
     is_limited: bool,
 }
 
-/// The sender and the lists of a call, unless an earlier release recorded it.
+/// The sender and the lists of a call, unless it sent charts or an earlier release recorded it.
 fn call_in(event: &Event) -> Option<(Sender, Vec<List>)> {
-    let (call, who) = (event.link_call.as_ref()?, event.who.clone()?);
+    let call = event.link_call.as_ref().filter(|call| !call.has_charts)?;
     let mut lists = call.lists(&event.pseudonyms);
-    if !call.has_charts {
-        lists.iter_mut().for_each(|list| list.sort());
-    }
-    let is_limited = call.is_limited;
+    lists.iter_mut().for_each(|list| list.sort());
+    let (who, is_limited) = (event.who.clone()?, call.is_limited);
     Some((Sender { who, is_limited }, lists))
-}
-
-fn has_charts(event: &Event) -> bool {
-    event.link_call.as_ref().is_some_and(|call| call.has_charts)
 }
 
 /// Whether `event` has lists that somebody has said to be one person each.
 pub fn makes_links(event: &Event) -> bool {
-    event.link_call.is_some() && !has_charts(event) && event.action != Action::Unlinked
+    matches!(event.action, Action::Linked | Action::LinksRestored)
+        && event
+            .link_call
+            .as_ref()
+            .is_some_and(|call| !call.has_charts)
 }
 
-/// What some events of the trail have taken back, and no later one has restored.
+fn pairs_in(list: &List) -> impl Iterator<Item = (Pseudonym, Pseudonym)> {
+    list.iter().map(|id| id.pseudonym).tuple_combinations()
+}
+
+/// What lost calls have taken back, and no later call has restored.
 #[derive(Default)]
 pub struct Withdrawals {
     lists: BTreeMap<Sender, BTreeSet<List>>,
-    /// The last version of each chart, which has taken back whatever it does not list.
-    charts: BTreeMap<Pseudonym, List>,
-    /// A chart is its hospital's, whoever has sent it.
-    last_sender_of_charts: Option<Sender>,
+    /// The pairs whose last call took them back, whether or not that call is lost.
+    parted: BTreeSet<(Pseudonym, Pseudonym)>,
+    /// The erased ends of cancelled drafts. No later call names those, so they are not noted as lost.
+    erased_ends: BTreeSet<Pseudonym>,
+    /// The lost versions of each chart. Only the hubs can tell which of them are outdated.
+    charts: BTreeMap<Pseudonym, BTreeSet<RecalledChart>>,
 }
 
 impl Withdrawals {
-    pub fn add(&mut self, app: &App, event: &Event) {
+    /// Takes in the next event of the trail, whose call the ledger has unless it `is_lost`.
+    pub fn add(&mut self, event: &Event, is_lost: bool) {
+        let calls = event.link_call.iter();
+        for chart in calls.flat_map(|call| call.charts(&event.pseudonyms)) {
+            if is_lost {
+                self.charts.entry(chart.id).or_default().insert(chart);
+            } else if let Some(earlier) = self.charts.get_mut(&chart.id) {
+                earlier.retain(|version| version.updated_s.is_some());
+            }
+        }
         let Some((sender, lists)) = call_in(event) else {
             return;
         };
+        let pairs = || lists.iter().flat_map(pairs_in);
         match event.action {
-            _ if has_charts(event) => {
-                let traits = event.link_call.iter().flat_map(|call| &call.traits);
-                for (mut chart, &digest) in lists.into_iter().step_by(2).zip(traits) {
-                    chart[0].system = Traits::tag_of_digest(digest);
-                    match precedes_start(app, event) {
-                        true => self.charts.insert(chart[0].pseudonym, chart),
-                        false => self.charts.remove(&chart[0].pseudonym),
-                    };
-                }
-                self.last_sender_of_charts = Some(sender);
-            }
-            Action::Unlinked if precedes_start(app, event) => {
-                self.lists.entry(sender).or_default().extend(lists)
+            Action::Unlinked | Action::DraftCancelled => self.parted.extend(pairs()),
+            Action::LinksRestored => pairs().for_each(|pair| _ = self.parted.remove(&pair)),
+            _ => {}
+        }
+        match event.action {
+            Action::Unlinked if is_lost => self.lists.entry(sender).or_default().extend(lists),
+            Action::DraftCancelled if is_lost => {
+                let ends = lists.iter().flatten().map(|end| end.pseudonym);
+                let erased = ends.filter(|end| !event.pseudonyms.contains(end));
+                self.erased_ends.extend(erased);
+                self.lists.entry(sender).or_default().extend(lists);
             }
             Action::LinksRestored => {
                 for (withdrawer, withdrawn) in &mut self.lists {
@@ -81,51 +93,58 @@ impl Withdrawals {
         }
     }
 
-    pub async fn recall(self, app: &App, lost: &mut Lost) -> Result<()> {
-        for (sender, lists) in self.lists {
-            let lists = Vec::from_iter(lists);
-            for list in send(app, &sender, LinkAction::RecallWithdrawals, &lists).await? {
-                lost.withdrawals.extend(list.iter().map(|id| id.pseudonym));
-            }
+    pub async fn recall(&self, app: &App, lost: &mut Lost) -> Result<()> {
+        for (sender, lists) in &self.lists {
+            let lists = Vec::from_iter(lists.iter().cloned());
+            let lacking = send(app, sender, LinkAction::RecallWithdrawals, &lists).await?;
+            let named = lacking.iter().flatten().map(|id| id.pseudonym);
+            lost.withdrawals
+                .extend(named.filter(|id| !self.erased_ends.contains(id)));
         }
-        if let Some(sender) = self.last_sender_of_charts {
-            let charts = Vec::from_iter(self.charts.into_values());
-            let lacking = send(app, &sender, LinkAction::RecallCharts, &charts).await?;
-            lost.links
-                .extend(lacking.iter().map(|chart| chart[0].pseudonym));
-        }
+        let charts = Vec::from_iter(self.charts.values().flatten().cloned());
+        lost.links.extend(app.site.recall_charts(&charts).await?);
         Ok(())
     }
 }
 
-/// This process has the receipts for its own calls, and gives those back in a recovery.
-fn precedes_start(app: &App, event: &Event) -> bool {
-    event.at.0 < app.site.started_ms()
-}
-
-/// Sends the links of the events after `compared_id`. Each call goes by itself, so that one which was
-/// refused for a placeholder is refused again.
-pub async fn recall_links(app: &App, compared_id: i64, lost: &mut Lost) -> Result<()> {
-    let (mut sent, mut after) = (BTreeSet::new(), Some(compared_id));
-    let is_due = |event: &&Event| makes_links(event) && precedes_start(app, event);
-    while let Some(id) = after {
-        let page = app.office.page(id, 0..u64::MAX).await?;
-        for event in &page.events {
-            let Some((sender, mut lists)) = Some(event).filter(is_due).and_then(call_in) else {
+/// Sends the links of the lost `calls`. Each call goes by itself, so that one which was refused for a
+/// placeholder is refused again.
+pub async fn recall_links(
+    app: &App,
+    calls: &BTreeSet<i64>,
+    withdrawals: &Withdrawals,
+    lost: &mut Lost,
+) -> Result<()> {
+    let withdrawn = &withdrawals.parted;
+    let (mut sent, mut next) = (BTreeSet::new(), calls.first());
+    while let Some(first) = next {
+        let page = app.office.page(first - 1, 0..u64::MAX).await?;
+        for (id, event) in std::iter::zip(&page.ids, &page.events) {
+            let due = (calls.contains(id) && makes_links(event)).then_some(event);
+            let Some((sender, mut lists)) = due.and_then(call_in) else {
                 continue;
             };
-            lists.retain(|list| !sent.contains(list));
-            let lacking = match send(app, &sender, LinkAction::RecallLinks, &lists).await {
-                Err(Error::Link { .. } | Error::PartlyLinked { .. }) => continue,
-                // No request is confirmed until this is over, so it must not wait for a quota.
-                Err(_) if is_over_quota(app).await? => lists.clone(),
-                outcome => outcome?,
-            };
-            lost.links
-                .extend(lacking.iter().flatten().map(|id| id.pseudonym));
-            sent.extend(lists);
+            let restores = event.action == Action::LinksRestored;
+            lists.retain(|list| !sent.contains(&(restores, list.clone())));
+            let still_restores =
+                |list: &List| restores && !pairs_in(list).any(|pair| withdrawn.contains(&pair));
+            let (restored, plain): (Vec<_>, Vec<_>) = lists.into_iter().partition(still_restores);
+            for (action, lists) in [
+                (LinkAction::RecallRestorations as fn(_) -> _, restored),
+                (LinkAction::RecallLinks, plain),
+            ] {
+                let lacking = match send(app, &sender, action, &lists).await {
+                    Err(Error::Link { .. } | Error::PartlyLinked { .. }) => continue,
+                    // No request is confirmed until this is over, so it must not wait for a quota.
+                    Err(_) if is_over_quota(app).await? => lists.clone(),
+                    outcome => outcome?,
+                };
+                lost.links
+                    .extend(lacking.iter().flatten().map(|id| id.pseudonym));
+                sent.extend(lists.into_iter().map(|list| (restores, list)));
+            }
         }
-        after = page.last_id;
+        next = page.last_id.and_then(|id| calls.range(id + 1..).next());
     }
     Ok(())
 }

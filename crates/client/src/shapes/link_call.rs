@@ -1,7 +1,7 @@
 //! What an audit trail keeps of a call that made or withdrew links, besides its pseudonyms.
 
 use serde::{Deserialize, Serialize};
-use tamsin_protocol::{Identifier, Pseudonym, Tag};
+use tamsin_protocol::{Assertion, Identifier, Pseudonym, RecalledChart, Tag};
 
 /// Which of an event's pseudonyms were in one list, and in which systems.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -11,7 +11,13 @@ pub struct LinkCall {
     /// Whether each two lists are a chart: its id with its merges and numbers, and then its former numbers.
     pub has_charts: bool,
     /// The [digest](tamsin_protocol::Traits::digest) of what each chart states of its patient.
-    pub traits: Vec<u32>,
+    traits: Vec<u32>,
+    /// When each chart was last changed, if it says.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    updated_s: Vec<Option<u32>>,
+    /// The links of a cancelled draft. Its event has only the ends that were waiting.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    cancelled: Vec<[Identifier; 2]>,
     systems: Vec<Tag>,
     /// For each run of like lists: how many there are, and the places of their identifiers' `systems`.
     runs: Vec<(usize, Vec<usize>)>,
@@ -39,18 +45,41 @@ impl LinkCall {
             is_limited,
             has_charts: false,
             traits: Vec::new(),
+            updated_s: Vec::new(),
+            cancelled: Vec::new(),
             systems,
             runs,
         }
     }
 
     /// The same for lists that [are charts](Self::has_charts).
-    pub fn of_charts(is_limited: bool, lists: &[Vec<Identifier>], traits: Vec<u32>) -> Self {
+    pub fn of_charts(is_limited: bool, lists: &[Vec<Identifier>], charts: &[Assertion]) -> Self {
         Self {
             has_charts: true,
-            traits,
+            traits: Vec::from_iter(charts.iter().map(|each| each.chart.traits.digest())),
+            updated_s: Vec::from_iter(charts.iter().map(|each| each.updated_s)),
             ..Self::new(is_limited, lists)
         }
+    }
+
+    /// For the cancellation of a draft, whose links have these ends.
+    pub fn of_cancellation(cancelled: Vec<[Identifier; 2]>) -> Self {
+        Self {
+            cancelled,
+            ..Self::new(false, &[])
+        }
+    }
+
+    /// The charts of the call, if it has any, given the `pseudonyms` of its event.
+    pub fn charts(&self, pseudonyms: &[Pseudonym]) -> Vec<RecalledChart> {
+        let current = self.lists(pseudonyms).into_iter().step_by(2);
+        let chart = |(place, (list, &traits)): (usize, (Vec<Identifier>, &u32))| RecalledChart {
+            id: list[0].pseudonym,
+            kept: list.iter().map(|id| id.pseudonym).collect(),
+            traits,
+            updated_s: self.updated_s.get(place).copied().flatten(),
+        };
+        current.zip(&self.traits).enumerate().map(chart).collect()
     }
 
     /// The lists of the call, given the `pseudonyms` of its event.
@@ -62,6 +91,7 @@ impl LinkCall {
             system: self.systems[place],
         };
         let list = |places| Vec::from_iter(std::iter::zip(places, &mut pseudonyms).map(identifier));
-        lists.map(list).collect()
+        let cancelled = self.cancelled.iter().map(Vec::from);
+        lists.map(list).chain(cancelled).collect()
     }
 }

@@ -5,6 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use tamsin_protocol::Pseudonym;
+use tamsin_protocol::trail::TrailMark;
 use utoipa::ToSchema;
 
 use super::{LinkCall, Timestamp};
@@ -316,6 +317,10 @@ pub struct Event {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(ignore, value_type = Option<Object>)]
     pub link_call: Option<LinkCall>,
+    /// For a gap, how far the ledger knew the trail to have come. No reply has this either.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(ignore, value_type = Option<Object>)]
+    pub witnessed: Option<TrailMark>,
     /// More, in words.
     pub detail: Option<String>,
     /// The patients, by the ids that their erasures have or would have.
@@ -373,6 +378,7 @@ impl Event {
             stays: None,
             precedes_check: false,
             link_call: None,
+            witnessed: None,
             asked_at_site: None,
             since: None,
             detail: None,
@@ -380,7 +386,13 @@ impl Event {
         }
     }
 
-    /// The same, concerning these patients.
+    /// Whether it is a call that made links or took them back.
+    pub fn changes_links(&self) -> bool {
+        use Action::{Linked, LinksRestored, Unlinked};
+        self.link_call.is_some() || matches!(self.action, Linked | LinksRestored | Unlinked)
+    }
+
+    /// The same event, concerning these patients.
     pub fn about(self, pseudonyms: Vec<Pseudonym>) -> Self {
         Self {
             count: pseudonyms.len() as u64,

@@ -129,8 +129,9 @@ impl<'a> EntryBuilder<'a> {
             LinkAction::Cancel(links) => self.cancel(quotas, sender, links),
             LinkAction::Assert(charts) => self.assert_charts(quotas, sender, charts),
             LinkAction::RecallWithdrawals(lists) => self.recall_withdrawals(quotas, sender, lists),
-            LinkAction::RecallLinks(lists) => self.recall_links(quotas, sender, lists),
-            LinkAction::RecallCharts(lists) => self.recall_charts(quotas, sender, lists),
+            LinkAction::RecallLinks(lists) => self.recall_links(quotas, sender, lists, false),
+            LinkAction::RecallRestorations(lists) => self.recall_links(quotas, sender, lists, true),
+            LinkAction::RecallCharts(charts) => self.recall_charts(quotas, sender, charts),
         }
     }
 

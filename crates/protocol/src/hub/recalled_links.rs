@@ -10,7 +10,9 @@ use super::entry_builder::{EntryBuilder, LinkReply};
 use super::limited_linking::Sender;
 use super::quota::{Purpose, Quotas};
 use crate::state::{KEEPERS_MAX, ends};
-use crate::{Identifier, LinkRefusal, PairRemark, Relation, Remark, Reply, SiteId, Traits};
+use crate::{
+    Identifier, LinkRefusal, LinkState, PairRemark, RecalledChart, Relation, Remark, Reply, SiteId,
+};
 
 impl EntryBuilder<'_> {
     /// Whether a recovery since the last mark of the site's trail has heard enough whole disks to bring back
@@ -68,20 +70,20 @@ impl EntryBuilder<'_> {
         &mut self,
         quotas: &mut Quotas,
         sender: Sender,
-        lists: &[Vec<Identifier>],
+        versions: &[RecalledChart],
     ) -> Result<LinkReply, Reply> {
         let (mut attempt, mut reply) = (self.attempt(), LinkReply::default());
         let position = self.next_position();
-        for (row, list) in lists.iter().enumerate() {
-            let kept = list.iter().map(|id| id.pseudonym).collect_vec();
-            let Some(&chart) = kept.first() else {
-                continue;
-            };
+        for (row, version) in versions.iter().enumerate() {
+            let (chart, kept) = (version.id, &version.kept);
             let known = self.said_by(&attempt, sender, chart);
+            let known_s = known.get(&chart).and_then(|own| own.updated_s);
+            if version.updated_s.is_some() && version.updated_s < known_s {
+                continue;
+            }
             let traits = known.get(&chart).map(|own| own.traits.digest());
             let is_open = !self.is_erased(chart);
-            let has_other_traits =
-                is_open && traits.map(Traits::tag_of_digest) != Some(list[0].system);
+            let has_other_traits = is_open && traits != Some(version.traits);
             let is_lacking = |id| {
                 known
                     .get(id)
@@ -115,28 +117,42 @@ impl EntryBuilder<'_> {
         Ok(reply)
     }
 
-    /// Makes those links of which the ledger knows nothing, as late ones. The reply's `still_linked` has
-    /// their lists.
+    /// Makes those links of which the ledger knows nothing, as late ones. If the call `restores` links, it
+    /// also brings back the withdrawn ones, as contested. The reply's `still_linked` has their lists.
     pub(super) fn recall_links(
         &mut self,
         quotas: &mut Quotas,
         sender: Sender,
         lists: &[Vec<Identifier>],
+        restores: bool,
     ) -> Result<LinkReply, Reply> {
         let (mut attempt, mut reply) = (self.attempt(), LinkReply::default());
         for (row, list) in lists.iter().enumerate() {
             let links = self.links_in(list, sender.author);
             let pairs = links.iter().map(|link| attempt.graph.pair(link.ends));
             let pairs = pairs.map(|pair| pair.without_question()).collect_vec();
-            if std::iter::zip(&links, &pairs).any(|(link, pair)| self.bars(sender, pair, *link)) {
+            let restores = restores && pairs.iter().all(|pair| self.may_restore(sender, pair));
+            let mut named = std::iter::zip(&links, &pairs);
+            if !restores && named.any(|(link, pair)| self.bars(sender, pair, *link)) {
                 continue;
             }
             for (mut link, pair) in std::iter::zip(links, pairs) {
                 let is_spent = link.ends.iter().all(|&end| self.is_erased(end));
-                if !is_spent && pair.words().iter().all(|word| word.is_suggestion()) {
+                let is_unknown = pair.words().iter().all(|word| word.is_suggestion());
+                let is_withdrawn = restores && !is_unknown && pair.standing().next().is_none();
+                if !is_spent && (is_unknown || is_withdrawn) {
                     // Under its own hash, the list would count as a repeat when it is sent again.
                     (link.late, link.list.hash) = (true, link.list.hash_for(sender.author.site));
+                    if is_withdrawn {
+                        link.state = LinkState::Restored;
+                    }
                     attempt.say_for(sender, link);
+                    if is_withdrawn {
+                        // The withdrawal may be the later word, so no plain repeat of the link may overrule it.
+                        let (ends, list, position) = (link.ends, None, link.position);
+                        let remark = Remark::RetractedInDoubt { list, position };
+                        attempt.note(PairRemark { ends, remark });
+                    }
                     reply.asserted.push(link.ends);
                     reply.still_linked.push(row);
                 }

@@ -1,0 +1,144 @@
+"""A restored trail is heeded for just those calls that the ledger has lost, whatever comes between."""
+
+import shutil
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+from federation import Federation, eventually, tamsin
+from test_lost_requests import back_up, erasure_of, noted, restore, trouble
+
+LINK = {"links": [["patient", "other"]]}
+MERGED = {"id": "patient", "merged": ["other"]}
+
+
+def with_mirror(net: Federation) -> Federation:
+    settings = net.folder / "site-1/site.toml"
+    settings.write_text(f'mirror = "{net.folder / "mirror"}"\n' + settings.read_text())
+    return net
+
+
+def send_chart(net: Federation, chart: dict[str, object], day: int) -> None:
+    net.persist("site-1", "/v1/charts", json={"charts": [{**chart, "updated_at": f"2025-01-0{day}T00:00:00Z"}]})
+
+
+def await_mark(net: Federation) -> None:
+    eventually(lambda: net.persist("site-1", "/v1/audit-trail/latest")["is_witnessed"])
+
+
+@pytest.mark.parametrize("loss", ["its disk", "one copy of its trail", "both copies for a while"])
+def test_a_site_casts_no_doubt_on_a_ledger_that_has_lost_nothing(
+    federation: Callable[..., Federation], tmp_path: Path, loss: str
+) -> None:
+    net = (federation(3) if loss == "its disk" else with_mirror(federation(3))).start()
+    office = net.folder / "site-1/data/office"
+    net.persist("site-1", "/v1/links", json=LINK)
+    await_mark(net)
+    net.persist("site-1", "/v1/links/withdraw", json=LINK)
+    net.persist("site-2", "/v1/links?restore=true", json=LINK)
+    net.kill("site-1")
+    trail = shutil.move(office, tmp_path / "trail")
+    if loss == "its disk":
+        shutil.rmtree(office.parent)
+    elif loss == "both copies for a while":
+        shutil.rmtree(net.folder / "mirror/office")
+        await_mark(net.start("site-1"))
+        net.kill("site-1")
+        shutil.move(trail, office / "restored-1")
+    await_mark(net.start("site-1"))
+    net.erase("site-1", ["patient"])
+    assert erasure_of(net, "other") and "_lost" not in trouble(net)
+
+
+def test_a_restart_before_the_comparison_drops_nothing(
+    federation: Callable[..., Federation], tmp_path: Path
+) -> None:
+    net = federation(1).start()
+    net.load("site-1", ["patient", "other", "erased"])
+    net.persist("site-1", "/v1/links", json=LINK)
+    back_up(net, tmp_path)
+    net.persist("site-1", "/v1/links/withdraw", json=LINK)
+    net.erase("site-1", ["erased"])
+    eventually(lambda: noted(net, "patients_erased"))
+    net.close()
+    trail = shutil.move(net.folder / "site-1/data/office", tmp_path / "trail")
+    for node in net.nodes:
+        shutil.rmtree(net.folder / node / "data")
+        shutil.copytree(tmp_path / node, net.folder / node / "data")
+    await_mark(net.start())
+    net.settle()
+    net.close()
+    shutil.move(trail, net.folder / "site-1/data/office/restored-1")
+    net.start("site-1").kill("site-1")
+    net.start().erase("site-1", ["patient"])
+    assert erasure_of(net, "erased") and not erasure_of(net, "other")
+
+
+def test_a_chart_that_repeats_its_number_does_not_stop_the_comparison(
+    federation: Callable[..., Federation], tmp_path: Path
+) -> None:
+    net = federation(1).start()
+    tamsin("systems", "declare", net.folder / "site-1", "national")
+    back_up(net, tmp_path)
+    send_chart(net, {"id": "frequent", "numbers": ["national|4817263"] * 64}, 1)
+    net.persist("site-1", "/v1/links", json=LINK)
+    restore(net, tmp_path)
+    net.erase("site-1", ["patient"])
+    assert erasure_of(net, "patient")["drafts"]
+
+
+@pytest.mark.parametrize("is_corrected", [False, True])
+def test_an_outdated_chart_in_the_trail_changes_nothing(
+    federation: Callable[..., Federation], tmp_path: Path, is_corrected: bool
+) -> None:
+    net = federation(1).start()
+    net.load("site-1", ["patient", "other"])
+    send_chart(net, MERGED, 2)
+    back_up(net, tmp_path)
+    if is_corrected:
+        send_chart(net, {"id": "patient"}, 3)
+        send_chart(net, MERGED, 2)
+    else:
+        send_chart(net, {"id": "patient"}, 1)
+    restore(net, tmp_path)
+    net.erase("site-1", ["patient"])
+    assert bool(erasure_of(net, "other")) != is_corrected
+
+
+@pytest.mark.parametrize(("route", "body"), [("/v1/links", LINK), ("/v1/charts", {"charts": [MERGED]})])
+def test_a_repeat_approves_no_draft_whose_cancellation_only_the_trail_remembers(
+    federation: Callable[..., Federation], tmp_path: Path, route: str, body: dict[str, object]
+) -> None:
+    net = federation(1)
+    token = tamsin("token", "create", net.folder / "site-1", "index", "--role", "index").strip()
+    net.start().load("site-1", ["patient", "other"])
+    net.erase("site-1", ["patient"])
+    (draft,) = net.persist("site-1", route, json=body, headers={"Authorization": f"Bearer {token}"})["drafts"]
+    back_up(net, tmp_path)
+    net.persist("site-1", "/v1/drafts/cancel", json={"drafts": [{"id": draft}]})
+    restore(net, tmp_path)
+    net.persist("site-1", route, json=body)
+    assert not erasure_of(net, "other")
+    eventually(lambda: "withdrawals_lost" in trouble(net))
+    (waiting,) = net.persist("site-1", "/v1/drafts")["drafts"]
+    net.persist("site-1", "/v1/drafts/cancel", json={"drafts": [{"id": waiting["id"]}]})
+    assert "_lost" not in trouble(net) and not erasure_of(net, "other")
+
+
+def test_a_lost_restoration_leads_to_a_draft_until_it_is_sent_again(
+    federation: Callable[..., Federation], tmp_path: Path
+) -> None:
+    net, index = federation(1).start(), [["anna", "anna-2"], ["ben", "ben-2"], ["carl", "stranger"]]
+    for route in ("/v1/links", "/v1/links/withdraw"):
+        net.persist("site-1", route, json={"links": index})
+    back_up(net, tmp_path)
+    net.persist("site-1", "/v1/links?restore=true", json={"links": index})
+    net.persist("site-1", "/v1/links/withdraw", json={"links": index[2:]})
+    restore(net, tmp_path)
+    net.erase("site-1", ["anna"])
+    assert net.persist("site-1", "/v1/links", json={"links": index})["withdrawn"] == [1, 2, 3]
+    assert erasure_of(net, "anna").get("drafts") and not erasure_of(net, "anna-2")
+    net.persist("site-1", "/v1/links?restore=true", json={"links": index[1:2]})
+    net.erase("site-1", ["ben", "carl"])
+    assert erasure_of(net, "ben-2")
+    assert not erasure_of(net, "carl").get("drafts") and not erasure_of(net, "stranger")
