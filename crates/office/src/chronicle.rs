@@ -65,7 +65,10 @@ impl Chronicle {
                 let case = self.cases.entry(reference.to_lowercase()).or_default();
                 case.extend(Patients::of(event).asked());
             }
-            (Action::Gap | Action::Unwitnessed, _) => self.gaps.push(event.clone()),
+            (Action::Gap | Action::Unwitnessed, _) => self.gaps.push(Event {
+                witnessed: None,
+                ..event.clone()
+            }),
             _ => {}
         }
     }
