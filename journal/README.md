@@ -754,6 +754,15 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [A lost withdrawal was not named, and a stranger was erased](lost_withdrawal_is_not_named_and_a_stranger_is_erased.md)
 - [A chart's lost correction was not named](lost_correction_of_a_chart_is_not_named.md)
 - [A recovery named withdrawals that were never lost](recovery_names_withdrawals_that_were_never_lost.md)
+- [Which of a restored trail's calls has the ledger lost?](which-calls-has-the-ledger-lost.md) Those of which it has no deposit and no mark.
+- [Is the test of a restored mirror as strict as before 84abcf5a?](fourth-reading-of-the-fault-tests.md)
+- [A site that lost its disk put a sound link in doubt](restored_site_undoes_a_restored_link_on_a_sound_ledger.md)
+- [A trail from the mirror or a backup cast doubt on a whole ledger](trail_from_the_mirror_casts_doubt_on_a_whole_ledger.md)
+- [A restart before the comparison dropped what a trail remembered](restart_before_the_trail_is_compared_drops_what_it_remembers.md)
+- [A chart with a repeated number stopped a restored site](chart_with_a_repeated_number_stops_a_restored_site.md)
+- [An old chart that was sent again hid a lost correction](old_chart_sent_again_hides_a_lost_correction.md)
+- [A cancellation that the trail remembered was dropped](cancellation_that_the_trail_remembers_is_dropped.md)
+- [A lost restoration of a link was dropped in silence](lost_restoration_is_neither_named_nor_a_draft.md)
 - [A trail that a second restore merged dropped an erasure](trail_merged_by_a_second_restore_drops_an_erasure.md)
 - [The trail's requests were still dropped after a snapshot or a late merge](trails_requests_are_still_dropped_after_a_snapshot_or_late_merge.md)
 - [A start under the earlier release became a false loss](earlier_sites_start_becomes_a_false_loss.md)

@@ -8,6 +8,6 @@
 
 **The fix.** The trail notes the oldest event that it gains at a start, from a backup or the mirror. That is a sign of loss, and the site compares from there. A note of an unconfirmed request excuses only the request before it.
 
-**The cost, and what is left.** After such a start, a request that was cut off or refused a second time is named as lost too. A site that stops between a late merge and its comparison forgets to make it.
+**The cost, and what is left.** After such a start, a request that was cut off or refused a second time is named as lost too.
 
 **The test.** `tests/test_lost_requests.py` has the first and the third form.

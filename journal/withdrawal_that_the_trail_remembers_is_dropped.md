@@ -6,18 +6,17 @@
 
 **The cause.** Only erasures were compared with the ledger.
 
-**The fix.** The trail now keeps which identifiers of a call were in one list. After a restore, the site shows the hubs the withdrawals, charts and links beyond the ledger's mark (`api/src/routes/recalled_links.rs`), and takes no request until it has.
+**The fix.** The trail now keeps which identifiers of a call were in one list. After a restore, the site shows the hubs the withdrawals, charts and links [that the ledger has lost](which-calls-has-the-ledger-lost.md) (`api/src/routes/recalled_links.rs`), and takes no request until it has.
 Wherever the ledger disagrees, the pair leads to a draft and never to an erasure (`protocol/src/hub/recalled_links.rs`). A lost withdrawal counts as one whose order is unclear, so a feed that sends the link again is told that it is withdrawn. A lost link counts as a late one. Neither needs a new kind of entry. After a recovery that has heard most hospitals with their disks whole, the ledger lacks nothing, and the trail is not heeded.
 The site also notes them as `withdrawals_lost` and `links_lost`, and names that as its `trouble` until they are sent again.
 
 **What else was tried.** Our first fix only named the loss, so an erasure still took the stranger. It also missed a withdrawal whose identifiers a later call had named again.
 We did not have the site simply repeat its calls, because the trail says neither whether a call was refused nor what another hospital said afterwards.
 
-**The cost.** An officer must decide drafts that a whole ledger would not have had, and their charts are set aside meanwhile. After a restore, that can also happen to a withdrawal that was refused, or that another hospital has overruled, and to a chart that is newer than the trail. Restoring the link ends the doubt.
+**The cost.** An officer must decide drafts that a whole ledger would not have had, and their charts are set aside meanwhile. After a restore, that can also happen to a withdrawal that was refused, or that another hospital has overruled. Restoring the link ends the doubt.
 A restored site that has sent links or charts answers requests with 503, and does not act on them, until it has compared its trail with the ledger. That needs a quorum of the keepers.
 
 **What is left.** An erasure at another hospital follows the old link if it comes before the site has shown its trail, which [a script](../tests/known_bugs/ledger/erasure_elsewhere_overtakes_a_trails_withdrawal.py) shows. The hubs would have to know that a site has yet to do so, and a site reads its trail only after it has greeted them.
-A lost restoration, a number that a chart has gained, a link for which the quota has no room and a call that an earlier release recorded are only named. So is everything while a hub of the previous release leads. After a recovery, only what the hubs find lacking is named, and lost proposals never are.
-The links in a trail that only a second restore of `data/` merges are not compared, since a restore from the mirror looks alike and would cast doubt on the whole history.
+A number that a chart has gained, a link for which the quota has no room and a call that an earlier release recorded are only named. So is everything while a hub of the previous release leads. After a recovery, only what the hubs find lacking is named, and lost proposals never are.
 
 **The tests.** Those about links, withdrawals and merges in `tests/test_lost_requests.py`.

@@ -56,9 +56,10 @@ class Hospital:
         before = len(log.read_text())
         self.net.start(*nodes)
 
-        # A site whose own history the ledger still has vouches at once, so its status can miss the halt.
+        # A site that has gone back with the ledger vouches at once, so its status can miss the halt.
         def has_noticed() -> bool:
-            return "tamsin recover" in self.net.call("site-1", "/v1/status").text + log.read_text()[before:]
+            logged = log.read_text()[before:] if DATA in folders else ""
+            return "tamsin recover" in self.net.call("site-1", "/v1/status").text + logged
 
         eventually(has_noticed)
         tamsin("recover", self.net.folder)
