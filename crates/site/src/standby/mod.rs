@@ -47,6 +47,8 @@ pub(crate) struct Post {
     shards_total: AtomicU32,
     /// The driver sets this when the site hears that its hospital was removed.
     pub(crate) is_removed: AtomicBool,
+    /// See [`Standby::has_lapsed`].
+    has_lapsed: AtomicBool,
 }
 
 impl Post {
@@ -59,6 +61,7 @@ impl Post {
             reading: Default::default(),
             shards_total: AtomicU32::new(1),
             is_removed: is_removed.into(),
+            has_lapsed: Standby::has_lapsed(folder).into(),
         };
         post.read(folder);
         post
@@ -88,6 +91,7 @@ pub(crate) async fn watch(site: Site) {
     tokio::spawn(retiring::follow_ledger(site.clone()));
     let (mut stamp_read, mut read_at) = (None, Instant::now());
     loop {
+        site.retire_standby_if_unchecked().await;
         tokio::time::sleep(LOOK_EVERY).await;
         site.retire_standby_if_removed().await;
         if let Ok(served) = site.predict(|_| ()) {
@@ -96,6 +100,8 @@ pub(crate) async fn watch(site: Site) {
         }
         let site = site.clone();
         let looking = spawn_blocking(move || {
+            let has_lapsed = Standby::has_lapsed(&site.config.folder);
+            site.standby.has_lapsed.store(has_lapsed, Ordering::Relaxed);
             let stamp = Some(Stamp::of(&site.config.folder.join(MODEL_FILE)));
             let is_sound = site.installed_standby().is_ok();
             if stamp == stamp_read && is_sound && read_at.elapsed() < READ_EVERY {
@@ -113,6 +119,16 @@ impl Site {
     /// The standby that the hospital has installed, if any, or what is wrong with its file.
     pub fn installed_standby(&self) -> Result<Option<Arc<Standby>>, String> {
         self.standby.installed.load().as_ref().clone()
+    }
+
+    /// Why the hospital has no standby although it has installed one.
+    pub fn standby_trouble(&self) -> Option<String> {
+        match self.installed_standby() {
+            Ok(None) if self.standby.has_lapsed.load(Ordering::Relaxed) => {
+                Some(Standby::LAPSED.into())
+            }
+            installed => installed.err(),
+        }
     }
 
     /// The standby that answers if the federation's model does not. A removed hospital's site serves

@@ -1,6 +1,8 @@
 //! Removes a standby for good once one of its patients turns out to be the federation's, or its
-//! hospital is removed. No erasure can reach a standby, and `data/` may not outlast it.
+//! hospital is removed, or it could miss a newcomer's patients.
+//! No erasure can reach a standby, and `data/` may not outlast it.
 
+use std::path::Path;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, PoisonError};
 use std::time::Duration;
@@ -9,7 +11,7 @@ use tamsin_protocol::Pseudonym;
 use tamsin_records::PatientId;
 use tokio::time::sleep;
 
-use super::{LOOK_EVERY, Standby};
+use super::{LOOK_EVERY, Standby, StandbyError};
 use crate::Site;
 use crate::work::spawn_blocking;
 
@@ -118,11 +120,33 @@ impl Site {
         }
     }
 
+    /// The site keeps no id, so it cannot ask the ledger about the standby's patients in a new numbering.
+    pub(super) async fn retire_standby_if_unchecked(&self) {
+        if let Some(standby) = self.standby()
+            && let Some(numberings) = standby.numberings()
+            && !self.known_systems().are_all_hospitals_among(numberings)
+        {
+            let reason = "a hospital with its own patient numbers has joined";
+            self.dispose_of_standby(&standby, reason, Standby::lapse)
+                .await;
+        }
+    }
+
     async fn retire_standby(&self, standby: &Standby, reason: &'static str) {
+        self.dispose_of_standby(standby, reason, Standby::remove)
+            .await;
+    }
+
+    async fn dispose_of_standby(
+        &self,
+        standby: &Standby,
+        reason: &'static str,
+        dispose: fn(&Path) -> Result<(), StandbyError>,
+    ) {
         tracing::error!(reason, "removing the standby model");
         let (site, version) = (self.clone(), standby.version());
         let retire = move || {
-            if Standby::remove(&site.config.folder).is_err() {
+            if dispose(&site.config.folder).is_err() {
                 site.standby.barred.store(Some(Arc::new((version, reason))));
             }
             site.standby.read(&site.config.folder);

@@ -271,6 +271,15 @@ impl Systems {
             .is_ok_and(|system| !self.declarations.joins_nobody(system))
     }
 
+    /// Whether each hospital's own system has one of these names. A successor has its predecessor's.
+    pub(crate) fn are_all_hospitals_among(&self, names: &[String]) -> bool {
+        let systems =
+            BTreeSet::from_iter(names.iter().filter_map(|name| self.meaning_of(name).ok()));
+        self.hospitals
+            .iter()
+            .all(|(_, own)| systems.contains(own.as_str()))
+    }
+
     /// Whether two sites are one hospital, of which one has succeeded the other.
     pub(crate) fn is_same_hospital(&self, one: SiteId, other: SiteId) -> bool {
         let system_of = |site: SiteId| {

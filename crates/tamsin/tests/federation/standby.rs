@@ -358,6 +358,36 @@ async fn a_standby_knows_its_patients_under_another_hospitals_numbering() -> Res
 }
 
 #[tokio::test]
+async fn a_standby_lapses_when_a_hospital_with_its_own_numbering_joins() -> Result<()> {
+    let region = Region::init(Spec::new(2).with(SMALL_LAYOUT).with(["--ids=local"]))?;
+    region.start_all().await?;
+    let (site, public) = (region.site(1), public_stays(7));
+    try_to_install(&region, "site-1", &public).succeeds();
+    // An id that names its system means the same at a newcomer.
+    tamsin(region.dir(), "systems declare site-2 study").succeeds();
+    try_to_install(&region, "site-2", &renamed(public_stays(8), "study|p")).succeeds();
+
+    let newcomer = region.admit("site-1").await?;
+    until_removed(&region, "site-1").await?;
+    region.kill("site-1");
+    region.start("site-1")?;
+    eventually("the status to give the reason", PATIENCE, || async {
+        ensure!(site.status().await?.trouble.as_deref() == Some(Standby::LAPSED));
+        Ok(())
+    })
+    .await?;
+    tamsin(region.dir(), "standby show site-1").fails(4, "standby install");
+
+    try_to_install(&region, "site-1", &public).succeeds();
+    assert_eq!(site.status().await?.trouble, None);
+    load(&newcomer, &public[..1]).await?;
+    until_removed(&region, "site-1").await?;
+    tamsin(region.dir(), "standby show site-1").succeeds();
+    assert!(region.site(2).status().await?.standby.is_some());
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_standby_without_pseudonyms_goes_at_a_request_or_a_refused_installation() -> Result<()> {
     let region = Region::launch(Spec::new(2).with(SMALL_LAYOUT)).await?;
     let folder = region.dir().join("site-1");
@@ -365,7 +395,7 @@ async fn a_standby_without_pseudonyms_goes_at_a_request_or_a_refused_installatio
         let mut standby = Standby::train(&Vec::from_iter(stays.iter().map(|stay| &stay.rows[..])))?;
         let patients = stays.iter().map(|stay| &stay.patient);
         region.kill("site-1");
-        standby.install(&SiteConfig::open(&folder)?, patients, &[])?;
+        standby.install(&SiteConfig::open(&folder)?, patients, &[], &[])?;
         region.start("site-1")?;
         region.settle().await
     };
