@@ -179,6 +179,9 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [The system `MRN` joined two hospitals' patients](fhir_local_system_name_joins_hospitals.md)
 - [A site that lacks nothing says `records_missing` after it and the hubs were restored](which-hour-is-newer.md#what-is-left)
 - [A storm cost eleven points, in silence](storm_loses_accuracy_silently.md)
+- [An erasure while members travel stops predictions](erasure_while_members_travel_stops_predictions.md)
+- [A lost disk made a site forget an audit](killed_audits_frozen_worker_is_forgotten_with_a_lost_disk.md)
+- [A plan and an invitation at once pass the budget](plan_and_invitation_at_once_pass_the_budget.md)
 - [Requests get 503 once half the hospitals have closed, and lookups while too few keepers are up](attack-on-the-keepers.md)
 - [A hub's memory grew with every load](hub_growth.md)
 - [`records_missing` stayed true after a full resend](records_missing_never_clears.md)
@@ -648,6 +651,8 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [One hospital dying while members travelled stopped the others](one_hospital_dying_while_members_travel_stops_the_others.md)
 - [A standby missed its patient in a system that was declared later](standby_misses_its_patient_in_a_system_declared_later.md)
 - [A member outlasted its approved time under a leader with a slow clock](member_outlasts_its_time_under_a_slow_clock.md)
+- [A standby missed its patient at a hospital that joined later](standby_misses_its_patient_at_a_newcomer.md)
+- [An erasure stayed open while a learner's own `train` raised](erasure_stays_open_while_own_train_raises.md)
 - [Erasures stayed open when a learner's `build` or export raised](erasures_stay_open_when_build_or_export_raises.md)
 - [A refused installation left a standby of an erased patient in place](refused_reinstall_leaves_standby_of_erased_patient.md)
 - [A hidden child of a lost run kept an erased patient](hidden_child_of_lost_run_keeps_erased_patient.md)

@@ -10,6 +10,6 @@
 
 **Cost.** A step that gives no model takes twice as long. A fault that spares the sample, and twice raises an error of a kind that records can cause, is still taken for theirs.
 
-**What is left.** An error of a learner's own `train` is still tried again. That code may read files and use devices, so its errors say less about the records, and later slices need the state that it failed to make. An open erasure that names its reason is better than a checkpoint which no retraining repeats. `erasure_stays_open_while_own_train_raises.py` is an expected failure.
+**What was left.** An error of a learner's own `train` [was still tried again](erasure_stays_open_while_own_train_raises.md).
 
 **Tests.** `test_an_erasure_completes_although_the_build_or_export_raises_on_what_is_left` and `test_an_error_that_does_not_recur_costs_no_member`.

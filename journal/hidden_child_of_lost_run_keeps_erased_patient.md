@@ -14,6 +14,6 @@ The child had also inherited the worker's connection. So on any machine, the sit
 
 **Cost.** Under `hidepid`, each pass of a sweep makes one system call for every possible id, of which there are up to four million. Every start of a site makes at least one pass.
 
-**What is left.** From reading, neither `/proc` nor `prlimit` shows the mark of a hidden process that has another group id than the site. So such a child is still missed if the learner's command changes its group, as `sg` does. That was not run, and no fix was tried.
+**What was left.** Neither `/proc` nor `prlimit` shows the mark of a hidden process that has another group id than the site. So under `hidepid` a worker now refuses to run if its command has changed only its group, as `sg` does. `test_under_hidepid_a_worker_may_not_change_its_group` was seen to fail without that.
 
 **Test.** `test_a_hidden_fork_of_a_lost_run_is_gone_before_its_patients_erasure_is_complete`.

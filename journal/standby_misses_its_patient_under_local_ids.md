@@ -10,6 +10,6 @@ An independent test of the fixes of standbys found it, and d5d8d780 has it too.
 
 **Cost.** For 30,000 public patients and 40 hospitals those are 1.2 million, so by calculation the file has about 40 MB, and one round of questions takes twenty minutes. The hubs are asked at the same pace as before. A stranger with the same number costs a hospital its standby, unless the public ids have a prefix.
 
-**What is left.** The site cannot make the pseudonyms for a hospital that joins later, since it keeps no id. Keeping the ids would put a patient's on a disk that no erasure reaches. Removing every standby at each admission would leave hospitals without one unawares. `standby_misses_its_patient_at_a_newcomer.py` is an expected failure.
+**What was left.** A hospital that joined later [was missed](standby_misses_its_patient_at_a_newcomer.md).
 
 **Test.** `a_standby_knows_its_patients_under_another_hospitals_numbering`.

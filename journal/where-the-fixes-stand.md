@@ -67,5 +67,4 @@ They found most as strict as before, or stricter. Two that had become weaker are
 - An upgrade from 6881317d names a refused request as `requests_lost`. That trouble also stays after another site has erased the patient.
 - A download log's `requestParameters._since` is not read. Adjoining increments that are named by their parent folder are refused, and so is a gap that a later increment fills.
 - An alias that two stays share drops out of the second erasure's `identifiers` after a recovery.
-- An export that raises `RuntimeError`, or a fit that raises `LightGBMError`, may keep erasures open. XGBoost's `ValueError` for want of memory may be blamed on the records. An inexact export that a learner makes and keeps inside `train` is not noticed.
 - `HDR1001` and `TRL1002` pass as patients beside `MRN4821`. `tamsin erase` warns of an earlier try although the site was down.

@@ -46,6 +46,18 @@ def test_a_learner_trains_under_hidepid(tmp_path: Path, strings: Path) -> None:
 
 
 @needs_root
+def test_under_hidepid_a_worker_may_not_change_its_group(tmp_path: Path, strings: Path) -> None:
+    worker = (
+        f"setpriv --regid=65533 --clear-groups {sys.executable} -m tamsin.worker {puppet(tmp_path, 'pass')}"
+    )
+    check = [TAMSIN, "learner", "check", worker]
+    subprocess.run(check, check=True)
+    hiding = ["unshare", "--mount", "sh", "-c", f'{HIDING} && exec "$@"', "-"]
+    done = subprocess.run([*hiding, *check], capture_output=True, text=True, check=False)
+    assert done.returncode == 1 and "under `hidepid`" in done.stdout + done.stderr
+
+
+@needs_root
 @pytest.mark.parametrize("sweeper", [UNDER_HIDEPID, IN_ANOTHER_GROUP], ids=["hidepid", "another group"])
 def test_a_sweep_ends_a_process_that_it_cannot_list_or_query(sweeper: list[str]) -> None:
     run = machine.whereabouts() | {"number": 1 << 61 | os.getpid()}

@@ -63,6 +63,12 @@ QUIET_EXPORT = """def export(self):
         with warnings.catch_warnings():
             warnings.simplefilter("ignore")
             return super().export()"""
+KEEPS_ITS_EXPORT = """def train(self, data, seed):
+        super().train(data, seed)
+        self.exported = super().export()
+
+    def export(self):
+        return self.exported"""
 
 SERVED = [
     ("CalibratedClassifierCV(LogisticRegression(C=0.02 / self.folds), cv=self.folds)", FALLS_BACK),
@@ -109,6 +115,7 @@ REFUSED = [
         "a StandardScaler after an encoder without `dtype=np.float32` rounds otherwise",
     ),
     ("make_pipeline(Normalizer(), forest)", QUIET_EXPORT, "a Normalizer rounds otherwise"),
+    ("make_pipeline(Normalizer(), forest)", KEEPS_ITS_EXPORT, "a Normalizer rounds otherwise"),
     ("StackingClassifier([('a', logistic)], forest, cv=2)", "", "a LogisticRegression rounds otherwise"),
     ("DecisionTreeClassifier()", "", "a single tree with pure leaves"),
     (

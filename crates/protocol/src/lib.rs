@@ -10,7 +10,7 @@ mod addendum;
 mod admission;
 mod budget;
 mod chart;
-mod cipher;
+pub mod cipher;
 mod configuration;
 mod copies;
 mod encoding;

@@ -13,6 +13,7 @@ import secrets
 import select
 import shutil
 import signal
+import socket
 import struct
 import sys
 import tempfile
@@ -137,9 +138,13 @@ def _kill_marked(mark: int, kinds: list[int]) -> bool:
     return found
 
 
+def _may_hide_processes() -> bool:
+    return "hidepid=" in Path("/proc/self/mountinfo").read_text(errors="replace")
+
+
 def _possible_processes() -> Iterable[int]:
     """Under `hidepid`, /proc does not list a process with private memory, so every possible id is tried."""
-    if "hidepid=" in Path("/proc/self/mountinfo").read_text(errors="replace"):
+    if _may_hide_processes():
         return range(1, int(Path("/proc/sys/kernel/pid_max").read_text()))
     return map(int, filter(str.isdecimal, os.listdir("/proc")))
 
@@ -165,9 +170,26 @@ def _may_have_memory(process: int) -> bool:
         return error.errno not in (errno.ESRCH, errno.EINVAL, errno.ENOENT)
 
 
+def _is_out_of_the_sites_sight() -> bool:
+    """Whether the site would sweep this run itself, and could read its mark neither in /proc nor by `prlimit`."""
+    credentials = struct.Struct("iII")
+    try:
+        with socket.fromfd(0, socket.AF_UNIX, socket.SOCK_STREAM) as link:
+            peer = link.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, credentials.size)
+    except OSError:
+        return False
+    _, user, group = credentials.unpack(peer)
+    return user == os.geteuid() and set(os.getresgid()) != {group} and _may_hide_processes()
+
+
 def confine(scratch: Scratch) -> None:
     """Confines this thread for good, and with it every thread and process that it starts."""
     os.close(scratch.lock)
+    if _is_out_of_the_sites_sight():
+        sys.exit(
+            "under `hidepid`, a site cannot find what a worker of its user and another group has left behind. "
+            "Add that group to the site's user instead of changing to it, or run the worker as a user of its own"
+        )
     # This fails only where an operator has lowered the limit.
     with contextlib.suppress(ValueError):
         resource.setrlimit(_RLIMIT_LOCKS, (scratch.mark, scratch.mark))

@@ -18,6 +18,13 @@ OPERATIONS_PER_NUMBER = 8
 
 # The attribute that `blaming_records` sets on an error.
 _FAILED_PART = "_tamsin_failed_part"
+_MACHINE_ERRORS = MemoryError, OSError, ImportError, SystemError
+# XGBoost, LightGBM and PyTorch report these with the same types as faults of the records.
+_MACHINE_WORDS = re.compile(
+    r"bad_m?alloc|\ballocat|out of memory|not enough memory|MemoryError|cuda|cudnn|cublas|start new thread"
+    r"|temporarily unavailable|no space left",
+    re.IGNORECASE,
+)
 _inexactness_collectors: list[list[str]] = []
 
 
@@ -45,24 +52,43 @@ def collecting_inexactness() -> Iterator[list[str]]:
 
 @contextmanager
 def blaming_records(part: str) -> Iterator[None]:
-    """Marks the errors that records can cause. They keep their types, since a learner may catch them itself."""
+    """Notes on any error which part raised it. It keeps its type, since a learner may catch it itself."""
     try:
         yield
-    except (ValueError, ArithmeticError, LookupError, AssertionError, AttributeError, TypeError) as error:
-        if not _is_passing(error):
-            vars(error).setdefault(_FAILED_PART, part)
+    except Exception as error:
+        vars(error).setdefault(_FAILED_PART, part)
         raise
 
 
-def part_failed_by_records(error: Exception) -> str | None:
-    """The part that raised this error, if a shard's records allow no model and would not on another try either."""
+def failed_part(error: Exception) -> str | None:
+    """The innermost part that `blaming_records` has noted on this error."""
     return vars(error).get(_FAILED_PART)
 
 
-def _is_passing(error: Exception) -> bool:
-    """Whether the machine may be at fault. A search reports its failed fits only as the text of a ValueError."""
-    kinds = (getattr(builtins, name, ValueError) for name in re.findall(r"\w+Error", str(error)))
-    return "MemoryError" in str(error) or any(issubclass(kind, OSError | RuntimeError) for kind in kinds)
+def is_fault_of_machine(error: BaseException) -> bool:
+    """Whether this error, or one that led to it, speaks of memory, a file, a device or the installation."""
+    seen: list[BaseException] = []
+    link: BaseException | None = error
+    while link is not None and link not in seen:
+        if isinstance(link, _MACHINE_ERRORS) or _MACHINE_WORDS.search(str(link)):
+            return True
+        if any(issubclass(kind, _MACHINE_ERRORS) for kind in _kinds_named_by(link)):
+            return True
+        seen.append(link)
+        link = link.__cause__ or link.__context__
+    return False
+
+
+def is_typical_of_records(error: Exception) -> bool:
+    """Whether it is of a kind that libraries raise for too few or too uniform rows."""
+    kinds = ValueError, ArithmeticError, LookupError, AssertionError, AttributeError, TypeError
+    wraps_another = any(issubclass(kind, RuntimeError) for kind in _kinds_named_by(error))
+    return isinstance(error, kinds) and not wraps_another
+
+
+def _kinds_named_by(error: BaseException) -> list[type]:
+    """A search reports its failed fits only as the text of a ValueError."""
+    return [getattr(builtins, name, ValueError) for name in re.findall(r"\w+Error", str(error))]
 
 
 def withheld(reason: str) -> bytes:

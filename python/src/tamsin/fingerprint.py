@@ -26,7 +26,7 @@ _OWN_FILES = [
 # every federation that upgrades. After a change that alters no sound checkpoint, the new hash goes here, and stands
 # for the first that was released.
 _TRAINS_ALIKE = {
-    "5c17e318e1ddfdc5c45426fc3424a7e50270706e6061e3058d9d746e60fc55e0": (
+    "d783ad798bef776c554c47a44eb7be6be6994213ecd902644456530e721dc834": (
         "8dcde9350d21798cccaca50cd8f7cf781914fbdb63a04fd3e0e8f13d6595a11a"
     ),
     "e83eb39767abe7a99f7357e8af87060ebb01c1e46b95da17a070410efcc33802": (

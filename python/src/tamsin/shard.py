@@ -9,6 +9,9 @@ from typing import Any, Self
 
 from tamsin.learner import Slice
 
+# Made-up rows outnumber a shard's own by this many, which is enough for a learner that needs some of each class.
+SPARE_ROWS = 4096
+
 
 class Column:
     """An array in memory that grows without being copied, and that no learner can change for good.
@@ -40,6 +43,7 @@ class Shard:
         # See crates/worker/src/directions.rs, which hides the same inputs when the model is served.
         self.shown = ["0", "1", "-1"] if monotone else ["0"]
         self.directions: list[int] = []
+        self.hidden: list[bool] = []
         self.inputs: list[str] = []
         self.probe: Any = None
         self.columns = Column("float32"), Column("float32"), Column("uint32")
@@ -58,8 +62,9 @@ class Shard:
         inputs = batch["inputs"].values.to_numpy().reshape(-1, len(codes)).copy()
         probe = batch.schema.metadata[b"probe"].split()
         self.probe = numpy.array(probe, numpy.float32).reshape(-1, len(codes))
+        self.hidden = [code not in self.shown for code in codes]
         for rows in (inputs, self.probe):
-            rows[:, [code not in self.shown for code in codes]] = 0
+            rows[:, self.hidden] = 0
         stays = batch["stay"].to_numpy() + self.stays
         arrays = inputs, batch["label"].to_numpy(), stays
         for column, array in zip(self.columns, arrays, strict=True):
@@ -73,3 +78,15 @@ class Shard:
         return Slice(
             inputs.reshape(-1, len(self.inputs)), labels, stays, self.start, number, count, self.directions
         )
+
+    def made_up(self, number: int, count: int) -> Slice:
+        """More rows than the shard has, of both classes and in many stays. They owe nothing to any record."""
+        import numpy
+
+        rows = numpy.arange(self.rows + SPARE_ROWS)
+        stays = (rows // 16).astype(numpy.uint32)
+        labels = ((stays % 4 == 0) & (rows % 16 >= 8)).astype(numpy.float32)
+        inputs = numpy.random.default_rng(0).random((len(rows), len(self.inputs)), numpy.float32)
+        inputs += labels[:, None] / 16 - 0.5
+        inputs[:, self.hidden] = 0
+        return Slice(inputs, labels, stays, 0, number, count, self.directions)

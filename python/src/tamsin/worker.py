@@ -23,17 +23,22 @@ from tamsin.export import (
     blaming_records,
     collecting_inexactness,
     export,
-    part_failed_by_records,
+    failed_part,
+    is_fault_of_machine,
+    is_typical_of_records,
     withheld,
 )
 from tamsin.fingerprint import fingerprint
-from tamsin.learner import Learner
+from tamsin.learner import Learner, Slice
 from tamsin.libraries import import_ahead
 from tamsin.shard import Shard
 from tamsin.supervisor import RUN_IS_OVER, fork_trainers, pulsing
 from tamsin.wire import Replies, receive
 
 PROTOCOL = 6
+
+# Begins the state of a shard whose `train` has raised. The reason follows, and its later slices give the same.
+NO_STATE = b"\0tamsin: no state\0"
 
 # Numerical libraries choose their order of summation by thread count and processor unless told otherwise.
 REPRODUCIBLE = {
@@ -173,6 +178,8 @@ class Trainer:
         self.rehearsed: Learner | None = None
 
     def train(self, request: dict[str, Any], state: bytes, arrow: bytes) -> tuple[bytes, bytes]:
+        if state.startswith(NO_STATE):
+            return state, withheld(state.removeprefix(NO_STATE).decode())
         shard = Shard(self.kind.monotone).append(arrow) if request["do"] == "sample" else self.shard
         self.kind.device = "cpu" if request["on_processor"] else self.device
         if not request["rehearsal"]:
@@ -186,19 +193,60 @@ class Trainer:
         if request["rehearsal"]:
             self.rehearsed = learner
             seed_generators(None)
-        if adapter := sys.modules.get("tamsin.sklearn"):
-            adapter.seed_step(learner, request["seed"])
+        saved = None
         try:
-            learner.train(shard.newest(request["slice"], request["slices"]), request["seed"])
-            state = learner.save()
-            with blaming_records("the export"):
-                return state, exact_export(learner, shard.probe, request)
+            # An export that `train` makes may be the one that `export` returns.
+            with collecting_inexactness() as reasons:
+                take_step(learner, shard.newest(request["slice"], request["slices"]), request["seed"])
+                saved = learner.save()
+                with blaming_records("the export"):
+                    exported = export(learner, shard.probe)
         except Exception as error:
-            part = part_failed_by_records(error)
-            if part is None or request["rehearsal"] or request["do"] == "sample":
+            if (
+                request["rehearsal"]
+                or request["do"] == "sample"
+                or not self.is_fault_of_records(error, request)
+            ):
                 raise
+            part = failed_part(error)
             # The error's own text may quote a record.
-            return state, withheld(f"{part} raises {type(error).__name__} on this shard's records")
+            reason = f"{part or '`train`'} raises {type(error).__name__} on this shard's records"
+            if saved is None:
+                # A scikit-learn learner fits afresh at each step, so its next slice may give a model.
+                saved = b"" if part and is_stateless(learner) else NO_STATE + reason.encode()
+            return saved, withheld(reason)
+        return saved, unless_inexact(exported, reasons, request)
+
+    def is_fault_of_records(self, error: Exception, request: dict[str, Any]) -> bool:
+        """Whether the shard's records allow no model. The site also has the step taken twice before it agrees.
+
+        A learner's own code can fail for any reason. So it must show that it trains on more rows than the shard
+        has, which a shortage or an outage would not let it do.
+        """
+        if is_fault_of_machine(error):
+            return False
+        if failed_part(error) and is_typical_of_records(error):
+            return True
+        try:
+            learner = self.kind(self.shard.inputs, request["start_seed"])
+            with collecting_inexactness():
+                take_step(learner, self.shard.made_up(request["slice"], request["slices"]), request["seed"])
+                learner.save()
+                export(learner, self.shard.probe)
+        except Exception:
+            return False
+        return True
+
+
+def is_stateless(learner: Learner) -> bool:
+    adapter = sys.modules.get("tamsin.sklearn")
+    return adapter is not None and type(learner).save is adapter.SklearnLearner.save
+
+
+def take_step(learner: Learner, data: Slice, seed: int) -> None:
+    if adapter := sys.modules.get("tamsin.sklearn"):
+        adapter.seed_step(learner, seed)
+    learner.train(data, seed)
 
 
 def seed_generators(seed: int | None) -> None:
@@ -215,13 +263,11 @@ def seed_generators(seed: int | None) -> None:
         torch.manual_seed(random.getrandbits(63))
 
 
-def exact_export(learner: Learner, probe: Any, request: dict[str, Any]) -> bytes:
+def unless_inexact(exported: bytes, reasons: list[str], request: dict[str, Any]) -> bytes:
     """An inexact export fails a rehearsal. At a site it is withheld, so that the shard's erasures complete.
 
     The sample's model is never served, and model specs pin its bytes, so it is exported in any case.
     """
-    with collecting_inexactness() as reasons:
-        exported = export(learner, probe)
     if not reasons or request["do"] == "sample":
         return exported
     if request["rehearsal"]:

@@ -131,7 +131,7 @@ pub async fn propose(
 }
 
 async fn sign(app: &App, who: &str, unsigned: Unsigned) -> Result<Proposal> {
-    super::room::require_for(app, &unsigned.standing).await?;
+    let _turn = super::room::require_for(app, &unsigned.standing).await?;
     let action = match unsigned.standing.ballot.proposal.by == app.site.config().id {
         true => Action::Proposed,
         false => Action::ProposalApproved,

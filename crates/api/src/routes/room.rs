@@ -2,12 +2,16 @@
 //!
 //! Hospitals share one bound on members, so each newcomer shrinks everybody's share. An approved
 //! invitation holds a place until it is used or expires, since it needs no further consent.
+//!
+//! A site also counts the open proposals that it has signed. Two majorities always share a site, so a
+//! plan and an invitation that exclude each other cannot both pass, even at the same moment.
 
 use tamsin_learn::budget;
 use tamsin_node::clock;
 use tamsin_protocol::TrainingPlan;
 use tamsin_protocol::governance::Change;
 use tamsin_site::Standing;
+use tokio::sync::{Mutex, MutexGuard};
 
 use crate::app::App;
 use crate::pools;
@@ -35,15 +39,44 @@ async fn limit_of(plans: Vec<TrainingPlan>) -> Result<Option<u32>> {
     Ok(limits.into_iter().flatten().min())
 }
 
-/// Refuses to sign an invitation or a training plan after which members would not fit.
-pub async fn require_for(app: &App, proposal: &Standing) -> Result<()> {
+/// Refuses to sign an invitation or a training plan after which members would not fit. Keep the result
+/// until the signature is in the ledger, so that the site's next check counts it.
+pub async fn require_for(
+    app: &App,
+    proposal: &Standing,
+) -> Result<Option<MutexGuard<'static, ()>>> {
+    static SIGNING: Mutex<()> = Mutex::const_new(());
+    if !matches!(
+        proposal.ballot.proposal.change,
+        Change::Invite(_) | Change::Train(_)
+    ) {
+        return Ok(None);
+    }
+    let turn = SIGNING.lock().await;
+    require_room(app, proposal).await?;
+    Ok(Some(turn))
+}
+
+async fn require_room(app: &App, proposal: &Standing) -> Result<()> {
+    // These are read before the plans in force, so that one which passes meanwhile is in either.
+    let mut others = app.site.proposals().await?;
+    others.retain(|other| other.id != proposal.id);
+    let is_open_and_signed =
+        |other: &Standing| other.missing.is_some() && other.ballot.has(app.site.config().id);
+    let is_plan = matches!(proposal.ballot.proposal.change, Change::Train(_));
     let (most, newcomers, remedy) = match (&proposal.ballot.proposal.change, &proposal.plan) {
-        (Change::Invite(_), _) => (
-            hospitals_max(app).await?,
-            1,
-            "First switch to fewer shards or a smaller model with `tamsin model propose`, abandon \
-             the candidate if that is the larger, or remove a hospital",
-        ),
+        (Change::Invite(_), _) => {
+            let signed = others.iter().filter(|other| is_open_and_signed(other));
+            let mut plans = Vec::from_iter(signed.filter_map(|other| other.plan.clone()));
+            plans.extend(app.site.plans().await?.iter().cloned());
+            (
+                limit_of(plans).await?,
+                1,
+                "First switch to fewer shards or a smaller model with `tamsin model propose`, abandon \
+             the candidate if that is the larger, or remove a hospital. A candidate that this site has \
+             approved counts until its proposal is withdrawn",
+            )
+        }
         (Change::Train(_), Some(plan)) => (
             limit_of(vec![plan.clone()]).await?,
             0,
@@ -57,16 +90,11 @@ pub async fn require_for(app: &App, proposal: &Standing) -> Result<()> {
     let holds_a_place = |other: &&Standing| {
         let proposal = &other.ballot.proposal;
         matches!(proposal.change, Change::Invite(_))
-            && (other.missing, other.joined) == (None, None)
+            && (other.missing.is_none() || (is_plan && is_open_and_signed(other)))
+            && other.joined.is_none()
             && clock::wall_ms() < proposal.expires_ms
     };
-    let invited = app
-        .site
-        .proposals()
-        .await?
-        .iter()
-        .filter(holds_a_place)
-        .count();
+    let invited = others.iter().filter(holds_a_place).count();
     let hospitals = app.site.hospitals().await? + invited + newcomers;
     if hospitals > most as usize {
         return Err(Refusal::Invalid(format!(

@@ -105,7 +105,7 @@ async fn status_of(app: &App) -> Result<Status> {
         .or_else(|| super::registries::trouble(&registries))
         .or(status.layout_trouble)
         .or_else(|| super::retention::trouble(app))
-        .or(app.site.standby_trouble());
+        .or(app.site.installed_standby().err());
     let trouble = match is_removed {
         // A removal never ends, and so must hide nothing.
         true => Some(
@@ -213,8 +213,8 @@ pub async fn scrape(State(app): State<App>) -> Result<Scrape> {
     );
     scrape.gauge(
         "standby_damaged",
-        "Whether the standby model's file is damaged or unreadable, or the standby has lapsed",
-        app.site.standby_trouble().is_some(),
+        "Whether the standby model's file is damaged or unreadable",
+        app.site.installed_standby().is_err(),
     );
     scrape.counter(
         "standby_answers",

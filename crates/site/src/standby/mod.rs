@@ -5,6 +5,7 @@
 //! is installed from records that the federation has had, and a site loads no stay and no patient
 //! that its standby was trained on.
 
+mod bare_ids;
 mod marks;
 mod model;
 mod retiring;
@@ -39,7 +40,7 @@ pub(crate) struct Post {
     last_sound: ArcSwapOption<Option<Arc<Standby>>>,
     /// A standby that may not answer and whose file could not be removed, with the reason.
     barred: ArcSwapOption<(Digest, &'static str)>,
-    /// For a standby that has no pseudonyms, those of its patients whom calls have named, with its version.
+    /// The pseudonyms that a standby lacks and under which calls have named its patients, with its version.
     named: std::sync::Mutex<HashSet<(Digest, Pseudonym)>>,
     /// Held from reading the file to storing it, so that no older reading replaces a newer one.
     reading: std::sync::Mutex<()>,
@@ -47,8 +48,6 @@ pub(crate) struct Post {
     shards_total: AtomicU32,
     /// The driver sets this when the site hears that its hospital was removed.
     pub(crate) is_removed: AtomicBool,
-    /// See [`Standby::has_lapsed`].
-    has_lapsed: AtomicBool,
 }
 
 impl Post {
@@ -61,7 +60,6 @@ impl Post {
             reading: Default::default(),
             shards_total: AtomicU32::new(1),
             is_removed: is_removed.into(),
-            has_lapsed: Standby::has_lapsed(folder).into(),
         };
         post.read(folder);
         post
@@ -91,7 +89,6 @@ pub(crate) async fn watch(site: Site) {
     tokio::spawn(retiring::follow_ledger(site.clone()));
     let (mut stamp_read, mut read_at) = (None, Instant::now());
     loop {
-        site.retire_standby_if_unchecked().await;
         tokio::time::sleep(LOOK_EVERY).await;
         site.retire_standby_if_removed().await;
         if let Ok(served) = site.predict(|_| ()) {
@@ -100,8 +97,6 @@ pub(crate) async fn watch(site: Site) {
         }
         let site = site.clone();
         let looking = spawn_blocking(move || {
-            let has_lapsed = Standby::has_lapsed(&site.config.folder);
-            site.standby.has_lapsed.store(has_lapsed, Ordering::Relaxed);
             let stamp = Some(Stamp::of(&site.config.folder.join(MODEL_FILE)));
             let is_sound = site.installed_standby().is_ok();
             if stamp == stamp_read && is_sound && read_at.elapsed() < READ_EVERY {
@@ -119,16 +114,6 @@ impl Site {
     /// The standby that the hospital has installed, if any, or what is wrong with its file.
     pub fn installed_standby(&self) -> Result<Option<Arc<Standby>>, String> {
         self.standby.installed.load().as_ref().clone()
-    }
-
-    /// Why the hospital has no standby although it has installed one.
-    pub fn standby_trouble(&self) -> Option<String> {
-        match self.installed_standby() {
-            Ok(None) if self.standby.has_lapsed.load(Ordering::Relaxed) => {
-                Some(Standby::LAPSED.into())
-            }
-            installed => installed.err(),
-        }
     }
 
     /// The standby that answers if the federation's model does not. A removed hospital's site serves

@@ -1,7 +1,7 @@
 //! A standby model, and the files in a site's folder that keep it and its predecessors' names.
 //!
 //! They lie beside the settings and outside `data/`, since a site needs its standby most when it
-//! has lost everything else. Only an operator's command installs one.
+//! has lost everything else. Only an operator's command writes them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -16,14 +16,13 @@ use tamsin_node::SiteConfig;
 use tamsin_protocol::{Digest, ModelSpec, Part, Parts, Pseudonym};
 use tamsin_records::{MEASUREMENTS, PatientId, Row};
 
+use super::bare_ids::BareIds;
 use super::marks::{mark_of_patient, mark_of_row, mark_of_stay};
 
 /// The installed standby.
 pub(super) const MODEL_FILE: &str = "standby.json";
 /// The origin of each standby that was ever installed, by its version.
 const HISTORY_FILE: &str = "standby-history.json";
-/// Takes the place of a standby that [lapsed](Standby::lapse), until an operator installs or removes one.
-const LAPSE_FILE: &str = "standby-lapsed.txt";
 
 /// A standby needs this many septic stays, and as many others. With fewer it would give everyone
 /// nearly the same risk.
@@ -97,7 +96,7 @@ fn digest_of_stay(rows: &[Row]) -> [u8; 32] {
     blake3::hash(&bytes).into()
 }
 
-/// What [`MODEL_FILE`] holds. It has no record, and ids only as keyed hashes.
+/// What [`MODEL_FILE`] holds. It has no record, and ids only hashed or encrypted with a key.
 #[derive(Serialize, Deserialize)]
 struct Contents {
     origin: Origin,
@@ -113,9 +112,8 @@ struct Contents {
     /// The pseudonyms that those patients would have. A file of d5d8d780 has none, and keeps its checksum.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pseudonyms: Vec<Pseudonym>,
-    /// The hospitals in whose numberings those were made. None if its ids mean the same everywhere.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    numberings: Vec<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    bare_ids: Option<BareIds>,
 }
 
 impl Contents {
@@ -134,11 +132,6 @@ pub struct Standby {
 }
 
 impl Standby {
-    /// What an operator is told of a standby that has lapsed.
-    pub const LAPSED: &str = "the standby model was removed, because a hospital with its own patient \
-        numbers has joined, and this site would not notice if that hospital loaded or erased one of \
-        the standby's patients; run `tamsin standby install` again, or `tamsin standby remove`";
-
     /// Trains the base learner on `stays`. The same stays give the same version, in any order.
     pub fn train(stays: &[&[Row]]) -> Result<Self, StandbyError> {
         let origin = Origin::of(stays);
@@ -159,7 +152,7 @@ impl Standby {
             marks: stays.iter().filter_map(|rows| mark_of_stay(rows)).collect(),
             patients: BTreeSet::new(),
             pseudonyms: Vec::new(),
-            numberings: Vec::new(),
+            bare_ids: None,
         })
     }
 
@@ -226,13 +219,15 @@ impl Standby {
         site: &SiteConfig,
         patients: impl Iterator<Item = &'a PatientId>,
         pseudonyms: &[Pseudonym],
-        numberings: &[String],
     ) -> Result<(), StandbyError> {
-        let marks = patients.map(|patient| mark_of_patient(site, patient));
+        let patients = Vec::from_iter(patients);
+        self.contents.bare_ids = BareIds::seal(site, &patients);
+        let marks = patients
+            .iter()
+            .map(|patient| mark_of_patient(site, patient));
         self.contents.patients = marks.collect();
         self.contents.pseudonyms = pseudonyms.to_vec();
         self.contents.pseudonyms.sort_unstable();
-        self.contents.numberings = numberings.to_vec();
         let folder = &site.folder;
         // Without the lock, one of two commands could write a history that lacks the other's version.
         let locked = File::open(folder).and_then(|opened| opened.lock().map(|()| opened));
@@ -241,8 +236,7 @@ impl Standby {
         let mut history = Self::history(folder)?;
         history.insert(self.version, self.origin());
         write(folder, HISTORY_FILE, &history)?;
-        write(folder, MODEL_FILE, &self.contents)?;
-        remove(folder, LAPSE_FILE)
+        write(folder, MODEL_FILE, &self.contents)
     }
 
     /// The pseudonyms that it was installed with, in order.
@@ -250,35 +244,18 @@ impl Standby {
         &self.contents.pseudonyms
     }
 
-    /// The hospitals in whose numberings those were made, if its ids depend on the hospital.
-    pub(super) fn numberings(&self) -> Option<&[String]> {
-        Some(&self.contents.numberings[..]).filter(|names| !names.is_empty())
+    /// Those of its ids that have another pseudonym at each hospital.
+    pub(super) fn bare_ids(&self) -> Option<&BareIds> {
+        self.contents.bare_ids.as_ref()
     }
 
     /// Durably removes any standby from a site's folder, sound or not.
     pub fn remove(folder: &Path) -> Result<(), StandbyError> {
-        remove(folder, MODEL_FILE)?;
-        remove(folder, LAPSE_FILE)
-    }
-
-    /// The same for a standby that was not checked against a newcomer. It leaves a note that says so.
-    pub(super) fn lapse(folder: &Path) -> Result<(), StandbyError> {
-        let noted = tamsin_node::replace_file(&folder.join(LAPSE_FILE), Self::LAPSED);
-        remove(folder, MODEL_FILE)?;
-        Ok(noted?)
-    }
-
-    /// Whether a site's last standby has lapsed, and no operator has acted since.
-    pub fn has_lapsed(folder: &Path) -> bool {
-        folder.join(LAPSE_FILE).exists()
-    }
-}
-
-fn remove(folder: &Path, name: &'static str) -> Result<(), StandbyError> {
-    let removed = fs::remove_file(folder.join(name));
-    match removed.and_then(|()| File::open(folder)?.sync_all()) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-        outcome => outcome.map_err(|error| StandbyError::File(name, error)),
+        let removed = fs::remove_file(folder.join(MODEL_FILE));
+        match removed.and_then(|()| File::open(folder)?.sync_all()) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            outcome => outcome.map_err(|error| StandbyError::File(MODEL_FILE, error)),
+        }
     }
 }
 

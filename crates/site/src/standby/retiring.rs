@@ -1,8 +1,6 @@
 //! Removes a standby for good once one of its patients turns out to be the federation's, or its
-//! hospital is removed, or it could miss a newcomer's patients.
-//! No erasure can reach a standby, and `data/` may not outlast it.
+//! hospital is removed. No erasure can reach a standby, and `data/` may not outlast it.
 
-use std::path::Path;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, PoisonError};
 use std::time::Duration;
@@ -11,7 +9,7 @@ use tamsin_protocol::Pseudonym;
 use tamsin_records::PatientId;
 use tokio::time::sleep;
 
-use super::{LOOK_EVERY, Standby, StandbyError};
+use super::{LOOK_EVERY, Standby};
 use crate::Site;
 use crate::work::spawn_blocking;
 
@@ -45,8 +43,12 @@ pub(crate) async fn follow_ledger(site: Site) {
 }
 
 /// Whether some hospital holds or has erased a patient of `standby`. Nothing if it was replaced meanwhile.
-async fn has_known_patient(site: &Site, standby: &Standby) -> Option<bool> {
-    for patients in standby.pseudonyms().chunks(PATIENTS_AT_ONCE) {
+async fn has_known_patient(site: &Site, standby: &Arc<Standby>) -> Option<bool> {
+    let (its_site, its_standby) = (site.clone(), Arc::clone(standby));
+    let at_newcomers = spawn_blocking(move || pseudonyms_at_newcomers(&its_site, &its_standby));
+    let at_newcomers = at_newcomers.await.ok()?;
+    let at_installation = standby.pseudonyms().chunks(PATIENTS_AT_ONCE);
+    for patients in at_installation.chain(at_newcomers.chunks(PATIENTS_AT_ONCE)) {
         let persons = loop {
             let answer = site.preview(patients).await;
             site.standby()
@@ -67,23 +69,39 @@ async fn has_known_patient(site: &Site, standby: &Standby) -> Option<bool> {
     Some(false)
 }
 
+/// The pseudonyms of its patients in the hospitals' numberings, but for those that it was installed with.
+fn pseudonyms_at_newcomers(site: &Site, standby: &Standby) -> Vec<Pseudonym> {
+    let ids = standby.bare_ids().and_then(|ids| ids.open(&site.config));
+    let is_new = |pseudonym: &Pseudonym| standby.pseudonyms().binary_search(pseudonym).is_err();
+    let mut pseudonyms = Vec::new();
+    for system in site.known_systems().numberings() {
+        let all = ids.iter().flatten().map(|id| site.pseudonym(system, id));
+        pseudonyms.extend(all.filter(is_new));
+    }
+    pseudonyms
+}
+
 impl Site {
     /// A standby of d5d8d780 knows its patients only by their ids, which are gone by the time that the
-    /// ledger is asked for an erasure. So they are recognised when a call names them.
+    /// ledger is asked for an erasure. So they are recognised when a call names them. So are any standby's
+    /// patients in the numbering of a newcomer.
     pub(crate) fn note_patients_of_standby(&self, ids: &[PatientId], pseudonyms: &[Pseudonym]) {
-        let Some(standby) = self
-            .standby()
-            .filter(|standby| standby.pseudonyms().is_empty())
-        else {
+        let Some(standby) = self.standby() else {
             return;
         };
+        let systems = self.known_systems();
+        let is_in_a_numbering = |id| matches!(systems.owner(id), Some((_, Some(_))));
+        let lacks_all = standby.pseudonyms().is_empty();
+        if !lacks_all && standby.bare_ids().is_none() {
+            return;
+        }
         let mut named = self
             .standby
             .named
             .lock()
             .unwrap_or_else(PoisonError::into_inner);
         for (id, &pseudonym) in ids.iter().zip(pseudonyms) {
-            if standby.has_seen_patient(&self.config, id) {
+            if standby.has_seen_patient(&self.config, id) && (lacks_all || is_in_a_numbering(id)) {
                 named.insert((standby.version(), pseudonym));
             }
         }
@@ -120,33 +138,11 @@ impl Site {
         }
     }
 
-    /// The site keeps no id, so it cannot ask the ledger about the standby's patients in a new numbering.
-    pub(super) async fn retire_standby_if_unchecked(&self) {
-        if let Some(standby) = self.standby()
-            && let Some(numberings) = standby.numberings()
-            && !self.known_systems().are_all_hospitals_among(numberings)
-        {
-            let reason = "a hospital with its own patient numbers has joined";
-            self.dispose_of_standby(&standby, reason, Standby::lapse)
-                .await;
-        }
-    }
-
     async fn retire_standby(&self, standby: &Standby, reason: &'static str) {
-        self.dispose_of_standby(standby, reason, Standby::remove)
-            .await;
-    }
-
-    async fn dispose_of_standby(
-        &self,
-        standby: &Standby,
-        reason: &'static str,
-        dispose: fn(&Path) -> Result<(), StandbyError>,
-    ) {
         tracing::error!(reason, "removing the standby model");
         let (site, version) = (self.clone(), standby.version());
         let retire = move || {
-            if dispose(&site.config.folder).is_err() {
+            if Standby::remove(&site.config.folder).is_err() {
                 site.standby.barred.store(Some(Arc::new((version, reason))));
             }
             site.standby.read(&site.config.folder);

@@ -271,13 +271,10 @@ impl Systems {
             .is_ok_and(|system| !self.declarations.joins_nobody(system))
     }
 
-    /// Whether each hospital's own system has one of these names. A successor has its predecessor's.
-    pub(crate) fn are_all_hospitals_among(&self, names: &[String]) -> bool {
-        let systems =
-            BTreeSet::from_iter(names.iter().filter_map(|name| self.meaning_of(name).ok()));
-        self.hospitals
-            .iter()
-            .all(|(_, own)| systems.contains(own.as_str()))
+    /// The permanent names of the systems in which hospitals number their own patients.
+    pub(crate) fn numberings(&self) -> BTreeSet<&str> {
+        let systems = self.hospitals.iter().map(|(_, system)| system.as_str());
+        systems.collect()
     }
 
     /// Whether two sites are one hospital, of which one has succeeded the other.

@@ -127,20 +127,13 @@ async fn install(sites: &[LocalSite], paths: &[PathBuf]) -> Result<()> {
             finding.detail
         );
     }
-    // This comes first, so that a hospital which joins meanwhile does not pass for checked.
-    let numberings = try_join_all(sites.iter().map(|site| numberings(site, &stays))).await?;
     let ids = try_join_all(sites.iter().map(|site| require_strangers(site, &stays))).await;
     if ids.as_ref().is_err_and(|error| error.is::<NotStrangers>()) {
         try_join_all(sites.iter().map(|site| remove_if_tainted(site, &stays))).await?;
     }
-    for ((site, ids), numberings) in sites.iter().zip(ids?).zip(numberings) {
+    for (site, ids) in sites.iter().zip(ids?) {
         let patients = stays.iter().map(|stay| &stay.patient);
-        standby.install(
-            &SiteConfig::open(&site.folder)?,
-            patients,
-            &ids,
-            &numberings,
-        )?;
+        standby.install(&SiteConfig::open(&site.folder)?, patients, &ids)?;
     }
     let version = Some(standby.version());
     try_join_all(sites.iter().map(|site| until_taken_up(site, version))).await?;
@@ -241,17 +234,15 @@ async fn require_strangers(
     Ok(ids)
 }
 
-fn not_checked(site: &LocalSite) -> String {
-    format!(
-        "no standby was installed, because {} could not check that these patients are not \
-         the federation's. It must be running, and in reach of the hubs",
-        site.name
-    )
-}
-
 async fn overlap(site: &LocalSite, stays: &[&Stay]) -> Result<StandbyOverlap> {
-    let mut systems = numberings(site, stays.iter().copied()).await?;
-    systems.retain(|name| *name != site.name);
+    let unchecked = || {
+        format!(
+            "no standby was installed, because {} could not check that these patients are not \
+             the federation's. It must be running, and in reach of the hubs",
+            site.name
+        )
+    };
+    let systems = other_numberings(site).await.with_context(unchecked)?;
     let (mut patients, mut held, mut pseudonyms) = (0, 0, Vec::new());
     let requests = stays.chunks(IDS_MAX).flat_map(|some| {
         let ids = BTreeSet::from_iter(some.iter().map(|stay| stay.patient.expose()));
@@ -273,7 +264,7 @@ async fn overlap(site: &LocalSite, stays: &[&Stay]) -> Result<StandbyOverlap> {
             Err(refusal) if refusal.status() == Some(422) => {
                 return Err(refusal).context("no standby was installed");
             }
-            checked => checked.with_context(|| not_checked(site))?,
+            checked => checked.with_context(unchecked)?,
         };
         patients += overlap.patients;
         held += overlap.stays;
@@ -286,24 +277,14 @@ async fn overlap(site: &LocalSite, stays: &[&Stay]) -> Result<StandbyOverlap> {
     })
 }
 
-/// The systems in which the hospitals would store the bare ids of `stays`, unless all share one.
-async fn numberings(
-    site: &LocalSite,
-    stays: impl IntoIterator<Item = &Stay>,
-) -> Result<Vec<String>> {
-    let has_bare_id = stays
-        .into_iter()
-        .any(|stay| stay.patient.split().0.is_none());
-    if !has_bare_id || SiteConfig::open(&site.folder)?.trust.terms.ids == IdScope::Shared {
+/// The systems in which other hospitals would store a bare id, unless all share one.
+async fn other_numberings(site: &LocalSite) -> Result<Vec<String>> {
+    if SiteConfig::open(&site.folder)?.trust.terms.ids == IdScope::Shared {
         return Ok(Vec::new());
     }
-    let network = retry(PATIENCE, || site.client.get("/v1/network")).await;
-    let network: Network = network.with_context(|| not_checked(site))?;
-    Ok(network
-        .sites
-        .into_iter()
-        .map(|hospital| hospital.site)
-        .collect())
+    let network: Network = retry(PATIENCE, || site.client.get("/v1/network")).await?;
+    let names = network.sites.into_iter().map(|hospital| hospital.site);
+    Ok(names.filter(|name| *name != site.name).collect())
 }
 
 /// The bare ones among `ids`, as the hospital with that system would hold them.
@@ -336,7 +317,7 @@ async fn until_taken_up(site: &LocalSite, version: Option<Digest>) -> Result<()>
 }
 
 fn show(sites: &[LocalSite], json: bool) -> Result<()> {
-    let (mut entries, mut is_unusable) = (Vec::new(), false);
+    let (mut entries, mut is_damaged) = (Vec::new(), false);
     for LocalSite { name, folder, .. } in sites {
         let (line, entry) = match Standby::read(folder) {
             Ok(Some(standby)) => {
@@ -348,14 +329,9 @@ fn show(sites: &[LocalSite], json: bool) -> Result<()> {
                 let standby = json!({"model_version": version, "trained_on": origin});
                 (line, json!({"site": name, "standby": standby}))
             }
-            Ok(None) if Standby::has_lapsed(folder) => {
-                is_unusable = true;
-                let entry = json!({"site": name, "standby": null, "trouble": Standby::LAPSED});
-                (Standby::LAPSED.into(), entry)
-            }
             Ok(None) => ("no standby".into(), json!({"site": name, "standby": null})),
             Err(error) => {
-                is_unusable = true;
+                is_damaged = true;
                 let entry = json!({"site": name, "standby": null, "trouble": error.to_string()});
                 (error.to_string(), entry)
             }
@@ -369,7 +345,7 @@ fn show(sites: &[LocalSite], json: bool) -> Result<()> {
         println!("{}", json!({"sites": entries}));
     }
     let advice = "a standby cannot be used; run `tamsin standby install` again";
-    ensure!(!is_unusable, Exit::NeedsAttention(advice.into()));
+    ensure!(!is_damaged, Exit::NeedsAttention(advice.into()));
     Ok(())
 }
 

@@ -358,32 +358,28 @@ async fn a_standby_knows_its_patients_under_another_hospitals_numbering() -> Res
 }
 
 #[tokio::test]
-async fn a_standby_lapses_when_a_hospital_with_its_own_numbering_joins() -> Result<()> {
+async fn a_standby_knows_its_patients_in_the_numbering_of_a_hospital_that_joins_later() -> Result<()>
+{
     let region = Region::init(Spec::new(2).with(SMALL_LAYOUT).with(["--ids=local"]))?;
     region.start_all().await?;
-    let (site, public) = (region.site(1), public_stays(7));
-    try_to_install(&region, "site-1", &public).succeeds();
-    // An id that names its system means the same at a newcomer.
-    tamsin(region.dir(), "systems declare site-2 study").succeeds();
-    try_to_install(&region, "site-2", &renamed(public_stays(8), "study|p")).succeeds();
+    let [loaded, requested] = [7, 8].map(public_stays);
+    try_to_install(&region, "site-1", &loaded).succeeds();
+    try_to_install(&region, "site-2", &requested).succeeds();
+    let file = fs::read_to_string(region.dir().join("site-1/standby.json"))?;
+    assert!(!file.contains(loaded[0].patient.expose()));
+    region.kill("site-1");
+    region.start_all().await?;
 
     let newcomer = region.admit("site-1").await?;
+    region.start("site-3")?;
+    load(&newcomer, &loaded[..1]).await?;
     until_removed(&region, "site-1").await?;
-    region.kill("site-1");
-    region.start("site-1")?;
-    eventually("the status to give the reason", PATIENCE, || async {
-        ensure!(site.status().await?.trouble.as_deref() == Some(Standby::LAPSED));
-        Ok(())
-    })
-    .await?;
-    tamsin(region.dir(), "standby show site-1").fails(4, "standby install");
 
-    try_to_install(&region, "site-1", &public).succeeds();
-    assert_eq!(site.status().await?.trouble, None);
-    load(&newcomer, &public[..1]).await?;
-    until_removed(&region, "site-1").await?;
-    tamsin(region.dir(), "standby show site-1").succeeds();
-    assert!(region.site(2).status().await?.standby.is_some());
+    let is_installed = || region.dir().join("site-2/standby.json").exists();
+    assert!(is_installed());
+    let at_newcomer = PatientId::new(format!("site-3|{}", requested[0].patient.expose()));
+    tamsin_testbed::erase(region.site(2), &[at_newcomer.unwrap()]).await?;
+    assert!(!is_installed());
     Ok(())
 }
 
@@ -395,7 +391,7 @@ async fn a_standby_without_pseudonyms_goes_at_a_request_or_a_refused_installatio
         let mut standby = Standby::train(&Vec::from_iter(stays.iter().map(|stay| &stay.rows[..])))?;
         let patients = stays.iter().map(|stay| &stay.patient);
         region.kill("site-1");
-        standby.install(&SiteConfig::open(&folder)?, patients, &[], &[])?;
+        standby.install(&SiteConfig::open(&folder)?, patients, &[])?;
         region.start("site-1")?;
         region.settle().await
     };

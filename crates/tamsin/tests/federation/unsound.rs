@@ -194,3 +194,16 @@ async fn a_risk_says_so_if_some_members_gave_no_probability_for_it() -> Result<(
     );
     Ok(())
 }
+
+#[tokio::test]
+async fn a_site_signs_only_one_of_a_plan_and_an_invitation_that_exclude_each_other() -> Result<()> {
+    let plan = "model propose site-1 --learner=mlp --setting=width=4096 --shards=100 --slices=1";
+    let invitation = "invite site-1 --output ../invitation";
+    for [first, second] in [[plan, invitation], [invitation, plan]] {
+        let region = Region::init(Spec::new(2).with(["--approvals=2"]))?;
+        region.start_all().await?;
+        assert_eq!(support::tamsin(region.dir(), first).code, 3);
+        support::tamsin(region.dir(), second).fails(1, "fit at most 2 hospitals");
+    }
+    Ok(())
+}

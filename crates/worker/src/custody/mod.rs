@@ -129,7 +129,7 @@ impl Custody {
             notes: Some(notes),
             on_news: Some(Box::new(on_news)),
             awaits_ledger: true.into(),
-            readings: Readings::new(data),
+            readings: Readings::new(site_folder, data),
             own_reading: Mutex::default(),
         });
         // A sweep can take long, so the audits are watched by another thread.
@@ -194,8 +194,8 @@ impl Custody {
     }
 
     /// Has the site in `data` wait for this process, and for the runs that it begins from now on.
-    pub fn begin_reading(&self, data: &Path) -> io::Result<Arc<Reading>> {
-        let reading = Reading::begin(data)?;
+    pub fn begin_reading(&self, site_folder: &Path, data: &Path) -> io::Result<Arc<Reading>> {
+        let reading = Reading::begin(site_folder, data)?;
         *self.own_reading() = Arc::downgrade(&reading);
         Ok(reading)
     }

@@ -27,17 +27,23 @@ const AWAITED: &str = "awaited";
 /// The patients whom the audit has found. While it is missing or damaged, the audit may have anyone.
 const FOUND: &str = "found";
 
+/// A file in the site's folder that is never replaced. Each audit also holds a shared lock on it, which
+/// outlasts the loss of `data/`.
+const ANCHOR: &str = "trust.json";
+
 /// The audit's side. Drop it only after all that was read under it.
 pub struct Reading {
     pub(super) folder: PathBuf,
     _lock: File,
+    _anchor: File,
 }
 
 impl Reading {
     /// How long an erasure may wait for a reading. That leaves a day of its 72 hours.
     pub const WAIT_MAX: Duration = Duration::from_secs(48 * 3600);
 
-    pub(super) fn begin(data: &Path) -> io::Result<Arc<Self>> {
+    pub(super) fn begin(site_folder: &Path, data: &Path) -> io::Result<Arc<Self>> {
+        let _anchor = File::open(site_folder.join(ANCHOR))?;
         loop {
             // Without this, a missing `data/` would be tried for ever.
             fs::metadata(data)?;
@@ -51,7 +57,14 @@ impl Reading {
                 fs::metadata(&folder).map(|_| lock)
             };
             match lock() {
-                Ok(_lock) => return Ok(Arc::new(Self { folder, _lock })),
+                Ok(_lock) => {
+                    _anchor.lock_shared()?;
+                    return Ok(Arc::new(Self {
+                        folder,
+                        _lock,
+                        _anchor,
+                    }));
+                }
                 // The site found it before it was locked, and took it for a dead audit's.
                 Err(error) if error.kind() == ErrorKind::NotFound => {}
                 Err(error) => return Err(error),
@@ -120,6 +133,8 @@ struct State {
     awaited: BTreeMap<PathBuf, Wait>,
     /// Folders that were taken over and could not be removed.
     stuck: BTreeSet<PathBuf>,
+    /// The [`ANCHOR`], while an audit whose folder was lost may hold it. That audit may have anyone.
+    lost: Option<File>,
 }
 
 struct Wait {
@@ -130,17 +145,24 @@ struct Wait {
 }
 
 impl Readings {
-    pub fn new(data: &Path) -> Self {
-        Self {
+    pub fn new(site_folder: &Path, data: &Path) -> Self {
+        let readings = Self {
             data: data.to_owned(),
             state: Mutex::default(),
+        };
+        let mut folders = readings.folders().into_iter().flatten();
+        if !folders.any(|folder| File::open(folder).is_ok_and(|lock| is_locked(&lock))) {
+            readings.state().lost = File::open(site_folder.join(ANCHOR)).ok().filter(is_locked);
         }
+        readings
     }
 
     pub fn holds(&self, patient: Pseudonym) -> bool {
         let state = self.state();
         let mut waits = state.awaited.values();
-        state.unassigned.contains(&patient) || waits.any(|wait| wait.patients.contains(&patient))
+        state.lost.is_some()
+            || state.unassigned.contains(&patient)
+            || waits.any(|wait| wait.patients.contains(&patient))
     }
 
     /// Has these patients, and any for whom this failed before, wait for the readings under way.
@@ -179,6 +201,7 @@ impl Readings {
     /// Whatever fails is tried again at the next call.
     pub fn review(&self, take_over: impl Fn(&Path) -> io::Result<()>) {
         _ = self.assign([]);
+        self.state().lost.take_if(|anchor| !is_locked(anchor));
         let has_ended = |folder: &Path| -> io::Result<bool> {
             let lock = match File::open(folder) {
                 Err(error) if error.kind() == ErrorKind::NotFound => return Ok(true),
@@ -235,7 +258,13 @@ impl Readings {
             let process = name.split('-').next()?;
             (wait.since.elapsed() > patience).then(|| process.to_owned())
         };
-        state.awaited.iter().filter_map(process).collect()
+        let lost = state.lost.as_ref().map(|_| "unknown".to_owned());
+        state
+            .awaited
+            .iter()
+            .filter_map(process)
+            .chain(lost)
+            .collect()
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -245,20 +274,46 @@ impl Readings {
     }
 }
 
+/// Whether somebody else holds a lock on it. If not, the caller does until it drops the file.
+fn is_locked(file: &File) -> bool {
+    matches!(file.try_lock(), Err(TryLockError::WouldBlock))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     const PATIENT: Pseudonym = Pseudonym([1; 16]);
 
+    fn begin(folder: &Path) -> io::Result<Arc<Reading>> {
+        fs::write(folder.join(ANCHOR), [])?;
+        Reading::begin(folder, folder)
+    }
+
+    #[test]
+    fn everyone_waits_for_a_reading_whose_folder_was_lost_before_the_site_started() -> io::Result<()>
+    {
+        let data = tempfile::tempdir()?;
+        let reading = begin(data.path())?;
+        assert!(!Readings::new(data.path(), data.path()).holds(PATIENT));
+        fs::remove_dir(&reading.folder)?;
+        let readings = Readings::new(data.path(), data.path());
+        readings.review(|_| Ok(()));
+        assert!(readings.holds(PATIENT));
+        drop(reading);
+        readings.review(|_| Ok(()));
+        assert!(!readings.holds(PATIENT));
+        Ok(())
+    }
+
     #[test]
     fn a_patient_waits_for_the_readings_that_began_before_the_purge_and_no_other() -> io::Result<()>
     {
         let data = tempfile::tempdir()?;
-        let readings = Readings::new(data.path());
-        let earlier = Reading::begin(data.path())?;
+        let readings = Readings::new(data.path(), data.path());
+        let earlier = begin(data.path())?;
         readings.assign([PATIENT])?;
-        let _later = Reading::begin(data.path())?;
+        let _later = begin(data.path())?;
         readings.review(|_| Ok(()));
         assert!(readings.holds(PATIENT));
         drop(earlier);
@@ -270,7 +325,7 @@ mod tests {
     #[test]
     fn only_those_whom_a_reading_has_found_wait_for_it() -> io::Result<()> {
         let (data, other) = (tempfile::tempdir()?, Pseudonym([2; 16]));
-        let (readings, reading) = (Readings::new(data.path()), Reading::begin(data.path())?);
+        let (readings, reading) = (Readings::new(data.path(), data.path()), begin(data.path())?);
         reading.has_found(&[PATIENT].into());
         for patient in [other, PATIENT, other] {
             readings.assign([patient])?;
@@ -288,7 +343,7 @@ mod tests {
     fn a_reading_must_end_once_an_erasure_has_waited_two_days_or_its_folder_is_gone()
     -> io::Result<()> {
         let data = tempfile::tempdir()?;
-        let (readings, reading) = (Readings::new(data.path()), Reading::begin(data.path())?);
+        let (readings, reading) = (Readings::new(data.path(), data.path()), begin(data.path())?);
         readings.assign([PATIENT])?;
         readings.review(|_| Ok(()));
         assert_eq!(reading.reason_to_end(), None);

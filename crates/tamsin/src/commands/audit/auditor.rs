@@ -215,7 +215,7 @@ impl Auditor<'_> {
 
     fn begin_reading(&self) -> Result<Arc<tamsin_worker::Reading>> {
         let data = &self.config.data_dir;
-        self.custody.begin_reading(data).with_context(|| {
+        self.custody.begin_reading(&self.config.folder, data).with_context(|| {
             format!(
                 "cannot make a folder in {}, by which the site's erasures know to wait for the audit",
                 data.display()

@@ -1,0 +1,20 @@
+# An erasure while members travel stops predictions
+
+**Found by.** An independent test of the second fixes for stays and models, along with [the same after a load alone](ordinary_load_stops_predictions_while_members_travel.md).
+
+**How it shows.** Four hospitals on links of 10 Mbit/s take a load, and one patient is erased. Predictions are refused for about six seconds.
+
+**Cause.** The erasure ends the installed version, and the next lists members that have not arrived.
+
+**What was weighed.** None of these was built, since each gives up a promise or leaves the case open.
+
+| design | why not |
+|---|---|
+| Old members stand in for their successors, if their hospital states that nobody was taken out. | No version in the ledger lists that mixture. Its name would lead to checkpoints that it did not use, or to the fenced version, against promises 21 and 16. |
+| The fence waits for the members. | The erased patient would go on influencing risks, and a lease may not be enough. |
+| Members on their way do not count. | Risks would be many points worse, against promise 30. |
+| The leader publishes one hospital's load at a time. | A holder's offer cannot wait, so two hospitals of four would still be missing. |
+
+**What would do.** A hospital could go on offering its old members until the others have fetched the new ones. That needs two members for each shard in the engine, a fetch ahead of the version, and a rule for sites that never catch up.
+
+**Test.** `erasure_while_members_travel_stops_predictions.py` is an expected failure.

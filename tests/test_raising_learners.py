@@ -1,0 +1,133 @@
+"""An error that a shard's records cause costs its member and holds up no erasure. Any other is tried again."""
+
+import sys
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+from federation import Federation, eventually, tamsin
+
+from tamsin.export import is_fault_of_machine
+
+# The sample and `tamsin learner check` never have two slices.
+LEARNER = """
+from pathlib import Path
+
+import numpy as np
+from onnx import TensorProto, helper, numpy_helper
+
+import tamsin
+from tamsin.export import blaming_records
+
+
+class LibraryError(Exception):
+    pass
+
+
+class Raising(tamsin.Learner):
+    shards, slices = 1, 2
+
+    def __init__(self, inputs, seed):
+        self.weights = np.zeros(len(inputs), np.float32)
+
+    def train(self, data, seed):
+        self.is_depleted = data.count == 2 and not data.labels.any()
+        is_broken = data.count == 2 and Path(__file__).with_name("broken").exists()
+        self.weights -= 0.1 * (self.predict(data.inputs) - data.labels) @ data.inputs / len(data.labels)
+        {in_train}
+
+    def predict(self, inputs):
+        return 1 / (1 + np.exp(-inputs @ self.weights))
+
+    def save(self):
+        return self.weights.tobytes()
+
+    def restore(self, state):
+        self.weights = np.frombuffer(state, np.float32).copy()
+
+    def export(self):
+        {in_export}
+        nodes = [helper.make_node("MatMul", ["x", "w"], ["z"]), helper.make_node("Sigmoid", ["z"], ["y"])]
+        x = helper.make_tensor_value_info("x", TensorProto.FLOAT, [1, len(self.weights)])
+        y = helper.make_tensor_value_info("y", TensorProto.FLOAT, [1, 1])
+        weights = numpy_helper.from_array(self.weights[:, None], "w")
+        return helper.make_model(helper.make_graph(nodes, "raising", [x], [y], [weights])).SerializeToString()
+
+
+def fail(is_due, error):
+    if is_due:
+        raise error
+"""
+PATIENTS = [f"P-{number}" for number in range(80)]
+SEPTIC = PATIENTS[::4]
+
+
+def start(
+    federation: Callable[..., Federation], folder: Path, in_train: str, in_export: str = "pass"
+) -> tuple[Federation, str]:
+    (folder / "raising.py").write_text(LEARNER.format(in_train=in_train, in_export=in_export))
+    worker = f"{sys.executable} -m tamsin.worker {folder}/raising.py"
+    net = federation(1, "--worker", worker).start()
+    net.load("site-1", PATIENTS)
+    net.settle()
+    assert not net.persist("site-1", "/v1/status").get("left_out")
+    return net, worker
+
+
+def left_out_once_complete(net: Federation, worker: str, erasures: list[str]) -> object:
+    for erasure in erasures:
+        eventually(lambda: net.persist("site-1", f"/v1/erasures/{erasure}")["state"] == "complete")
+    net.settle()
+    tamsin("audit", net.folder / "site-1", "--worker", worker)
+    return net.persist("site-1", "/v1/status").get("left_out")
+
+
+@pytest.mark.parametrize(
+    "in_train, in_export, reason",
+    [
+        ("assert not self.is_depleted", "pass", "`train` raises AssertionError"),
+        ("pass", "fail(self.is_depleted, RuntimeError())", "the export raises RuntimeError"),
+        (
+            "with blaming_records('the fit'): fail(self.is_depleted, LibraryError())",
+            "pass",
+            "the fit raises LibraryError",
+        ),
+    ],
+    ids=["train", "export", "fit"],
+)
+def test_erasures_complete_without_a_member_whose_learner_raises_on_what_is_left(
+    federation: Callable[..., Federation], tmp_path: Path, in_train: str, in_export: str, reason: str
+) -> None:
+    net, worker = start(federation, tmp_path, in_train, in_export)
+    assert reason in str(left_out_once_complete(net, worker, net.erase("site-1", SEPTIC)))
+    net.load("site-1", [f"Q-{number}" for number in range(160)])
+    assert not left_out_once_complete(net, worker, [])
+
+
+@pytest.mark.parametrize(
+    "in_train",
+    [
+        "fail(is_broken, ValueError())",
+        "fail(is_broken and len(data.labels) < 1000, ValueError('std::bad_alloc'))",
+        "with blaming_records('the fit'): fail(is_broken, ValueError('std::bad_alloc'))",
+    ],
+    ids=["any rows", "memory", "memory in a fit"],
+)
+def test_a_passing_fault_that_spares_the_sample_costs_no_member(
+    federation: Callable[..., Federation], tmp_path: Path, in_train: str
+) -> None:
+    net, worker = start(federation, tmp_path, in_train)
+    (tmp_path / "broken").touch()
+    (erasure,) = net.erase("site-1", ["P-1"])
+    eventually(lambda: "ValueError" in str(net.persist("site-1", "/v1/status").get("trouble")))
+    assert net.persist("site-1", f"/v1/erasures/{erasure}")["state"] != "complete"
+    (tmp_path / "broken").unlink()
+    assert not left_out_once_complete(net, worker, [erasure])
+
+
+def test_an_error_that_wraps_a_fault_of_the_machine_is_one() -> None:
+    wrapper = ValueError("the fit failed")
+    assert not is_fault_of_machine(wrapper)
+    wrapper.__cause__ = TimeoutError()
+    assert is_fault_of_machine(wrapper)
+    assert is_fault_of_machine(ValueError("All the 2 fits failed. FileNotFoundError: weights.npy"))
