@@ -10,7 +10,7 @@ LEAST_TRAINED, LEAST_WITHOUT_WARNING = 0.9, 0.95
 
 
 def is_for_training(e: dict) -> bool:
-    return e["status"] == 503 and "while the rest are trained" in e["got"].get("detail", "")
+    return e["status"] == 503 and "while the rest are being trained" in e["got"].get("detail", "")
 
 
 def trained_share(h: History, site: str, version: str, are_shared: bool) -> float | None:
@@ -45,7 +45,7 @@ def judge_shares(h: History) -> Iterator:
     for e in answers:
         got = e["got"]
         if got.get("shards_serving", 0) < LEAST_WITHOUT_WARNING * got.get("shards_total", 0):
-            yield any(warning["code"] == "partial_model" for warning in got["warnings"]), e, f"it gave no warning: {got}"
+            yield any(warning["code"] == "partial_model" for warning in got.get("warnings", [])), e, f"it gave no warning: {got}"
         has_default = any(scene["site"] == e["site"] and scene["t0"] < e["t0"] and e["t1"] < scene["t1"] for scene in h.by_op["default-settings"])
         if has_default and (share := trained_share(h, e["site"], got["model_version"], are_shared)) is not None:
             yield round(share, 9) >= LEAST_TRAINED, e, f"it has the default settings, and answered with {share:.0%} of the members trained"
