@@ -178,6 +178,7 @@ pub fn read_export(
     let (mut as_of, mut coverage) = (None, Coverage::default());
     let (mut retracted, mut are_subsets) = (HashMap::new(), Vec::new());
     let mut dates = vec![Vec::new(); labels.stays.len()];
+    let mut export_times = Vec::new();
     for (number, files) in oldest_first(exports)?.into_iter().enumerate() {
         let mut download = Download::default();
         for path in files {
@@ -194,6 +195,7 @@ pub fn read_export(
             gaps.extend(coverage.extend(download.request(), download.as_of()));
         }
         begins_with_increment |= coverage.lacks_beginning();
+        export_times.push(download.as_of());
         are_subsets.push(download.subsetted().is_some());
         newest = identities(&server.patients, naming);
         let sorting = Sorting::new(&server, &labels, judge(&server, &newest.0, naming));
@@ -209,6 +211,11 @@ pub fn read_export(
         return Err(bad_line(&version.path, version.line, reason));
     }
     let (mut identities, left_out) = newest;
+    // A later export that lacks a Patient may never have asked for it, and so does not make it newer.
+    for identity in &mut identities {
+        let exported = export_times[server.patients[&identity.id].version.export];
+        identity.updated = identity.updated.or(exported);
+    }
     // After a full export, a deletion of what no export has is of something that never reached a site.
     let mut deletions = server.unseen_deletions.values();
     let lacks_full_export = coverage.lacks_beginning() || deletions.any(|&export| export == 0);

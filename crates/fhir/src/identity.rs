@@ -48,7 +48,7 @@ pub struct Identity {
     pub birth_date: Option<String>,
     /// Its `multipleBirthInteger`.
     pub birth_order: Option<u32>,
-    /// When the server last changed it, if it says.
+    /// When the server last changed it, if it says, or else the time of the last export that has it.
     pub updated: Option<Timestamp>,
     /// What earlier releases made of its unclear systems, and of its merges from other servers. They
     /// took each name at its word, so these may be strangers' identifiers.

@@ -174,3 +174,15 @@ fn a_stay_keeps_a_retraction_that_its_later_end_leaves_outside() {
     ]);
     assert!(export.stays[0].rows.iter().any(Row::is_retraction));
 }
+
+#[test]
+fn a_chart_is_as_of_the_last_export_that_has_it() {
+    let check = |series: &[(&str, f64, &[Value])], hours| {
+        assert_eq!(read(series).identities[0].updated, at(hours).parse().ok());
+    };
+    let (stay, results) = (stay(), format!("_type=Observation&_since={}", at(9.0)));
+    let full = ("", 9.0, &stay[..]);
+    check(&[full, (&results, 11.0, &[pulse(4.5, 90.0)])], 9.0);
+    check(&[full, ("_type=Patient", 11.0, &[patient()])], 11.0);
+    check(&[("_type=Patient,Encounter", 11.0, &stay[..2])], 11.0);
+}

@@ -458,3 +458,20 @@ async fn a_fresh_export_parts_the_numbers_that_a_chart_has_lost_and_keeps_others
     assert_eq!(site.erasure(erasure).await?.drafts.len(), 1);
     Ok(())
 }
+
+#[tokio::test]
+async fn an_export_that_its_loader_dates_as_older_brings_back_no_merge() -> Result<()> {
+    let cluster = hospital().await?;
+    let [hers, his] = ["q", "p"].map(|id| patient(id, None));
+    let mut merged = hers.clone();
+    merged["link"] = json!([{"other": {"reference": "Patient/p"}, "type": "replaced-by"}]);
+    let pulse = observation("early", "08:10", PULSE, 118.0);
+    for (chart, day) in [(&merged, 2), (&hers, 3), (&merged, 2)] {
+        let export = [chart, &his, &encounter("e", "p"), &pulse].map(Value::clone);
+        let as_of = format!(" --as-of 2026-03-0{day}T00:00:00Z");
+        import(&cluster, &[&export], "p,e,\n", &as_of).succeeds();
+    }
+    forget_but_for_drafts(&cluster, "q").await?;
+    assert_eq!(holds(cluster.site(1), &["p"]).await?, [true]);
+    Ok(())
+}

@@ -55,8 +55,14 @@ pub struct Assertions<'a> {
 }
 
 impl<'a> Assertions<'a> {
-    /// Refuses what the site would refuse only after it had taken the charts before it.
-    pub fn new(export: &'a Export, naming: &'a Naming, known: &KnownSystems) -> Result<Self> {
+    /// Refuses what the site would refuse only after it had taken the charts before it. A chart
+    /// that the export does not date has the time `as_of`.
+    pub fn new(
+        export: &'a Export,
+        as_of: Option<Timestamp>,
+        naming: &'a Naming,
+        known: &KnownSystems,
+    ) -> Result<Self> {
         let (identities, forms) = (&export.identities, forms(known));
         let names = known.declared.iter().map(|declared| declared.name.as_str());
         let ambiguous = Vec::from_iter(names.filter(|name| is_ambiguous(name, known)));
@@ -84,7 +90,7 @@ impl<'a> Assertions<'a> {
                 count <= PERSON_IDENTIFIERS_MAX,
                 "{count} identifiers are too many for one person"
             );
-            let updated = identity.updated.map(SystemTime::from).or(export.as_of);
+            let updated = identity.updated.map(SystemTime::from);
             Ok(Chart {
                 id,
                 numbers: identity
@@ -107,7 +113,7 @@ impl<'a> Assertions<'a> {
                 birth_date: identity.birth_date.clone(),
                 sex: identity.sex.clone(),
                 birth_order: identity.birth_order,
-                updated_at: updated.map(Timestamp::from),
+                updated_at: updated.map(Timestamp::from).or(as_of),
             })
         };
         let charts = identities

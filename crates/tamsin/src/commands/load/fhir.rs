@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use tamsin_client::shapes::{SystemDeclaration, Systems as KnownSystems};
+use tamsin_client::shapes::{SystemDeclaration, Systems as KnownSystems, Timestamp};
 use tamsin_client::{Client, retry};
 use tamsin_fhir::{
     Doubt, Export, Fault, LabelsFile, Mapping, Naming, Skip, is_common_uri, read_export,
@@ -96,6 +96,7 @@ impl Args {
         paths: &[PathBuf],
         labels: &Path,
         overview: &overview::Args,
+        as_of: Option<Timestamp>,
     ) -> Result<(Export, Result<()>)> {
         let mapping = match &self.fhir_mapping {
             Some(file) => Mapping::read(file, site.columns())?,
@@ -139,10 +140,10 @@ impl Args {
             check_bare_ids(&export, &naming)?;
         }
         self.settle(&export.faults)?;
-        let charts = Assertions::new(&export, &naming, &known)?;
+        let charts = Assertions::new(&export, as_of, &naming, &known)?;
         systems.extend(charts.systems());
         let charts = match fix_forms(site, &known, &systems).await? {
-            Some(known) => Assertions::new(&export, &naming, &known)?,
+            Some(known) => Assertions::new(&export, as_of, &naming, &known)?,
             None => charts,
         };
         systems.retain(|system| !known.knows(system));

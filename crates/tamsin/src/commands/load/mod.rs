@@ -93,6 +93,7 @@ pub fn run(args: Args) -> Result<()> {
             &args.paths,
             labels,
             &args.overview,
+            args.as_of,
         );
         let (export, settled) = runtime.block_on(import).context("no record was loaded")?;
         let options = StaysOptions {
