@@ -12,7 +12,8 @@
 //!   Only while a recovery lacks a hospital, which may hold records under that number, does a number that
 //!   a stranger has carried too wait in a draft instead. So does the number of a person of whom an officer
 //!   has said, wrongly, that two of their charts are different people's, or whose chart says that it was
-//!   merged into an erased stranger's.
+//!   merged into an erased stranger's. If the chart states no day of birth, and its mistyped merge matches
+//!   another of the person's charts that does, the charts that state a day may wait too.
 //! - An unreviewed request for either of two merged charts erases the other too.
 //! - A chart and a number of which only one is erased are in a draft, until somebody cancels that.
 //! - If a request for a chart spares one of its numbers, each other chart with that number gets a draft.
@@ -123,6 +124,8 @@ struct History {
     /// asked about, and those whose drafts were cancelled.
     had: BTreeSet<Ends>,
     cancelled: BTreeSet<Ends>,
+    /// The pairs of a chart and an identifier whose last evidence states a day of birth.
+    with_day: BTreeSet<Ends>,
     /// The pairs that an officer's decision has linked.
     linked: BTreeSet<Ends>,
     /// The charts that a request in the last entry had to take with it.
@@ -141,6 +144,8 @@ pub(crate) struct Charts {
     has_rolled_back: bool,
     /// Each number with each person whose chart has carried it, in any history.
     ever_carried: BTreeSet<(Pseudonym, u8)>,
+    /// All that any history has [had](History::had).
+    ever_had: BTreeSet<Ends>,
     /// What each request named, and whose charts it has erased, in any history.
     requests: BTreeMap<Position, (Patients, BTreeSet<u8>)>,
     /// How many charts were erased with another, and which have waited in drafts.
@@ -165,7 +170,8 @@ impl Charts {
                 for word in words {
                     match word.state {
                         LinkState::Carried | LinkState::Questioned => {
-                            _ = self.history.had.insert(word.ends)
+                            self.history.had.insert(word.ends);
+                            self.ever_had.insert(word.ends);
                         }
                         LinkState::Cancelled => _ = self.history.cancelled.insert(word.ends),
                         LinkState::Restored => _ = self.history.linked.insert(word.ends),
@@ -206,6 +212,13 @@ impl Charts {
         let carries = said.relation == Relation::Number || is_merged && CHARTS.has(ends[1]);
         let known = self.history.carries.entry(ends).or_default();
         *known = (said.position, carries).max(*known);
+        if known.0 == said.position {
+            let Traits([.., day, _birth_order]) = said.traits;
+            match day.is_some() && said.relation != Relation::Former {
+                true => self.history.with_day.insert(ends),
+                false => self.history.with_day.remove(&ends),
+            };
+        }
         self.ever_carried.extend(
             owner(ends[0])
                 .filter(|_| carries || is_merged)
@@ -236,16 +249,32 @@ impl Charts {
         self.carries(chart, number) && !is_outdated
     }
 
+    /// The chart and the number of the mistyped merge, if this history has had it.
+    fn mistyped_merge(&self) -> Option<Ends> {
+        let (hospital, person, misnamed) = MISTYPED_MERGE;
+        let ends = [FIRST_CHART + person * HOSPITALS + hospital, misnamed].map(Patients::pseudonym);
+        self.ways().find(|&way| way == ends)
+    }
+
     /// Whether the mistyped merge is on a chart of `person`, and names a number that is erased.
     fn is_merged_into_erased_stranger(&self, person: u8) -> bool {
-        let (hospital, merging_person, misnamed) = MISTYPED_MERGE;
-        let [chart, number] = [
-            FIRST_CHART + merging_person * HOSPITALS + hospital,
-            misnamed,
-        ]
-        .map(Patients::pseudonym);
-        let is_named = self.ways().any(|way| way == [chart, number]);
-        person == merging_person && is_named && self.history.erased.has(number)
+        self.mistyped_merge().is_some_and(|[chart, number]| {
+            owner(chart) == Some(person) && self.history.erased.has(number)
+        })
+    }
+
+    /// Whether the chart that was `asked` for states no day of birth, and matches two that do by different
+    /// numbers: `other`, and a third by the mistyped merge. Those two might differ in that day.
+    fn lacks_day_between(&self, asked: Pseudonym, other: Pseudonym) -> bool {
+        let has_day = |chart, number| self.history.with_day.contains(&[chart, number]);
+        self.mistyped_merge().is_some_and(|[chart, misnamed]| {
+            let is_third =
+                |third| third != other && owner(third) == owner(asked) && has_day(third, misnamed);
+            chart == asked
+                && !has_day(asked, asked)
+                && has_day(other, other)
+                && (CHARTS - self.history.erased).pseudonyms().any(is_third)
+        })
     }
 
     fn erase(&mut self, request: &ErasureRequest, restored: bool) -> Verdict {
@@ -279,6 +308,7 @@ impl Charts {
                     .filter(|&chart| owner(chart) == Some(person));
                 let due = own
                     .filter(|&chart| self.surely_carries(chart, number))
+                    .filter(|&chart| !self.lacks_day_between(id, chart))
                     .collect();
                 self.history.due |= due;
             }
@@ -350,7 +380,9 @@ impl Charts {
         let carriers = std::mem::take(&mut self.history.carriers).into_iter();
         let erased = self.history.erased;
         let was_drafted = |chart| {
-            both_ways(&self.history.had)
+            // Of a cancelled draft, a recovery brings back only the cancellation.
+            let decided = self.history.cancelled.intersection(&self.ever_had);
+            both_ways(self.history.had.iter().chain(decided))
                 .any(|[from, to]| to == chart && (erased & CHARTS).has(from))
         };
         let spared =

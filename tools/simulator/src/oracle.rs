@@ -514,8 +514,10 @@ impl Oracle {
                     | Event::Enact(_)
                     | Event::Admit(_)
                     | Event::Reinstate(_)
+                    | Event::Resume
             )
         };
+        self.require(self.persons.check_renamed(&self.ledger, &entry.events));
         if entry.events.iter().any(bears_on_drafts) {
             let verdict = self.persons.check_drafts(&self.ledger, self.ever.accepted);
             self.require(verdict);

@@ -106,6 +106,8 @@ pub(crate) struct Persons {
     draft_ids: BTreeMap<(Ends, Position), Position>,
     /// The history that first listed each draft, and who waited in it then.
     first_shown: BTreeMap<Position, (u32, Patients)>,
+    /// The listed drafts to which the ledger means to give new ids, and who waits in each.
+    to_rename: BTreeMap<Position, Patients>,
     counts: Counts,
 }
 
@@ -205,6 +207,7 @@ impl Persons {
         self.erased.clear();
         self.once_joined.clear();
         self.draft_ids.clear();
+        self.to_rename.clear();
     }
 
     pub fn follow(&mut self, event: &Event) -> Verdict {
@@ -448,8 +451,10 @@ impl Persons {
             *drafts.entry(each.link.position).or_default() |=
                 Patients::from_iter([each.waiting().pseudonym]);
         }
-        // Hubs open no draft by such an id, and the next entry replaces it.
-        drafts.retain(|&id, _| self.history == 0 || !ledger.is_draft_id_reused(id));
+        // Hubs open no draft by such an id, and `check_renamed` sees that they replace it.
+        let is_closed =
+            |&id: &Position, _: &mut _| self.history > 0 && ledger.is_draft_id_reused(id);
+        self.to_rename = drafts.extract_if(.., is_closed).collect();
         drafts.into_iter().try_for_each(|(id, waiting)| {
             let now = (self.history, waiting);
             let (history, first) = self.first_shown.entry(id).or_insert(now);
@@ -459,6 +464,24 @@ impl Persons {
             }
             forbid(waiting - *first - ever_erased, LinkViolation::ReusedDraftId)
         })
+    }
+
+    /// No draft may keep an id that the ledger meant to replace beyond the leader's next ordinary entry.
+    pub fn check_renamed(&self, ledger: &State, events: &[Event]) -> Verdict {
+        let is_ordinary = |event: &Event| {
+            matches!(
+                event,
+                Event::Publish(_) | Event::Fence { .. } | Event::Attest { .. }
+            )
+        };
+        let mut due = self
+            .to_rename
+            .iter()
+            .filter(|_| events.iter().any(is_ordinary));
+        match due.find(|&(&id, _)| !ledger.draft(id).is_empty()) {
+            Some((_, &waiting)) => Err(LinkViolation::ReusedDraftId(waiting)),
+            None => Ok(()),
+        }
     }
 
     /// Those of `erased` whose drafts would erase some of the `stored`: first those where that is truly
