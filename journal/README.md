@@ -793,6 +793,13 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [A mistyped number with any link counted as the erased patient's](mistyped_number_with_any_link_counts_as_claimed.md)
 - [A chart that came after its erasure was never contradicted](chart_that_follows_its_erasure_is_never_contradicted.md)
 - [An erased chart that nothing could contradict erased a stranger](erased_charts_first_version_erases_stranger.md)
+- [A link or a merge of a reused id erased its new patient](erased_id_is_given_to_a_stranger.md)
+- [An older export of Patients brought back an undone merge](older_export_of_patients_restores_undone_merge.md)
+- [An export of results made an old merge the newest](export_of_results_makes_an_old_merge_the_newest.md)
+- [`--as-of` did not date an export's charts](as_of_does_not_date_an_exports_charts.md)
+- [A record number that was mistyped after the erasure had its owner erased](local_number_mistyped_after_the_erasure_erases_its_owner.md)
+- [A match that was erased by name hid the chart beyond it](match_erased_by_name_hides_the_chart_beyond_it.md)
+- [A late approval cancelled another draft](late_approval_cancels_another_draft.md)
 - [An erased chart kept a date of birth that was taken back](erased_chart_keeps_a_date_that_was_taken_back.md)
 - [A feed's link beyond a crossed number still set a stranger aside](feeds_link_beyond_a_number_still_sets_a_stranger_aside.md)
 - [Erasure after its numbers completes beside a draft](erasure_after_its_numbers_completes_beside_a_draft.md)

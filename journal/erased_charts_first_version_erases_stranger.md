@@ -14,6 +14,6 @@ We considered drafts for all that an erased chart says. Then each export that fo
 
 **What it costs.** If a patient is erased before their hospital has sent the number that leads to their other charts, an officer must approve those charts. They are out of the model meanwhile. The ledger also keeps the tags of an erased patient's first chart.
 
-**What is left.** A link is its sender's word, and a merge is its hospital's. If an erased id is given to somebody else and then linked, or merged with that person's earlier chart while no trait contradicts, that person is still erased unseen.
+**What was left.** Links and merges of a reused id were still followed. They have [a page of their own](erased_id_is_given_to_a_stranger.md).
 
 **The tests.** `plain_matches` in `crates/protocol/tests/leader`.

@@ -8,6 +8,9 @@
 
 **The fix.** Such a draft is now judged as its preview is (`crates/protocol/src/state/set_aside/spared.rs`). The ledger remembers the identifiers that this spares, and judges the draft again when their links or holders change.
 
-**What is left.** All that is linked is still set aside if the draft is judged while a recovery lacks a hospital, or in an entry that has used up its bound on work. Those records are kept, and return with the decision. The opposite error would leave an erased patient's records in the model.
+At first, all that was linked was still set aside while a recovery lacked a hospital, and in an entry that had used up its bound on work. Such an entry now leaves the draft to the next one.
+While a hospital is lacking, a draft spares whatever it would spare with that hospital back. An identifier at which the approval stops only because of that absence is set aside, since it is probably the patient's.
 
-**The tests.** The last two of `limited` in `crates/protocol/tests/leader`.
+**What it costs.** One draft whose judgement would read over 200,000 rows is not judged, so all that is linked to it is set aside until its decision. The opposite error would leave an erased patient's records in the model.
+
+**The tests.** The last five of `limited`, and `postponed_drafts::a_feeds_link_sets_no_stranger_aside_among_many_large_drafts`, in `crates/protocol/tests/leader`. The two later cases were neither run without their fix nor shown on real processes.

@@ -13,6 +13,7 @@ use crate::state::{Crossing, ends, remarks_on_bridge};
 use crate::{
     Asserted, Assertion, CARRIERS_MAX, ErasureOrder, Evidence, LinkRefusal, LinkState, ListMark,
     PERSON_IDENTIFIERS_MAX, PairRemark, PatientLink, Position, Pseudonym, Relation, Remark, Reply,
+    Traits,
 };
 
 /// The most numbers that one chart may ever have had. Each assertion and erasure reads them all.
@@ -124,7 +125,6 @@ impl<'a> EntryBuilder<'a> {
                 || last_traits.stated() == 0 && assertion.others.iter().any(contradicts_a_number));
         // Its first traits are kept with its own id, so that they can contradict its next version.
         let states_first_traits = is_erased
-            && !is_anothers
             && last_traits.stated() == 0
             && assertion.chart.traits.stated() != 0
             && !self.is_unclaimed(chart);
@@ -161,6 +161,7 @@ impl<'a> EntryBuilder<'a> {
             let traits =
                 match is_erased && (known.stated() != 0 || !(is_carried_word_due || is_stating)) {
                     true => traits_after_erasure(chart, known, asserted.traits),
+                    false if is_stating => self.first_traits(attempt, asserted, is_anothers),
                     false => asserted.traits,
                 };
             let relation = match is_anothers && number != chart {
@@ -241,6 +242,21 @@ impl<'a> EntryBuilder<'a> {
         let stating = said.filter(|carrier| carrier.evidence.traits.stated() != 0);
         let verdicts = stating.map(|carrier| carrier.evidence.traits.contradict(chart.traits));
         verdicts.min() == Some(true)
+    }
+
+    /// What is kept of the first traits of a `chart` that is erased already. Unless they are known to be
+    /// the erased patient's, they count as disputed, so that they never confirm who was erased.
+    fn first_traits(&self, attempt: &Attempt, chart: &Asserted, is_anothers: bool) -> Traits {
+        let (id, graph) = (chart.identifier.pseudonym, &attempt.graph);
+        let disputed = Some(Traits::disputed(id));
+        let Traits([sex, year, month, day, _birth_order]) = chart.traits;
+        if is_anothers {
+            Traits([disputed; 5])
+        } else if self.state.has_birth_of_erased(graph, id, [chart.traits]) {
+            chart.traits
+        } else {
+            Traits([sex, year, month, day, disputed])
+        }
     }
 
     /// The words of one chart share a list and a position, so that they make one draft.

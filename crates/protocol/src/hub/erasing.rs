@@ -273,7 +273,9 @@ impl EntryBuilder<'_> {
             self.draft_rivals(Author { site, name }, rivals);
         }
         for order in orders.iter().filter(|order| order.approves.is_some()) {
-            if self.is_erased(order.pseudonym) {
+            // The pairs of a number that was erased before are drafts of their own by now.
+            let request = self.erasing.get(&order.pseudonym);
+            if request.is_some_and(|request| request.position == position) {
                 let name = order.requester;
                 self.settle_number(Author { site, name }, order.pseudonym);
             }

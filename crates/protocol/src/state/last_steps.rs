@@ -59,7 +59,7 @@ impl State {
             }
         }
         let across = self.matched_across_drafts(&seen).into_iter();
-        seen.extend(across.filter(|&id| self.erasures.hold_of(id) == Some(Hold::LinkedErasure)));
+        seen.extend(across.filter(|&id| self.erasures.hold_of(id).is_some()));
         let due = self.erasures.take_due(seen);
         let (mut holds, mut remainders) = (Holds::new(self), Remainders::new(self));
         let mut held = Vec::new();

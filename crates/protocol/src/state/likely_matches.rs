@@ -100,29 +100,38 @@ impl State {
             !is_stranger((from, to), &other)
         });
         let known = Stated::of(graph, &alike);
-        let mut drafted = BTreeSet::new();
-        let awaits_draft = drafts.into_iter().any(|way @ (erased, waiting)| {
-            let (group, _) = self.waiting_with(graph, waiting);
-            let pair = graph.pair(ends(erased, waiting));
-            // A link is somebody's word, which only an officer can overrule.
-            let is_linked = pair.standing().any(|word| !word.is_suggestion());
-            if !is_linked && rules_out(&known, way, &Stated::of(graph, &group)) {
-                return false;
-            }
-            drafted.extend(self.with_charts_behind(&group));
-            has_unsure_member || self.is_stored(&group)
-        });
-        // Another request may have erased what a draft would have, and have left the draft's number waiting.
-        for from in drafted.into_iter().filter(|_| !awaits_draft) {
-            for first in self.erased_beside(graph, from) {
-                let is_match = |from, to| {
-                    !erased.contains(&to)
-                        && self.erasures.get(to).is_some()
-                        && !is_stranger((from, to), &Stated::of(graph, [&to]))
-                };
-                if is_match(from, first) {
-                    let beyond = graph.search(first, |from, to, _| is_match(from, to));
-                    erased.extend(beyond);
+        let (mut awaits_draft, mut seen) = (false, BTreeSet::new());
+        while !awaits_draft && !drafts.is_empty() {
+            let mut drafted = Vec::new();
+            awaits_draft = drafts.drain(..).any(|way @ (erased, waiting)| {
+                let (group, _) = self.waiting_with(graph, waiting);
+                let pair = graph.pair(ends(erased, waiting));
+                // A link is somebody's word, which only an officer can overrule.
+                let is_linked = pair.standing().any(|word| !word.is_suggestion());
+                if !is_linked && rules_out(&known, way, &Stated::of(graph, &group)) {
+                    return false;
+                }
+                drafted.extend(
+                    self.with_charts_behind(&group)
+                        .filter(|&id| seen.insert(id)),
+                );
+                has_unsure_member || self.is_stored(&group)
+            });
+            // Another request may have erased what a draft would have, and have left the draft's number
+            // waiting. The drafts that this request has left count too.
+            for from in drafted.into_iter().filter(|_| !awaits_draft) {
+                for first in self.erased_beside(graph, from) {
+                    let mut is_match = |from, to| {
+                        if self.erasures.get(to).is_none() {
+                            drafts.push((from, to));
+                            return false;
+                        }
+                        !erased.contains(&to) && !is_stranger((from, to), &Stated::of(graph, [&to]))
+                    };
+                    if is_match(from, first) {
+                        let beyond = graph.search(first, |from, to, _| is_match(from, to));
+                        erased.extend(beyond);
+                    }
                 }
             }
         }
@@ -132,11 +141,21 @@ impl State {
         }
     }
 
-    /// The erased identifiers that may have any of `erased` as a likely match beyond a draft.
+    /// The erased identifiers that may have any of `erased` as a likely match beyond one or more drafts.
     pub(super) fn matched_across_drafts(
         &self,
         erased: &BTreeSet<Pseudonym>,
     ) -> BTreeSet<Pseudonym> {
+        let (mut matched, mut next) = (BTreeSet::new(), self.matched_across_one_draft(erased));
+        while !next.is_empty() {
+            matched.extend(&next);
+            next = self.matched_across_one_draft(&next);
+            next.retain(|id| !matched.contains(id) && !erased.contains(id));
+        }
+        matched
+    }
+
+    fn matched_across_one_draft(&self, erased: &BTreeSet<Pseudonym>) -> BTreeSet<Pseudonym> {
         let graph = self.links.graph();
         let around = BTreeSet::from_iter(erased.iter().flat_map(|&id| graph.neighbours(id)));
         let drafted = around.difference(erased).copied();

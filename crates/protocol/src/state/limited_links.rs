@@ -182,6 +182,34 @@ impl State {
         start: Pseudonym,
         crossed: &BTreeSet<[Pseudonym; 2]>,
     ) -> (BTreeSet<[Pseudonym; 2]>, BTreeSet<Pseudonym>) {
+        self.find_bridges(graph, start, crossed, self.lacks_a_member())
+    }
+
+    /// Those of them that will still be bridges once a recovery has every hospital back, unless one of
+    /// those knows better.
+    pub(super) fn lasting_bridges(
+        &self,
+        graph: &Graph,
+        start: Pseudonym,
+        crossed: &BTreeSet<[Pseudonym; 2]>,
+    ) -> BTreeSet<[Pseudonym; 2]> {
+        let find = |has_unknown_holders| {
+            self.find_bridges(graph, start, crossed, has_unknown_holders)
+                .0
+        };
+        match self.lacks_a_member() {
+            true => &find(false) & &find(true),
+            false => find(false),
+        }
+    }
+
+    fn find_bridges(
+        &self,
+        graph: &Graph,
+        start: Pseudonym,
+        crossed: &BTreeSet<[Pseudonym; 2]>,
+        has_unknown_holders: bool,
+    ) -> (BTreeSet<[Pseudonym; 2]>, BTreeSet<Pseudonym>) {
         if !graph.may_have_limited() {
             return Default::default();
         }
@@ -190,7 +218,7 @@ impl State {
             false => graph
                 .reach_with_numbers(start, |link, _| !link.late || crossed.contains(&link.ends)),
         };
-        let person = self.person_of(graph, &reached, crossed);
+        let person = self.person_of(graph, &reached, crossed, has_unknown_holders);
         let limited = person.edges.iter().filter(|(_, edge)| edge.is_limited);
         // The limit is counted for each hospital, so together they can exceed it, as with a
         // placeholder that they all use.
@@ -223,6 +251,7 @@ impl State {
         graph: &Graph,
         reached: &BTreeSet<Pseudonym>,
         crossed: &BTreeSet<[Pseudonym; 2]>,
+        has_unknown_holders: bool,
     ) -> Person {
         let hospital = |site| self.governance.original(site);
         let (mut identifiers, mut edges) = (BTreeMap::new(), BTreeMap::new());
@@ -261,7 +290,7 @@ impl State {
             identifiers,
             edges,
             systems,
-            has_unknown_holders: self.lacks_a_member(),
+            has_unknown_holders,
             trusts_feeds: self.vocabulary() == Vocabulary::FIRST,
         }
     }

@@ -42,6 +42,7 @@ mod reprieves;
 mod reprieving;
 mod retractions;
 mod returned_drafts;
+mod reused_ids;
 mod set_aside;
 mod starts;
 mod timeline;

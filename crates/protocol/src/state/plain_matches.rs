@@ -2,10 +2,13 @@
 //!
 //! Only four things may, and only if the erased identifier [is surely its patient's](super::unclaimed):
 //!
-//! 1. a link, unless it is to a number that nobody asked for and that a spared chart carries;
+//! 1. a link, unless its erased end [may be reused](super::reused_ids), or is a number that nobody asked
+//!    for and that a spared chart carries;
 //! 2. a further chart that the erasure would have taken, had that chart come first;
 //! 3. an erased chart's merge with another patient of its own hospital;
 //! 4. an erased chart's new number, if no records, link or other chart hang on it.
+//!
+//! A merge also needs the erased patient's date of birth on the chart that names it.
 //!
 //! Everything else waits for an officer. An erased chart gets no further than that, because its id may
 //! since have been given to somebody else, and the ledger may have nothing that would show it.
@@ -28,12 +31,17 @@ impl State {
         }
         match waiting.link.state {
             LinkState::Made | LinkState::Restored => {
-                self.was_asked_for(&graph, erased) || self.kept_carriers(&graph, erased).is_empty()
+                !self.may_be_reused(&graph, erased)
+                    && (self.was_asked_for(&graph, erased)
+                        || self.kept_carriers(&graph, erased).is_empty())
             }
             LinkState::Carried => {
                 let mut said_by_erased = graph.said_of(erased, other).into_iter();
                 let is_copy = |said: &Carrier| said.is(Number) && !said.evidence.is_local;
+                let traits = late.iter().map(|said| said.evidence.traits);
                 waiting.link.came_late()
+                    && (!late.iter().any(|said| said.is(Merged))
+                        || self.has_birth_of_erased(&graph, erased, traits))
                     && (!late.iter().any(is_copy) || self.is_confirmed(&graph, erased, &late))
                     && said_by_erased.all(|said| self.may_erased_chart_take(&graph, &said))
                     && self.would_have_crossed(effort, &graph, waiting)
@@ -49,9 +57,13 @@ impl State {
         match evidence.relation {
             Merged => {
                 let mut charts = graph.said_of(id, id).into_iter();
-                evidence.is_local
+                let is_own_patient = evidence.is_local
                     || self.erasures.waiting_for(id).any(is_ours)
-                    || charts.any(|chart| is_ours(chart.evidence.hospital))
+                    || charts.any(|chart| is_ours(chart.evidence.hospital));
+                let versions = graph.said_of(said.chart, said.chart).into_iter();
+                let own = versions.filter(|own| is_ours(own.evidence.hospital));
+                let traits = own.map(|own| own.evidence.traits);
+                is_own_patient && self.has_birth_of_erased(graph, said.chart, traits)
             }
             Number => {
                 let is_erased = |other| self.erasures.get(other).is_some();
@@ -79,7 +91,7 @@ impl State {
 
     /// The charts with the erased `number` that are not erased. The erased patient may have had it by
     /// mistake, and one of these by right.
-    fn kept_carriers(&self, graph: &Graph, number: Pseudonym) -> Vec<Carrier> {
+    pub(super) fn kept_carriers(&self, graph: &Graph, number: Pseudonym) -> Vec<Carrier> {
         let charts = graph.charts_with(number).take(CARRIERS_MAX);
         charts
             .filter(|&(_, chart, relation)| {

@@ -96,7 +96,7 @@ impl State {
     }
 
     /// What erased charts have said of `number`.
-    fn erased_carriers(&self, graph: &Graph, number: Pseudonym) -> Vec<Carrier> {
+    pub(super) fn erased_carriers(&self, graph: &Graph, number: Pseudonym) -> Vec<Carrier> {
         let charts = graph.charts_with(number).take(CARRIERS_MAX);
         charts
             .filter(|&(_, chart, _)| self.erasures.get(chart).is_some())
@@ -109,9 +109,15 @@ fn is_link(pair: &Pair) -> bool {
     pair.standing().any(|word| !word.is_suggestion())
 }
 
-/// Whether nothing joins `chart` and `number` but that a clerk has copied the one onto the other.
+/// Whether nothing joins `chart` and `number` but that a clerk has copied the one onto the other. A
+/// hospital's own number is more than that only if the chart had it before its erasure, and has it still.
 fn is_copied(graph: &Graph, chart: Pseudonym, number: Pseudonym) -> bool {
-    let said = graph.said_of(chart, number);
-    let is_copy = |it: &Carrier| (it.is(Number) || it.is(Former)) && !it.evidence.is_local;
-    !said.is_empty() && said.iter().all(is_copy) && !is_link(&graph.pair(ends(chart, number)))
+    let (said, pair) = (
+        graph.said_of(chart, number),
+        graph.pair(ends(chart, number)),
+    );
+    let came_late = pair.carried().is_some_and(|word| word.came_late());
+    let is_copy =
+        |it: &Carrier| it.is(Former) || it.is(Number) && (came_late || !it.evidence.is_local);
+    !said.is_empty() && said.iter().all(is_copy) && !is_link(&pair)
 }

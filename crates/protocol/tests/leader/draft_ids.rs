@@ -213,3 +213,18 @@ fn two_persons_drafts_that_return_without_their_ids_stay_apart_and_others_keep_t
         assert_eq!(drafts_of(&script, 3), drafts_of(&lost, 3));
     }
 }
+
+#[test]
+fn an_approval_that_comes_after_its_number_is_erased_cancels_no_other_draft() {
+    let mut script = with_charts(&[(10, 50, &[1]), (20, 90, &[1])]);
+    script.check_erasing(10, &[10], &[1, 20]);
+    let approval = ErasureOrder {
+        approves: Some(Box::new(script.draft_of(1))),
+        ..id(1).into()
+    };
+    script.check_erasing(1, &[10], &[20]);
+    let before = script.hub.state().waiting_links(SiteId(2));
+    assert_eq!(before.len(), 2);
+    script.call(1, Call::Erase(vec![approval]));
+    assert_eq!(script.hub.state().waiting_links(SiteId(2)), before);
+}

@@ -138,3 +138,30 @@ fn a_link_to_what_was_erased_only_by_way_of_a_copied_number_claims_neither() {
         check_unclaimed_until_asked_for(script, number);
     }
 }
+
+#[test]
+fn a_record_number_that_came_after_the_erasure_or_was_taken_back_is_unclaimed() {
+    for (came_late, is_taken_back) in [(true, false), (true, true), (false, true)] {
+        let early = if came_late { &[][..] } else { &[12] };
+        let mut script = with_charts(&[(10, 50, early), (20, 90, &[])]);
+        script.call(1, Call::erase([id(10)]));
+        if came_late {
+            assert_eq!(
+                script.version(1, 1, assertion(10, 50, &[12], Number)),
+                PLAIN
+            );
+            script.approve_draft_of(12);
+        }
+        if is_taken_back {
+            script.version(1, 2, assertion(10, 50, &[], Number));
+        }
+        assert_eq!(
+            script.enrol(1, id(12)),
+            Some(Reply::Unclaimed(vec![id(12)]))
+        );
+        assert_eq!(
+            linked(script.call(1, add(&[&[id(12), id(20)]]))).waiting,
+            []
+        );
+    }
+}

@@ -4,7 +4,7 @@ use tamsin_protocol::*;
 
 use crate::charts::{UNSTATED, assertion, id, with_charts};
 use crate::script::*;
-use crate::unsourced_links::link;
+use crate::unsourced_links::{limited, link};
 
 impl Script {
     /// Every hospital does its part for these erased charts, and for those that are set aside.
@@ -239,11 +239,7 @@ fn with_feeds_matches() -> Script {
     let mut script = with_charts(&[]);
     for (site, chart) in [(1, 10), (2, 20), (3, 30)] {
         script.enrol(site, id(chart));
-        let Call::Link(mut change) = link([chart, 1]) else {
-            unreachable!();
-        };
-        change.is_limited = true;
-        script.call(site, Call::Link(change));
+        script.call(site, limited(link([chart, 1])));
     }
     script.check_erasing(10, &[10], &[1]);
     script.finish_charts(&[10]);
@@ -336,5 +332,28 @@ fn a_date_that_was_corrected_after_the_chart_lost_the_number_shows_no_stranger()
         script.call(1, Call::erase([id(10)]));
         script.finish_charts(&[10]);
         assert_eq!(script.steps_of(10), steps);
+    }
+}
+
+#[test]
+fn an_erasure_waits_for_the_draft_of_a_match_that_is_erased_by_name() {
+    for is_cancelled in [true, false] {
+        let mut script = with_charts(&[]);
+        for (site, chart, number) in [(1, 10, 1), (2, 20, 1), (2, 20, 2), (3, 30, 2)] {
+            script.enrol(site, id(chart));
+            script.call(site, limited(link([chart, number])));
+        }
+        script.check_erasing(10, &[10], &[1]);
+        script.check_erasing(20, &[10, 20], &[1, 2]);
+        script.finish_charts(&[10, 20]);
+        assert_eq!(script.steps_of(10), OPEN);
+        if is_cancelled {
+            script.cancel_draft_of(2);
+        } else {
+            script.call(1, Call::erase([id(30)]));
+            assert_eq!(script.steps_of(10), OPEN);
+            script.finish_charts(&[30]);
+        }
+        assert_eq!([10, 20].map(|chart| script.steps_of(chart)), [DONE; 2]);
     }
 }

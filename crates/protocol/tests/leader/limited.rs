@@ -281,3 +281,16 @@ fn an_upgrade_takes_back_whom_a_feeds_link_shields_although_no_chart_was_ever_se
     let aside = [1, 2].map(|site| script.hub.state().set_aside_at(SiteId(site)));
     assert_eq!(aside.concat(), [CHARTS[0]]);
 }
+
+#[test]
+fn a_feeds_link_sets_no_stranger_aside_while_a_recovery_lacks_a_hospital() {
+    let mut script = crate::doubts::recovered_without_the_holder(&Script::founded(5));
+    (2..=5).for_each(|site| script.hello(site, 0, None));
+    script.enrol(2, CHARTS[1]);
+    script.enrol(3, NUMBERS[0]);
+    script.call(2, Call::erase([id(6)]));
+    feed(&mut script, 2, &[CHARTS[1], NUMBERS[0]]);
+    feed(&mut script, 2, &[CHARTS[1], id(6)]);
+    let aside = [2, 3].map(|site| script.hub.state().set_aside_at(SiteId(site)));
+    assert_eq!(aside.concat(), [CHARTS[1]]);
+}

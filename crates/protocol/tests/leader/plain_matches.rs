@@ -1,9 +1,11 @@
 //! What a chart says after its own erasure is no evidence of who was erased.
 
+use std::iter::zip;
+
 use tamsin_protocol::Relation::{Merged, Number};
 
 use crate::charts::{UNSTATED, assertion, id, with_charts};
-use crate::links::add;
+use crate::links::{add, linked};
 use crate::script::Script;
 
 const PLAIN: (usize, usize) = (1, 0);
@@ -20,6 +22,55 @@ fn erased_beside(others: &[(u8, u8, &[u8])]) -> [Script; 3] {
         script.check_erasing(10, &[10], &[]);
         script
     })
+}
+
+/// What a merge leads to in each of those three. Only the last knows the erased patient's date of birth.
+fn if_born_alike(drafts: (usize, usize)) -> [(usize, usize); 3] {
+    [DOUBTFUL, DOUBTFUL, drafts]
+}
+
+#[test]
+fn a_merge_with_an_erased_id_needs_its_patients_date_of_birth() {
+    for (born, drafts) in [(90, PLAIN), (50, DOUBTFUL), (UNSTATED, DOUBTFUL)] {
+        for (mut script, drafts) in zip(erased_beside(&[(11, born, &[])]), if_born_alike(drafts)) {
+            script.version(1, 1, assertion(10, born, &[], Number));
+            let survivor = assertion(11, born, &[10], Merged);
+            assert_eq!(script.version(1, 2, survivor), drafts);
+        }
+    }
+}
+
+#[test]
+fn a_link_needs_an_officer_once_its_erased_id_has_a_chart_that_may_be_anothers() {
+    let cases = [
+        (None, [PLAIN; 3]),
+        (Some((1, 90)), if_born_alike(PLAIN)),
+        (Some((3, 90)), if_born_alike(PLAIN)),
+        (Some((1, 50)), [DOUBTFUL; 3]),
+        (Some((3, 50)), [DOUBTFUL; 3]),
+    ];
+    for (later_chart, drafts) in cases {
+        for (mut script, drafts) in zip(erased_beside(&[(20, 50, &[])]), drafts) {
+            if let Some((site, born)) = later_chart {
+                script.version(site, 1, assertion(10, born, &[], Number));
+                script.version(site, 2, assertion(10, born, &[], Number));
+            }
+            let reply = linked(script.call(1, add(&[&[id(10), id(20)]])));
+            assert_eq!((reply.waiting.len(), reply.doubtful.len()), drafts);
+        }
+    }
+}
+
+#[test]
+fn a_link_needs_an_officer_once_another_chart_has_its_erased_record_number() {
+    let mut script = with_charts(&[(10, 90, &[12]), (20, 50, &[])]);
+    script.check_erasing(12, &[10, 12], &[]);
+    assert_eq!(
+        script.version(1, 1, assertion(11, 50, &[12], Number)),
+        DOUBTFUL
+    );
+    let reply = linked(script.call(1, add(&[&[id(12), id(20)]])));
+    assert_eq!((reply.waiting.len(), reply.doubtful.len()), DOUBTFUL);
 }
 
 #[test]
@@ -59,7 +110,7 @@ fn a_number_that_an_erased_chart_has_gained_confirms_no_later_chart() {
 #[test]
 fn an_erased_charts_new_merge_is_followed_only_to_its_own_hospitals_patient() {
     for (merged, drafts) in [(11, PLAIN), (12, PLAIN), (1, PLAIN), (2, DOUBTFUL)] {
-        for mut script in erased_beside(&[(11, 90, &[])]) {
+        for (mut script, drafts) in zip(erased_beside(&[(11, 90, &[])]), if_born_alike(drafts)) {
             script.enrol(1, id(1));
             let chart = assertion(10, 90, &[merged], Merged);
             assert_eq!(script.version(1, 1, chart), drafts);
@@ -70,7 +121,7 @@ fn an_erased_charts_new_merge_is_followed_only_to_its_own_hospitals_patient() {
 #[test]
 fn a_chart_without_numbers_that_follows_its_erasure_can_be_contradicted() {
     for (born, drafts) in [(90, PLAIN), (50, DOUBTFUL)] {
-        for mut script in erased_beside(&[(11, born, &[])]) {
+        for (mut script, drafts) in zip(erased_beside(&[(11, born, &[])]), if_born_alike(drafts)) {
             script.version(1, 1, assertion(10, 90, &[], Number));
             let chart = assertion(10, born, &[11], Merged);
             assert_eq!(script.version(1, 2, chart), drafts);

@@ -5,6 +5,7 @@ use tamsin_protocol::*;
 use crate::charts::{UNSTATED, assertion, id, with_charts};
 use crate::links::{add, by_somebody};
 use crate::script::*;
+use crate::unsourced_links::limited;
 
 fn set_aside(script: &Script, site: u16) -> Vec<Pseudonym> {
     script.hub.state().set_aside_at(SiteId(site))
@@ -12,6 +13,15 @@ fn set_aside(script: &Script, site: u16) -> Vec<Pseudonym> {
 
 #[test]
 fn the_drafts_that_one_entry_has_no_effort_for_are_judged_by_the_next() {
+    check_many_large_drafts(false);
+}
+
+#[test]
+fn a_feeds_link_sets_no_stranger_aside_among_many_large_drafts() {
+    check_many_large_drafts(true);
+}
+
+fn check_many_large_drafts(has_wrong_links: bool) {
     const PATIENTS: u16 = 600;
     let of = |patient: u16, mut id: Pseudonym| {
         id.0[1..3].copy_from_slice(&patient.to_be_bytes());
@@ -39,6 +49,24 @@ fn the_drafts_that_one_entry_has_no_effort_for_are_judged_by_the_next() {
         );
     }
     let pairs = Vec::from_iter((0..PATIENTS).map(|patient| [11, 10].map(|it| of(patient, id(it)))));
+    if has_wrong_links {
+        let strangers = Vec::from_iter((0..PATIENTS).map(|patient| of(patient, id(9))));
+        let commitment = script.commitment(6, &strangers);
+        let pseudonyms = strangers.clone();
+        script.call(
+            6,
+            Call::Enrol {
+                pseudonyms,
+                commitment,
+            },
+        );
+        let wrong = std::iter::zip(&pairs, strangers).map(|(&[_, chart], number)| [chart, number]);
+        let wrong = Vec::from_iter(wrong);
+        script.call(
+            1,
+            limited(add(&Vec::from_iter(wrong.iter().map(|pair| &pair[..])))),
+        );
+    }
     script.call(1, Call::erase(pairs.iter().map(|&[old, _]| old)));
     script.call(1, add(&Vec::from_iter(pairs.iter().map(|pair| &pair[..]))));
     assert_eq!(set_aside(&script, 6).len(), usize::from(PATIENTS));

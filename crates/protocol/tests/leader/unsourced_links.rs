@@ -11,6 +11,14 @@ pub fn link(ids: [u8; 2]) -> Call {
     by_somebody(LinkAction::Add(vec![ids.map(identifier).into()]))
 }
 
+/// The same call to link, from a hospital's data feed.
+pub fn limited(mut call: Call) -> Call {
+    if let Call::Link(change) = &mut call {
+        change.is_limited = true;
+    }
+    call
+}
+
 /// Under an earlier release, two hospitals have given the number 1 to their charts 10 and 20, and the
 /// first has merged its charts 10 and 11.
 fn upgraded() -> Script {

@@ -68,11 +68,22 @@ impl State {
         start: Pseudonym,
         is_erased: &dyn Fn(Pseudonym) -> bool,
     ) -> Crossing {
-        if !graph.has_charts() || graph.is_alone(start) {
-            return Crossing::default();
-        }
-        let judged = effort.search(graph, |graph| self.judge_charts(graph, start, is_erased));
+        let judged = self.try_crossing(effort, graph, start, is_erased);
         judged.unwrap_or_default()
+    }
+
+    /// The same, or nothing if the effort runs out.
+    pub(super) fn try_crossing(
+        &self,
+        effort: &Effort,
+        graph: &Graph,
+        start: Pseudonym,
+        is_erased: &dyn Fn(Pseudonym) -> bool,
+    ) -> Option<Crossing> {
+        if !graph.has_charts() || graph.is_alone(start) {
+            return Some(Crossing::default());
+        }
+        effort.search(graph, |graph| self.judge_charts(graph, start, is_erased))
     }
 
     fn judge_charts(
@@ -118,7 +129,11 @@ impl State {
         let is_erased = |id| self.erasures.get(id).is_some();
         let erased_with = |&start: &Pseudonym| {
             let Crossing { pairs, mut bridges } = self.judge_charts(graph, start, &is_erased);
-            bridges.retain(|_| self.vocabulary() >= Vocabulary::SECOND && !self.lacks_a_member());
+            if self.vocabulary() == Vocabulary::FIRST {
+                bridges.clear();
+            } else if self.lacks_a_member() && !bridges.is_empty() {
+                bridges = &bridges & &self.lasting_bridges(graph, start, &pairs);
+            }
             graph.reach_with_numbers(start, |link, to| {
                 let is_followed = !link.late && !bridges.contains(&link.ends);
                 !is_erased(to) && (is_followed || pairs.contains(&link.ends))

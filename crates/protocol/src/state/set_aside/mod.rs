@@ -15,6 +15,8 @@ mod spared;
 
 use std::collections::BTreeSet;
 
+use spared::OutOfEffort;
+
 use super::waiting_charts::SetAside;
 use super::{Effort, Graph, State};
 use crate::{CARRIERS_MAX, LogIndex, Pseudonym, SiteId, Vocabulary};
@@ -183,13 +185,17 @@ impl State {
     ) -> (BTreeSet<Pseudonym>, Option<BTreeSet<Pseudonym>>) {
         let search = || effort.search(&self.links.graph(), |graph| self.behind_draft(graph, group));
         let may_postpone = effort.is_low() && self.vocabulary() >= Vocabulary::SECOND;
-        let behind = match (!erased.is_empty()).then(search) {
-            Some(None) if may_postpone => self.postpone(group, erased),
-            found => found.flatten().unwrap_or_default(),
-        };
+        let found = (!erased.is_empty()).then(search);
         // This comes second, or the effort that it takes could have the draft postponed in every entry.
         let reached = self.reach_short_of_bridges(effort, group);
-        let behind = reached.as_ref().map_or(behind, |reached| reached - group);
+        let behind = match (found, &reached) {
+            (_, Ok(Some(reached))) => reached - group,
+            (Some(None), _) | (Some(_), Err(OutOfEffort)) if may_postpone => {
+                self.postpone(group, erased)
+            }
+            (found, _) => found.flatten().unwrap_or_default(),
+        };
+        let reached = reached.ok().flatten();
         let freed = self.set_aside.behind_drafts.replace(group, &behind);
         self.set_aside.touched.extend(freed);
         (behind, reached)
