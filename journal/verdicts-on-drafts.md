@@ -13,7 +13,7 @@ All 44 reproductions of drafts, persons and identifiers passed after the fixes b
 | After a restore, a list of which only some patients are erased can be cancelled. | A limit, by reading alone. A confirmed approval leaves none of the list unerased, so in that case no approval has succeeded. [Other requests may have erased those](executed_list_can_be_cancelled.md). |
 | Keyed hashes of sex and date of birth outlive the erasure. | Open, with no attempt and no script. They are what keeps a late stranger's chart from being erased, and the ledger cannot drop an entry. [The security page](../docs/security.md) states it. |
 | Any one hospital or `erase` token can erase anybody, and the second person is off by default. | A limit of the design, which the security page states. An erasure must not need another hospital's consent. Nothing was run. |
-| A `load` token can keep a shared number's charts out of the model, and can learn something from replies and versions. | Open, with no attempt and no script. The README lists it. Such a token can now also keep that patient's erasure open, until an officer cancels its draft. |
+| A `load` token can keep a shared number's charts out of the model, and can learn something from replies and versions. | Open, with a script. [No fix keeps promise 66](a-feed-knows-only-its-charts.md#what-no-design-can-tell). Such a token can also keep that patient's erasure open, until an officer cancels its draft. |
 | A restoration that an earlier release wrote can be undone by a withdrawal that returns under a fast clock. | Open, with no attempt and no script. It is [known only by reading](third-attack-on-links.md). |
 | The simulator excuses a restoration that overrules a later withdrawal if both the epoch and the clock go back. | Open. We did not try it on real processes. Such a link erases nobody, and its draft now keeps the erasure open. |
 | Seeds 70011 and 70012 of the check of promises were not repeated after carriers of a contested number got drafts. | They were still not repeated. Two short runs of that check with seed 63001 kept promise 67, and the simulator checks every carrier. |
@@ -32,13 +32,24 @@ All 44 reproductions of drafts, persons and identifiers passed after the fixes b
 | Approving late links acts on a list of drafts that is cut at 50,000. | Fixed earlier, by reading: the site now fetches every page. A hub of the previous release still gives only the first. |
 | A ledger of d5d8d780 that merged charts have hung must open again in good time. | It does. We hung a hub of that release with 12 groups of 63 merged charts. A development build then accepted an erasure 6 s after its start, and completed it 5 s later. That was one run with one hub. |
 | An approval can erase less than its review showed. | The test that saw it blamed the [preview's fault](erasure_takes_a_chart_that_its_preview_did_not_show.md), which is fixed. We did not repeat its seeds. |
-| Records that no review lists can be set aside behind a feed's link. | [Fixed](patient_behind_a_feeds_link_is_set_aside.md), except while a recovery lacks a hospital or an entry has used up its bound on work. |
-| An erased chart that nothing can contradict erases a stranger. | [Fixed](erased_charts_first_version_erases_stranger.md) for its numbers. A link, and a hospital's merge of its own patients, are still followed. |
+| Records that no review lists can be set aside behind a feed's link. | [Fixed](patient_behind_a_feeds_link_is_set_aside.md), but for a single draft that is too large to judge. |
+| An erased chart that nothing can contradict erases a stranger. | [Fixed](erased_charts_first_version_erases_stranger.md) for its numbers, and [for merges and links](erased_id_is_given_to_a_stranger.md). A link is still followed if no chart puts it in doubt. |
 | A number whose charts are erased by name ends as `not_found`. | [Fixed](number_whose_charts_are_erased_by_name_is_not_found.md). |
 | After a recovery, a chart waits under another draft's id. | [Fixed](chart_waits_under_another_drafts_id_after_a_recovery.md), unless all trace of the other draft is lost too. |
-| Simulator seed 200004433, which the tests do not run, fails with `LeftBehind`. | Open, with no attempt. A matching chart whose mistyped merge names another's number waits in a draft, where the oracle demands its erasure. |
-| Simulator seeds 200003034, 200003534 and 200003865, which they do not run either, fail with `NoDraft`. | Open, with no attempt. In each, the chart's draft was cancelled, and a recovery brought back only the cancellation. By the trace, the oracle then forgets that it had one. |
+| Simulator seed 200004433, which the tests do not run, fails with `LeftBehind`. | The oracle was wrong. The chart that was asked for states only a year, and matches two charts with full dates by different numbers, one through its mistyped merge. Those two might differ, so both are drafts. The oracle now allows just that case. |
+| Simulator seeds 200003034, 200003534 and 200003865, which they do not run either, fail with `NoDraft`. | The oracle was wrong. A recovery brought back only a draft's cancellation, and it forgot that the chart had had a draft. We traced the second seed; the other two had come to take other paths. |
+| Of the 8,000 seeds from 200001000 on, one more failed, with `ReusedDraftId`. | It was [a bug](late_approval_cancels_another_draft.md), and is fixed. |
 | Approving one draft can erase a chart whose own draft was cancelled. | A limit, and we ran nothing. The review shows that chart, and an approval is of what was shown. |
+
+## Three scripts that no rule can pass
+
+Each script makes exactly the calls that an innocent story makes too. A federation must treat the two alike, and a promise fixes what it does in the innocent one.
+
+| the script | the innocent story | what must happen in it |
+|---|---|---|
+| `twin_at_another_hospital_is_erased` | The two charts are one woman's. They have one national number, one sex and one date of birth. | Both are erased with no officer, since that is the ordinary job. The script demands that the second stays. |
+| `load_token_takes_a_stranger_out_of_the_model` | The number is Anna's, and so is the chart at the other hospital. | Promise 39 makes the link a draft, and promise 66 takes that chart out of the model. The script demands that it stays in. |
+| `mistyped_number_shuts_out_its_owner` | The number is Anna's, and the other hospital loads her records under it. | Promise 9 forbids storing them. The script demands that they are stored. Only a new call, by which an officer takes the number's erasure back, could tell the stories apart. |
 
 ## What was not checked
 
