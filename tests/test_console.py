@@ -21,7 +21,7 @@ from browsing import (
     token_of,
 )
 from federation import Federation, eventually, tamsin
-from playwright.sync_api import Page, expect
+from playwright.sync_api import Route, Page, expect
 
 
 def test_from_a_registry_file_to_a_certificate_by_keyboard(page, net, tmp_path):
@@ -224,6 +224,16 @@ def test_a_long_list_is_a_draft_until_a_second_person_approves_it(page, local):
         press(page, "button", "Compare")
         expect(dialog.get_by_role("status")).to_contain_text(verdict)
     shoot(page, "approve")
+
+    def edit_meanwhile(route: Route) -> None:
+        dialog.get_by_label("Patient ids").fill(patients[0])
+        route.continue_()
+
+    page.route("**/v1/erasures/preview", edit_meanwhile, times=1)
+    with page.expect_response("**/v1/erasures/preview"):
+        press(page, "button", "Compare")
+    expect(dialog.get_by_role("button", name="Compare")).not_to_have_attribute("aria-busy", "true")
+    expect(dialog.get_by_text("The lists are the same")).to_have_count(0)
     assert local.persist("site-1", "/v1/erasures")["total"] == 0
     press(page, "button", "Approve and erase 7 identifiers")
     expect(page.get_by_text("Approved: 7 requests accepted")).to_be_visible()

@@ -2,11 +2,13 @@
 
 import datetime
 import io
+from collections.abc import Callable
 from decimal import Decimal
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
+from federation import Federation
 
 CSV = """patient_id,encounter_id,hour,HR,Temp,Gender,HospAdmTime,SepsisLabel
 é,a,0,200,36.6,1,-1.5,0
@@ -35,6 +37,7 @@ SAME = [
     ("Temp", pa.array([36.6, None], pa.float32())),
     ("Temp", pa.array([Decimal("36.6"), None], pa.decimal128(5, 2))),
     ("HospAdmTime", pa.array([Decimal("-1.5")] * 2, pa.decimal128(30, 3))),
+    ("HospAdmTime", pa.array([Decimal("-1.5")] * 2, pa.decimal256(76, 38))),
     ("Gender", pa.array([True, True])),
     ("Lactate", pa.nulls(2)),
     ("SepsisLabel", pa.array([False, True])),
@@ -85,3 +88,12 @@ def test_parquet_from_arrow(federation):
     for row, name, cells in WRONG:
         problem = net.call("site-1", "/v1/records", **parquet({name: cells})).json()
         assert (problem["status"], problem["row"], problem["column"]) == (422, row, name), problem
+
+
+def test_a_page_that_fails_its_checksum_is_refused(federation: Callable[..., Federation]) -> None:
+    net = federation(1).start()
+    sound = parquet({"patient_id": pa.array(["MRN-500001"] * 2)}, write_page_checksum=True)
+    assert net.persist("site-1", "/v1/records", **sound)["stored"] == 2
+    damaged = sound | {"data": sound["data"].replace(b"500001", b"500003", 1)}
+    assert net.call("site-1", "/v1/records", **damaged).status_code in (400, 422)
+    assert net.persist("site-1", "/v1/status")["records"] == 2

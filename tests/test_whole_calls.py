@@ -4,6 +4,7 @@ import re
 import ssl
 from collections.abc import Callable
 from datetime import date
+from pathlib import Path
 from typing import Any
 
 import numpy
@@ -165,3 +166,21 @@ def test_a_prediction_takes_the_cells_of_a_frame(site: tamsin.Client) -> None:
     site.settle()
     cells = {"hour": numpy.int64(1), "HR": numpy.float32(92), "Temp": pandas.NA}
     assert site.predict([cells]) == site.predict([{"hour": 1, "HR": 92.0}])
+
+
+def test_an_unknown_state_to_wait_for_erases_nobody(site: tamsin.Client) -> None:
+    site.load(pandas.DataFrame(ROWS))
+    unknown: Any = "purged"
+    with pytest.raises(ValueError, match="fenced"):
+        site.erase(["a"], wait=unknown)
+    with pytest.raises(ValueError, match="fenced"):
+        site.erase_stays([("b", "1")], wait=unknown)
+    assert site.status()["records"] == len(ROWS["hour"])
+
+
+def test_a_netrc_file_does_not_replace_the_token(
+    site: tamsin.Client, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (tmp_path / "netrc").write_text("default login anonymous password guest")
+    monkeypatch.setenv("NETRC", str(tmp_path / "netrc"))
+    assert site.load(pandas.DataFrame(ROWS)).stored == len(ROWS["hour"])

@@ -104,13 +104,20 @@ function linkedIdentifiers({ linked = [] }, earlier) {
 function comparison(draft, patientIds) {
   const fields = listFields();
   const [message, verdict] = [h("p.error", { role: "alert" }), h("div", { role: "status" })];
+  let edits = 0;
+  const oninput = () => {
+    edits += 1;
+    show(verdict);
+  };
   const onsubmit = attempt(message, async () => {
     show(verdict);
+    const compared = edits;
     const copy = await preview(await fields.read());
+    if (edits !== compared) return;
     for (const { id, patient_id } of copy.patients) patientIds.set(id, patient_id);
     show(verdict, (isList(draft) ? compareList : compareIds)(draft, copy));
   });
-  return h("form.stack", { onsubmit, oninput: () => show(verdict) }, h("div", fields.elements, message, h("button", "Compare")), verdict);
+  return h("form.stack", { onsubmit, oninput }, h("div", fields.elements, message, h("button", "Compare")), verdict);
 }
 
 function stayComparison({ erasures }) {

@@ -1,16 +1,14 @@
 //! A series of FHIR bulk exports (NDJSON) and a file of labels, as stays to load.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::fmt;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::SystemTime;
 
-use jiff::{SignedDuration, Timestamp};
+use jiff::SignedDuration;
 use tamsin_records::{Day, Row, Stay};
 
-use crate::chart::{Chart, label};
+use crate::chart::label;
 use crate::download::{Download, oldest_first};
 use crate::error::ChartError;
 use crate::identity::{Doubts, Fault, Identity, LeftOut, Located, identities};
@@ -19,13 +17,15 @@ use crate::line::Line;
 use crate::mapping::Mapping;
 use crate::moment::Moment;
 use crate::naming::Naming;
+use crate::past::{Past, StayTimes, add_export, date_of_admission};
 use crate::resources::Patient;
 use crate::series::Coverage;
 use crate::server::Server;
+use crate::skip::{Skip, Skipped};
 use crate::sorting::Sorting;
 use crate::stay::{Placement, StayPeriod};
 use crate::subject::{Judge, Subject};
-use crate::version::{Retracted, Retraction, Version};
+use crate::version::Version;
 
 /// Records filed under the wrong patient would outlive that patient's erasure.
 pub(crate) const MISFILED: &str = "the labels give this encounter to another patient";
@@ -60,8 +60,8 @@ pub struct Export {
     pub stays: Vec<Stay>,
     /// For each stay, the dates of admission that the exports gave it, oldest first.
     pub dates: Vec<Vec<Day>>,
-    /// The time as of which the last export has the server's resources, if its manifest says.
-    pub as_of: Option<SystemTime>,
+    /// For each stay, its times, if the manifests or logs say.
+    pub times: Vec<Option<StayTimes>>,
     /// For each stay, its line in the file of labels.
     pub label_lines: Vec<usize>,
     /// The lines of those stays for which the exports have neither a value nor a retraction.
@@ -87,77 +87,6 @@ pub struct Export {
     pub faults: Vec<Fault>,
 }
 
-/// Why a resource or a reading was left out.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-#[allow(missing_docs, reason = "each message says it")]
-pub enum Skip {
-    Unused(String),
-    UnlabelledEncounter,
-    UnlabelledObservation,
-    BeforeAdmission,
-    BeforeIntensiveCare,
-    AfterStay,
-    OtherEncounter,
-    Unreadable(String),
-    TimeOfAdmission,
-    UnitInDoubt,
-    Qualified,
-    UnlabelledChange,
-    RetractionWithoutId,
-    DeletedPatient,
-    UncheckedSubject,
-    BirthDate,
-    Gender,
-}
-
-impl fmt::Display for Skip {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(match self {
-            Self::Unused(kind) => return write!(f, "resources of the type {kind}"),
-            Self::Unreadable(reason) => return write!(f, "readings, because {reason}"),
-            Self::UnlabelledEncounter => "Encounters that have no label",
-            Self::UnlabelledObservation => "observations of encounters that have no label",
-            Self::BeforeAdmission => "readings from before their encounter began",
-            Self::BeforeIntensiveCare => "readings from before intensive care began",
-            Self::AfterStay => {
-                "readings from after a labelled stay, such as those on a ward or of a readmission to \
-                 intensive care that has no Encounter of its own"
-            }
-            Self::OtherEncounter => {
-                "readings from the time of a labelled stay that name another Encounter, which partOf \
-                 does not connect with the stay's"
-            }
-            Self::TimeOfAdmission => {
-                "times of admission that are a date alone or have no time zone; those stays' hours \
-                 count from their first reading"
-            }
-            Self::UnitInDoubt => {
-                "checks of when intensive care began, since the Encounter's locations do not show it, \
-                 so those stays may count hours on other units; export Location too, or list your \
-                 units under `intensive_care` in fhir.toml"
-            }
-            Self::Qualified => "readings with a focus, such as a foetus, or a modifierExtension",
-            Self::UnlabelledChange => {
-                "retractions and moves out of encounters that have no label or are not in these \
-                 exports; if those were loaded, label them and name their exports too"
-            }
-            Self::RetractionWithoutId => "retractions that have no id, and so take nothing back",
-            Self::DeletedPatient => "deletions of Patients; only `tamsin erase` removes a patient",
-            Self::BirthDate => "stays' ages, because the Patient's birthDate is not written like 1960-01-31",
-            Self::Gender => "stays' sexes, because the Patient's gender is none of male, female, other and unknown",
-            Self::UncheckedSubject => {
-                "checks of the labels against a subject that names no Patient of these exports"
-            }
-        })
-    }
-}
-
-/// How many were left out, by reason.
-pub type Skipped = BTreeMap<Skip, u64>;
-
-/// One encounter's hours, and each hour's versions.
-type Past = BTreeMap<u32, Vec<Row>>;
-
 /// Reads `exports`, each a list of files: a full export and then its increments. They apply in
 /// the order of their manifests' times, or else in the order given.
 ///
@@ -171,13 +100,10 @@ pub fn read_export(
 ) -> Result<Export, ExportError> {
     let (labels, labels_file) = (read_labels(labels_file)?, labels_file.path.as_path());
     let mut server = Server::new(mapping, &labels);
-    let mut pasts = vec![Past::new(); labels.stays.len()];
+    let mut pasts = vec![Past::default(); labels.stays.len()];
     let mut newest = (Vec::new(), LeftOut::default());
     let (mut gaps, mut begins_with_increment) = (Vec::new(), false);
-    let mut admitted = vec![None; labels.stays.len()];
-    let (mut as_of, mut coverage) = (None, Coverage::default());
-    let (mut retracted, mut are_subsets) = (HashMap::new(), Vec::new());
-    let mut dates = vec![Vec::new(); labels.stays.len()];
+    let (mut coverage, mut are_subsets) = (Coverage::default(), Vec::new());
     let mut export_times = Vec::new();
     for (number, files) in oldest_first(exports)?.into_iter().enumerate() {
         let mut download = Download::default();
@@ -190,22 +116,18 @@ pub fn read_export(
             download.read(path, parse, |line, text| server.take(line?, text))?;
         }
         gaps.extend(download.gaps());
-        if download.tells_of_results() && !coverage.is_of_other_results(download.request()) {
-            as_of = download.as_of().map(SystemTime::from);
-            gaps.extend(coverage.extend(download.request(), download.as_of()));
+        server.date_retractions(download.as_of());
+        if download.tells_of_results() {
+            coverage.extend(number, download.request(), download.as_of());
         }
         begins_with_increment |= coverage.lacks_beginning();
         export_times.push(download.as_of());
         are_subsets.push(download.subsetted().is_some());
         newest = identities(&server.patients, naming);
         let sorting = Sorting::new(&server, &labels, judge(&server, &newest.0, naming));
-        admitted = add_versions(&server, &labels, &sorting, &mut pasts);
-        sorting.note_retractions(&mut retracted);
-        for (index, days) in dates.iter_mut().enumerate() {
-            days.extend(date_of_admission(&server, index));
-            days.dedup();
-        }
+        add_export(&server, &labels, &sorting, download.as_of(), &mut pasts);
     }
+    gaps.extend(coverage.holes());
 
     if let Some((version, reason)) = server.first_modified() {
         return Err(bad_line(&version.path, version.line, reason));
@@ -221,8 +143,8 @@ pub fn read_export(
     let lacks_full_export = coverage.lacks_beginning() || deletions.any(|&export| export == 0);
     let mut export = Export {
         stays: Vec::new(),
-        dates,
-        as_of,
+        dates: Vec::new(),
+        times: Vec::new(),
         label_lines: Vec::new(),
         unobserved_lines: Vec::new(),
         skipped: std::mem::take(&mut server.skipped),
@@ -240,22 +162,25 @@ pub fn read_export(
         faults: left_out.faults.into_iter().collect(),
     };
     let judge = judge(&server, &identities, naming);
-    let unconfirmed = check_subjects(&server, &labels, &judge, &mut export)?;
+    let confirmed = check_subjects(&server, &labels, &judge, &mut export)?;
     let sorting = Sorting::new(&server, &labels, judge);
     check_observations(&server, &sorting, &mut export)?;
-    let mut headless = Vec::new();
-    for (index, (stay, past)) in labels.stays.iter().zip(pasts).enumerate() {
+    let (mut headless, mut unconfirmed) = (Vec::new(), Vec::new());
+    for (index, (stay, mut past)) in labels.stays.iter().zip(pasts).enumerate() {
         if let Some(period) = &sorting.periods[index] {
-            if !past.is_empty()
+            if !past.hours.is_empty()
                 && period
                     .start
                     .is_some_and(|start| coverage.begins_after(start))
             {
                 headless.push(stay.line);
             }
+            if !past.hours.is_empty() && !confirmed.contains(&index) {
+                unconfirmed.push(stay.line);
+            }
             export.presumed_intensive +=
                 usize::from(!period.is_shown_intensive && !period.is_unit_in_doubt);
-            let hours = past.last_key_value().map(|(&hour, _)| hour);
+            let hours = past.hours.last_key_value().map(|(&hour, _)| hour);
             check_stay(&server, index, stay, period, hours, &mut export.skipped).map_err(
                 |reason| {
                     let gaps =
@@ -264,29 +189,21 @@ pub fn read_export(
                 },
             )?;
         }
-        let mut rows = Vec::from_iter(past.into_values().flatten());
-        let admission = server.admissions.get(&index);
-        if admission.is_some_and(|admission| admission.version.is_withdrawn) {
-            Retraction::OfEncounter.mark(&mut rows);
-        } else if let Some(retractions) = retracted.remove(&index) {
-            Retraction::OfObservation.mark(&mut rows);
-            rows.extend(retractions.into_iter().map(Retracted::row));
-        } else if rows.is_empty() {
+        let mut rows = past.take_rows();
+        if rows.is_empty() {
             rows.push(Row::empty(1));
             export.unobserved_lines.push(stay.line);
         }
         // Without a time of admission, no hour has a value left to label.
-        label(
-            &mut rows,
-            admitted[index].unwrap_or(Timestamp::UNIX_EPOCH),
-            stay.onset,
-        );
+        label(&mut rows, past.admitted.unwrap_or_default(), stay.onset);
         export.stays.push(Stay {
             patient: stay.patient.clone(),
             encounter: stay.encounter.clone(),
             admitted: date_of_admission(&server, index),
             rows,
         });
+        export.times.push(past.times(&coverage));
+        export.dates.push(past.dates);
         export.label_lines.push(stay.line);
     }
     let reason = "began before the first export's _since; name the full export first";
@@ -294,7 +211,7 @@ pub fn read_export(
         .gaps
         .extend(gap_in_stays(labels_file, &headless, reason));
     let reason =
-        "have only subjects that name no Patient of these exports, so they may be somebody else's";
+        "have no subject that names a Patient of these exports, so they may be somebody else's";
     export
         .gaps
         .extend(gap_in_stays(labels_file, &unconfirmed, reason));
@@ -323,52 +240,6 @@ fn gap_in_stays(labels_file: &Path, lines: &[usize], reason: &str) -> Option<Str
     ))
 }
 
-/// Exports for research move their dates into the future. Those stays load without a date.
-fn date_of_admission(server: &Server, stay: usize) -> Option<Day> {
-    let start = server.admissions.get(&stay)?.encounter.start()?;
-    Day::of_admission(start.day).ok()
-}
-
-/// Adds to `pasts` each hour that the export which was read last has changed. Returns when each
-/// stay's first hour now begins.
-fn add_versions<'a>(
-    server: &'a Server,
-    labels: &Labels,
-    sorting: &Sorting<'a>,
-    pasts: &mut [Past],
-) -> Vec<Option<Timestamp>> {
-    let mut charts = Vec::from_iter(pasts.iter().map(|_| Chart::default()));
-    for observed in &server.observations {
-        for stay in sorting.stays_of(observed) {
-            charts[stay].extend(&observed.readings);
-        }
-    }
-    let mut admitted = vec![None; pasts.len()];
-    for (index, (chart, past)) in charts.into_iter().zip(pasts).enumerate() {
-        let mut present = BTreeMap::new();
-        if let Some(period) = sorting.periods[index]
-            .as_ref()
-            .filter(|period| period.start.is_some())
-        {
-            admitted[index] = chart.admitted(period);
-            let patient = labels.stays[index].patient.expose();
-            let (located, nobody) = (server.patients.get(patient), Patient::default());
-            let person = located.map_or(&nobody, |located| &located.patient);
-            for row in chart.into_rows(admitted[index], person) {
-                past.entry(row.hour).or_default();
-                present.insert(row.hour, row);
-            }
-        }
-        for (hour, versions) in past {
-            let row = present.remove(hour).unwrap_or(Row::empty(*hour));
-            if versions.last() != Some(&row) {
-                versions.push(row);
-            }
-        }
-    }
-    admitted
-}
-
 /// The subject of each resource that names a labelled stay, after its version and the stay's index,
 /// and with what to do if it is somebody else.
 fn subjects<'a>(
@@ -392,23 +263,20 @@ fn judge<'a>(server: &'a Server, identities: &'a [Identity], naming: &'a Naming)
     Judge::new(&server.patients, identities, naming, subjects)
 }
 
-/// Refuses a labelled stay if one of its resources is about somebody else. Returns the lines of
-/// the stays that have a subject which cannot be placed, and none that confirms the labels.
+/// Refuses a labelled stay if one of its resources is about somebody else. Returns the indices of
+/// the stays that have a subject which confirms the labels.
 fn check_subjects(
     server: &Server,
     labels: &Labels,
     judge: &Judge,
     export: &mut Export,
-) -> Result<Vec<usize>, ExportError> {
-    let (mut confirmed, mut doubted) = (BTreeSet::new(), BTreeSet::new());
+) -> Result<BTreeSet<usize>, ExportError> {
+    let mut confirmed = BTreeSet::new();
     for (version, stay, subject, advice) in subjects(server) {
         match judge.confirms(subject, labels.stays[stay].patient.expose()) {
             Ok(true) if matches!(subject, Subject::Unstated) => {}
-            Ok(true) => _ = confirmed.insert(labels.stays[stay].line),
-            Ok(false) => {
-                doubted.insert(labels.stays[stay].line);
-                *export.skipped.entry(Skip::UncheckedSubject).or_default() += 1;
-            }
+            Ok(true) => _ = confirmed.insert(stay),
+            Ok(false) => *export.skipped.entry(Skip::UncheckedSubject).or_default() += 1,
             Err(reason) => {
                 let advice = if reason == MISFILED { advice } else { "" };
                 let reason = format!("{reason}{advice}");
@@ -416,7 +284,7 @@ fn check_subjects(
             }
         }
     }
-    Ok(doubted.difference(&confirmed).copied().collect())
+    Ok(confirmed)
 }
 
 /// Counts what is left out of the Observations' newest versions, and refuses any that cannot be read.

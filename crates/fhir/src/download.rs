@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use flate2::read::MultiGzDecoder;
 use jiff::Timestamp;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use rayon::prelude::*;
 use serde::Deserialize;
 
@@ -117,6 +118,9 @@ struct LogEvent {
 #[serde(rename_all = "camelCase")]
 struct LogDetail {
     export_url: Option<String>,
+    /// What was asked for in the body of the request.
+    request_parameters: Option<serde_json::Value>,
+    transaction_time: Option<String>,
     file_url: Option<String>,
     resource_type: Option<String>,
     item_type: Option<String>,
@@ -126,6 +130,7 @@ struct LogDetail {
 /// What one log says of the last export in it.
 #[derive(Default)]
 struct Log {
+    transaction_time: Option<String>,
     request: Option<String>,
     files_listed: usize,
     begun: BTreeSet<String>,
@@ -171,8 +176,11 @@ pub(crate) fn oldest_first(exports: &[Vec<PathBuf>]) -> Result<Vec<&[PathBuf]>, 
         for path in files.iter().filter(|path| is_manifest(path)) {
             download.read_manifest(path)?;
         }
-        if let Some(time) = download.as_of() {
-            dated.push((time, download.manifests.swap_remove(0).0, files.as_slice()));
+        for path in files.iter().filter(|path| begins_as_log(path)) {
+            download.read(path, |_, _| (), |(), _| Err("not an event of a log".into()))?;
+        }
+        if let Some((time, (path, ..))) = download.as_of().zip(download.stated_times().next()) {
+            dated.push((time, path.to_owned(), files.as_slice()));
         }
     }
     if dated.len() == exports.len() {
@@ -188,6 +196,14 @@ pub(crate) fn oldest_first(exports: &[Vec<PathBuf>]) -> Result<Vec<&[PathBuf]>, 
         return Err(bad_line(&pair[1].1, 1, reason));
     }
     Ok(exports.iter().map(Vec::as_slice).collect())
+}
+
+/// A file that cannot be read is left for the reader of resources to report.
+fn begins_as_log(path: &Path) -> bool {
+    let first = open_text(path)
+        .ok()
+        .and_then(|text| text.lines().next()?.ok());
+    first.is_some_and(|line| serde_json::from_str::<LogEvent>(&line).is_ok())
 }
 
 impl Download {
@@ -284,13 +300,16 @@ impl Download {
             .filter_map(|(path, request)| Some((path.as_path(), request.as_deref()?)))
     }
 
-    /// Whether the export has results or deletions, or is an increment which shows that there were none.
+    /// Whether the export has results or their deletions, or is an increment which shows that there were none.
     pub fn tells_of_results(&self) -> bool {
-        let shows_none = |(_, request)| {
-            asks_for_results(request) && parameter(request, "_since").next().is_some()
-        };
         let has = |kind| self.found.contains_key(kind);
-        has("Observation") || has("Bundle") || self.requests().any(shows_none)
+        let tells = |(_, request)| {
+            asks_for_results(request)
+                && (has("Bundle") || parameter(request, "_since").next().is_some())
+        };
+        has("Observation")
+            || self.requests().any(tells)
+            || (has("Bundle") && self.request().is_none())
     }
 
     /// One of the requests, which is for an increment if any is.
@@ -309,25 +328,37 @@ impl Download {
             .or(self.tagged_as_subset.as_deref())
     }
 
-    /// The time up to which the manifests say that the export has every change.
-    pub fn as_of(&self) -> Option<Timestamp> {
-        let time_of = |manifest: &Manifest| {
-            let taken: Timestamp = manifest.transaction_time.as_ref()?.parse().ok()?;
-            let asked = manifest.request.as_deref().and_then(asked_until);
-            Some(asked.map_or(taken, |until| until.min(taken)))
-        };
-        self.manifests
+    /// Each `transactionTime`, between its file and its request. Logs count only where no manifest is.
+    fn stated_times(&self) -> impl Iterator<Item = (&Path, &str, Option<&str>)> {
+        let manifests = self
+            .manifests
             .iter()
-            .filter_map(|(_, manifest)| time_of(manifest))
-            .min()
+            .map(|(path, it)| (path, &it.transaction_time, &it.request));
+        let logs = self.logs.iter().filter(|_| self.manifests.is_empty());
+        let logs = logs.map(|(path, it)| (path, &it.transaction_time, &it.request));
+        (manifests.chain(logs)).filter_map(|(path, time, request)| {
+            Some((path.as_path(), time.as_deref()?, request.as_deref()))
+        })
+    }
+
+    /// The time up to which the manifests or logs say that the export has every change.
+    pub fn as_of(&self) -> Option<Timestamp> {
+        let time_of = |(_, taken, request): (_, &str, Option<&str>)| {
+            let taken: Timestamp = taken.parse().ok()?;
+            Some(
+                request
+                    .and_then(asked_until)
+                    .map_or(taken, |until| until.min(taken)),
+            )
+        };
+        self.stated_times().filter_map(time_of).min()
     }
 
     /// Each sign that the export is not whole.
     pub fn gaps(&self) -> Vec<String> {
         let mut gaps = self.gaps_by_manifest();
-        for (path, manifest) in &self.manifests {
-            let time = manifest.transaction_time.as_deref();
-            if time.is_some_and(|time| time.parse::<Timestamp>().is_err()) {
+        for (path, time, _) in self.stated_times() {
+            if time.parse::<Timestamp>().is_err() {
                 gaps.push(format!(
                     "{}: transactionTime is not a time with its zone, so the export may be outdated",
                     path.display()
@@ -451,17 +482,49 @@ impl Manifest {
     }
 }
 
+impl LogDetail {
+    /// The request as one URL, with the parameters that were sent in its body.
+    fn request(&self) -> Option<String> {
+        let mut url = self.export_url.clone()?;
+        let parameters = self
+            .request_parameters
+            .iter()
+            .filter_map(|it| it.as_object());
+        for (name, value) in parameters.flatten() {
+            let values = value
+                .as_array()
+                .map_or(std::slice::from_ref(value), Vec::as_slice);
+            for value in values
+                .iter()
+                .filter_map(|it| it.as_str())
+                .filter(|it| !it.is_empty())
+            {
+                let separator = if url.contains('?') { '&' } else { '?' };
+                url += &format!(
+                    "{separator}{name}={}",
+                    utf8_percent_encode(value, NON_ALPHANUMERIC)
+                );
+            }
+        }
+        Some(url)
+    }
+}
+
 impl Log {
     fn take(&mut self, event: LogEvent) {
         let detail = event.event_detail.unwrap_or_default();
         let is_needed = detail.item_type.as_deref() != Some("attachment")
             && detail
                 .resource_type
+                .as_ref()
                 .is_none_or(|kind| NEEDED.contains(&kind.as_str()));
+        if detail.transaction_time.is_some() {
+            self.transaction_time.clone_from(&detail.transaction_time);
+        }
         match event.event_id.as_str() {
             "kickoff" => {
                 *self = Self {
-                    request: detail.export_url,
+                    request: detail.request(),
                     ..Self::default()
                 }
             }

@@ -398,7 +398,7 @@ impl ChartedStay {
         }
         for (id, visit) in &bounds.visits {
             if bounds.hospital.filing(Some(id), bounds.encounter_id) == Filing::Unrelated {
-                self.period.yield_to(*visit);
+                self.period.yield_to(*visit, None);
             }
         }
         let (mut chart, mut suspects) = (Chart::default(), Vec::new());

@@ -1,6 +1,7 @@
 //! What the manifests and logs of a series of exports say that it covers, by the requests that they quote.
 
-use std::path::Path;
+use std::collections::{BTreeSet, HashMap};
+use std::path::{Path, PathBuf};
 
 use jiff::tz::TimeZone;
 use jiff::{SignedDuration, Timestamp};
@@ -35,9 +36,15 @@ pub(crate) fn cuts_by_time(request: &str) -> bool {
     parameter(request, "_typeFilter").any(|filter| cuts(&filter) || filter.split(',').any(cuts))
 }
 
-fn filters_of_results(request: &str) -> Vec<String> {
-    let filters = parameter(request, "_typeFilter");
-    filters.filter(|it| it.contains("Observation?")).collect()
+/// How a request chooses its Observations, apart from their time: by its Group, its patients and its filters.
+fn selection(request: &str) -> BTreeSet<String> {
+    let path = request.split('?').next().unwrap_or_default();
+    let group = path.rfind("Group/").map(|start| path[start..].to_owned());
+    let filters = parameter(request, "_typeFilter").filter(|it| it.contains("Observation?"));
+    (group.into_iter())
+        .chain(parameter(request, "patient"))
+        .chain(filters)
+        .collect()
 }
 
 /// The time after which a request leaves all changes out, if it has one. Some servers call that `_till`.
@@ -48,55 +55,99 @@ pub(crate) fn asked_until(request: &str) -> Option<Timestamp> {
     until.instant.or_else(start_of_day)
 }
 
-/// The stretch of a server's history whose results the exports so far have.
+/// What the exports so far have of a server's results. An export continues only those that chose
+/// their Observations as it does.
 #[derive(Default)]
 pub(crate) struct Coverage {
-    exports: usize,
-    /// How the first export chose its Observations.
-    filters: Vec<String>,
+    strands: Vec<Strand>,
+    /// For each export of results, by its number, an index into `strands`.
+    strand_of: HashMap<usize, usize>,
     /// The `_since` of the first export, unless a full export has followed it.
     from: Option<String>,
-    /// The time of the last export.
+}
+
+/// The exports of one selection.
+struct Strand {
+    selection: BTreeSet<String>,
+    /// The time of the last.
     until: Option<Timestamp>,
+    holes: Vec<Hole>,
+}
+
+/// A stretch of time whose changes no export has.
+struct Hole {
+    start: Moment,
+    end: Moment,
+    /// The manifest or log of the export after it.
+    shown_by: PathBuf,
 }
 
 impl Coverage {
-    /// Whether a full export has a selection of Observations that is not the series' own, and so
-    /// cannot stand for the exports before it.
-    pub fn is_of_other_results(&self, request: Option<(&Path, &str)>) -> bool {
-        request.is_some_and(|(_, request)| {
-            let filters = filters_of_results(request);
-            self.exports > 0
-                && parameter(request, "_since").next().is_none()
-                && !(filters.is_empty() || filters == self.filters)
+    /// Takes the next export of results, which has this `number`, is of the time `as_of`, and may have
+    /// a manifest that quotes its `request`.
+    pub fn extend(
+        &mut self,
+        number: usize,
+        request: Option<(&Path, &str)>,
+        as_of: Option<Timestamp>,
+    ) {
+        let first = self.strands.first().map(|it| it.selection.clone());
+        let stated = request.map(|(_, request)| selection(request));
+        let selection = stated.or(first.clone()).unwrap_or_default();
+        let since = request.and_then(|(_, request)| parameter(request, "_since").next());
+        let is_full = request.is_some() && since.is_none();
+        if first.is_none_or(|first| is_full && (selection.is_empty() || selection == first)) {
+            self.from.clone_from(&since);
+        }
+
+        let known = self.strands.iter().position(|it| it.selection == selection);
+        let index = known.unwrap_or(self.strands.len());
+        // An export of everything is continued by any, and a new selection may continue any export.
+        let continued = self
+            .strands
+            .iter()
+            .filter(|it| known.is_none() || it.selection.is_empty() || it.selection == selection);
+        let until = continued.filter_map(|it| it.until).max();
+        if known.is_none() {
+            self.strands.push(Strand {
+                selection,
+                until,
+                holes: Vec::new(),
+            });
+        }
+        self.strand_of.insert(number, index);
+
+        let strand = &mut self.strands[index];
+        strand.until = as_of;
+        if let Some(((file, _), end)) = request.zip(since.as_deref().and_then(moment)) {
+            let shown_by = file.into();
+            strand.holes.extend(until.map(|until| Hole {
+                start: until.into(),
+                end,
+                shown_by,
+            }));
+            strand.holes.retain(|hole| end.since(hole.start) > TICK);
+        }
+    }
+
+    /// Describes each stretch of time that the series lacks.
+    pub fn holes(&self) -> impl Iterator<Item = String> {
+        let holes = self.strands.iter().flat_map(|strand| &strand.holes);
+        holes.map(|Hole { start, end, shown_by }| {
+            format!(
+                "{} has the changes that begin {end}, but the export before it ends {start}, so \
+                 an increment is missing",
+                shown_by.display()
+            )
         })
     }
 
-    /// Takes the next export, which is of the time `as_of` and may have a manifest that quotes its
-    /// `request`. Describes the hole before it, if there is one.
-    pub fn extend(
-        &mut self,
-        request: Option<(&Path, &str)>,
-        as_of: Option<Timestamp>,
-    ) -> Option<String> {
-        self.exports += 1;
-        let until = std::mem::replace(&mut self.until, as_of);
-        let (manifest, request) = request?;
-        let since = parameter(request, "_since").next();
-        if self.exports == 1 {
-            self.filters = filters_of_results(request);
-        }
-        if self.exports == 1 || since.is_none() {
-            self.from.clone_from(&since);
-        }
-        let (until, since) = (Moment::from(until?), moment(&since?)?);
-        (since.since(until) > TICK).then(|| {
-            format!(
-                "{} has the changes that begin {since}, but the export before it ends {until}, so \
-                 an increment is missing",
-                manifest.display()
-            )
-        })
+    /// The time up to which the series has every change to a stay whose results are from these
+    /// `exports`. Any selection could have had the results of a stay that has none.
+    pub fn whole_until(&self, exports: &BTreeSet<usize>) -> Option<Timestamp> {
+        let own = exports.iter().filter_map(|it| self.strand_of.get(it));
+        let own = own.map(|&index| self.strands[index].until).min();
+        own.or_else(|| self.strands.iter().map(|it| it.until).min())?
     }
 
     /// Whether the series is known to lack the full export.

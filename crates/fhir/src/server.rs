@@ -4,7 +4,8 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use crate::bulk::{Skip, Skipped};
+use jiff::Timestamp;
+
 use crate::chart::Readings;
 use crate::download::Taken;
 use crate::encounter::{Encounter, Visit};
@@ -16,6 +17,7 @@ use crate::malformed::malformed;
 use crate::mapping::Mapping;
 use crate::moment::Moment;
 use crate::resources::{Patient, Resource, is_resource_id, printable, refuse_modifiers};
+use crate::skip::{Skip, Skipped};
 use crate::subject::Subject;
 use crate::version::{Deletions, Envelope, Retracted, Version};
 
@@ -31,6 +33,8 @@ pub(crate) struct KnownVisit {
     version: Version,
     pub subject: Subject,
     pub visit: Visit,
+    /// The first version to retract it since. If that states no time, it gets that of its export.
+    pub retraction: Option<Version>,
 }
 
 /// The newest version of an Observation.
@@ -231,7 +235,20 @@ impl<'a> Server<'a> {
         Ok(())
     }
 
+    /// Gives the time of the export that was read last to the retractions of Encounters that have none.
+    pub fn date_retractions(&mut self, as_of: Option<Timestamp>) {
+        for retraction in self.visits.values_mut().flat_map(|it| &mut it.retraction) {
+            retraction.updated = retraction.updated.or(as_of);
+        }
+    }
+
     fn note_visit(&mut self, id: Option<&str>, Admission { version, encounter }: &Admission) {
+        if let Some(known) = id.and_then(|id| self.visits.get_mut(id))
+            && version.is_withdrawn
+            && version.supersedes(&known.version) == Ok(true)
+        {
+            known.retraction.get_or_insert_with(|| version.clone());
+        }
         let Some((id, visit)) = id.zip(encounter.visit()) else {
             return;
         };
@@ -247,6 +264,7 @@ impl<'a> Server<'a> {
                     version,
                     subject,
                     visit,
+                    retraction: None,
                 },
             );
         }

@@ -3,14 +3,11 @@
 //! Laboratories file a result under the hospital admission, or under no Encounter. Such a result
 //! joins a stay by its patient and its time, as it does on a card.
 
-use std::collections::{BTreeSet, HashMap};
-
 use crate::hospital::Filing;
 use crate::labels::Labels;
 use crate::server::{FiledUnder, Observed, Server};
 use crate::stay::{Placement, StayPeriod};
 use crate::subject::Judge;
-use crate::version::Retracted;
 
 pub(crate) struct Sorting<'a> {
     server: &'a Server<'a>,
@@ -51,7 +48,8 @@ impl<'a> Sorting<'a> {
                 if server.hospital.filing(Some(id), own) == Filing::Unrelated
                     && let Some(period) = &mut periods[stay]
                 {
-                    period.yield_to(known.visit);
+                    let retracted = known.retraction.as_ref().and_then(|it| it.updated);
+                    period.yield_to(known.visit, retracted.map(Into::into));
                 }
             }
         }
@@ -85,19 +83,6 @@ impl<'a> Sorting<'a> {
                 self.periods[stay].as_ref()?.place(filing, observed.time),
             ))
         })
-    }
-
-    /// Adds to `retracted` each stay that has a withdrawn Observation, with those that have an id. A
-    /// stay keeps them even if a later export moves its end, since a site may demand them.
-    pub fn note_retractions(&self, retracted: &mut HashMap<usize, BTreeSet<Retracted>>) {
-        for (index, observed) in self.server.observations.iter().enumerate() {
-            let retraction = self.server.retracted.get(&index);
-            if retraction.is_some() || observed.version.is_withdrawn {
-                for stay in observed.stay().into_iter().chain(self.stays_of(observed)) {
-                    retracted.entry(stay).or_default().extend(retraction);
-                }
-            }
-        }
     }
 
     /// The stays that the Observation is a part of.

@@ -125,11 +125,12 @@ impl StayPeriod {
 
     /// A stay without an end is taken to be over when another Encounter of the patient begins. If its
     /// own observations show that it outlasted that `visit`, it only lacks the time of the visit.
-    pub fn yield_to(&mut self, visit: Visit) {
+    /// Nor does it lack anything from after the visit was `retracted`.
+    pub fn yield_to(&mut self, visit: Visit, retracted: Option<Moment>) {
         if self.end.is_none() && self.start.is_some_and(|start| start.precedes(visit.start)) {
             let is_outlasted =
                 |end: &Moment| self.last_observed.is_some_and(|last| end.precedes(last));
-            let end = visit.end.filter(is_outlasted);
+            let end = visit.end.filter(is_outlasted).or(retracted);
             let mut absence = Visit { end, ..visit };
             if self.absences.len() == ABSENCES_MAX {
                 let starts = self.absences.drain(..).map(|earlier| earlier.start);

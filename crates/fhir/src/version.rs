@@ -82,33 +82,7 @@ impl Age {
     }
 }
 
-/// What the exports take back of a stay.
-#[derive(Clone, Copy)]
-pub(crate) enum Retraction {
-    OfEncounter,
-    OfObservation,
-}
-
-impl Retraction {
-    /// Has a stay's `versions` show the retraction, even if the exports lack what it takes back.
-    ///
-    /// A stay without values then withdraws one hour, so the site notes it as removed, and takes
-    /// values for it only from a stay that has an empty version of that hour. For an Observation it
-    /// is the hour before admission, which every later series with a retraction sends empty.
-    pub fn mark(self, versions: &mut Vec<Row>) {
-        let mut marker = match self {
-            Self::OfEncounter if !versions.is_empty() => return,
-            Self::OfEncounter => Row::empty(1),
-            Self::OfObservation => Row::empty(0),
-        };
-        if versions.is_empty() {
-            marker.values[0] = Row::WITHDRAWN;
-        }
-        versions.insert(0, marker);
-    }
-}
-
-/// An Observation that some export withdraws.
+/// An Observation or Encounter that some export withdraws.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Retracted {
     /// A hash of its id. Sites store it, so it must be the same in every release.

@@ -276,6 +276,8 @@ class Client:
         self._timeout = timeout
         self._session = requests.Session()
         self._session.headers["Authorization"] = f"Bearer {token}"
+        # Without an `auth`, a `.netrc` file's password would take the token's place.
+        self._session.auth = lambda request: request
 
     @classmethod
     def from_cluster(cls, folder: str | Path, site: str = "site-1") -> Client:
@@ -373,6 +375,7 @@ class Client:
         An identifier that was linked since then waits in a draft. Without `reviewed`, every link is followed.
         """
         patients = listed_ids(patient_ids, "patient_ids")
+        _require_state(wait)
         review = {} if reviewed is None else {"reviewed": listed_ids(reviewed, "reviewed")}
         # A preview checks ids and references as a request does. The first part is checked by being sent.
         for start in range(_MAX_IDS, len(patients), _MAX_IDS):
@@ -443,6 +446,7 @@ class Client:
 
         The patients' other stays remain. If the hospital does not have one of the stays, none is erased.
         """
+        _require_state(wait)
         request = {"stays": _stay_names(stays), "reference": reference}
         reply = self._call("POST", "/v1/erasures/stays", json=request).json()
         return self.wait([receipt["id"] for receipt in reply["erasures"]], state=wait, timeout=timeout)
@@ -794,6 +798,11 @@ def _erasure(found: Any) -> Erasure:
         None if rule_ms is None else timedelta(milliseconds=rule_ms),
         found.get("is_stay", False),
     )
+
+
+def _require_state(state: str) -> None:
+    if state not in _STATES:
+        raise ValueError(f"wait must be one of {', '.join(_STATES)}; nothing was requested")
 
 
 def _has_reached(erasure: Erasure, state: State) -> bool:

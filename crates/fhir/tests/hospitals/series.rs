@@ -57,6 +57,17 @@ fn a_series_that_lacks_an_increment_is_partial() {
 }
 
 #[test]
+fn a_later_increment_can_fill_a_hole() {
+    let (whole, late, early) = (stay(), since(10.0), since(9.0));
+    let series = [
+        ("", 9.0, &whole[..]),
+        (&late, 11.0, &whole[..1]),
+        (&early, 12.0, &whole[..1]),
+    ];
+    assert!(read(&series).gaps.is_empty());
+}
+
+#[test]
 fn an_export_ends_where_its_request_does() {
     for name in ["_until", "_till"] {
         let first = format!("{name}={}", at(5.0));
@@ -96,7 +107,7 @@ fn an_export_of_other_results_neither_hides_a_hole_nor_dates_the_series() {
     for other in [("", 10.9, &whole[..2]), (laboratory, 10.9, &whole[..])] {
         let export = read(&[full, other, (&since, 11.0, &late)]);
         assert_gap(&export, "an increment is missing");
-        assert_eq!(read(&[full, other]).as_of, read(&[full]).as_of);
+        assert_eq!(read(&[full, other]).times, read(&[full]).times);
     }
     let filtered = |hours| (laboratory, hours, &whole[..]);
     let export = read(&[filtered(9.0), filtered(10.0), (&since, 11.0, &late)]);

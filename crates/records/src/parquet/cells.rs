@@ -1,5 +1,9 @@
 //! Turns a run of one Parquet column, of any physical type, into text, numbers or days.
 
+use std::fmt::Display;
+
+use num_bigint::BigInt;
+use num_traits::{CheckedMul, Num, ToPrimitive, checked_pow};
 use parquet::basic::{ConvertedType, LogicalType, TimeUnit, Type};
 use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
 use parquet::data_type::{ByteArray, DataType};
@@ -82,11 +86,11 @@ pub(super) fn read(
     count: usize,
 ) -> Result<Vec<Cell>> {
     let integer = |signed: i64, unsigned: u64| match meaning {
-        Meaning::Number if is_id => digits(signed.into()),
-        Meaning::Unsigned if is_id => digits(unsigned.into()),
+        Meaning::Number if is_id => digits(signed),
+        Meaning::Unsigned if is_id => digits(unsigned),
         Meaning::Number => Cell::Number(signed as f64),
         Meaning::Unsigned => Cell::Number(unsigned as f64),
-        Meaning::Decimal { scale } => decimal(signed.into(), scale, is_id),
+        Meaning::Decimal { scale } => decimal(i128::from(signed), scale, is_id),
         Meaning::Time { units_a_day } => Cell::Day(signed.div_euclid(units_a_day)),
         _ => Cell::Other,
     };
@@ -98,6 +102,9 @@ pub(super) fn read(
                 (sum << 8) | i128::from(byte)
             });
             decimal(unscaled, scale, is_id)
+        }
+        (Meaning::Decimal { scale }, wide @ [_, ..]) => {
+            decimal(BigInt::from_signed_bytes_be(wide), scale, is_id)
         }
         _ => Cell::Other,
     };
@@ -120,19 +127,25 @@ pub(super) fn read(
     }
 }
 
-fn digits(id: i128) -> Cell {
+fn digits(id: impl Display) -> Cell {
     Cell::Text(id.to_string().into_bytes().into())
 }
 
 /// Databases keep whole numbers as decimals too, and unlike a float those have lost no digit.
-fn decimal(unscaled: i128, scale: i32, is_id: bool) -> Cell {
+fn decimal<N>(unscaled: N, scale: i32, is_id: bool) -> Cell
+where
+    N: Num + CheckedMul + ToPrimitive + From<u8> + Clone + Display,
+{
     if is_id
-        && let Some(divisor) = 10_i128.checked_pow(scale as u32)
-        && unscaled % divisor == 0
+        && let Ok(places) = u8::try_from(scale)
+        && let Some(divisor) = checked_pow(N::from(10), places.into())
+        && (unscaled.clone() % divisor.clone()).is_zero()
     {
         return digits(unscaled / divisor);
     }
-    Cell::Number(unscaled as f64 / 10_f64.powi(scale))
+    unscaled
+        .to_f64()
+        .map_or(Cell::Other, |it| Cell::Number(it / 10_f64.powi(scale)))
 }
 
 fn read_as<T: DataType>(

@@ -94,7 +94,7 @@ async fn a_fhir_mapping_can_fill_a_declared_column() -> Result<()> {
         json!({"resourceType": "Encounter", "id": "e", "period": {"start": time}}),
         json!({
             "resourceType": "Observation", "effectiveDateTime": time,
-            "encounter": {"reference": "Encounter/e"},
+            "subject": {"reference": "Patient/p"}, "encounter": {"reference": "Encounter/e"},
             "code": {"coding": [{"system": "http://loinc.org", "code": "9269-2"}]},
             "valueQuantity": {"value": 7, "unit": "{score}"},
         }),

@@ -45,7 +45,8 @@ fn import(cluster: &Cluster, arguments: &str, patients: &[Value]) -> Ran {
     ids.dedup();
     for id in ids {
         let time = "2026-03-01T08:00:00Z";
-        let encounter = json!({"resourceType": "Encounter", "id": id, "period": {"start": time}});
+        let subject = json!({"reference": format!("Patient/{id}")});
+        let encounter = json!({"resourceType": "Encounter", "id": id, "subject": subject, "period": {"start": time}});
         let observation = json!({
             "resourceType": "Observation", "effectiveDateTime": time,
             "encounter": {"reference": format!("Encounter/{id}")},

@@ -1,5 +1,6 @@
 //! Finds the files of each FHIR export, and passes over none in silence.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -39,14 +40,29 @@ pub fn list_exports(paths: &[PathBuf], labels: &Path) -> Result<Vec<Vec<PathBuf>
         let mut files = Vec::new();
         walk(path, &labels, &mut files)?;
         ensure!(
-            files.iter().any(|file| has_resources(file)),
+            !files.is_empty(),
             "found no .ndjson file in {}",
             path.display()
         );
         files.sort();
         Ok(files)
     };
-    paths.iter().map(list).collect()
+    match whole_folder(paths) {
+        Some(folder) => Ok(vec![list(&folder)?]),
+        None => paths.iter().map(list).collect(),
+    }
+}
+
+/// The folder with a manifest of which `paths` are all the files of resources, as after `export/*.ndjson`.
+fn whole_folder(paths: &[PathBuf]) -> Option<PathBuf> {
+    let named = BTreeSet::from_iter(paths.iter().flat_map(std::path::absolute));
+    let folder = named.first()?.parent()?;
+    let files = Vec::from_iter(fs::read_dir(folder).ok()?.flatten().map(|it| it.path()));
+    let resources = files
+        .iter()
+        .filter(|file| has_resources(file) && !is_hidden(file));
+    let has_one_manifest = files.iter().filter(|file| is_manifest(file)).count() == 1;
+    (has_one_manifest && named == resources.cloned().collect()).then(|| folder.into())
 }
 
 fn walk(folder: &Path, labels: &Path, files: &mut Vec<PathBuf>) -> Result<()> {

@@ -5,13 +5,14 @@
 //! increment. It is sent each hour's versions instead, and refuses a stay that would change a value
 //! whose past they do not show.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use tamsin_client::shapes::{LoadReply, StaysOptions};
 use tamsin_client::{Client, retry};
-use tamsin_fhir::Export;
+use tamsin_fhir::{Export, StayTimes};
 use tamsin_records::Stay;
 
 use super::add;
@@ -30,6 +31,19 @@ pub struct Refused {
     under_another_patient: BTreeSet<usize>,
 }
 
+/// Stays of the same times, which are sent together.
+struct Request {
+    times: Option<StayTimes>,
+    stays: Vec<Stay>,
+    /// The stays' lines, by their first rows in the request.
+    lines: BTreeMap<u64, usize>,
+    rows: u64,
+}
+
+/// Sends each stay as of its own time.
+///
+/// A replacement removes what the stay lacks, so it counts only as of when the stay was last whole.
+/// If something in it is newer, the stay is then sent again under that time, to keep older exports out.
 pub async fn upload(
     site: &Client,
     export: Export,
@@ -38,8 +52,24 @@ pub async fn upload(
     let (mut total, mut values_removed, mut refused) =
         (LoadReply::default(), 0, Refused::default());
     let bar = progress::bar("stays loaded", Some(export.stays.len() as u64));
-    for (stays, lines) in requests(export) {
-        let reply = retry(PATIENCE, || site.load_whole_stays(&stays, options)).await?;
+    let send = async |stays: &[Stay], values_as_of, replace| {
+        let options = StaysOptions {
+            replace,
+            values_as_of,
+            ..options
+        };
+        retry(PATIENCE, || site.load_whole_stays(stays, options)).await
+    };
+    for Request {
+        times,
+        stays,
+        lines,
+        ..
+    } in requests(export)
+    {
+        let (newest, whole) = times.map(|it| (it.newest.into(), it.whole.into())).unzip();
+        let judged = if options.replace { whole } else { newest };
+        let reply = send(&stays, judged, options.replace).await?;
         total = add(total, reply.records);
         values_removed += reply.values_removed;
         for row in &reply.refused {
@@ -53,6 +83,11 @@ pub async fn upload(
             kind.insert(*lines.get(row).context("the site refused an unknown stay")?);
         }
         bar.inc(stays.len() as u64);
+        if judged != newest && reply.refused.len() < stays.len() {
+            let stored =
+                std::iter::zip(stays, lines.keys()).filter(|(_, row)| !reply.refused.contains(row));
+            send(&Vec::from_iter(stored.map(|(stay, _)| stay)), newest, false).await?;
+        }
     }
     bar.finish_and_clear();
     if values_removed > 0 {
@@ -61,25 +96,30 @@ pub async fn upload(
     Ok((total, refused))
 }
 
-/// Each request's stays, and their lines by their first rows in the request.
-fn requests(mut export: Export) -> Vec<(Vec<Stay>, BTreeMap<u64, usize>)> {
+/// The newest go first, so that a time which the site refuses is refused before anything is stored.
+fn requests(mut export: Export) -> Vec<Request> {
     for (stay, days) in std::iter::zip(&mut export.stays, &export.dates) {
         if stay.admitted.is_some() && stay.records_that_count() > 0 {
             stay.show_dates(days);
         }
     }
-    let (mut requests, mut rows) = (Vec::<(Vec<_>, BTreeMap<_, _>)>::new(), 0);
-    for (stay, line) in std::iter::zip(export.stays, export.label_lines) {
-        let (mut stays, mut lines) = requests
-            .pop_if(|_| rows <= REQUEST_ROWS)
-            .unwrap_or_default();
-        if stays.is_empty() {
-            rows = 0;
-        }
-        lines.insert(rows + 1, line);
-        rows += stay.rows.len() as u64;
-        stays.push(stay);
-        requests.push((stays, lines));
+    let stays = std::iter::zip(export.stays, export.label_lines);
+    let mut stays = Vec::from_iter(std::iter::zip(export.times, stays));
+    stays.sort_by_key(|(times, _)| Reverse(*times));
+    let mut requests = Vec::<Request>::new();
+    for (times, (stay, line)) in stays {
+        let mut request = requests
+            .pop_if(|last| last.rows <= REQUEST_ROWS && last.times == times)
+            .unwrap_or(Request {
+                times,
+                stays: Vec::new(),
+                lines: BTreeMap::new(),
+                rows: 0,
+            });
+        request.lines.insert(request.rows + 1, line);
+        request.rows += stay.rows.len() as u64;
+        request.stays.push(stay);
+        requests.push(request);
     }
     requests
 }

@@ -1,0 +1,160 @@
+//! What each export of a series has made of a stay.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::SystemTime;
+
+use jiff::Timestamp;
+use tamsin_records::{Day, Row};
+
+use crate::chart::Chart;
+use crate::labels::Labels;
+use crate::resources::Patient;
+use crate::series::Coverage;
+use crate::server::Server;
+use crate::sorting::Sorting;
+use crate::version::Retracted;
+
+/// The times that the manifests give a stay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct StayTimes {
+    /// Nothing in the stay is newer than this.
+    pub newest: SystemTime,
+    /// It lacks no result from up to this time. That is earlier than `newest` if the last export to
+    /// change it had only other resources, or only some of the results.
+    pub whole: SystemTime,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Past {
+    /// Each hour's versions, oldest first.
+    pub hours: BTreeMap<u32, Vec<Row>>,
+    /// The dates of admission, oldest first.
+    pub dates: Vec<Day>,
+    /// When the first hour now begins.
+    pub admitted: Option<Timestamp>,
+    /// If any export has withdrawn the Encounter or an Observation, those of them that have an id.
+    retracted: Option<BTreeSet<Retracted>>,
+    /// Whether any export has withdrawn the Encounter.
+    was_withdrawn: bool,
+    /// The numbers of the exports that have the newest versions of its Observations.
+    sources: BTreeSet<usize>,
+    /// The time of the last export that changed it.
+    changed: Option<Timestamp>,
+}
+
+impl Past {
+    pub fn times(&self, coverage: &Coverage) -> Option<StayTimes> {
+        let whole = coverage.whole_until(&self.sources)?;
+        let newest = self.changed.map_or(whole, |changed| changed.max(whole));
+        // A withdrawn stay has no results that could be outdated.
+        let is_gone = self.was_withdrawn && self.sources.is_empty();
+        let whole = if is_gone { newest } else { whole };
+        Some(StayTimes {
+            newest: newest.into(),
+            whole: whole.into(),
+        })
+    }
+
+    /// Each hour's versions, and the rows that show the retractions even if the exports lack what they
+    /// take back.
+    ///
+    /// A stay without values then withdraws the hour before admission, so the site notes it as removed,
+    /// and takes values for it only from a stay that has an empty version of that hour. Every later
+    /// series with a retraction sends one.
+    pub fn take_rows(&mut self) -> Vec<Row> {
+        let mut rows = Vec::from_iter(std::mem::take(&mut self.hours).into_values().flatten());
+        if let Some(retracted) = self.retracted.take() {
+            let mut marker = Row::empty(0);
+            if rows.is_empty() {
+                marker.values[0] = Row::WITHDRAWN;
+            }
+            rows.insert(0, marker);
+            rows.extend(retracted.into_iter().map(Retracted::row));
+        }
+        rows
+    }
+
+    /// Takes the hours as they now are. Returns whether any is new or different.
+    fn add_versions(&mut self, rows: Vec<Row>) -> bool {
+        let mut present = BTreeMap::new();
+        for row in rows {
+            self.hours.entry(row.hour).or_default();
+            present.insert(row.hour, row);
+        }
+        let mut is_changed = false;
+        for (hour, versions) in &mut self.hours {
+            let row = present.remove(hour).unwrap_or(Row::empty(*hour));
+            if versions.last() != Some(&row) {
+                versions.push(row);
+                is_changed = true;
+            }
+        }
+        is_changed
+    }
+}
+
+/// Exports for research move their dates into the future. Those stays load without a date.
+pub(crate) fn date_of_admission(server: &Server, stay: usize) -> Option<Day> {
+    let start = server.admissions.get(&stay)?.encounter.start()?;
+    Day::of_admission(start.day).ok()
+}
+
+/// Adds to `pasts` all that the export which was read last, and is of the time `as_of`, has changed.
+pub(crate) fn add_export<'a>(
+    server: &'a Server,
+    labels: &Labels,
+    sorting: &Sorting<'a>,
+    as_of: Option<Timestamp>,
+    pasts: &mut [Past],
+) {
+    let mut charts = Vec::from_iter(pasts.iter().map(|_| Chart::default()));
+    pasts.iter_mut().for_each(|past| past.sources.clear());
+    for (index, observed) in server.observations.iter().enumerate() {
+        for stay in sorting.stays_of(observed) {
+            charts[stay].extend(&observed.readings);
+            pasts[stay].sources.insert(observed.version.export);
+        }
+        // A stay keeps these even if a later export moves its end, since a site may demand them.
+        let retraction = server.retracted.get(&index);
+        if retraction.is_some() || observed.version.is_withdrawn {
+            for stay in observed
+                .stay()
+                .into_iter()
+                .chain(sorting.stays_of(observed))
+            {
+                pasts[stay]
+                    .retracted
+                    .get_or_insert_default()
+                    .extend(retraction);
+            }
+        }
+    }
+    for (index, (chart, past)) in charts.into_iter().zip(pasts).enumerate() {
+        let (stay, mut rows, mut is_changed) = (&labels.stays[index], Vec::new(), false);
+        past.admitted = None;
+        match &sorting.periods[index] {
+            Some(period) if period.start.is_some() => {
+                past.admitted = chart.admitted(period);
+                let (located, nobody) = (
+                    server.patients.get(stay.patient.expose()),
+                    Patient::default(),
+                );
+                let person = located.map_or(&nobody, |located| &located.patient);
+                rows = chart.into_rows(past.admitted, person);
+            }
+            None if !past.was_withdrawn => {
+                let id = format!("Encounter/{}", stay.encounter.as_str());
+                let retraction = Retracted::new(&id, !past.hours.is_empty());
+                past.retracted.get_or_insert_default().insert(retraction);
+                (past.was_withdrawn, is_changed) = (true, true);
+            }
+            _ => {}
+        }
+        is_changed |= past.add_versions(rows);
+        let date = date_of_admission(server, index).filter(|day| past.dates.last() != Some(day));
+        past.dates.extend(date);
+        if is_changed || date.is_some() {
+            past.changed = past.changed.max(as_of);
+        }
+    }
+}

@@ -1,0 +1,199 @@
+"""Each stay of a series of FHIR exports is whole, and is as new as the exports that it comes from."""
+
+import json
+import subprocess
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import pytest
+from federation import TAMSIN, Federation
+
+SERVER = "https://ehr.example/fhir"
+Resource = dict[str, Any]
+
+
+def at(hour: int) -> str:
+    return f"2026-03-01T{hour:02}:00:00Z"
+
+
+def pulse(who: str, hour: int, rate: int) -> Resource:
+    return {
+        "resourceType": "Observation",
+        "id": f"{who}-{hour}",
+        "status": "final",
+        "subject": {"reference": f"Patient/{who}"},
+        "encounter": {"reference": f"Encounter/e-{who}"},
+        "effectiveDateTime": f"2026-03-01T{hour:02}:30:00Z",
+        "code": {"coding": [{"system": "http://loinc.org", "code": "8867-4"}]},
+        "valueQuantity": {"value": rate, "unit": "/min"},
+    }
+
+
+def encounter(who: str, status: str = "in-progress") -> Resource:
+    subject, period = {"reference": f"Patient/{who}"}, {"start": at(0)}
+    return {
+        "resourceType": "Encounter",
+        "id": f"e-{who}",
+        "status": status,
+        "subject": subject,
+        "period": period,
+    }
+
+
+def stay(who: str) -> list[Resource]:
+    return [{"resourceType": "Patient", "id": who}, encounter(who), pulse(who, 0, 80)]
+
+
+def deletion(url: str) -> Resource:
+    return {
+        "resourceType": "Bundle",
+        "type": "transaction",
+        "entry": [{"request": {"method": "DELETE", "url": url}}],
+    }
+
+
+BOTH = [*stay("anna"), *stay("bob")]
+
+
+class Hospital:
+    """A site, and the exports of its server. The stays of Anna and Bob are labelled."""
+
+    def __init__(self, net: Federation, folder: Path) -> None:
+        self.net, self.folder = net, folder
+        self.labels = folder / "labels.csv"
+        self.labels.write_text("patient_id,encounter_id,sepsis_onset\nanna,e-anna,\nbob,e-bob,\n")
+
+    def export(self, hour: int, request: str, resources: list[Resource]) -> Path:
+        (folder := self.folder / f"export-{hour}").mkdir()
+        (folder / "all.ndjson").write_text("\n".join(map(json.dumps, resources)))
+        manifest = {"transactionTime": at(hour), "request": f"{SERVER}/{request}", "output": []}
+        (folder / "manifest.json").write_text(json.dumps(manifest))
+        return folder
+
+    def load(self, *words: Path | str) -> tuple[int, int]:
+        """The command's exit code, and the records that the site then has."""
+        flags = ["--fhir-labels", self.labels, "--fhir-id-system", SERVER]
+        command = [TAMSIN, "load", self.net.folder / "site-1", *words, *flags]
+        code = subprocess.run(command, check=False).returncode
+        return code, self.net.persist("site-1", "/v1/status")["records"]
+
+
+@pytest.fixture
+def hospital(federation: Callable[..., Federation], tmp_path: Path) -> Hospital:
+    return Hospital(federation(1).start(), tmp_path)
+
+
+def test_an_export_of_encounters_dates_its_retraction(hospital: Hospital) -> None:
+    full = hospital.export(1, "$export", BOTH)
+    later = hospital.export(
+        2, f"$export?_type=Encounter&_since={at(1)}", [encounter("anna", "entered-in-error")]
+    )
+    assert hospital.load(full) == (0, 2)
+    assert hospital.load(full, later) == (0, 1)
+    assert hospital.load(full, "--fhir-replace") == (1, 1)
+
+
+@pytest.mark.parametrize("flags", [[], ["--fhir-replace"]])
+def test_an_export_of_patients_dates_its_correction_but_not_the_results(
+    hospital: Hospital, flags: list[str]
+) -> None:
+    full = hospital.export(1, "$export", BOTH)
+    increment = hospital.export(2, f"$export?_since={at(1)}", [pulse("anna", 1, 90)])
+    people = hospital.export(3, "$export?_type=Patient", [BOTH[0] | {"gender": "female"}])
+    assert hospital.load(full, increment) == (0, 3)
+    assert hospital.load(full, people, "--fhir-replace") == (1, 3)
+    assert hospital.load(full, increment, people, *flags) == (0, 3)
+    assert hospital.load(full, increment, "--fhir-replace") == (1, 3)
+
+
+def test_a_full_export_with_a_wider_filter_is_newer_and_can_be_continued(hospital: Hospital) -> None:
+    narrow = "$export?_typeFilter=Observation%3Fcategory%3Dvital-signs"
+    old = hospital.export(1, narrow, BOTH)
+    new = hospital.export(2, f"{narrow},laboratory", [*BOTH, pulse("anna", 1, 90)])
+    increment = hospital.export(3, f"{narrow},laboratory&_since={at(2)}", [pulse("anna", 2, 95)])
+    assert hospital.load(old, new) == (0, 3)
+    assert hospital.load(old, "--fhir-replace") == (1, 3)
+    assert hospital.load(old, new, increment) == (0, 4)
+
+
+@pytest.mark.parametrize(
+    ("asked", "resources"),
+    [
+        (f"Group/medical/$export?_type=Patient&_since={at(1)}", [deletion("Patient/test")]),
+        ("Group/surgical/$export", stay("carl")),
+        (f"Group/surgical/$export?_since={at(1)}", stay("carl")),
+    ],
+)
+def test_an_export_of_something_else_neither_covers_nor_dates_a_stay(
+    hospital: Hospital, asked: str, resources: list[Resource]
+) -> None:
+    full = hospital.export(1, "Group/medical/$export", BOTH)
+    first = hospital.export(2, f"Group/medical/$export?_since={at(1)}", [pulse("anna", 1, 90)])
+    other = hospital.export(3, asked, resources)
+    second = hospital.export(4, f"Group/medical/$export?_since={at(2)}", [pulse("anna", 2, 95)])
+    assert hospital.load(full, other, second) == (1, 0)
+    assert hospital.load(full, first) == (0, 3)
+    assert hospital.load(full, other, "--fhir-replace") == (1, 3)
+    assert hospital.load(full, first, other, second) == (0, 4)
+
+
+def test_logs_show_a_missing_increment_and_an_older_export_as_manifests_do(hospital: Hospital) -> None:
+    def download(hour: int, parameters: dict[str, str], resources: list[Resource]) -> Path:
+        folder = hospital.export(hour, "$export", resources)
+        (folder / "manifest.json").unlink()
+        kickoff = {"exportUrl": f"{SERVER}/$export", "requestParameters": parameters}
+        events = [("kickoff", kickoff), ("status_complete", {"transactionTime": at(hour)})]
+        lines = [json.dumps({"eventId": name, "eventDetail": detail}) for name, detail in events]
+        (folder / "log.ndjson").write_text("\n".join(lines))
+        return folder
+
+    full = download(1, {}, BOTH)
+    first = download(2, {"_since": at(1)}, [pulse("anna", 1, 90)])
+    second = download(3, {"_since": at(2)}, [pulse("anna", 2, 95)])
+    assert hospital.load(full, second) == (1, 0)
+    assert hospital.load(first, full) == (0, 3)
+    assert hospital.load(full, "--fhir-replace") == (1, 3)
+
+
+@pytest.mark.parametrize("is_dated", [True, False])
+def test_a_cancelled_encounter_can_be_reinstated(hospital: Hospital, is_dated: bool) -> None:
+    before = hospital.export(1, "$export", BOTH)
+    full = hospital.export(2, "$export", [BOTH[0], encounter("anna", "cancelled"), *BOTH[2:]])
+    later = hospital.export(3, f"$export?_since={at(2)}", [encounter("anna"), pulse("anna", 1, 90)])
+    for folder in [] if is_dated else [before, full, later]:
+        (folder / "manifest.json").unlink()
+    assert hospital.load(full) == (0, 1)
+    assert hospital.load(before) == (1, 1)
+    assert hospital.load(full, later) == (0, 3)
+
+
+def test_a_stay_without_a_subject_needs_the_operators_word(hospital: Hospital) -> None:
+    unowned = [{name: it for name, it in resource.items() if name != "subject"} for resource in stay("anna")]
+    full = hospital.export(1, "$export", [*unowned, *stay("bob")])
+    assert hospital.load(full) == (1, 0)
+    assert hospital.load(full, "--fhir-partial") == (0, 2)
+
+
+def test_an_increment_without_changes_is_whole(hospital: Hospital) -> None:
+    full = hospital.export(1, "$export", BOTH)
+    empty = hospital.export(2, f"$export?_since={at(1)}", [])
+    (empty / "all.ndjson").unlink()
+    later = hospital.export(3, f"$export?_since={at(2)}", [pulse("anna", 2, 95)])
+    assert hospital.load(full, empty, later) == (0, 3)
+
+
+def test_a_manifest_counts_if_all_the_files_beside_it_are_named(hospital: Hospital) -> None:
+    full = hospital.export(1, "$export?_elements=id", BOTH)
+    assert hospital.load(*full.glob("*.ndjson")) == (1, 0)
+
+
+def test_a_retracted_visit_keeps_only_its_own_time_out_of_an_open_stay(hospital: Hospital) -> None:
+    visit = encounter("anna") | {"id": "by-mistake", "period": {"start": at(1)}}
+    during, after = (pulse("anna", hour, 90) for hour in [1, 3])
+    del during["encounter"], after["encounter"]
+    full = hospital.export(2, "$export", [*BOTH, visit, during])
+    first = hospital.export(3, f"$export?_since={at(2)}", [visit | {"status": "entered-in-error"}])
+    second = hospital.export(4, f"$export?_since={at(3)}", [after])
+    assert hospital.load(full, first) == (0, 2)
+    assert hospital.load(full, first, second) == (0, 3)
