@@ -61,6 +61,7 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [Which hours has a FHIR stay?](which-hours-has-a-fhir-stay.md) Those of intensive care, by one rule for cards and loads.
 - [Which codes and units are the model's?](which-codes-are-the-models.md) Those that are read, those that warn, and spellings.
 - [Is a FHIR export whole?](is-an-export-whole.md) Count what the files hold against the manifest.
+- [Which time does a series of exports have?](each-stay-has-its-own-time.md) None: each stay has its own.
 - [How does a site tell an old record from a correction?](old-record-or-correction.md) By the time as of which its source knew it.
 - [How does a trail know what it lacks?](how-does-a-trail-know-what-it-lacks.md) The ledger fills it in, and witnesses its length.
 - [HTTP lanes](http-lanes.md): quick predictions beside 64 MiB tables.
@@ -599,6 +600,21 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [An export of Patients alone passed for the full export](export_of_patients_alone_passes_for_the_full_export.md)
 - [A folder between two exports hid a missing increment](folder_between_exports_hides_a_missing_increment.md)
 - [A fresh export of Patients made old results the newest](export_of_patients_makes_old_results_the_newest.md)
+- [An export without a manifest can be loaded in part](export_without_a_manifest_is_loaded_in_part.md) (open)
+- [A deleted Observation stays if its full export is not named](deleted_observation_stays_without_its_full_export.md) (open)
+- [A `.netrc` file replaced the Python client's token](netrc_replaces_the_python_clients_token.md)
+- [The Python client erased before it refused an unknown `wait`](python_erases_before_it_refuses_its_wait.md)
+- [The console called an edited list the same as the draft](console_calls_an_edited_list_the_same_as_the_draft.md)
+- [A damaged Parquet page was stored despite its checksum](damaged_parquet_page_is_stored_despite_its_checksum.md)
+- [A stay without a subject was stored under whomever the labels named](stay_without_a_subject_is_stored_under_a_stranger.md)
+- [Naming an export's files hid its manifest](named_files_hide_their_manifest.md)
+- [An increment without changes stopped the series](empty_increment_stops_the_series.md)
+- [A retracted visit cut off an open stay for good](cancelled_visit_still_cuts_off_an_open_stay.md)
+- [A cancelled Encounter could not be reinstated](reinstated_encounter_is_refused_for_good.md)
+- [A series with logs and no manifests hid a missing increment](series_with_logs_alone_hides_a_missing_increment.md)
+- [Another unit's export, or a deleted Patient, hid a missing increment](deleted_patient_or_another_group_covers_and_dates_a_series.md)
+- [A full export with a wider filter was stored under an older time](full_export_with_a_wider_filter_has_no_time.md)
+- [An older export brought back a stay that an export of Encounters had retracted](retraction_in_an_export_of_encounters_has_no_time.md)
 - [An onset of 1970 made a healthy stay septic](placeholder_onset_labels_stay_septic.md)
 - [A copy of a PhysioNet file outlived its patient's erasure](psv_copy_outlives_its_patients_erasure.md)
 - [The Python client answered for each letter of an id](python_client_misreads_one_id_and_rows_of_a_frame.md)

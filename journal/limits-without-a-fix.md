@@ -106,7 +106,7 @@ So if a Patient that an earlier release loaded drops two identifiers, preview on
 A file of labels has no versions, so [an older one](suspects-clients.md#an-older-file-of-labels) and a corrected one are the same request. To refuse every changed label would refuse the daily case, in which a patient has become septic.
 Likewise, if a stay has no subject, or [one that names no Patient of the exports](fhir_stay_filed_under_stranger.md), right labels and wrong ones look alike.
 
-We were wrong that the first has no fix: [a site now knows labels that it has replaced](old-record-or-correction.md). For the second, read the command's count of subjects that it could not check.
+We were wrong that the first has no fix: [a site now knows labels that it has replaced](old-record-or-correction.md). The second [now needs the operator's word](stay_without_a_subject_is_stored_under_a_stranger.md).
 
 ## A case reference quotes a very short id
 

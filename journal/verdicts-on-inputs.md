@@ -6,9 +6,9 @@ A review of d5d8d780 listed these beside the bugs that had scripts. A verdict re
 |---|---|
 | An increment that is the first part of a stay is stored as the whole. | [Fixed](fhir_increment_is_stored_as_whole_stay.md), where a manifest quotes its request. |
 | The Python client loads the pieces before a refused one. | [Fixed](python_load_with_bad_cell_is_applied_in_part.md). |
-| A stay whose subjects name no Patient is stored under whomever the labels say. | Fixed: it needs `--fhir-partial`. **Open** for a stay that has no subject at all, whose labels are still believed. |
-| A FHIR deletion without its full export removes nothing. | **Open,** but no longer silent: the command exits with 4. To remove the value, frames would have to keep each Observation's id. |
-| An export with neither manifest nor log can lack a file unnoticed. | **Open.** It could be refused without `--fhir-partial`, but that stops every job that followed d5d8d780's guide with such exports. Not tried. |
+| A stay whose subjects name no Patient is stored under whomever the labels say. | Fixed: it needs `--fhir-partial`. So does [a stay that has no subject at all](stay_without_a_subject_is_stored_under_a_stranger.md). |
+| A FHIR deletion without its full export removes nothing. | **Open,** but no longer silent: the command exits with 4. [No site can know the right value.](deleted_observation_stays_without_its_full_export.md) |
+| An export with neither manifest nor log can lack a file unnoticed. | **Open.** [We built its refusal](export_without_a_manifest_is_loaded_in_part.md), which stopped most jobs that follow the guide of d5d8d780. |
 | An id in another case, or without its leading zeros, completes as `not_found`. | A stated limit. Ids are compared byte for byte, since such ids may be two people's. The outcome is true, the command warns of it, and a declared form refuses such ids. |
 | A registry's list with wrong new ids erases them. | A stated limit. A wrong id and a new opt-out look alike. The limit for a second person is the guard. |
 | A whole admission without locations counts ward days as intensive care. | A stated limit. It looks just like a unit's own Encounter, and the load counts such stays. |
@@ -31,4 +31,4 @@ None crashed. The one misreading without a stated cause was the date of birth ab
 A column that Tamsin does not know is refused on purpose, and so is a measurement with a separator of thousands, which a prediction leaves out with a warning.
 Our first run seemed to show more, because each load had changed what the next was compared with.
 
-Parquet files, files of settings and the route for registries' lists were not tried in this way.
+A later test tried 231 variants of settings and registries' lists, and 205 of Parquet files and frames. It found no misreading, apart from [a damaged page](damaged_parquet_page_is_stored_despite_its_checksum.md).

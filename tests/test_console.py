@@ -21,7 +21,7 @@ from browsing import (
     token_of,
 )
 from federation import Federation, eventually, tamsin
-from playwright.sync_api import Route, Page, expect
+from playwright.sync_api import Page, Route, expect
 
 
 def test_from_a_registry_file_to_a_certificate_by_keyboard(page, net, tmp_path):

@@ -39,7 +39,6 @@ export function listFields() {
   };
   remove.onclick = () => {
     removeFile();
-    file.dispatchEvent(new Event("input", { bubbles: true }));
     faults.replaceChildren();
     file.dispatchEvent(new Event("input", { bubbles: true }));
     file.focus();
