@@ -6,14 +6,13 @@
 
 **The cause.** Only hashes are kept, and a site tries a fixed list of spellings of the ids that a request names.
 
-**What was weighed.** None of these was built.
+**What is fixed.** [The rewritten number of a linked id is found](records_under_a_rewritten_number_outlive_erasure.md), and the next load or index mends an erasure or link from before the upgrade.
+And a certificate is no longer sure where the search can miss. A frame of the first format is *unexplained* until a load names its patient. Each site tells the leader whether it has any, and the ledger then names it as unsure in every completion.
+If only numbers can be wrong, that takes a link whose ids were never searched, since the rewritings of a named number are all tried.
 
-| way | what stands against it |
-|---|---|
-| Try more paddings | The mixtures have no end, and each costs every request a lookup. |
-| Link a number's rewritings whenever the number is linked | d5d8d780 told operators to erase `412345.0` as written, which would then erase the real patient everywhere. It needs a link that leads one way only. |
-| Leave out of the model each patient whom no id explains | At the upgrade that is everybody, so the model is empty until each hospital has sent all its ids. It needs a step in which a hospital says that its list is whole, a record of that in the ledger, and a kind of unsure hospital that certificates can name. |
+**The cost.** An honest hospital with such frames is named too, until it has loaded its records again or turned the two settings off.
 
-The last is the only one that covers every spelling.
+**What is left.** The records stay in the model until the operator removes them. An oddly spelt patient has the same bytes as any other, so leaving the unexplained out would empty every upgraded hospital's model, and would still purge nothing. Trying more paddings has no end.
+A hospital is not named before its site has run this release. Nor is it for a frame that d5d8d780 has rewritten without a load, or for a number that lost digits in a ledger without earlier links.
 
-**The test.** [Its script](../tests/known_bugs/stays/records_under_an_untried_spelling_outlive_erasure.py) runs as an expected failure.
+**The tests.** The three about unsure hospitals in `tests/test_earlier_records.py`. [The script](../tests/known_bugs/stays/records_under_an_untried_spelling_outlive_erasure.py) shows what is left, as an expected failure.

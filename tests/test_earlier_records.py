@@ -163,6 +163,46 @@ def test_the_next_index_and_load_mend_a_link_and_an_erasure_from_before_the_upgr
     assert status(net)["records"] == 1
 
 
+def unsure_sites(net: Federation, patient: str) -> list[str]:
+    """Erases a patient, and returns the hospitals that both the status and the certificate name as unsure."""
+    net.settle()
+    (erasure,) = net.erase("site-1", [patient], "complete")
+    eventually(lambda: net.persist("site-1", f"/v1/erasures/{erasure}")["state"] == "complete")
+    named = net.persist("site-1", f"/v1/erasures/{erasure}").get("unsure_sites", [])
+    certificate = net.persist("site-1", f"/v1/erasures/{erasure}/certificate")
+    assert certificate["content"]["summary"].get("unsure_sites", []) == named
+    return named
+
+
+def test_a_hospital_is_unsure_until_the_patients_whom_no_id_explains_are_gone(upgrade: Upgrade) -> None:
+    net = upgrade("9c4fe45-untried-spellings")
+    send(net, rows("MRN-2", [1]))
+    net.kill("site-1")
+    assert status(net.start("site-1"))["patients_unexplained"] == 2
+    assert unsure_sites(net, "MRN-1") == ["site-1"]
+    lose_records(net, "data/records")
+    send(net, rows("MRN-2", [1]))
+    assert unsure_sites(net, "MRN-3") == ["site-1"]
+    net.persist("site-1", "/v1/records/write-off", json={"all": True})
+    assert unsure_sites(net, "MRN-4") == [] and status(net)["records"] == 1
+    assert unsure_sites(net, "MRN-1") == ["site-1"], "a completion never changes"
+
+
+def test_a_link_from_before_the_upgrade_leaves_a_hospital_unsure(upgrade: Upgrade) -> None:
+    net = upgrade("6881317d-linked-numbers")
+    assert unsure_sites(net, "900001") == ["site-1"]
+    send(net, rows("412345", [1]) + rows("412346", [1]) + rows("500001", [1]))
+    eventually(lambda: status(net)["records"] == 1)
+    assert unsure_sites(net, "500001") == []
+
+
+@pytest.mark.parametrize("name", ["6881317d-loss-made-good", "d5d8d780-dates"])
+def test_no_hospital_is_unsure_where_every_spelling_is_tried(upgrade: Upgrade, name: str) -> None:
+    net = upgrade(name)
+    net.persist("site-1", "/v1/links", json={"links": [["p1", "900001"]]})
+    assert unsure_sites(net, "900001") == []
+
+
 def test_a_stay_that_was_stored_under_two_patients_gets_a_draft(upgrade: Upgrade) -> None:
     net = upgrade("d5d8d780-duplicated-stay")
     net.erase("site-1", ["right"], "complete")

@@ -15,8 +15,8 @@ export function caveat(erasure) {
 
 export const supplement = ({ addenda = [], unsure_sites = [] }) => [
   addenda.map(addendum),
-  unsure_sites.length > 0 && callout("warn", `${unsure_sites.map(hospitalName).join(", ")} could not say whose records were lost`,
-    h("p", "A backup there may have this patient. If one is restored, the patient is erased from it, and an addendum appears here.")),
+  unsure_sites.length > 0 && callout("warn", `${unsure_sites.map(hospitalName).join(", ")} could not say whose some records are`,
+    h("p", "They were lost, or an earlier release may have stored them under a wrong spelling of their id. If this patient’s turn up, they are erased, and an addendum appears here.")),
 ];
 
 function addendum({ site, accepted_at, due_at, completed_at }) {

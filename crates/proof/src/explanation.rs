@@ -25,7 +25,7 @@ pub struct Explanation {
     pub identifiers_remain: bool,
     /// Whether a holder that turned up after the completion has yet to finish erasing.
     pub addenda_open: bool,
-    /// Hospitals that had lost records and could not say whose.
+    /// Hospitals that had lost records or held unexplained ones, and could not say whose.
     pub unsure_sites: Vec<String>,
     /// Whether the time of completion is the issuer's word, as in certificates of earlier releases.
     pub completion_on_trust: bool,
@@ -41,7 +41,8 @@ impl Explanation {
     /// Why a valid document still does not show that the work is done, if it does not.
     pub fn shortfall(&self) -> Option<String> {
         let unsure = format!(
-            "{} had lost records, and could not say whether this patient's were among them",
+            "{} had lost records or held unexplained ones, and could not say whether this patient's \
+             were among them",
             self.unsure_sites.join(", ")
         );
         let reasons = [

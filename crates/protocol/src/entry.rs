@@ -334,6 +334,8 @@ pub enum Event {
     /// Starts that are later than those which the ledger knows. Their processes join in this entry, or
     /// a site has given back their receipts.
     Starts(Vec<Start>),
+    /// `site` has [unexplained](crate::Unexplained) patients whom an erasure may miss, or has none any more.
+    Unexplained { site: SiteId, stands: bool },
 }
 
 /// The terms on which a federation starts.

@@ -49,6 +49,7 @@ mod stay_id;
 mod steps;
 pub mod systems;
 pub mod trail;
+mod unexplained;
 mod version;
 mod version_update;
 mod vocabulary;
@@ -105,6 +106,7 @@ pub use statement::{
 pub use status::{Asker, Completion, ErasureStatus, RosterStatus};
 pub use status_list::StatusList;
 pub use steps::{PersonMark, Steps};
+pub use unexplained::Unexplained;
 pub use version::{Presence, Provenance, Version};
 pub use version_update::{SlotUpdate, VersionUpdate};
 pub use vocabulary::Vocabulary;

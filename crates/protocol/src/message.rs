@@ -15,7 +15,7 @@ use crate::{
     Endorsement, ErasureOrder, Fetch, Incarnation, LinkChange, LinkRefusal, Linked, LogIndex,
     Millis, OmittedBuckets, Page, Piece, Provenance, Pseudonym, Query, Quota, Receipt, Reprieve,
     RosterSignature, RosterStatus, RosterSummary, Seal, SealedCopies, SignedConfiguration,
-    SignedHead, SiteId, StatusList, StaysDigest, VersionUpdate,
+    SignedHead, SiteId, StatusList, StaysDigest, Unexplained, VersionUpdate,
 };
 
 /// Matches a reply to its call.
@@ -77,6 +77,8 @@ pub enum ToHub {
     NothingRestored,
     /// Ahead of the hello, the erased stays that the site knows of, if any. It needs wire format 9.
     ExpectsStays(StaysDigest),
+    /// Right behind the hello, and whenever it changes. It needs wire format 9.
+    Unexplained(Unexplained),
 }
 
 impl ToHub {
@@ -104,7 +106,7 @@ impl ToHub {
             Self::Kept(_) | Self::Ended(_) | Self::RosterPartReceived | Self::NothingRestored => {
                 true
             }
-            Self::ExpectsStays(_) => true,
+            Self::Unexplained(_) | Self::ExpectsStays(_) => true,
             Self::Holds(_) | Self::Received(_) | Self::Fetch(_) | Self::Pieces(_) => true,
             Self::Ping | Self::Ask { .. } | Self::Renew { .. } | Self::Keys(_) | Self::Call(..) => {
                 true

@@ -13,7 +13,7 @@ use tamsin_node::{SiteConfig, lease_clock};
 use tamsin_protocol::site::{Disk, Output, Site, Trouble};
 use tamsin_protocol::{
     Budget, CallId, Digest, Holding, Layout, ModelSpec, Page, Pseudonym, SignedConfiguration,
-    SignedHead, ToHub, TrainingPlan, TrainingPlans, Turn,
+    SignedHead, ToHub, TrainingPlan, TrainingPlans, Turn, Unexplained,
 };
 use tamsin_unlearn::{Engine, Report};
 use tamsin_worker::Custody;
@@ -143,6 +143,7 @@ impl Driver {
 
     async fn run(mut self, mut inbox: mpsc::UnboundedReceiver<Input>) {
         let mut batch = Vec::new();
+        self.note_unexplained();
         loop {
             _ = timeout(TICK, inbox.recv_many(&mut batch, BATCH_INPUTS)).await;
             for input in batch.drain(..) {
@@ -151,6 +152,7 @@ impl Driver {
             }
             self.attest_retraining();
             self.rules.advance(lease_clock::now(), &self.disk);
+            self.note_unexplained();
             self.carry_out();
             self.signal_if_settled();
             self.log_new_trouble();
@@ -163,6 +165,23 @@ impl Driver {
                 self.stamping_recovery_log
                     .spawn(tamsin_ledger::keep_stamping(folder));
             }
+        }
+    }
+
+    fn note_unexplained(&mut self) {
+        let possible = match (self.config.padded_id_width, self.config.rewritten_ids) {
+            (0, false) => return self.rules.note_unexplained(Unexplained::Nobody),
+            (0, true) => Unexplained::RewrittenNumbers,
+            _ => Unexplained::PaddedIds,
+        };
+        let rules = &mut self.rules;
+        // Unexplained patients may be among the missing ones, whom a backup can bring back.
+        let is_whole =
+            rules.is_caught_up() && !rules.records_missing() && !rules.has_unknown_loss();
+        if self.disk.engine.patients_unexplained() > 0 {
+            rules.note_unexplained(possible);
+        } else if is_whole {
+            rules.note_unexplained(Unexplained::Nobody);
         }
     }
 

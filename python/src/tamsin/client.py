@@ -128,7 +128,7 @@ class Erasure:
     addenda: list[Addendum] = field(default_factory=list)
     """Holders that turned up after it was complete. They change neither its state nor its outcome."""
     unsure_sites: list[str] = field(default_factory=list)
-    """Hospitals that had lost records when it became complete, and could not say whose."""
+    """Hospitals that had lost or unexplained records when it became complete, and could not say whose."""
     serve_while_retraining: timedelta | None = timedelta(0)
     """For how long after the request a member that saw the patient may serve. None if a lost ledger took that along."""
     is_stay: bool = False

@@ -1,10 +1,10 @@
 """Release 9c4fe45 has stored one patient's records under an id between a tab and a space, and another's under `412345.0`. After the upgrade the first is
-erased by the bare id, and the second by a national number that is linked to `412345`. Both erasures complete, and the hospital keeps both patients' records
-and trains on them.
+erased by the bare id, and the second by a national number that is linked to `412345`. Both erasures complete, and name the hospital as unsure.
+It keeps the first patient's records, and trains on them.
 
 It breaks promises 8 and 9.
 The cause is that a site keeps only hashes, and tries a fixed list of spellings of each id that a request names (crates/site/src/padding.rs).
-It would be right to leave out of the model each stored patient whom no id of the hospital explains, and to name that hospital as unsure.
+It would be right to leave out of the model each stored patient whom no id of the hospital explains.
 
 With `control`, this release stores the records under the right ids."""
 

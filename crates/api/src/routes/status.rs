@@ -134,6 +134,7 @@ async fn status_of(app: &App) -> Result<Status> {
         model_version: status.version,
         patients: engine.patients,
         patients_set_aside: engine.patients_set_aside,
+        patients_unexplained: app.site.engine().patients_unexplained(),
         records: engine.records,
         records_missing: status.records_missing,
         implausible_records: app.implausible_records.borrow().clone(),

@@ -296,6 +296,7 @@ pub struct Erasure {
     pub outcome: Option<Outcome>,
     /// The hospitals that had lost records when it became complete, and could not say whose. A
     /// backup of theirs may have the patient. An erasure that has found nobody stays open, and names them too.
+    /// Also those that had `patients_unexplained`, if the erasure may have missed one of them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unsure_sites: Vec<String>,
     /// The holders that turned up after it was purged, oldest first. One that is not complete
@@ -591,6 +592,10 @@ pub struct Status {
     /// link's draft would erase them. The draft may be listed at other hospitals only.
     #[serde(default)]
     pub patients_set_aside: u64,
+    /// Patients whom a release before d5d8d780 stored, and whom no load has named since. Their ids may be
+    /// padded or rewritten, so erasures may name this hospital in `unsure_sites`.
+    #[serde(default)]
+    pub patients_unexplained: u64,
     /// Patients who have left the list of a registry that this site follows, and wait for a decision.
     #[serde(default)]
     pub registry_departures: u64,

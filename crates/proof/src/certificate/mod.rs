@@ -77,7 +77,7 @@ pub struct Summary {
     /// The holders that turned up after the completion, oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub addenda: Vec<AddendumSummary>,
-    /// The hospitals that had lost records at the time of the completion, and could not say whose.
+    /// The hospitals that had lost or unexplained records at the time of the completion, and could not say whose.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unsure_sites: Vec<String>,
     /// For how long after the request the hospitals had allowed members that saw the patient to go on

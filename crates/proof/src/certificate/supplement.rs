@@ -67,8 +67,9 @@ impl Certificate {
         let unsure = &self.summary.unsure_sites;
         let unsure = (!unsure.is_empty()).then(|| {
             format!(
-                "{} had lost records and could not say whose, so a backup there may have the \
-                 patient. If one is restored, they are erased from it under an addendum.",
+                "{} had lost records and could not say whose, or held some that an earlier release \
+                 may have stored under a wrong spelling of their id. If the patient's turn up there, \
+                 they are erased under an addendum.",
                 unsure.join(", ")
             )
         });

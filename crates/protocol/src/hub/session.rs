@@ -13,7 +13,7 @@ use super::stay_transfer::StayTransfer;
 use crate::sealing::KeyringTree;
 use crate::{
     Attestation, Call, CallId, Claim, Hello, Incarnation, LogIndex, Millis, Pseudonym, Query,
-    SignedHead, SiteId, State, StaysDigest, WireFormat, encoded_bytes,
+    SignedHead, SiteId, State, StaysDigest, Unexplained, WireFormat, encoded_bytes,
 };
 
 /// A site's calls are turned away once this many wait, or this many bytes of them.
@@ -72,6 +72,8 @@ pub(super) struct Session {
     pub(super) told_awaited_keepers: Option<(Vec<SiteId>, u32)>,
     /// As its hello said.
     pub(super) has_unnoted_records: bool,
+    /// As it has last said, if it has.
+    pub(super) unexplained: Option<Unexplained>,
 }
 
 impl Session {
@@ -103,6 +105,7 @@ impl Session {
             told_awaited: Vec::new(),
             told_reprieves_ended: 0,
             told_whole: false,
+            unexplained: None,
             told_awaited_keepers: None,
         }
     }

@@ -42,7 +42,8 @@ use crate::governance::{Governance, Membership};
 use crate::systems::Declarations;
 use crate::{
     Bookmark, CallId, Contribution, Digest, Hello, Holding, LogIndex, Millis, Pseudonym, Purge,
-    Quota, RosterStatus, SignedHead, SiteId, ToHub, ToSite, TrainingPlans, Welcome, WireFormat,
+    Quota, RosterStatus, SignedHead, SiteId, ToHub, ToSite, TrainingPlans, Unexplained, Welcome,
+    WireFormat,
 };
 
 /// How often a site asks for a lease, which is also how the hub knows that it lives.
@@ -69,6 +70,7 @@ pub struct Site {
     /// The runs of this site whose leases it gives up.
     ended_runs: Vec<u64>,
     leaving: Option<Leaving>,
+    unexplained: Option<Unexplained>,
 }
 
 impl Site {
@@ -120,6 +122,7 @@ impl Site {
             advanced_at: 0,
             ended_runs: Vec::new(),
             leaving: None,
+            unexplained: None,
         }
     }
 
@@ -166,6 +169,24 @@ impl Site {
             core.send(ToHub::Holds(held));
         }
         self.name_ended_runs();
+        self.tell_unexplained();
+    }
+
+    /// Has every leader told what may be wrong with the ids of this site's patients.
+    pub fn note_unexplained(&mut self, word: Unexplained) {
+        if self.unexplained.replace(word) != Some(word) {
+            self.tell_unexplained();
+        }
+    }
+
+    fn tell_unexplained(&mut self) {
+        if let Some(word) = self.unexplained
+            && !matches!(self.link, Link::Down)
+            && self.leaving.is_none()
+            && self.core.wire_format > WireFormat::PREVIOUS
+        {
+            self.core.send(ToHub::Unexplained(word));
+        }
     }
 
     /// The link to the leading hub has broken. The lease runs on, and client requests wait for the

@@ -396,11 +396,15 @@ impl State {
         }
     }
 
-    /// The hospitals that could not say whom they had lost when the erasure of `pseudonym` was first
+    /// The hospitals that could not say whom they had lost or held when the erasure of `pseudonym` was first
     /// complete. It became so in this ledger at `completed`.
     pub(super) fn unsure_sites(&self, pseudonym: Pseudonym, completed: LogIndex) -> Vec<SiteId> {
         let Some(CompletionTimes { completed_ms, .. }) = self.earlier_completion(pseudonym) else {
-            return self.unknown_losses.as_of(completed);
+            let doubts = [&self.unknown_losses, &self.unexplained.sites];
+            let sites = doubts
+                .into_iter()
+                .flat_map(|doubts| doubts.as_of(completed));
+            return Vec::from_iter(BTreeSet::from_iter(sites));
         };
         let through = if completed == 0 {
             LogIndex::MAX

@@ -48,6 +48,7 @@ mod starts;
 mod timeline;
 mod trail;
 mod unclaimed;
+mod unexplained;
 mod unsourced_links;
 mod unsure;
 mod versions;
@@ -79,7 +80,8 @@ use serde::{Deserialize, Serialize};
 use tamsin_tables::{List, Map, tables};
 use tamsin_transparency::{Branch, Hash, Head, Tree, root_of};
 use timeline::{Timeline, as_of};
-use unsure::UnknownLosses;
+use unexplained::UnexplainedPatients;
+use unsure::Doubts;
 use versions::Versions;
 use waiting_charts::SetAside;
 
@@ -173,7 +175,7 @@ pub struct State {
     /// The sites that have been [absent](Event::Absent) since a cold start.
     absent: BTreeSet<SiteId>,
     guards: Guards,
-    unknown_losses: UnknownLosses,
+    unknown_losses: Doubts,
     tree: Tree,
     times_ms: List<u64>,
     /// Each log index at which [`Header::rosters`] changed, and to what.
@@ -181,6 +183,7 @@ pub struct State {
     header: Option<Header>,
     /// The entry that published the newest version, and the way to its name among the facts.
     publication: Option<(Header, Branch)>,
+    unexplained: UnexplainedPatients,
 }
 
 tables!(
@@ -247,12 +250,13 @@ impl State {
             unheard_at: 0,
             absent: BTreeSet::new(),
             guards: Guards::default(),
-            unknown_losses: UnknownLosses::default(),
+            unknown_losses: Doubts::default(),
             tree: Tree::default(),
             times_ms: List::default(),
             rosters_roots: List::default(),
             header: None,
             publication: None,
+            unexplained: UnexplainedPatients::default(),
         };
         for &key in &genesis.sites {
             // A ledger that is new cannot be told from one that was lost whole.
@@ -291,6 +295,7 @@ impl State {
             self.read_ahead_for(event);
             self.apply_event(now, event);
             self.guards.note(log_index, event);
+            self.note_unexplained(log_index, event);
         }
         self.find_ambiguous_draft_ids(log_index, &entry.events, named_drafts);
         self.settle_set_aside(log_index);
@@ -342,7 +347,7 @@ impl State {
             Event::Lead { hub, .. } => self.note_leader(*hub),
             Event::Vocabulary(vocabulary) => self.take_up(*vocabulary),
             Event::LeaseSettled { changed_at } => self.settle_lease(*changed_at),
-            Event::Describe { .. } | Event::Resign { .. } => {}
+            Event::Describe { .. } | Event::Resign { .. } | Event::Unexplained { .. } => {}
             Event::Join(incarnation) => {
                 self.incarnations.insert(*incarnation);
             }

@@ -11,7 +11,7 @@ impl Event {
                 let all = remarks.iter().map(|each| each.remark.vocabulary());
                 all.max().unwrap_or(Vocabulary::FIRST)
             }
-            Self::Starts(_) => Vocabulary::SECOND,
+            Self::Starts(_) | Self::Unexplained { .. } => Vocabulary::SECOND,
             Self::Genesis(_)
             | Self::Lead { .. }
             | Self::Join(_)

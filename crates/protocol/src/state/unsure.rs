@@ -8,27 +8,27 @@ use serde::{Deserialize, Serialize};
 
 use crate::{LogIndex, SiteId};
 
-/// The sites that lost records together with the ledger, until their operators write those off.
+/// The sites that are unsure for one reason, such as records that were lost together with the ledger.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct UnknownLosses {
-    /// The log indexes at which each site's loss was noted and written off, in turn.
+pub(super) struct Doubts {
+    /// The log indexes at which each site's doubt began and ended, in turn.
     changes: OrdMap<SiteId, Vector<LogIndex>>,
 }
 
-impl UnknownLosses {
+impl Doubts {
     pub(super) fn note(&mut self, log_index: LogIndex, site: SiteId, stands: bool) {
         if stands != self.contains(&site) {
             self.changes.entry(site).or_default().push_back(log_index);
         }
     }
 
-    /// Whether the loss of `site` stands now.
+    /// Whether the doubt of `site` stands now.
     pub(super) fn contains(&self, site: &SiteId) -> bool {
         let changes = self.changes.get(site);
         changes.is_some_and(|changes| changes.len() % 2 == 1)
     }
 
-    /// The sites whose losses stood after the entry at `log_index`, in order.
+    /// The sites whose doubts stood after the entry at `log_index`, in order.
     pub(super) fn as_of(&self, log_index: LogIndex) -> Vec<SiteId> {
         let stood = |changes: &Vector<LogIndex>| {
             // No change compares as equal, so the search ends just after the last one that counts.

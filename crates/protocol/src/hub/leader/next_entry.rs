@@ -96,6 +96,7 @@ impl LeaderState {
                 }]);
             }
             has_queue = self.add_welcomes(state, now);
+            self.add_unexplained(&mut entry);
         }
         if trusted {
             // This goes ahead of any change of the membership, which the choice has not seen.
@@ -210,6 +211,16 @@ impl LeaderState {
             self.slots.call_for_offers(now);
         }
         has_queue
+    }
+
+    fn add_unexplained(&mut self, entry: &mut EntryBuilder) {
+        for (&site, session) in &self.sessions {
+            let word = session.unexplained;
+            if let Some(event) = word.and_then(|word| entry.state.event_for_unexplained(site, word))
+            {
+                entry.add(&mut self.quotas, site, event, Purpose::Upkeep);
+            }
+        }
     }
 
     /// Whether a member is there to save a newcomer's admission.

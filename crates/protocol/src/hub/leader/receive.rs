@@ -119,6 +119,10 @@ impl LeaderState {
                 }
                 true
             }
+            ToHub::Unexplained(word) => {
+                session.unexplained = Some(word);
+                true
+            }
             ToHub::RosterPartReceived => std::mem::take(&mut session.roster.is_part_under_way),
             ToHub::Ended(runs) => self.end_runs(now, site, runs),
             ToHub::Holds(mut fingerprints) => {

@@ -167,7 +167,7 @@ fn require_no_doubt(erasures: &[Erasure], names: &BTreeMap<String, String>) -> R
     }
     Err(Exit::NeedsAttention(format!(
         "records of these patients may remain at {}, which could not say whose records it had lost, \
-         or has an open addendum",
+         holds unexplained ones from an earlier release, or has an open addendum",
         hospitals(sites, names)
     ))
     .into())
@@ -255,7 +255,8 @@ fn line(erasure: &Erasure, names: &BTreeMap<String, String>, is_for_person: bool
     }
     if !erasure.unsure_sites.is_empty() && erasure.outcome == Some(Outcome::NotFound) {
         let unsure = hospitals(&erasure.unsure_sites, names);
-        line += &format!(", though {unsure} had lost records and could not say whose");
+        line +=
+            &format!(", though {unsure} had lost or unexplained records and could not say whose");
     }
     for addendum in &erasure.addenda {
         let (holder, state) = (hospitals([&addendum.site], names), addendum.state);
