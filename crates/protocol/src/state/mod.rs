@@ -80,8 +80,7 @@ use serde::{Deserialize, Serialize};
 use tamsin_tables::{List, Map, tables};
 use tamsin_transparency::{Branch, Hash, Head, Tree, root_of};
 use timeline::{Timeline, as_of};
-use unexplained::UnexplainedPatients;
-use unsure::Doubts;
+use unsure::{Doubts, UnexplainedPatients};
 use versions::Versions;
 use waiting_charts::SetAside;
 

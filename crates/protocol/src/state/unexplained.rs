@@ -1,17 +1,7 @@
 //! Which hospitals had [unexplained](crate::Unexplained) patients whom an erasure may have missed.
 
-use serde::{Deserialize, Serialize};
-
 use super::State;
-use super::unsure::Doubts;
 use crate::{Event, LogIndex, SiteId, Unexplained, Vocabulary};
-
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct UnexplainedPatients {
-    pub(super) sites: Doubts,
-    /// Whether an erasure may cover a number whose rewritings were never looked for on every roster.
-    has_unsearched_numbers: bool,
-}
 
 impl State {
     pub(super) fn note_unexplained(&mut self, log_index: LogIndex, event: &Event) {

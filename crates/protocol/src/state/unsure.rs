@@ -15,6 +15,14 @@ pub(super) struct Doubts {
     changes: OrdMap<SiteId, Vector<LogIndex>>,
 }
 
+/// What the ledger knows of [unexplained](crate::Unexplained) patients.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct UnexplainedPatients {
+    pub(super) sites: Doubts,
+    /// Whether an erasure may cover a number whose rewritings were never looked for on every roster.
+    pub(super) has_unsearched_numbers: bool,
+}
+
 impl Doubts {
     pub(super) fn note(&mut self, log_index: LogIndex, site: SiteId, stands: bool) {
         if stands != self.contains(&site) {
