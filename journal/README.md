@@ -600,6 +600,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [An export of Patients alone passed for the full export](export_of_patients_alone_passes_for_the_full_export.md)
 - [A folder between two exports hid a missing increment](folder_between_exports_hides_a_missing_increment.md)
 - [A fresh export of Patients made old results the newest](export_of_patients_makes_old_results_the_newest.md)
+- [A load with an unclaimed number was applied in part](load_with_an_unclaimed_number_is_applied_in_part.md)
 - [An export without a manifest can be loaded in part](export_without_a_manifest_is_loaded_in_part.md) (open)
 - [A deleted Observation stays if its full export is not named](deleted_observation_stays_without_its_full_export.md) (open)
 - [A `.netrc` file replaced the Python client's token](netrc_replaces_the_python_clients_token.md)

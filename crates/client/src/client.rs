@@ -193,6 +193,17 @@ impl Client {
         self.post_plausible(&path, format, body).await
     }
 
+    /// Fails as [`Self::load_as_of`] would for this piece of a table, but stores nothing.
+    pub async fn check_load(&self, format: Format, body: Bytes) -> Result<(), Error> {
+        let request = self.request(
+            Method::POST,
+            "/v1/records?check_only=true&accept_implausible=true",
+        );
+        self.send(request.header(CONTENT_TYPE, format.media_type()).body(body))
+            .await
+            .map(drop)
+    }
+
     /// Vouches for the records only if the site asks for that. An earlier release would refuse the parameter.
     async fn post_plausible<T: DeserializeOwned>(
         &self,

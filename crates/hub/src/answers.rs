@@ -160,6 +160,7 @@ impl Question {
             Query::FormerHolders(patients) => Ok(Some(Answer::FormerHolders(
                 state.former_holders(self.site, patients),
             ))),
+            Query::Unclaimed(ids) => Ok(Some(Answer::Unclaimed(state.unclaimed(ids)))),
             Query::LostSpellings => Ok(Some(Answer::LostSpellings(
                 state.members_with_lost_spellings(),
             ))),

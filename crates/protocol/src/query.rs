@@ -115,6 +115,8 @@ pub enum Query {
     FormerErasers,
     /// See [`State::former_holders`](crate::State::former_holders).
     FormerHolders(Vec<Pseudonym>),
+    /// See [`State::unclaimed`](crate::State::unclaimed).
+    Unclaimed(Vec<Pseudonym>),
 }
 
 impl Query {
@@ -125,7 +127,8 @@ impl Query {
             Self::ChartAuthors(_)
             | Self::DraftsFrom(_)
             | Self::FormerErasers
-            | Self::FormerHolders(_) => WireFormat::NEWEST,
+            | Self::FormerHolders(_)
+            | Self::Unclaimed(_) => WireFormat::NEWEST,
             _ => WireFormat::PREVIOUS,
         }
     }
@@ -213,4 +216,6 @@ pub enum Answer {
     FormerErasers(Vec<(SiteId, Option<Seal>)>),
     /// Every predecessor, with a seal and those patients.
     FormerHolders(Vec<(SiteId, Option<Seal>, Vec<Pseudonym>)>),
+    /// Those numbers.
+    Unclaimed(Vec<Pseudonym>),
 }

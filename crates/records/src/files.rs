@@ -133,14 +133,14 @@ pub fn read_file(path: &Path, schema: impl Into<Schema>) -> Result<Batch, Error>
 }
 
 /// Finds whatever a site would refuse in `files`, were they one request, and otherwise takes their
-/// census. `identify` gives the one spelling of a patient's id, or the rule that the id breaks.
+/// census. `identify` gives the one spelling of a record's patient, or the rule that the id breaks.
 ///
 /// It keeps a few bytes for each stay, and for each row only of those stays whose hours are out of
 /// order.
 pub fn check_files<'a>(
     files: &'a [PathBuf],
     columns: &Columns,
-    identify: impl Fn(&str) -> Result<String, String>,
+    mut identify: impl FnMut(Record) -> Result<String, String>,
     progress: impl Fn(u64),
 ) -> Result<Census, (&'a Path, Error)> {
     if let Some(copy) = first_copy(files) {
@@ -151,7 +151,7 @@ pub fn check_files<'a>(
     let (mut last_id, mut patient) = (String::new(), String::new());
     let mut stay_of = |row, record: Record| {
         if record.patient != last_id {
-            patient = identify(record.patient).map_err(|rule| Error::Patient { row, rule })?;
+            patient = identify(record).map_err(|rule| Error::Patient { row, rule })?;
             record.patient.clone_into(&mut last_id);
         }
         Ok::<_, Error>(hasher.hash_one((&patient, record.encounter)))

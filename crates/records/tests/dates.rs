@@ -78,7 +78,12 @@ fn two_files_may_not_give_one_stay_two_dates() {
         std::fs::write(&file, table(&[date])).unwrap();
         file
     });
-    let checked = check_files(&files, &Columns::default(), |id| Ok(id.into()), |_| ());
+    let checked = check_files(
+        &files,
+        &Columns::default(),
+        |it| Ok(it.patient.into()),
+        |_| (),
+    );
     let (file, error) = checked.err().unwrap();
     assert_eq!((file, error.column()), (&*files[1], Some("admission_date")));
 }

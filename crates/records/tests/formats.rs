@@ -286,9 +286,14 @@ fn files_are_checked_as_if_they_were_one_request() {
             std::fs::write(folder.path().join(name), format!("{HEADER}{lines}")).unwrap();
         }
         let files = Listing::of(folder.path()).unwrap().files;
-        check_files(&files, &Columns::default(), |id| Ok(id.into()), |_| ())
-            .map(|census| census.rows)
-            .map_err(|(file, error)| (file.ends_with("b.csv"), error.row()))
+        check_files(
+            &files,
+            &Columns::default(),
+            |it| Ok(it.patient.into()),
+            |_| (),
+        )
+        .map(|census| census.rows)
+        .map_err(|(file, error)| (file.ends_with("b.csv"), error.row()))
     };
     assert_eq!(check("q,e,1,70,0\np,e,1,80,0\n"), Ok(4));
     assert_eq!(check("q,e,1,70,0\np,e,1,79,0\n"), Err((true, Some(2))));

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tamsin_protocol::Pseudonym;
 use tamsin_protocol::hub::CALL_PATIENTS_MAX;
 use tamsin_protocol::site::{ClientRequest, Outcome};
+use tamsin_protocol::{Answer, Pseudonym, Query};
 use tamsin_records::{Batch, PatientId, Row, Stay};
 use tamsin_unlearn::{AsOf, Engine, LoadMode, Patient, Scrub, StayRefusal, StoredLoad};
 
@@ -85,6 +85,21 @@ impl LoadCounts {
 }
 
 impl Site {
+    /// Refuses these patients if the hubs would refuse a load for one of their ids, and changes nothing.
+    pub async fn check_load(&self, patients: &[Pseudonym]) -> Result<(), Error> {
+        let new = patients.iter().filter(|&&id| self.engine.records(id) == 0);
+        for some in Vec::from_iter(new.copied()).chunks(CALL_PATIENTS_MAX) {
+            match self.ask(Query::Unclaimed(some.to_vec())).await {
+                Ok(Answer::Unclaimed(numbers)) if numbers.is_empty() => {}
+                Ok(Answer::Unclaimed(numbers)) => return Err(Error::Unclaimed(numbers)),
+                // A hub of the previous release refuses no number.
+                Err(Error::NotFound) => {}
+                other => return Err(other?.into()),
+            }
+        }
+        Ok(())
+    }
+
     /// Stores records, and returns once they and the ledger's note of them are durable.
     /// `pseudonyms` has one for each stay, from [`Site::identify`].
     pub async fn load(

@@ -64,6 +64,9 @@ pub async fn load(
         read(&app, &caller, request, schema, options.accept_implausible).await?;
     let as_of = times(options.as_of, options.as_of)?;
     if check.check_only {
+        let patient_rows = Vec::from_iter(std::iter::zip(pseudonyms.clone(), batch.first_rows()));
+        let checked = app.site.check_load(&pseudonyms).await;
+        checked.map_err(|error| with_row(error, &patient_rows))?;
         return Ok(NoContent.into_response());
     }
     let loaded = store(&app, &caller, batch, pseudonyms, LoadMode::Rows, as_of).await?;

@@ -379,9 +379,11 @@ impl Call {
             | Self::RestoreRoster { pseudonyms, .. }
             | Self::Query(Query::Erasures { pseudonyms, .. } | Query::Preview(pseudonyms))
             | Self::CheckLoad(pseudonyms)
-            | Self::Query(Query::Holders(pseudonyms) | Query::FormerHolders(pseudonyms)) => {
-                pseudonyms.len()
-            }
+            | Self::Query(
+                Query::Holders(pseudonyms)
+                | Query::FormerHolders(pseudonyms)
+                | Query::Unclaimed(pseudonyms),
+            ) => pseudonyms.len(),
             Self::Query(Query::Withdrawn(pairs)) => 2 * pairs.len(),
             Self::Link(change) => change.links(),
             Self::Confirm(seals) | Self::RestoreSeals(seals) => seals.len(),

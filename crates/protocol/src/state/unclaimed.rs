@@ -10,6 +10,17 @@ use crate::Relation::{Former, Number};
 use crate::{CARRIERS_MAX, Pseudonym};
 
 impl State {
+    /// Those of `ids` under which a load is refused, since they may be erased for somebody else.
+    pub fn unclaimed(&self, ids: &[Pseudonym]) -> Vec<Pseudonym> {
+        let (graph, is_erased) = (self.links.graph(), |id| self.erasures.get(id).is_some());
+        let is_unclaimed = |&id: &Pseudonym| {
+            is_erased(id)
+                && !self.was_asked_for(&graph, id)
+                && self.was_only_copied(&graph, id, is_erased)
+        };
+        ids.iter().copied().filter(is_unclaimed).collect()
+    }
+
     /// Whether `number`, which nobody has asked for, is erased only because a clerk has copied it onto a
     /// chart of the erased person.
     pub(crate) fn was_only_copied(

@@ -444,7 +444,9 @@ fn answering_bytes(entry: &EntryBuilder, site: SiteId, call: &Call) -> usize {
         // They are compressed.
         Call::RestoreCopies(copies) => 4 * SealedCopies::bytes_of(copies),
         Call::CheckLoad(named) => bytes(links(named)),
-        Call::Query(Query::Holders(named) | Query::FormerHolders(named)) => bytes(named.len()),
+        Call::Query(
+            Query::Holders(named) | Query::FormerHolders(named) | Query::Unclaimed(named),
+        ) => bytes(named.len()),
         Call::Query(Query::Withdrawn(pairs)) => bytes(pairs.len()),
         Call::Query(Query::Preview(named)) => bytes(named.len() + links(named)),
         Call::Link(change) => bytes(call.pseudonyms() + links(&change.pseudonyms())),

@@ -69,6 +69,7 @@ fn tells_of_steps(reply: &Reply) -> bool {
         | Answer::ChartAuthors(_)
         | Answer::FormerErasers(_)
         | Answer::FormerHolders(_)
+        | Answer::Unclaimed(_)
         | Answer::LostSpellings(_) => false,
         // A lookup follows, and gives what the client is told.
         Answer::Within(_) => false,

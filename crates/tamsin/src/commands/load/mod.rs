@@ -6,6 +6,7 @@ mod exports;
 mod fhir;
 mod ids;
 mod overview;
+mod patients;
 mod remarks;
 mod stays;
 
@@ -25,6 +26,7 @@ use tamsin_records::{Columns, CsvWriter, Format, Labels, Listing, Record, check_
 use tokio::runtime::Runtime;
 
 use self::ids::{IdRules, fix_forms};
+use self::patients::Patients;
 use self::remarks::Remarks;
 use crate::exit::Exit;
 use crate::progress;
@@ -129,12 +131,16 @@ pub fn run(args: Args) -> Result<()> {
                 true => &known.bare,
                 false => names[place],
             };
-            let identify = |id: &str| rules.identify(id, bare);
+            let mut patients = Patients::default();
+            let identify = |record: Record| {
+                patients.note(record);
+                rules.identify(record.patient, bare)
+            };
             check_files(files, columns, identify, |rows| bar.inc(rows))
-                .map(|census| (names[place], census))
+                .map(|census| ((names[place], census), patients))
                 .map_err(|(file, error)| anyhow!("{}: {error}", file.display()))
         };
-        let parts: Result<Vec<_>> = shares.par_iter().enumerate().map(check).collect();
+        let parts: Result<(Vec<_>, Vec<_>)> = shares.par_iter().enumerate().map(check).collect();
         bar.finish_and_clear();
         anyhow::Ok((
             parts.context("nothing was loaded")?,
@@ -142,7 +148,7 @@ pub fn run(args: Args) -> Result<()> {
             rules.into_named(),
         ))
     };
-    let (parts, used, named) = check_all(&known)?;
+    let ((parts, patients), used, named) = check_all(&known)?;
     args.overview
         .examine(&parts, columns)
         .context("nothing was loaded")?;
@@ -170,6 +176,12 @@ pub fn run(args: Args) -> Result<()> {
             check_all(&known)?;
         }
     }
+    let check = |(site, patients): (_, Patients)| runtime.block_on(patients.check(site, columns));
+    sites
+        .par_iter()
+        .zip(patients)
+        .try_for_each(check)
+        .context("nothing was loaded")?;
     let rows = parts.iter().map(|(_, census)| census.rows).sum();
     let bar = progress::bar("records loaded", Some(rows));
     let upload = |(site, files): (&Client, &Vec<PathBuf>)| {
