@@ -789,7 +789,14 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [The trail's requests were still dropped after a snapshot or a late merge](trails_requests_are_still_dropped_after_a_snapshot_or_late_merge.md)
 - [A start under the earlier release became a false loss](earlier_sites_start_becomes_a_false_loss.md)
 - [A site of the earlier release refused the new `tamsin load`](new_load_command_is_refused_by_earlier_site.md)
-- [After a lost ledger, a stopped removed hospital keeps every erasure open](stopped_removed_hospital_keeps_every_erasure_open.md)
+- [After a lost ledger, a stopped removed hospital kept every erasure open](stopped_removed_hospital_keeps_every_erasure_open.md)
+- [A new leader without keepers withheld old certificates](new_leader_without_keepers_withholds_old_certificates.md)
+- [A resumed site does not miss its records](resumed_site_does_not_miss_its_records.md)
+- [Times that nobody was told can replace reported ones](unreported_times_replace_reported_ones.md)
+- [A restored site without keepers acts on no request](restored_site_without_keepers_acts_on_no_request.md)
+- [A hub without a quorum took over three seconds to stop](hub_without_a_quorum_takes_over_three_seconds_to_stop.md)
+- [A starting hub could answer from an unchecked file](starting_hub_answers_from_an_unchecked_file.md)
+- [A dead site counted as heard after a hub's pause](dead_site_counts_as_heard_after_a_pause.md)
 - [A newcomer's first load preceded its copies](newcomers_first_load_precedes_its_copies.md)
 - [A new leader counted complete erasures as open](new_leader_counts_complete_erasures_as_open.md)
 - [An unsaved erasure cleared an old certificate](unsaved_erasure_clears_an_old_certificate.md)

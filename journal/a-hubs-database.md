@@ -20,7 +20,7 @@ An earlier trial on a busy machine gave the times. The rest is from reading the 
 The price is that we use parts of `lsm-tree` that its documentation hides, so its version is pinned. A B-tree would also find one patient's holders in one page, where we look into every level.
 
 `lsm-tree` checks each block that it reads. But it records checksums of its list of files and of each whole file without comparing them at a start, so `checksums.rs` does that.
-A start spends at most two seconds on it, newest files first, and another thread checks the rest. Until it has, a sound but foreign file among the older ones of a database of many gigabytes would go unseen.
+A start first spent at most two seconds on it, and left the rest to another thread. It [now checks them all](starting_hub_answers_from_an_unchecked_file.md).
 
 ## How do the rules stay free of I/O?
 

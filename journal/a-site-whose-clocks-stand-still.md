@@ -13,4 +13,4 @@ A leap forward of two seconds or more, of either clock, counts as time for which
 
 **What is left.** If the hardware clock is stopped too, or there is none, the hole stays open until the wall clock is corrected or the site reaches a hub. Only the last option closes that, and we have not built it.
 
-**The test.** `each_leap_forward_counts_once_and_none_backward_gives_time_back` checks the arithmetic. No real machine was paused, since we have neither a hypervisor nor a hardware clock here.
+**The test.** `each_leap_forward_counts_once_and_none_backward_gives_time_back` checks the arithmetic, and `open_bugs` in `crates/protocol` has an expected failure for [what is left](limits-without-a-fix.md#a-site-is-paused-and-all-its-clocks-stand-still). No real machine was paused, since we have neither a hypervisor nor a hardware clock here.

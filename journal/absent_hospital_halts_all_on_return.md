@@ -10,9 +10,10 @@
 That holds only if witnesses at most of the keepers and members ended the survey. After an operator's `--nothing-restored`, or a reboot of the keepers, the halt is what catches a mistake, and it stays.
 
 **What else was tried.** Raising the epoch without a halt would need new rules at every site, since endorsements, eras and the order of links all tell histories apart by their epochs.
-We first built a version that wrote the survey's finding in the ledger, so that every later leader knew it. Seed 121 of the simulator's resumed hubs then had a hub act on a ledger that had gone back again, although a healthy site could have shown that. We took that version out without tracing the seed, so only the leader that made the survey relies on it. [The judge later proved wrong](a-hub-that-is-resumed.md) on a like seed, and the wider rule may be sound.
+We first wrote the survey's finding in the ledger, and took that out when a seed of the simulator failed. Only the leader that had made the survey then knew it, and under any later one the site's return halted everybody.
+[The judge later proved wrong](a-hub-that-is-resumed.md) on a like seed, so the finding is in the ledger again, as the event `SpokenFor`. Each later survey must renew it.
 
-**The cost, and what is left.** The recovery still stops every hospital for one lease, at a time that the operator chooses. Erasures of that hospital's patients wait for it.
-Under a later leader the site's return halts everybody as before, which [a script](../tests/known_bugs/ledger/absent_hospital_halts_all_under_a_later_leader.py) shows.
+**The cost.** The recovery still stops every hospital for one lease, at a time that the operator chooses. Erasures of that hospital's patients wait for it.
+If the site is up during a cold start at which the hubs cannot vouch for their disks, it halts everybody, since its head may then show a newer loss.
 
-**The tests.** `unreported_losses` in `crates/protocol`.
+**The tests.** `unreported_losses` in `crates/protocol`. The two about later leaders and surveys were seen to fail without the event.

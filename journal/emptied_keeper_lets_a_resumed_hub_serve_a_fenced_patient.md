@@ -10,6 +10,6 @@
 
 **What else was weighed.** Counting it again once it has saved a page would not do, since that page comes from the very hub that is in doubt.
 
-**The cost.** Of three hospitals, if one is down, one is restored and the third has lost its lease, none predicts until the first is back.
+**The cost.** Of three hospitals, if one is down, one is restored and the third has lost its lease, none predicts until the first is back, [unless the third has only restarted](a-hub-that-is-resumed.md#a-site-that-only-restarts) or an operator steps in.
 
 **The test.** `an_emptied_keeper_does_not_vouch_for_a_resumed_hub_even_once_it_has_saved_its_pages`.

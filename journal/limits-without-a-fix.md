@@ -63,14 +63,28 @@ So send that hospital's records again, and then run `tamsin missing --write-off-
 
 ## A hub is resumed from a snapshot of its memory
 
-This [has since been fixed](a-hub-that-is-resumed.md) for most federations. It remains with two hospitals, since each must go on while the other is down, and a resumed hub cannot tell that from the other's knowing better.
+This [has since been fixed](a-hub-that-is-resumed.md) for most federations. It remains with two hospitals, since each must go on while the other is down, and a resumed hub whose clocks show no pause cannot tell that from the other's knowing better.
 A fenced patient can then serve again, and an erasure can complete without a holder whose enrolment was lost, until the other hospital is back.
 
 So never resume a hub with its memory. Boot it from the disk.
 
 ## The hubs have lost every entry, and their memory
 
-We argued that this cannot be told from a first start. That was wrong, and it [has since been fixed](emptied_hub_and_site_store_erased_patient.md).
+We argued that this cannot be told from a first start. That was wrong, and it [has since been fixed](emptied_hub_and_site_store_erased_patient.md), except for hubs that are rebuilt from the very folders that `tamsin init` made, while their permit lasts.
+
+Take two pasts. In one, the federation starts for the first time, and one founder is late. In the other it has run, and the hubs and a quorum of the founders are rebuilt from their new folders on new machines, while that founder is down.
+Every running node has the same bytes and the same time in both. A first start must store records without its late founder, and with no further step, so it stores them in the second past too.
+A mark outside the folder goes with the machine, and a shorter permit only moves the limit. Waiting for every founder or for a command would close it, at the price of breaking every founding that follows our guides with a hospital late.
+
+So leave `data/` out when you rebuild a hub from its new folder. [A script](../tests/known_bugs/ledger/hub_rebuilt_from_its_new_folder_begins_anew.py) shows the rest.
+
+## Most hospitals close before they are removed
+
+One of three hospitals removes the other two, which are silent. In one past they have closed. In the other they are only cut off, and will later recover a lost or restored ledger without the first, as any two of three may.
+The first hospital and the hubs have the same bytes in both. If they acknowledge a request, then in the second past the two know neither of it nor of their removal, and serve its patient while a copy survives.
+Those two in turn have the same bytes as if the first had simply died. So either a minority never goes on by itself, or no recovery may ever leave a hospital out. We keep the recovery, and `wait_for_all_sites` lets an operator [choose otherwise](../docs/guides/runbooks.md#too-few-keepers-are-saving).
+
+So remove each hospital as it leaves. [A script](../tests/known_bugs/ledger/most_hospitals_close_before_their_removal.py) shows the wait.
 
 ## A site is paused, and all its clocks stand still
 

@@ -10,6 +10,6 @@
 
 **What else was weighed.** Answering from a snapshot of the state as the keepers have it would cover lists too, but it would hold on to old rows for as long as the keepers are down, and say 404 of a request that is being carried out.
 
-**The cost.** Lists, open erasures and lookups of more than 200 still wait for the latest step. So does everything under a leader that has not yet heard a quorum. A certificate may be signed under a head that no quorum has saved, though all that it proves is saved.
+**The cost.** Lists, open erasures and lookups of more than 200 still wait for the latest step. [A new leader](new_leader_without_keepers_withholds_old_certificates.md) needed a further fix. A certificate may be signed under a head that no quorum has saved, though all that it proves is saved.
 
 **The test.** `what_a_quorum_has_saved_is_still_reported_after_a_request_that_none_could_save`.

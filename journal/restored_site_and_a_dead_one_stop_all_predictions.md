@@ -8,6 +8,6 @@
 
 **The fix.** After two seconds the leader tells the site which keepers it lacks, and how many hubs vote. The site names them as its `trouble` until it gets a lease, and still sends its requests.
 
-**The cost, and what is left.** The wait itself stays, and promises 20 and 73 now state it. To the hub, these two sites look just like [those of a resumed hub](emptied_keeper_lets_a_resumed_hub_serve_a_fenced_patient.md), where a lease would serve a fenced patient.
+**The cost, and what is left.** The wait itself [has since gone](a-hub-that-is-resumed.md#a-site-that-only-restarts) if either site is back within a lease. Otherwise it takes an operator's word, because to the hub these two sites look just like [those of a resumed hub](emptied_keeper_lets_a_resumed_hub_serve_a_fenced_patient.md), where a lease would serve a fenced patient.
 
 **The test.** `a_site_that_gets_no_lease_for_want_of_keepers_says_so_and_still_sends_its_requests`.

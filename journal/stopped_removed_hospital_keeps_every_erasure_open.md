@@ -1,17 +1,21 @@
-# After a lost ledger, a stopped removed hospital keeps every erasure open
-
-This bug is open, and has [a script](../tests/known_bugs/ledger/stopped_removed_hospital_keeps_every_erasure_open.py).
+# After a lost ledger, a stopped removed hospital kept every erasure open
 
 **Found by.** An independent test of the fixes to hubs and keepers.
 
-**How it shows.** A hospital is removed and stops its site, and the ledger is then lost. Erasures are fenced, but none completes until that site has run once. Their `reason` names it. Starting its folder on any machine ends the wait, even with an empty `data/`.
+**How it showed.** A hospital was removed and stopped its site, and the ledger was then lost. Erasures were fenced, but none completed until that site had run once.
 
-**The cause.** Only the ledger and the hospital have its roster, and a site whose roster is unknown may hold anyone.
+**The cause.** Only the ledger and the hospital had its roster, and a site whose roster is unknown may hold anyone.
 
-**What was weighed.** We designed three fixes, and built none.
+**The fix.** Once a quorum has saved the removal, the roster and the hospital's signature of its root join the history that the keepers save (`protocol/src/state/removed_rosters.rs`). Their bookmarks count it among the requests, so no site needs a new format.
+A recovery puts it together again, and trusts it if it has that root. The hospital still vouches if it ever runs, and gives back its checksums as before.
 
-| option | why not |
+| what else was weighed | why not |
 |---|---|
 | Do not wait for a removed hospital. | Erasures of its own patients would be complete while it has their records. |
-| Have the keepers save the root of its roster, and trust a roster that matches. | It helps only if the ledger has lost the removal and none of the roster. Without proof that a quorum had saved the removal, [it was unsound](a-recovery-that-forgets-nobody.md#wrong-guesses). |
-| Have the keepers save the whole roster, with the hospital's signature of its root. | This would be right. It needs a new kind of sealed copy, which the keepers' bookmarks do not count, and a second way for the hospital to give back its checksums. |
+| Have the keepers save only the root. | It helps only if the ledger has lost the removal and none of the roster. Without proof that a quorum had saved the removal, [it was unsound](a-recovery-that-forgets-nobody.md#wrong-guesses). |
+
+**The cost.** By our estimate each keeper saves 17 bytes a patient, and replies wait until a quorum has fetched those.
+
+**What still waits for the hospital.** All erasures do if the ledger was lost before the keepers had the roster, or if the leader changes between getting it back and writing it. A roster of over two million patients is not copied, since it must return in one entry.
+
+**The tests.** `removed_rosters` in `crates/protocol`, and `test_a_recovery_does_without_a_removed_hospital_that_is_switched_off`. Both were seen to fail without the fix.

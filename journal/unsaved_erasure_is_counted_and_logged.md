@@ -10,6 +10,6 @@
 
 **What else was weighed.** Letting `/v1/network` wait would take away the one answer that names the failing keepers. Letting previews wait would keep a request from being carried out, since it begins with one.
 
-**The cost.** A request that got 503 still counts as open, and a preview shows it as requested, since it is carried out. A leader that took over without a quorum of keepers cannot tell what they have, so its counts are the ledger's. With one or two hospitals they always are.
+**The cost.** A request that got 503 still counts as open, and a preview shows it as requested, since it is carried out. With one or two hospitals the counts are the ledger's.
 
 **The test.** `no_count_trail_or_list_of_drafts_shows_an_erasure_that_no_quorum_has_saved`.

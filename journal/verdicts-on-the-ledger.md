@@ -1,6 +1,6 @@
 # What became of the known faults of hubs and keepers?
 
-This page judges each limit that our own pages admitted at d5d8d780 about hubs, keepers and recoveries, and the leads that independent tests left. *Open* means that it may break a promise, and has neither a fix nor a script unless one is named.
+This page judges each limit that our own pages admitted at d5d8d780 about hubs, keepers and recoveries, and the leads that independent tests left.
 Nothing was run for a row unless the row or its page says so.
 
 ## Fixed
@@ -20,12 +20,21 @@ Nothing was run for a row unless the row or its page says so.
 | One damaged archive let an abandoned ledger win. | [damaged_archive_lets_abandoned_ledger_win](damaged_archive_lets_abandoned_ledger_win.md) |
 | Unreadable copies stopped a keeper. | [unreadable_copies_abort_a_keeper](unreadable_copies_abort_a_keeper.md) |
 | A removed hospital gave no checksums back. | [removed_hospital_does_not_report_lost_records](removed_hospital_does_not_report_lost_records.md) |
+| An absent hospital that returned with an unreported entry halted the federation. | [absent_hospital_halts_all_on_return](absent_hospital_halts_all_on_return.md) |
+| After a lost ledger, a stopped removed hospital kept every erasure open. | [stopped_removed_hospital_keeps_every_erasure_open](stopped_removed_hospital_keeps_every_erasure_open.md) |
+| A new leader without keepers withheld old certificates, and counted unsaved erasures. | [new_leader_without_keepers_withholds_old_certificates](new_leader_without_keepers_withholds_old_certificates.md) |
+| A starting hub could answer from a foreign file of its database. | [starting_hub_answers_from_an_unchecked_file](starting_hub_answers_from_an_unchecked_file.md) |
+| After a hub's pause, a dead site counted as heard. | [dead_site_counts_as_heard_after_a_pause](dead_site_counts_as_heard_after_a_pause.md) |
+| Hubs without a quorum took just over 3 s to stop. | [hub_without_a_quorum_takes_over_three_seconds_to_stop](hub_without_a_quorum_takes_over_three_seconds_to_stop.md) |
 
 ## Fixed in part
 
 | the fault | what is left |
 |---|---|
-| A hub is resumed with its memory. | [Federations of two hospitals, and a completion without a holder whose enrolment was lost.](a-hub-that-is-resumed.md) |
+| A hub is resumed with its memory. | [Two hospitals whose hub knows of no pause, and most members replacing the keepers.](a-hub-that-is-resumed.md#what-is-left) Each has an expected failure. |
+| A hub is frozen between its last look for a warning and a write, for a whole rollback. | By reading, it is then a resumed hub that notices its pause, so the same rules and the same remainder apply. |
+| A site is resumed with its memory while the ledger is lost. | [A machine whose clocks show no leap.](resumed_site_does_not_miss_its_records.md) It has an expected failure. |
+| Hubs begin anew, and closed hospitals stop requests. | [Hubs rebuilt from their new folders](limits-without-a-fix.md#the-hubs-have-lost-every-entry-and-their-memory) and [a minority that is left alone](limits-without-a-fix.md#most-hospitals-close-before-they-are-removed) have no fix that keeps the other promises. Each has a script. |
 | A paused site's clocks stand still. | [A machine whose hardware clock stops too.](a-site-whose-clocks-stand-still.md) |
 | Every node goes back to one backup. | [What a trail remembers comes back.](request_that_the_trail_remembers_is_dropped.md) If no copy of any kind is left, no fix is possible. |
 
@@ -51,23 +60,22 @@ An independent test tried these two with one hub and two hospitals, and neither 
 | After a recovery, a rebooted, moved or restored site says `records_missing` though it lacks nothing. | It errs on the safe side. Telling more needs a digest of each load at the keepers. |
 | After a real loss, a member can open addenda for patients whom it never held. | It sends what an honest hospital would, and the erasures stay complete. |
 
-## Open
+## No broken promise, or none of ours
+
+| the fault | the verdict |
+|---|---|
+| A holder that closes or loses its keys keeps its patients' erasures open. | Promise 5 demands that wait, and [no fix is possible](limits-without-a-fix.md#a-hospital-whose-roster-is-unknown-has-lost-its-keys), since destroyed disks look like disks out of reach. The erasures are fenced, and name it. |
+| Rot in etcd's last second of log, or in a key, acts as an unseen rollback. | The keepers are the defence for that. By reading, a hub that starts makes a survey, and one that runs on is a resumed hub. We did not aim rot at those bytes. |
+| In one seed of an independent checker, a hub died of a SIGKILL that is not in its record. | We read every place where Tamsin sends that signal. A node sends it only to its etcd member or to workers, and `tamsin up` and the launcher only to the nodes that they started. The shared machine is the likely cause, and the death lost nothing. |
+
+## Bugs that stay open
 
 | the fault | where it stands |
 |---|---|
-| An absent hospital that returns with an entry of which nobody was told halts the federation. | It is [fixed under the leader that made the survey](absent_hospital_halts_all_on_return.md). The rest has a script. |
-| After a lost ledger, a removed hospital whose site is stopped keeps every erasure open. | It has a script, and [a page](stopped_removed_hospital_keeps_every_erasure_open.md). |
-| A holder that closes or loses its keys keeps its patients' erasures open, and all erasures if its roster is unknown. | Completing would be false. A way to give it a new key would be a new feature. |
-| At 400 hospitals, a new leader took 20 s to welcome the sites, and some refused predictions. | [One possible cause](roster_in_parts_lets_a_lease_run_out.md) is fixed. It was not measured again. |
-| A site that is resumed with its memory while the ledger is lost does not miss its records. | Its run is the same one, so the receipts for starts do not show it. It needs a digest of each load at the keepers. |
-| A hub that is frozen between its last look for a warning and a write, for a whole rollback, acts on a stale ledger. | With three or more hospitals, nothing is reported without a keeper that would show the loss. Leases have not been judged. |
-| A starting hub could answer from a sound but foreign file of its database until the background check reaches it. | Not tried. |
-| Rot in etcd's last second of log, or in a key, acts as an unseen rollback. | Not tried. The keepers show the loss of anything that was reported. |
-| Losing the first entries of two eras in a row misorders them. | Not tried. |
-| A recovery of millions of requests makes each save of the hub long. On an overloaded machine, 580,000 took 707 s, and lookups got 503 for 270 s more. | Not measured again. |
-| After a hub's pause, a dead site may count as heard. | Five tries of an independent test did not show it. That silence decides only about slots and statuses, and no fence. |
-| Stopping all hubs at once took 3.0 s, which is the limit of promise 76. | Not measured again. |
-| In one seed of an independent checker, a hub died of a SIGKILL that is not in its record. | Unexplained. The machine was shared. |
+| Losing the first entries of two eras in a row misorders them. | [The rules show it](unreported_times_replace_reported_ones.md), as an expected failure. |
+| A restored site without keepers acts on no request. | It has [a script and a page](restored_site_without_keepers_acts_on_no_request.md). |
+| At 400 hospitals, a new leader took 20 s to welcome the sites, and some refused predictions. | It breaks promise 75, where it is marked. [One cause of refusals](roster_in_parts_lets_a_lease_run_out.md) is fixed, and [the slow sweep](four-hundred-hospitals.md#open-a-new-leader-after-many-storms) is not. It needs 500,000 erasures to show, so it has no test, and was not measured again. |
+| On an overloaded machine, recovering 580,000 requests took 707 s, and lookups got 503 for 270 s more. | It is slow, but it ended with right answers, and no promise limits a recovery's time. It was not measured again. |
 
 ## A ledger that names an earlier vocabulary again
 
@@ -76,7 +84,7 @@ and the leader asserts that of every entry. `a_recovered_ledger_takes_back_nothi
 
 ## The simulator
 
-Its fault `ResumeHubs` rolls the ledger back and has the hubs go on without a survey. It found the completion without a holder that is left above, so its test tolerates that, and nothing else.
+Its fault `ResumeHubs` rolls the ledger back and has the hubs go on without a survey. It no longer excuses a completion without a holder. It resumes no hub of two hospitals.
 It has no fault that moves a site between machines or fails the reading of copies, and it has neither an audit trail nor etcd. Those fixes have only the tests that their pages name.
 
 ## Tests that are still looser than they were

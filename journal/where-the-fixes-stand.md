@@ -50,7 +50,6 @@ They found most as strict as before, or stricter. Two that had become weaker are
 - All checks ran on 24deac5e. Only an expected failure was wrong, since its bug had just been fixed.
 - All checks ran on ad4323e7. Two modules imported each other. The new test of a trimmed member timed out, probably since it had read its version before the paused site was back. It now asks both sites each time. A second reader would also have it demand that this version is settled.
 - All checks ran on 527694d7, and one test of a restored mirror timed out. It looked for the halt in the site's status, but that site vouched by itself after a second. With a pause of four seconds before the look, the status had lost the halt too. The test now reads the site's log as well. [A second reader](fourth-reading-of-the-fault-tests.md) has narrowed that, and traced why the site vouches.
-- Three simulator seeds of [resumed hubs](a-hub-that-is-resumed.md) fail, outside the ranges of the tests. They look like errors of the oracle, which is not proved.
 - An outside checker with overlapping faults passed on eb25058b with seed 83021, in 41,025 requests and 140 faults.
 - A chaos test failed once under load, through [a newcomer's false alarm](newcomer_says_records_missing_after_a_recovery.md).
 - The test of a successor once failed at its last audit, at a load of over 100. We have not found why.

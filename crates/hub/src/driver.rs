@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tamsin_ledger::{Backend, Ledger};
+use tamsin_node::pauses::Pauses;
 use tamsin_node::{HubConfig, clock, permit};
 use tamsin_protocol::hub::{Hub, LinkId, Output, Precautions, Settings, Write};
 use tamsin_protocol::{Genesis, LogIndex, Millis, Query, State, ToSite, Vocabulary};
@@ -46,6 +47,7 @@ pub(crate) struct Driver {
     readers: Readers,
     database: Database,
     data_dir: PathBuf,
+    pauses: Pauses,
     /// Stamps that folder, from when a restart need no longer take it for a copy.
     stamping: JoinSet<()>,
     reading: bool,
@@ -121,6 +123,7 @@ impl Driver {
             tally: Tally::default(),
             bulletin: bulletin.clone(),
             data_dir: config.data_dir.clone(),
+            pauses: Pauses::watch()?,
             stamping: JoinSet::new(),
             reading: true,
             writing: false,
@@ -171,6 +174,9 @@ impl Driver {
             Instant::now(),
             self.rules.state().last_index(),
         );
+        if self.pauses.take() {
+            self.rules.note_pause(now);
+        }
         match input {
             Input::Connected(link, key, wire_format, outbox) => {
                 self.peers.insert(link, Peer::new(outbox));

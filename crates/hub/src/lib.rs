@@ -36,7 +36,8 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
 /// How long a stop waits for its handover. By then the other hubs would have taken over anyway.
-const STOP_LIMIT: Duration = Duration::from_secs(3);
+/// The process must still have time to end within three seconds of the signal.
+const STOP_LIMIT: Duration = Duration::from_millis(2_500);
 
 /// A running hub.
 #[derive(Clone)]

@@ -42,8 +42,14 @@ static WALL: LazyLock<Lead> = LazyLock::new(|| {
 
 /// Like [`clock::now`], and it also runs on by any leap of the machine's other clocks.
 pub fn now() -> Millis {
+    let slept_ms = slept_ms();
+    clock::now() + slept_ms
+}
+
+/// The sum of those leaps since the first call of either function.
+pub fn slept_ms() -> Millis {
     WALL.follow(|| lead_of(|| Some(clock::wall_ms())), &SLEPT_MS);
-    clock::now() + SLEPT_MS.load(Ordering::SeqCst)
+    SLEPT_MS.load(Ordering::SeqCst)
 }
 
 fn hardware_ms() -> Option<u64> {

@@ -22,6 +22,7 @@ pub mod lease_clock;
 pub mod link;
 mod mounts;
 mod owner;
+pub mod pauses;
 pub mod permit;
 mod settings;
 pub mod tls;

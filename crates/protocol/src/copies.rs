@@ -42,7 +42,7 @@ impl SealedCopies {
 pub struct Reach {
     /// Links made, withdrawn or restored.
     pub links: usize,
-    /// Requests accepted or amended.
+    /// Requests accepted or amended, and the patients of removed hospitals.
     pub requests: usize,
     /// Erasures completed.
     pub completions: usize,

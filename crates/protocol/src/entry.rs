@@ -16,7 +16,7 @@ use crate::trail::{Deposit, TrailMark};
 use crate::{
     Account, Admission, Attestation, Commitment, Completion, CompletionDetail, Configuration,
     Coverage, Digest, Endorsement, ErasureRequest, FenceHolds, LogIndex, Manifest, Millis, Origin,
-    PairRemark, PatientLink, Pseudonym, Seal, SignedHead, SiteId, Slot, Start, TrainingPlan,
+    PairRemark, PatientLink, Pseudonym, Reach, Seal, SignedHead, SiteId, Slot, Start, TrainingPlan,
     Vocabulary,
 };
 
@@ -336,6 +336,18 @@ pub enum Event {
     Starts(Vec<Start>),
     /// `site` has [unexplained](crate::Unexplained) patients whom an erasure may miss, or has none any more.
     Unexplained { site: SiteId, stands: bool },
+    /// A quorum of the keepers has saved a head of `size` entries, and the copies up to `reach`.
+    Saved { size: LogIndex, reach: Reach },
+    /// While this is true, no erasure becomes purged or complete. The leader has taken a step without
+    /// hearing the keepers, and only they could show that the log has lost a holder's enrolment.
+    HoldLastSteps(bool),
+    /// These members are [absent](Event::Absent), and no operator's word was needed to show that they
+    /// know of no loss of anything reported.
+    SpokenFor(Vec<SiteId>),
+    /// The keepers get copies of the roster of `site`, whose removal a quorum has saved.
+    CopyRoster { site: SiteId },
+    /// That whole roster is back in this log.
+    RosterReturned { site: SiteId },
 }
 
 /// The terms on which a federation starts.

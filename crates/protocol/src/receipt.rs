@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::encoding::encode;
 use crate::governance::Membership;
 use crate::{
-    Account, Completion, CompletionDetail, ErasureRequest, FenceHolds, Origin, PairRemark,
-    PatientLink, Pseudonym, Remark, SiteId, Start,
+    Account, Commitment, Completion, CompletionDetail, ErasureRequest, FenceHolds, Origin,
+    PairRemark, PatientLink, Pseudonym, Remark, SiteId, Start,
 };
 
 /// What a receipt is for.
@@ -42,6 +42,10 @@ pub enum Subject {
     FenceHolds(FenceHolds),
     /// That a process of a site has joined. It needs wire format 9.
     Start(Start),
+    /// That the roster of a removed hospital has this patient. Sites get it only sealed.
+    Enrolled(SiteId, Pseudonym),
+    /// That hospital's commitment to its whole roster, unless that is empty. Sites get it only sealed.
+    FinalRoster(SiteId, Option<Commitment>),
 }
 
 impl Subject {
@@ -71,7 +75,10 @@ impl Subject {
                 remark: Remark::Repeated { site, .. },
                 ..
             }) => Some(site),
-            Self::RemovalKept(site) | Self::Start(Start { site, .. }) => Some(site),
+            Self::RemovalKept(site)
+            | Self::Start(Start { site, .. })
+            | Self::Enrolled(site, _)
+            | Self::FinalRoster(site, _) => Some(site),
             Self::Held(_) | Self::Remark(_) | Self::FenceHolds(_) => None,
         }
     }
@@ -106,6 +113,8 @@ impl Receipt {
             | Subject::RemovalKept(_)
             | Subject::FenceHolds(_)
             | Subject::Start(_)
+            | Subject::Enrolled(..)
+            | Subject::FinalRoster(..)
             | Subject::Remark(_) => None,
         }
     }

@@ -12,8 +12,8 @@ use tamsin_learn::features::Features;
 use tamsin_node::{SiteConfig, lease_clock};
 use tamsin_protocol::site::{Disk, Output, Site, Trouble};
 use tamsin_protocol::{
-    Budget, CallId, Digest, Holding, Layout, ModelSpec, Page, Pseudonym, SignedConfiguration,
-    SignedHead, ToHub, TrainingPlan, TrainingPlans, Turn, Unexplained,
+    Budget, CallId, Digest, Holding, Layout, Millis, ModelSpec, Page, Pseudonym,
+    SignedConfiguration, SignedHead, ToHub, TrainingPlan, TrainingPlans, Turn, Unexplained,
 };
 use tamsin_unlearn::{Engine, Report};
 use tamsin_worker::Custody;
@@ -82,6 +82,8 @@ pub(crate) struct Driver {
     installed_budget: Budget,
     logged_trouble: Option<Trouble>,
     unsaved_configuration: Option<Arc<SignedConfiguration>>,
+    /// [`lease_clock::slept_ms`], as last seen.
+    slept_ms: Millis,
     /// Stamps the data folder, from when a restart need no longer take it for an old one.
     stamping: JoinSet<()>,
     /// Stamps the recovery log's folder, from when the site is sure of having forgotten no head.
@@ -131,6 +133,7 @@ impl Driver {
             installed_budget: Budget::NONE,
             logged_trouble: None,
             unsaved_configuration: None,
+            slept_ms: lease_clock::slept_ms(),
             stamping: JoinSet::new(),
             stamping_recovery_log: JoinSet::new(),
         };
@@ -146,6 +149,7 @@ impl Driver {
         self.note_unexplained();
         loop {
             _ = timeout(TICK, inbox.recv_many(&mut batch, BATCH_INPUTS)).await;
+            self.look_for_clock_leap();
             for input in batch.drain(..) {
                 self.handle(input);
                 self.carry_out();
@@ -182,6 +186,21 @@ impl Driver {
             rules.note_unexplained(possible);
         } else if is_whole {
             rules.note_unexplained(Unexplained::Nobody);
+        }
+    }
+
+    fn look_for_clock_leap(&mut self) {
+        let slept_ms = lease_clock::slept_ms();
+        if std::mem::replace(&mut self.slept_ms, slept_ms) == slept_ms {
+            return;
+        }
+        tracing::info!("the clock has leapt, so this site compares its disk with the ledger again");
+        self.rules.note_clock_leap();
+        self.carry_out();
+        // The doubt must outlast a restart.
+        self.stamping = JoinSet::new();
+        if let Err(error) = tamsin_ledger::revoke_stamp(&self.config.data_dir) {
+            tracing::error!(%error, "cannot take the stamp from this site's folder");
         }
     }
 

@@ -243,7 +243,7 @@ impl HubProcess {
             }
             Output::Send(link, message) => {
                 if matches!(message, ToSite::Grant { .. }) {
-                    env.oracle.hub_acts();
+                    env.oracle.hub_grants_lease();
                 }
                 if matches!(message, ToSite::Welcome(_))
                     && let Some(site) = env.network.site_at(link)

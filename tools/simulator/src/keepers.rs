@@ -136,7 +136,7 @@ pub(crate) struct Guarded {
 
 impl Guarded {
     pub fn follow(&mut self, ledger: &State, events: &[Event]) -> Result<(), Violation> {
-        if self.is_lost && matches!(events, [Event::Surveyed { .. }, Event::Absent(_)]) {
+        if self.is_lost && matches!(events, [Event::Surveyed { .. }, Event::Absent(_), ..]) {
             return Err(Violation::LossOverlooked);
         }
         let needs_keepers = ledger.governance().membership().present().count() > 2;

@@ -2,7 +2,8 @@
 //!
 //! An erasure counts as fenced, purged or complete from the instant that the ledger says so, since
 //! a client could be told from then on. The one exception is an entry that the ledger loses before
-//! any leader may report it, if the next survey ends on the keepers' word.
+//! any leader may report it, if the hubs then go on by the keepers' word: at the end of a survey, or
+//! with the first lease after they were resumed.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -227,6 +228,8 @@ pub(crate) struct Oracle {
     /// Whether the hubs were resumed, and no leader has begun a write since it got the witness's hello.
     /// Such hubs make no survey, so nothing else can tell them of the loss.
     pub is_resumed_unaware: bool,
+    /// Whether the hubs were resumed, and have since neither granted a lease nor begun a survey.
+    pub is_just_resumed: bool,
     pub violation: Option<Violation>,
     /// The run of the hub that last took the lead.
     leader: Option<u64>,
@@ -260,6 +263,7 @@ impl Oracle {
             is_unexposed_copy: false,
             heard: false,
             is_resumed_unaware: false,
+            is_just_resumed: false,
             removed: vec![false; scenario.sites],
             given_up: vec![false; scenario.sites],
             owed_configuration: None,
@@ -419,7 +423,22 @@ impl Oracle {
                 status.stage == Stage::Fenced && (awaits_decision || awaits_write_off)
             })
         };
-        open.pseudonyms().filter(awaits).collect()
+        // A complete erasure counts as open while a link that has returned joins it to open ones.
+        let awaits_through_others = |&id: &Pseudonym| {
+            let is_done = |status: ErasureStatus| {
+                let mut addenda = status.addenda.iter();
+                status.stage == Stage::Complete && addenda.all(|late| late.completed_ms.is_some())
+            };
+            let members = ledger.erasures().members(id);
+            let others = members.filter(|(_, erasure)| erasure.completed == 0);
+            let others = Vec::from_iter(others.map(|(other, _)| other));
+            ledger.status(id).is_some_and(is_done)
+                && !others.is_empty()
+                && others.iter().all(awaits)
+        };
+        let open = open.pseudonyms();
+        open.filter(|id| awaits(id) || awaits_through_others(id))
+            .collect()
     }
 
     /// A leader holds that the keepers guard this many entries.
@@ -656,10 +675,9 @@ impl Oracle {
             // A halt takes back all that any site has, whether or not it was reported.
             Event::Absent(_) if !self.ledger.is_halted() => {
                 counts.starts_by_keepers += 1;
-                let mut binding = self.reportable;
-                binding.add(self.in_ledger);
-                self.promised.keep_within(binding);
+                self.forget_unreportable_losses();
             }
+            Event::Survey | Event::Restored => self.is_just_resumed = false,
             Event::HoldFences => counts.fence_holds += 1,
             Event::Excuse { .. } => counts.excuses += 1,
             Event::Resume if !self.has_configuration() => {
@@ -667,6 +685,19 @@ impl Oracle {
             }
             Event::Resume => self.owed_configuration = None,
             _ => {}
+        }
+    }
+
+    fn forget_unreportable_losses(&mut self) {
+        let mut binding = self.reportable;
+        binding.add(self.in_ledger);
+        self.promised.keep_within(binding);
+    }
+
+    pub fn hub_grants_lease(&mut self) {
+        self.hub_acts();
+        if std::mem::take(&mut self.is_just_resumed) && !self.heard {
+            self.forget_unreportable_losses();
         }
     }
 

@@ -93,24 +93,10 @@ impl World<'_> {
             self.env.restored.fill(false);
             self.env.is_resumed.fill(true);
             self.env.oracle.is_resumed_unaware = true;
+            self.env.oracle.is_just_resumed = true;
             self.env.counts.resumptions += u64::from(self.ledger.entries().len() < length);
-            self.excuse_lost_enrolments();
         }
         duration_ms
-    }
-
-    /// A resumed hub can purge and complete without a holder whose enrolment it has lost, which is
-    /// among the known issues. Only those holders are excused, until the ledger hears of them again.
-    fn excuse_lost_enrolments(&mut self) {
-        let oracle = &mut self.env.oracle;
-        for site in 0..self.sites.len() {
-            let listings = oracle.ledger.listings(site_id(site)).into_iter();
-            let lost = oracle.enrolled[site] - listings.map(|(patient, _)| patient).collect();
-            let claims = oracle.in_ledger().claims();
-            for (forgotten, claimed) in oracle.forgotten[site].iter_mut().zip(claims) {
-                *forgotten |= lost - claimed;
-            }
-        }
     }
 
     pub(crate) fn roll_back_to(&mut self, length: usize, until: Millis) {
@@ -130,6 +116,7 @@ impl World<'_> {
         self.env.restored.fill(!in_place);
         self.env.is_resumed.fill(false);
         self.env.oracle.is_resumed_unaware = false;
+        self.env.oracle.is_just_resumed = false;
         self.env.is_intact = false;
         let oracle = &mut self.env.oracle;
         oracle.owed_configuration =

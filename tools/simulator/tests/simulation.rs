@@ -254,7 +254,7 @@ fn rollbacks_whose_witnesses_stay_down_keep_every_promise() {
 #[test]
 fn hubs_that_are_resumed_with_their_memory_serve_no_fenced_patient() {
     let mut counts = Counts::default();
-    for seed in 0..300 {
+    for seed in (0..300).chain([1_720, 1_762, 1_893]) {
         let scenario = Scenario {
             faults: vec![Fault::CrashSite, Fault::CrashSite, Fault::ResumeHubs],
             always_serving: false,

@@ -6,11 +6,8 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::time::{Duration, Instant};
 
-use lsm_tree::Table as SortedFile;
 use lsm_tree::file::{CURRENT_VERSION_FILE, TABLES_FOLDER};
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -51,32 +48,10 @@ fn check(path: &Path, checksum: u128) -> io::Result<()> {
     Ok(())
 }
 
-/// The files that this process has neither written nor checked. Those that changed last are checked
-/// first, since a file that somebody has put there is among them.
-pub(super) struct UncheckedFiles(Vec<(i64, SortedFile)>);
-
-impl UncheckedFiles {
-    pub(super) fn of(snapshot: &TreeSnapshot) -> io::Result<Self> {
-        let mut files = Vec::new();
-        for file in snapshot.files() {
-            files.push((fs::metadata(&*file.path)?.ctime(), file));
-        }
-        files.sort_by_key(|&(changed_s, _)| changed_s);
-        Ok(Self(files))
+/// This reads the whole database, since no answer may come from a file that has not been checked.
+pub(super) fn check_files(snapshot: &TreeSnapshot) -> io::Result<()> {
+    for file in snapshot.files() {
+        check(&file.path, file.checksum().into_u128())?;
     }
-
-    /// Checks files until none is left or `time` has passed.
-    pub(super) fn check_for(&mut self, time: Duration) -> io::Result<()> {
-        let start = Instant::now();
-        while self.check_next()? && start.elapsed() < time {}
-        Ok(())
-    }
-
-    /// Checks one file, and says whether any was left.
-    pub(super) fn check_next(&mut self) -> io::Result<bool> {
-        let Some((_, file)) = self.0.pop() else {
-            return Ok(false);
-        };
-        check(&file.path, file.checksum().into_u128()).map(|()| true)
-    }
+    Ok(())
 }

@@ -8,7 +8,6 @@ use std::io;
 use std::io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, RwLock, mpsc};
-use std::time::Duration;
 
 use lsm_tree::compaction::Leveled;
 use lsm_tree::config::PinningPolicy;
@@ -16,7 +15,7 @@ use lsm_tree::file::TABLES_FOLDER;
 use lsm_tree::{AbstractTree, AnyIngestion, AnyTree, Cache, Config, SequenceNumberCounter};
 use tamsin_tables::{Batch, Snapshot};
 
-use super::checksums::{self, UncheckedFiles};
+use super::checksums;
 use super::snapshot::{Folder, TreeSnapshot, into_io_error};
 
 /// The cache of blocks. The system's own cache of files lies behind it.
@@ -25,8 +24,6 @@ const CACHE_BYTES: u64 = if cfg!(test) { 0 } else { 192 << 20 };
 const FILE_BYTES: u64 = 32 << 20;
 /// Every read looks into each commit that has not been merged, so a commit waits when there are so many.
 const UNMERGED_COMMITS_MAX: usize = 12;
-/// A start checks whole files for this long, and leaves the rest to the thread that merges.
-const CHECKING_AT_START: Duration = Duration::from_secs(2);
 
 pub(super) struct Engine {
     shared: Arc<Shared>,
@@ -89,8 +86,7 @@ impl Engine {
             .map_err(into_io_error)?;
         commits.set(tree.get_highest_seqno().map_or(1, |last| last + 1));
         let newest = TreeSnapshot::new(&tree, &folder);
-        let mut unchecked = UncheckedFiles::of(&newest)?;
-        unchecked.check_for(CHECKING_AT_START)?;
+        checksums::check_files(&newest)?;
         let shared = Arc::new(Shared {
             first_own_file: tree.next_table_id(),
             writing: RwLock::default(),
@@ -104,7 +100,7 @@ impl Engine {
         let upkeep = Arc::clone(&shared);
         std::thread::Builder::new()
             .name("merging".into())
-            .spawn(move || upkeep.keep_up(&woken, unchecked))?;
+            .spawn(move || upkeep.keep_up(&woken))?;
         Ok(Self { shared, wake })
     }
 
@@ -139,15 +135,13 @@ impl Engine {
 }
 
 impl Shared {
-    fn keep_up(&self, woken: &mpsc::Receiver<()>, mut unchecked: UncheckedFiles) {
+    fn keep_up(&self, woken: &mpsc::Receiver<()>) {
         loop {
             let has_merged = self.merge().unwrap_or_else(|error| {
                 tracing::warn!(%error, "cannot merge the files of this hub's database");
                 false
             });
-            let has_checked = unchecked.check_next();
-            let has_checked = has_checked.unwrap_or_else(|error| self.folder.give_up(error));
-            let is_wanted = match has_merged || has_checked {
+            let is_wanted = match has_merged {
                 true => woken.try_recv() != Err(mpsc::TryRecvError::Disconnected),
                 false => woken.recv().is_ok(),
             };

@@ -1,5 +1,5 @@
-//! The database in which a hub keeps its state, so that neither its memory nor the time that it takes
-//! to start grows with the years.
+//! The database in which a hub keeps its state, so that its memory does not grow with the years, and
+//! a start need not replay them.
 //!
 //! All of it follows from the ledger. A database that is damaged, has another format, or was made from
 //! a history that the ledger does not have is emptied, and the ledger is replayed from its start.

@@ -6,7 +6,8 @@ use super::quota::{OVERHEAD_BYTES, Purpose, Quotas};
 use crate::state::{Effort, Graph};
 use crate::{
     Admission, CallId, CopyName, Denial, ErasureRequest, Event, Hello, Incarnation, Millis, Origin,
-    PatientLink, Position, Pseudonym, Query, ReceiptKey, Reply, SiteId, State, encoded_bytes,
+    PatientLink, Position, Pseudonym, Query, ReceiptKey, Reply, SiteId, State, Subject,
+    encoded_bytes,
 };
 
 /// Manifests, attestations and calls each get about this much of an entry, so that none can crowd
@@ -81,6 +82,8 @@ pub(super) struct EntryBuilder<'a> {
     pub(super) removable: Vec<SiteId>,
     /// The sound copies that the last call gave back in a halt.
     pub(super) taken_back: Vec<CopyName>,
+    /// What the last call gave back of removed hospitals' rosters.
+    pub(super) roster_copies: Vec<Subject>,
     pub(super) enrolling: BTreeSet<SiteId>,
     pub(super) vouching: BTreeSet<SiteId>,
     /// Set by an event that changes the rules, after which nothing more can be judged.
@@ -110,6 +113,7 @@ impl<'a> EntryBuilder<'a> {
             unnoted: BTreeSet::new(),
             removable: Vec::new(),
             taken_back: Vec::new(),
+            roster_copies: Vec::new(),
             enrolling: BTreeSet::new(),
             vouching: BTreeSet::new(),
             sealed: false,

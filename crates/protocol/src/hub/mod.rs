@@ -77,6 +77,9 @@ use crate::{
 /// with the copy.
 const WITNESS_HEARTBEATS: u32 = 8;
 
+/// A hub that takes over this soon after a pause may have been resumed together with all the others.
+const AFTER_PAUSE_MS: Millis = 15_000;
+
 enum Role {
     Following {
         quiet_since: Millis,
@@ -99,6 +102,8 @@ pub struct Hub {
     sightings: Sightings,
     /// Whether that has ceased to count, which takes effect once no write is in flight.
     is_doubting: bool,
+    /// See [`Hub::note_pause`].
+    woke_at: Option<Millis>,
     precautions: Precautions,
     /// See [`Hub::vouch`].
     vouched_to: LogIndex,
@@ -136,6 +141,7 @@ impl Hub {
             grown_at: now,
             sightings: Sightings::default(),
             is_doubting: false,
+            woke_at: None,
             precautions: Precautions::default(),
             vouched_to: 0,
             heartbeats_seen: 0,
@@ -172,6 +178,15 @@ impl Hub {
     /// started cold.
     pub fn doubt_ledger(&mut self) {
         self.is_doubting = true;
+    }
+
+    /// This process has not run for some seconds, or its machine's clock has leapt. It may have been
+    /// resumed from a snapshot of its memory. Call this before anything else that happens after the pause.
+    pub fn note_pause(&mut self, now: Millis) {
+        self.woke_at = Some(now);
+        if let Role::Leading(leader) = &mut self.role {
+            leader.keeping.continuity.note_pause(now);
+        }
     }
 
     /// Takes the operators' choices. Call it before the first [`Hub::next_write`].
@@ -572,6 +587,9 @@ impl Hub {
             leader.slots.inherit(&self.state, now, quiet_ms);
             let (timers, sightings) = (&mut leader.slots.reprieves, self.sightings.clone());
             timers.take_over(&self.state, now, quiet_ms.unwrap_or(0), sightings);
+            if self.woke_at.is_some_and(|at| now < at + AFTER_PAUSE_MS) {
+                leader.keeping.continuity.note_pause(now);
+            }
             self.witnessed = true;
             self.role = Role::Leading(Box::new(leader));
         }

@@ -31,6 +31,9 @@ impl EntryBuilder<'_> {
                 Subject::Remark(remark) => remarks.push(remark),
                 Subject::RemovalKept(hospital) => removed.push(hospital),
                 Subject::FenceHolds(earlier) => holds = holds.join(earlier),
+                Subject::Enrolled(..) | Subject::FinalRoster(..) => {
+                    self.roster_copies.push(subject)
+                }
                 Subject::Start(start) => {
                     let latest = starts.entry(start.site).or_insert(start);
                     *latest = start.max(*latest);

@@ -256,10 +256,11 @@ impl Slots {
     }
 
     /// The hub itself was not listening for `deaf_ms`, which is no site's fault.
-    pub(super) fn excuse(&mut self, deaf_ms: Millis) {
+    pub(super) fn excuse(&mut self, now: Millis, deaf_ms: Millis) {
         self.called_at += deaf_ms;
         for progress in self.sites.values_mut() {
-            progress.heard_at += deaf_ms;
+            // A message that had waited through the pause may have been read already.
+            progress.heard_at = now.min(progress.heard_at + deaf_ms);
             progress.admitted_at = progress.admitted_at.map(|at| at + deaf_ms);
             progress
                 .pending

@@ -228,7 +228,7 @@ impl<'a> Overview<'a> {
             patients: member.roster.len() as u64 - erasures.count_at(site),
             slot: member.slot,
             owed: counts.owed.get(&site).copied().unwrap_or(0),
-            roster_known: state.knows_roster(site),
+            roster_known: !state.erasures().unknown_rosters().contains(&site),
             unheard: erasures.is_unheard(site),
             over_quota: self.over_quota.binary_search(&site).is_ok(),
         };

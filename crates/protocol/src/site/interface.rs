@@ -235,7 +235,8 @@ pub enum Trouble {
     /// The site holds no lease, and the leader cannot rule out that it was resumed from a snapshot.
     #[error(
         "the hubs give this site no lease until they hear more of the keepers, which have copies of \
-         the ledger; start {names}, if need be with an empty `data/`",
+         the ledger; start {names}, if need be with an empty `data/`; if no hub was resumed from a \
+         snapshot, `tamsin recover --nothing-restored` also ends the wait",
         names = .0.iter().join(",")
     )]
     AwaitingKeepers(Vec<SiteId>),

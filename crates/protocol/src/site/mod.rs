@@ -379,14 +379,25 @@ impl Site {
     }
 
     /// An operator says that no machine's disk has gone back in time. That counts only for the cold start
-    /// that is under way. Returns whether a leader can be told, or needs no telling.
+    /// that is under way, or for this session's wait for a lease. Returns whether a leader can be told, or
+    /// needs no telling.
     pub fn say_nothing_was_restored(&mut self) -> bool {
-        let is_waiting = matches!(self.link, Link::Greeted);
+        let lacks_lease = self.is_connected() && !self.core.serving.is_leased(self.advanced_at);
+        let is_waiting = lacks_lease || matches!(self.link, Link::Greeted);
         let can_tell = is_waiting && self.core.wire_format > WireFormat::PREVIOUS;
         if can_tell {
             self.core.send(ToHub::NothingRestored);
         }
         can_tell || self.is_connected()
+    }
+
+    /// The machine's clock has leapt, so it may have been resumed from a snapshot of its memory and its disk.
+    /// As after a reboot, the disk [may be old](Memory::may_be_old) until a new session shows otherwise.
+    pub fn note_clock_leap(&mut self) {
+        self.core.memory.may_be_old = true;
+        if self.leaving.is_none() {
+            self.hang_up();
+        }
     }
 
     /// An operator accepts the [contested](Trouble::Contested) records with this fingerprint.

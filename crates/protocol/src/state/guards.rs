@@ -12,10 +12,11 @@
 //! a site shows the receipt that a handover gives for each removal.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Event, LogIndex, SiteId};
+use crate::{Event, LogIndex, Reach, SiteId};
 
 /// The keepers, and all the members when those were named.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -53,6 +54,29 @@ pub(crate) struct Guards {
     pub(crate) stepped_at: LogIndex,
 }
 
+/// A stretch of the history that the keepers save: a removed hospital's patients, and then its commitment.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct CopiedRoster {
+    pub(super) site: SiteId,
+    /// Counted as [`Reach::requests`] is.
+    pub(super) places: Range<usize>,
+}
+
+/// What leaders have learned from the keepers, and written down for their successors.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct KeepersWord {
+    /// See [`Event::Saved`].
+    pub(super) saved: Option<(LogIndex, Reach)>,
+    /// See [`Event::HoldLastSteps`].
+    pub(super) holds_last_steps: bool,
+    /// See [`Event::SpokenFor`].
+    pub(super) spoken_for: BTreeSet<SiteId>,
+    /// Oldest first.
+    pub(super) copied_rosters: Vec<CopiedRoster>,
+    /// The removed hospitals whose rosters have come back from those copies, and that have not vouched since.
+    pub(super) returned_rosters: BTreeSet<SiteId>,
+}
+
 impl Guards {
     pub(super) fn dismiss(&mut self) {
         (self.current, self.former) = (Guard::default(), None);
@@ -66,6 +90,7 @@ impl Guards {
             | Event::Join(_)
             | Event::Lapse(_)
             | Event::Starts(_)
+            | Event::Saved { .. }
             | Event::Describe { .. }
             | Event::Publish(_)
             | Event::HandedOver => {}

@@ -10,17 +10,19 @@ use crate::{Bookmark, Pseudonym, Subject};
 /// A stretch has about this many subjects, which take about 200 kB once they are sealed. A request
 /// usually brings two.
 const PAGE_SUBJECTS: usize = 16_384;
-/// A link takes four times the room, and a completion twice.
+/// A link takes four times the room, and a completion or a patient of a roster twice.
 const PAGE_LINKS: usize = PAGE_SUBJECTS / 4;
 const PAGE_COMPLETIONS: usize = PAGE_SUBJECTS / 2;
+const PAGE_PATIENTS: usize = PAGE_SUBJECTS / 2;
 
 impl State {
     /// The end of the history.
     pub(crate) fn reach(&self) -> Reach {
         let (requests, completions) = self.erasures.changes_counted();
+        let (in_rosters, _) = self.rosters_around(usize::MAX);
         Reach {
             links: self.links.changes_counted(),
-            requests,
+            requests: requests + in_rosters,
             completions,
         }
     }
@@ -53,8 +55,20 @@ impl State {
             reach.links += 1;
         }
 
+        // A roster shares no stretch with requests, since a hub of an earlier release could open neither.
+        let (in_rosters, next_roster) = self.rosters_around(reach.requests);
+        let end = next_roster.map_or(usize::MAX, |roster| roster.places.start);
+        if let Some(roster) = next_roster.filter(|_| end <= reach.requests) {
+            let rest = self.roster_subjects(roster, reach.requests);
+            let part = rest.take(PAGE_PATIENTS).collect_vec();
+            reach.requests += part.len();
+            subjects.extend(part);
+            return (subjects, reach);
+        }
+
         let mut reporter = Reporter::new(self);
-        for erased in self.erasures.changed_after(reach.requests) {
+        let changed = self.erasures.changed_after(reach.requests - in_rosters);
+        for erased in changed.take(end - reach.requests) {
             let request = self.erasures.request_at(erased);
             // A request stays on one page with the identifiers that it took along.
             let limit = PAGE_SUBJECTS * if request.asked { 1 } else { 2 };
@@ -68,6 +82,9 @@ impl State {
             subjects.extend(is_held.then_some(Subject::Held(request.pseudonym)));
             subjects.extend(self.given_back_of(request.pseudonym));
             reach.requests += 1;
+        }
+        if next_roster.is_some() {
+            return (subjects, reach);
         }
 
         let (mut completed, mut counted) = (Vec::new(), subjects.len());

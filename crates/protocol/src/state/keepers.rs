@@ -52,6 +52,11 @@ impl State {
         &self.guards.current.keepers
     }
 
+    /// How many entries and which copies a quorum of the keepers has saved, as far as the ledger says.
+    pub(crate) fn noted_as_saved(&self) -> Option<(LogIndex, Reach)> {
+        self.keepers_word.saved
+    }
+
     /// The first entry with a completion that is not among `size` entries and the copies up to `reach`.
     pub(crate) fn first_completion_beyond(&self, size: LogIndex, reach: Reach) -> LogIndex {
         let next = self.erasures.completed_after(reach.completions).next();

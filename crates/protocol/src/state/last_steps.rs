@@ -1,9 +1,10 @@
 //! What keeps an erasure from being purged and complete, although its own holders have done their part.
 //!
 //! Neither step can be taken back. So both wait while the patient may still be on some disk: under an
-//! identifier that waits in a draft, under one that another request is still erasing, or in the backup
-//! of a hospital that cannot say whom it has lost. This is judged at the end of each entry, when all
-//! the drafts that the entry makes are there. Entries of the first vocabulary wait for none of it.
+//! identifier that waits in a draft, under one that another request is still erasing, in the backup
+//! of a hospital that cannot say whom it has lost, or at a holder of which only the keepers know. This is
+//! judged at the end of each entry, when all the drafts that the entry makes are there.
+//! Entries of the first vocabulary wait for none of it.
 
 use std::collections::BTreeSet;
 
@@ -20,6 +21,7 @@ impl Holds<'_> {
         let hold = match outlook.as_deref() {
             Some(outlook) if outlook.awaits_draft => Hold::Draft,
             Some(outlook) if outlook.reached < Some(claim) => Hold::LinkedErasure,
+            _ if state.holds_last_steps() => Hold::Keepers,
             _ if self.has_unsure_member => Hold::UnsureHospital,
             _ => return None,
         };
@@ -37,6 +39,18 @@ impl Holds<'_> {
 }
 
 impl State {
+    /// See [`Event::HoldLastSteps`](crate::Event::HoldLastSteps).
+    pub(crate) fn holds_last_steps(&self) -> bool {
+        self.keepers_word.holds_last_steps
+    }
+
+    pub(super) fn hold_last_steps(&mut self, log_index: LogIndex, holds: bool) {
+        self.keepers_word.holds_last_steps = holds;
+        if !holds {
+            self.erasures.release(log_index, Hold::Keepers);
+        }
+    }
+
     /// The members that have lost records together with the ledger, and have not written those off.
     pub(super) fn unsure_members(&self) -> Vec<SiteId> {
         let mut sites = self.unknown_losses.as_of(LogIndex::MAX);

@@ -37,6 +37,7 @@ mod read_ahead;
 mod readable;
 mod receipts;
 mod recovery;
+mod removed_rosters;
 mod reports;
 mod reprieves;
 mod reprieving;
@@ -62,7 +63,7 @@ pub(crate) use effort::Effort;
 pub(crate) use erasures::{Age, Hold, Located, STEP_ERASURES};
 pub use erasures::{Erasure, ErasureKey, Erasures, Fence};
 pub(crate) use guards::Guard;
-use guards::Guards;
+use guards::{Guards, KeepersWord};
 use imbl::OrdMap;
 pub(crate) use keepers::{KEEPERS_MAX, is_quorum, meets_every_quorum, quorum_of};
 use late_holdings::{Addenda, Moment};
@@ -183,6 +184,7 @@ pub struct State {
     /// The entry that published the newest version, and the way to its name among the facts.
     publication: Option<(Header, Branch)>,
     unexplained: UnexplainedPatients,
+    keepers_word: KeepersWord,
 }
 
 tables!(
@@ -256,6 +258,7 @@ impl State {
             header: None,
             publication: None,
             unexplained: UnexplainedPatients::default(),
+            keepers_word: KeepersWord::default(),
         };
         for &key in &genesis.sites {
             // A ledger that is new cannot be told from one that was lost whole.
@@ -273,7 +276,7 @@ impl State {
             time_ms: entry.time_ms,
         };
         let (_, completions_before) = self.erasures.changes_counted();
-        let rosters_unknown_before = self.erasures.unknown_rosters().len();
+        let unvouched_before = self.unvouched_count();
         let had_unsure_member = !self.unsure_members().is_empty();
         let named_drafts = self.names_drafts();
         // The root of all rosters is recomputed only when an event may have changed one.
@@ -300,7 +303,7 @@ impl State {
         self.settle_set_aside(log_index);
         self.take_last_steps(log_index, had_unsure_member);
         self.settle_reprieves(log_index, to_reprieve);
-        if self.erasures.unknown_rosters().len() != rosters_unknown_before {
+        if self.unvouched_count() != unvouched_before {
             self.confirm_addenda(now);
         }
         let fenced = self.erasures.take_newly_fenced();
@@ -475,6 +478,11 @@ impl State {
             Event::Absent(sites) => self.note_absent(sites),
             Event::Keepers(keepers) => self.name_keepers(log_index, keepers),
             Event::HandedOver => self.end_handover(),
+            Event::Saved { size, reach } => self.keepers_word.saved = Some((*size, *reach)),
+            Event::HoldLastSteps(holds) => self.hold_last_steps(log_index, *holds),
+            Event::SpokenFor(sites) => self.keepers_word.spoken_for.extend(sites),
+            Event::CopyRoster { site } => self.copy_roster(*site),
+            Event::RosterReturned { site } => self.trust_returned_roster(log_index, *site),
             Event::RemovalsKept(sites) => self.guards.kept_removals.extend(sites),
             Event::Heard { site } => {
                 self.end_absence(*site);

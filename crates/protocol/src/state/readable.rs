@@ -11,7 +11,13 @@ impl Event {
                 let all = remarks.iter().map(|each| each.remark.vocabulary());
                 all.max().unwrap_or(Vocabulary::FIRST)
             }
-            Self::Starts(_) | Self::Unexplained { .. } => Vocabulary::SECOND,
+            Self::Starts(_)
+            | Self::Unexplained { .. }
+            | Self::Saved { .. }
+            | Self::HoldLastSteps(_)
+            | Self::SpokenFor(_)
+            | Self::CopyRoster { .. }
+            | Self::RosterReturned { .. } => Vocabulary::SECOND,
             Self::Genesis(_)
             | Self::Lead { .. }
             | Self::Join(_)

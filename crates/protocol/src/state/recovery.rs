@@ -2,8 +2,8 @@
 //!
 //! Three things can be lost, and each comes back from the sites. The *configuration* is signed by a
 //! hub, so anyone may show it. The *requests* come from members, and the halt lasts until all have
-//! vouched or been excused. A *roster* can come only from its own site; until it has, that site may
-//! hold anyone, and no erasure completes.
+//! vouched or been excused. A *roster* comes from its own site, or [from the keepers](super::removed_rosters)
+//! if that is removed. Until it has, that site may hold anyone, and no erasure completes.
 //!
 //! Only a site can show a loss, so every cold start begins with a *survey* of the members.
 
@@ -46,6 +46,7 @@ impl State {
 
     pub(super) fn end_survey(&mut self, log_index: LogIndex, unheard: &[SiteId]) {
         self.survey = None;
+        self.keepers_word.spoken_for.clear();
         self.leaders = Vec::from_iter(self.leaders.pop());
         for &site in unheard {
             self.erasures.miss(site);
@@ -87,12 +88,18 @@ impl State {
     /// for such a lease any more.
     pub(super) fn end_absence(&mut self, site: SiteId) {
         self.absent.remove(&site);
+        self.keepers_word.spoken_for.remove(&site);
         self.incarnations.remove(&Incarnation::unknown(site));
     }
 
     /// See [`Event::Absent`].
     pub(crate) fn is_absent(&self, site: SiteId) -> bool {
         self.absent.contains(&site)
+    }
+
+    /// See [`Event::SpokenFor`].
+    pub(crate) fn is_spoken_for(&self, site: SiteId) -> bool {
+        self.keepers_word.spoken_for.contains(&site)
     }
 
     /// See [`Memory::has_unknown_loss`](crate::site::Memory).
@@ -104,6 +111,7 @@ impl State {
         assert!(epoch > self.epoch(), "an epoch never recurs in one history");
         self.epochs.push((log_index, epoch));
         self.reprieves.end_all();
+        self.keepers_word.spoken_for.clear();
         self.halt = Some(BTreeSet::new());
         self.guards.dismiss();
         // The halt takes over the wait for every member, and operators can excuse some from that.
@@ -134,6 +142,7 @@ impl State {
         self.excuse(site);
         self.erasures.stop_leaving_out(site);
         self.erasures.trust_roster(log_index, site);
+        self.keepers_word.returned_rosters.remove(&site);
         self.settle_retractions();
     }
 
@@ -253,6 +262,12 @@ impl State {
     /// Whether `site` has vouched that the ledger has its whole roster.
     pub fn knows_roster(&self, site: SiteId) -> bool {
         !self.erasures.unknown_rosters().contains(&site)
+            && !self.keepers_word.returned_rosters.contains(&site)
+    }
+
+    /// How many sites have not.
+    pub(super) fn unvouched_count(&self) -> usize {
+        self.erasures.unknown_rosters().len() + self.keepers_word.returned_rosters.len()
     }
 
     /// The members that may know more than the ledger: those not heard since a cold start, those
@@ -266,9 +281,7 @@ impl State {
     /// Whether some hospital, even a removed one, may yet bring back links or requests that are lost.
     /// An absent one can bring only those that were never confirmed.
     pub fn is_in_doubt(&self) -> bool {
-        self.has_removed_unheard
-            || !self.absent.is_empty()
-            || !self.erasures.unknown_rosters().is_empty()
+        self.has_removed_unheard || !self.absent.is_empty() || self.unvouched_count() > 0
     }
 
     /// Whether a member that a recovery went on without is still away.

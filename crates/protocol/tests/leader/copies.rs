@@ -409,11 +409,9 @@ fn neither_a_welcome_nor_a_removal_makes_the_leader_go_through_the_history_at_on
     script.write_all();
     for site in 1..=3 {
         let subjects = Vec::from_iter(script.receipts(site).iter().map(|receipt| receipt.subject));
-        assert_eq!(
-            subjects,
-            [Subject::RemovalKept(SiteId(3))],
-            "the members have all else"
-        );
+        let roster = (site != 3).then_some(Subject::FinalRoster(SiteId(3), None));
+        let news = roster.into_iter().chain([Subject::RemovalKept(SiteId(3))]);
+        assert_eq!(subjects, Vec::from_iter(news), "the members have all else");
     }
     assert!(!script.hub.state().belongs(SiteId(3)));
 
@@ -432,7 +430,8 @@ fn neither_a_welcome_nor_a_removal_makes_the_leader_go_through_the_history_at_on
         largest_step(&mut script) <= 2 * 16_384,
         "two stretches at most"
     );
-    assert_eq!(sealed(&script, 2), 4 * EACH as usize);
+    // The last is the removed hospital's empty roster.
+    assert_eq!(sealed(&script, 2), 4 * EACH as usize + 1);
     let copies = script.copies(2);
     let receipts = copies
         .iter()

@@ -6,7 +6,7 @@ use crate::completions::{BOTH, completed, finish, recovered};
 use crate::script::*;
 
 /// All that must never change once the erasure is complete.
-fn verdict(script: &Script) -> impl PartialEq + std::fmt::Debug + use<> {
+pub fn verdict(script: &Script) -> impl PartialEq + std::fmt::Debug + use<> {
     let status = script.status(PATIENT).unwrap();
     let status = status.as_reported();
     let times = [status.fenced_ms, status.purged_ms, status.completed_ms];
@@ -17,7 +17,7 @@ fn verdict(script: &Script) -> impl PartialEq + std::fmt::Debug + use<> {
 }
 
 /// A hub that starts cold on `entries` when the clock shows `wall_ms`, and finds nothing lost.
-fn restarted(entries: &[Entry], wall_ms: u64) -> Script {
+pub fn restarted(entries: &[Entry], wall_ms: u64) -> Script {
     let mut script = Script::started(2, entries, false);
     script.wall_ahead_ms = wall_ms;
     for site in BOTH {

@@ -30,12 +30,12 @@ fn founded() -> Script {
     script
 }
 
-fn kill(script: &mut Script, numbers: RangeInclusive<u16>) {
+pub fn kill(script: &mut Script, numbers: RangeInclusive<u16>) {
     numbers.for_each(|site| script.hub.disconnect(site.into()));
 }
 
 /// What `site` shows if it knows all that `past` does, and no operator has spoken to it.
-fn hello_of(past: &Script, site: u16) -> Hello {
+pub fn hello_of(past: &Script, site: u16) -> Hello {
     Hello {
         recovering: false,
         ..past.memory(site)
@@ -576,7 +576,7 @@ fn while_a_handover_is_stuck_the_status_names_the_former_keepers_that_could_end_
 }
 
 /// The hub is asked `query` by site 1, and answers with `answer`. Returns what the site hears in 6 s.
-fn reply_to(script: &mut Script, query: Query, answer: Answer) -> Reply {
+pub fn reply_to(script: &mut Script, query: Query, answer: Answer) -> Reply {
     script.said.clear();
     script.call(1, Call::Query(query));
     script.hub.answer(script.now, 1, 0, Reply::Answer(answer));
@@ -632,7 +632,7 @@ fn no_count_trail_or_list_of_drafts_shows_an_erasure_that_no_quorum_has_saved() 
     assert_eq!(counts(&script), (2, 2));
 }
 
-fn is_granted_a_lease(script: &mut Script, site: u16, awake: &[u16]) -> bool {
+pub fn is_granted_a_lease(script: &mut Script, site: u16, awake: &[u16]) -> bool {
     script.said.clear();
     script.pass(20_000, awake);
     let mut said = script.said.iter();

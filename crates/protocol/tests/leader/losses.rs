@@ -135,9 +135,18 @@ fn recovers_without(
     script: &mut Script,
     memory: Memory,
     disk: &dyn Disk,
+    calls: usize,
+) -> bool {
+    goes_through_recovery(holder(script, memory), excused, script, disk, calls)
+}
+
+fn goes_through_recovery(
+    mut site: Site,
+    excused: &[SiteId],
+    script: &mut Script,
+    disk: &dyn Disk,
     mut calls: usize,
 ) -> bool {
-    let mut site = holder(script, memory);
     consent(&mut site, excused);
     site.advance(0, disk);
     site.take_outputs();
@@ -377,4 +386,50 @@ fn a_site_that_cannot_give_everything_back_still_excuses_another() {
     assert!(script.hub.state().is_halted());
     let waits = script.hub.state().awaited().any(|site| site == gone);
     assert!(!waits, "the halt still waits");
+}
+
+/// The holder's machine is saved with its memory, confirms a load, and is resumed while the ledger is lost.
+/// Returns whether the site notes a loss.
+pub fn resumed_site_misses_its_load(has_clock_leapt: bool) -> bool {
+    let mut lost = Script::founded(3);
+    let memory = Memory {
+        head: Some(lost.head(99)),
+        ..Memory::default()
+    };
+    let mut resumed = holder(&lost, memory);
+    lost.enrol(HOLDER, PATIENT);
+    let seals = vec![(PATIENT, one_row().seal(&SECRET))];
+    assert_eq!(lost.call(HOLDER, Call::Confirm(seals)), Some(Reply::Done));
+    let mut script = Script::started(3, &[], true);
+    for site in 1..=3 {
+        script.show(lost.memory(site));
+    }
+    script.call(BYSTANDER, Call::RestoreRequests(lost.receipts(BYSTANDER)));
+    if has_clock_leapt {
+        resumed.note_clock_leap();
+    }
+    goes_through_recovery(resumed, &[], &mut script, &Empty, 5)
+}
+
+#[test]
+fn a_site_whose_clock_has_leapt_does_not_vouch_for_its_disk_in_a_recovery() {
+    assert!(resumed_site_misses_its_load(true));
+}
+
+#[test]
+fn a_whole_ledger_ends_the_doubt_after_a_leap_in_the_next_session() {
+    let mut script = Script::founded(3);
+    let mut site = crate::real_site::RealSite::remembering(&script, HOLDER);
+    for _ in 0..2 {
+        site.rules.note_clock_leap();
+        assert!(site.rules.may_be_old() && !site.rules.is_connected());
+        site.connect(&mut script);
+        site.rules.purged(script.now, Vec::new());
+        for _ in 0..20 {
+            script.pass(50, &[]);
+            site.rules.advance(script.now, &Empty);
+            site.step(&mut script);
+        }
+        assert!(!site.rules.may_be_old());
+    }
 }

@@ -144,7 +144,11 @@ pub struct Script {
     pub now: Millis,
     /// What the wall clock showed when `now` was zero.
     pub wall_ahead_ms: u64,
+    /// How far the sites' clocks are ahead of `now`.
+    pub sites_ahead_ms: Millis,
     pub said: Vec<(u16, ToSite)>,
+    /// The queries that the hub has been told to answer.
+    pub queries: Vec<Query>,
     pub entries: Vec<Entry>,
     /// Sites save each page of copies as it comes, unless they are among the `stalled`.
     pub bookmarks: BTreeMap<u16, Bookmark>,
@@ -185,7 +189,9 @@ impl Script {
             hub,
             now: 0,
             wall_ahead_ms: 0,
+            sites_ahead_ms: 0,
             said: Vec::new(),
+            queries: Vec::new(),
             entries: entries.to_vec(),
             bookmarks: BTreeMap::new(),
             stalled: BTreeSet::new(),
@@ -193,6 +199,18 @@ impl Script {
         };
         script.hub.observe(0, entries, 0);
         script.write_all();
+        script
+    }
+
+    /// A hub that has followed this one and takes over, so that it makes no survey.
+    pub fn successor(&self) -> Self {
+        let mut hub = hub(1, 1, self.hub.state().members().count() as u16, false);
+        hub.observe(0, &self.entries, 0);
+        (1..16).for_each(|heartbeat| hub.observe(0, &[], heartbeat));
+        let mut script = Self::of(hub, &[]);
+        assert!(!script.hub.state().is_surveying());
+        script.entries.splice(..0, self.entries.clone());
+        script.bookmarks.clone_from(&self.bookmarks);
         script
     }
 
@@ -236,7 +254,7 @@ impl Script {
                     self.said.push((link as u16, message));
                 }
                 Output::Close(link) => self.hub.disconnect(link),
-                Output::Answer(..) => {}
+                Output::Answer(.., query) => self.queries.push(query),
             }
         }
         was_busy
@@ -303,7 +321,8 @@ impl Script {
         for _ in 0..duration_ms / 50 {
             self.now += 50;
             for &site in awake {
-                self.send(site, ToHub::Ask { asked_at: self.now });
+                let asked_at = self.now + self.sites_ahead_ms;
+                self.send(site, ToHub::Ask { asked_at });
             }
             self.write_all();
         }
@@ -330,6 +349,17 @@ impl Script {
         let site = hello.incarnation.site.0;
         self.hub.disconnect(site.into());
         self.hub.connect(site.into(), key(site).verifying_key());
+        self.say(site, ToHub::Hello(hello));
+    }
+
+    /// `site` connects, and says that it still holds a lease.
+    pub fn hello_with_lease(&mut self, site: u16) {
+        self.hub.connect(site.into(), key(site).verifying_key());
+        self.say(site, ToHub::Renew { asked_at: self.now });
+        let hello = Hello {
+            recovering: false,
+            ..self.memory(site)
+        };
         self.say(site, ToHub::Hello(hello));
     }
 

@@ -129,6 +129,8 @@ fn a_version_that_changes_a_hundred_hospitals_is_written_ahead_of_their_attestat
         }
     }
     script.write_all();
+    let note = script.entries.pop().unwrap();
+    assert!(matches!(note.events[..], [Event::Saved { .. }]));
     let attestations = |entry: &Entry| {
         let events = entry.events.iter();
         events

@@ -57,3 +57,13 @@ fn a_slow_leader_has_a_whole_second_if_etcd_held_no_election_or_it_has_written_s
     assert_eq!(claims_at(&[900], 0), 1_900);
     assert_eq!(claims_at(&[650, 900], 600), 1_900);
 }
+
+#[test]
+fn a_message_that_is_read_just_after_a_pause_does_not_make_a_dead_site_count_as_heard() {
+    let mut script = Script::new();
+    script.now += 60_000;
+    script.say(HOLDER, tamsin_protocol::ToHub::Ping);
+    script.pass(3_000, &[BYSTANDER]);
+    let holder = tamsin_protocol::SiteId(HOLDER);
+    assert_eq!(script.hub.silence_ms(script.now, holder), Some(3_000));
+}

@@ -78,3 +78,33 @@ fn it_halts_everybody_if_it_has_seen_a_recovery_that_the_ledger_lacks() {
     script.show(hello);
     assert_eq!(script.hub.state().epoch(), 2);
 }
+
+fn is_turned_away(mut script: Script) -> bool {
+    script.show(hello_with_lost_entry());
+    assert!(script.said.contains(&(ABSENT, ToSite::Diverged)));
+    !script.hub.state().is_halted()
+}
+
+#[test]
+fn it_stops_only_its_site_under_later_leaders_and_after_later_surveys_too() {
+    let first = surveyed(&founded(), false);
+    assert!(is_turned_away(first.successor()));
+    assert!(is_turned_away(surveyed(&first, false)));
+}
+
+#[test]
+fn during_a_later_survey_it_halts_everybody_only_if_the_hubs_may_have_gone_back_again() {
+    let past = surveyed(&founded(), false);
+    for (hub, must_halt) in [
+        (hub(1, 1, SITES, false), false),
+        (hub(1, 1, SITES, true), true),
+        (unvouched_hub(1, 1, SITES, false), true),
+    ] {
+        let mut script = Script::of(hub, &past.entries);
+        script.show(hello_with_lost_entry());
+        (1..ABSENT).for_each(|site| script.show(hello_of(&past, site)));
+        script.pass(3_200, &[]);
+        assert_eq!(script.hub.state().is_halted(), must_halt);
+        assert!(must_halt || is_turned_away(script));
+    }
+}

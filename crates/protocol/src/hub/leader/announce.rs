@@ -243,7 +243,7 @@ impl LeaderState {
                 if let Some(session) = self.sessions.get_mut(&site) {
                     session.questions.note(id, &query);
                 }
-                return outputs.push(Output::Answer(link, site, id, query));
+                return self.hand_over_query(state, outputs, now, (link, id, query));
             }
             DeferredReply::Grant(incarnation, asked_at) => {
                 self.leases.grant(incarnation, now);

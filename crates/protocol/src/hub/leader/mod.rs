@@ -2,6 +2,7 @@
 //! the `next_entry`, and once that is written, `announce` it and `welcome` the sites that wait.
 
 mod announce;
+mod counts;
 mod gathering;
 mod meanwhile;
 mod next_entry;
@@ -26,15 +27,16 @@ use super::leases::Leases;
 use super::output::{LinkId, Output};
 use super::quota::{Quotas, Welcomes};
 use super::recovery::{
-    Confirmations, Keeping, LeftOut, Naming, Precautions, Report, RollbackEvidence, Survey,
+    Confirmations, Keeping, LeftOut, Naming, Precautions, Report, ReturningRosters,
+    RollbackEvidence, Survey,
 };
 use super::roster_snapshot::{RosterSnapshot, RosterSnapshots};
 use super::session::{Preamble, Session};
 use super::settings::{GRACE_MS, Settings};
 use super::slots::Slots;
 use crate::{
-    Application, CallId, CopyName, Event, LogIndex, Millis, ReceiptKey, Reply, SignedConfiguration,
-    SignedHead, Signer, SiteId, State, Subject, ToSite, WireFormat,
+    Application, CallId, CopyName, Event, LogIndex, Millis, Query, ReceiptKey, Reply,
+    SignedConfiguration, SignedHead, Signer, SiteId, State, Subject, ToSite, WireFormat,
 };
 
 /// A write that has just succeeded.
@@ -63,6 +65,7 @@ pub(super) struct LeaderState {
     applicants: BTreeMap<LinkId, (VerifyingKey, Application)>,
     evidence: RollbackEvidence,
     left_out: LeftOut,
+    returning_rosters: ReturningRosters,
     quotas: Quotas,
     receipt_key: ReceiptKey,
     welcomes: Welcomes,
@@ -79,6 +82,8 @@ pub(super) struct LeaderState {
     pub(super) gathering: Gathering,
     pub(super) keeping: Keeping,
     confirmations: Confirmations,
+    /// The queries that wait for the keepers to reach a new leader. See [`counts`].
+    waiting_counts: Vec<(LinkId, CallId, Query)>,
     naming: Naming,
     /// The copies that this halt has taken back. The keepers have much the same, so most that come
     /// later need not be opened.
@@ -92,6 +97,7 @@ pub(super) struct LeaderState {
     /// Until the ledger says that it is over, the leader acts on nothing. It then goes on listening
     /// until enough keepers have been heard.
     survey: Option<Survey>,
+    took_office_at: Millis,
     written_at: Millis,
     head: Option<SignedHead>,
     head_proofs: HeadProofs,
@@ -116,6 +122,7 @@ impl LeaderState {
             applicants: BTreeMap::new(),
             evidence: RollbackEvidence::new(now),
             left_out: LeftOut::default(),
+            returning_rosters: ReturningRosters::default(),
             quotas: Quotas::new(settings.allowance),
             receipt_key: settings.receipt_key,
             welcomes: Welcomes::default(),
@@ -127,8 +134,9 @@ impl LeaderState {
             meanwhile: None,
             side_touch: None,
             gathering: Gathering::default(),
-            keeping: Keeping::new(settings.receipt_key, precautions),
+            keeping: Keeping::new(state, now, settings.receipt_key, precautions),
             confirmations: Confirmations::default(),
+            waiting_counts: Vec::new(),
             naming: Naming::new(&precautions.fail_together),
             taken_back: HashSet::new(),
             lookups_taken: 0,
@@ -136,6 +144,7 @@ impl LeaderState {
             built_at: now,
             was_last_entry_brief: false,
             survey: Survey::of(state, precautions),
+            took_office_at: now,
             written_at: now,
             head: None,
             head_proofs: HeadProofs::default(),
@@ -210,9 +219,9 @@ impl LeaderState {
         // A long gap between ticks means that this process was paused, not that sites were silent.
         let deaf_ms = now.saturating_sub(std::mem::replace(&mut self.ticked_at, now));
         if deaf_ms >= GRACE_MS / 2 {
-            self.slots.excuse(deaf_ms);
+            self.slots.excuse(now, deaf_ms);
             self.naming.excuse();
-            self.heard_at += deaf_ms;
+            self.heard_at = now.min(self.heard_at + deaf_ms);
         }
         if !self.is_trusted(state) {
             self.keeping.continuity.note_doubt(now);
@@ -245,6 +254,7 @@ impl LeaderState {
         self.send_pages(state, outputs, now);
         self.keeping.advance(state);
         outputs.extend(self.confirmations.release(state, &self.keeping, now));
+        self.release_counts(state, outputs, now);
     }
 
     fn send_pages(&mut self, state: &State, outputs: &mut Vec<Output>, now: Millis) {

@@ -83,6 +83,11 @@ impl LeaderState {
             if let Some(remark) = state.remark_on_unsourced_links() {
                 return Some(vec![Event::Remarks(vec![remark])]);
             }
+            let is_connected = |site| self.sessions.contains_key(&site);
+            let events = self.returning_rosters.take_events(state, is_connected);
+            if !events.is_empty() {
+                return Some(events);
+            }
             let may_resume = self.evidence.may_resume(state, now);
             entry.removable = self.left_out.needed(state);
             // The hold comes before any removal, which ends no lease.
@@ -102,6 +107,12 @@ impl LeaderState {
             // This goes ahead of any change of the membership, which the choice has not seen.
             let naming = self.naming.next_event(state, &self.keeping, now);
             entry.events.extend(naming);
+            let copying = state
+                .roster_to_copy()
+                .map(|site| Event::CopyRoster { site });
+            entry
+                .events
+                .extend(copying.filter(|event| state.may_hold(event)));
             if state.erasures().has_unjudged() || state.has_postponed_drafts() {
                 entry.events.push(Event::Judge(STEP_ERASURES));
             }
@@ -148,6 +159,14 @@ impl LeaderState {
             self.add_calls(&mut entry);
         }
         self.add_lookups(&mut entry);
+        if trusted {
+            let hold = self
+                .keeping
+                .continuity
+                .next_event(state, now, &entry.events);
+            entry.events.extend(hold);
+            entry.events.extend(self.keeping.note_for_successors(state));
+        }
         if must_begin_setting_aside(&entry, trusted) {
             entry.events.insert(0, Event::BeginSettingAside);
         }
@@ -169,11 +188,15 @@ impl LeaderState {
 
     /// The events that what the survey has heard calls for, if any.
     fn conclude_survey(&mut self, state: &State) -> Vec<Event> {
-        let Some(survey) = &self.survey else {
+        let Some(survey) = &mut self.survey else {
             return Vec::new();
         };
         if state.is_surveying() {
-            self.evidence.spoken_for = survey.spoken_for(state);
+            if let Some(hello) = survey.take_dissent(state) {
+                let site = hello.incarnation.site;
+                self.evidence.weigh(state, &hello, Some(site));
+                return self.evidence.take_events(state);
+            }
             return survey.conclusion(state);
         }
         let events = survey.late_conclusion(state);
@@ -296,6 +319,9 @@ impl LeaderState {
                     reply => reply,
                 };
                 self.taken_back.extend(entry.taken_back.drain(..));
+                for subject in entry.roster_copies.drain(..) {
+                    self.returning_rosters.take_in(entry.state, subject);
+                }
                 self.deferred.push((session.link, reply));
                 true
             });

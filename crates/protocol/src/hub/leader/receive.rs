@@ -5,6 +5,7 @@ use std::sync::Arc;
 use super::LeaderState;
 use crate::hub::output::{LinkId, Output};
 use crate::hub::quota::Purpose;
+use crate::hub::recovery::RollbackEvidence;
 use crate::hub::relay::Offer;
 use crate::hub::session::{Peer, Session};
 use crate::sealing::KeyringTree;
@@ -53,7 +54,10 @@ impl LeaderState {
         // A site speaks only for itself.
         let is_itself = state.member(site).is_some_and(|member| member.key == *key);
         if let ToHub::Hello(hello) = &message {
-            if is_itself && self.evidence.shows_only_an_unreported_loss(state, hello) {
+            if is_itself && RollbackEvidence::shows_only_an_unreported_loss(state, hello) {
+                if let Some(survey) = &mut self.survey {
+                    survey.turn_away(hello);
+                }
                 outputs.push(Output::Send(link, ToSite::Diverged));
                 return self.close(outputs, link);
             }
@@ -113,8 +117,10 @@ impl LeaderState {
                 true
             }
             ToHub::Apply(_) | ToHub::ExpectsStays(_) => false,
+            ToHub::NothingRestored if !state.belongs(site) => true,
             ToHub::NothingRestored => {
-                if let Some(survey) = self.survey.as_mut().filter(|_| state.belongs(site)) {
+                self.keeping.continuity.clear(site);
+                if let Some(survey) = &mut self.survey {
                     survey.has_operators_word = true;
                 }
                 true
@@ -132,7 +138,8 @@ impl LeaderState {
             }
             _ if !session.is_welcomed() => false,
             ToHub::Ask { asked_at } => {
-                if self.keeping.continuity.is_cleared(site) {
+                let continuity = &mut self.keeping.continuity;
+                if continuity.allows_lease(state, now, session.incarnation, asked_at) {
                     session.asked_at = Some(asked_at);
                 }
                 true

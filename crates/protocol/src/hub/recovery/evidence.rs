@@ -20,8 +20,6 @@ pub(in crate::hub) struct RollbackEvidence {
     /// Sites that have said hello, and whether each remembers all that is on its disks. For one that a
     /// survey missed, that may end the doubt.
     heard: BTreeMap<SiteId, bool>,
-    /// See [`Survey::spoken_for`](super::Survey::spoken_for). Only the leader that made the survey knows.
-    pub(in crate::hub) spoken_for: BTreeSet<SiteId>,
     /// No lease was granted after this, if the ledger is halted.
     halted_at: Millis,
 }
@@ -33,7 +31,6 @@ impl RollbackEvidence {
             configurations: VecDeque::new(),
             doubted: BTreeSet::new(),
             heard: BTreeMap::new(),
-            spoken_for: BTreeSet::new(),
             halted_at: now,
         }
     }
@@ -41,17 +38,12 @@ impl RollbackEvidence {
     /// Whether an absent member shows a lost head under which nothing can have been reported. Until its
     /// operator consents to a recovery it is turned away, and so is just as if it were still down. A halt
     /// would stop every hospital for all that time.
-    pub(in crate::hub) fn shows_only_an_unreported_loss(
-        &self,
-        state: &State,
-        hello: &Hello,
-    ) -> bool {
+    pub(in crate::hub) fn shows_only_an_unreported_loss(state: &State, hello: &Hello) -> bool {
         let site = hello.incarnation.site;
         let mut heads = hello.head.iter().chain(&hello.witnessed);
         !hello.recovering
             && state.belongs(site)
-            && self.spoken_for.contains(&site)
-            && state.is_absent(site)
+            && state.is_spoken_for(site)
             && state.knows_roster(site)
             && hello
                 .head
@@ -114,6 +106,11 @@ impl RollbackEvidence {
         let doubted = std::mem::take(&mut self.doubted).into_iter();
         let doubts = doubted
             .filter(|site| is_unheard(site) || (state.belongs(*site) && state.knows_roster(*site)));
+        // A hub that was resumed may have removed a hospital whose enrolments it had lost.
+        let was_out_of_touch = halt.is_some() && state.holds_last_steps();
+        let sites = state.members().map(|(site, _)| site);
+        let doubts = doubts
+            .chain(sites.filter(|&site| was_out_of_touch && state.is_doubtfully_removed(site)));
         let heard = std::mem::take(&mut self.heard).into_iter();
         // A site that remembers nothing, or less than is on its disks, must vouch for its roster.
         let heard = heard.filter_map(|(site, remembers)| {

@@ -15,7 +15,9 @@ use super::pages::{PageLength, Pages};
 use super::spares::{self, PROMPT_MS, SPARE_WAIT_MS};
 use crate::hub::settings::GRACE_MS;
 use crate::state::{Guard, KEEPERS_MAX, is_quorum, lease_witnesses, quorum_of};
-use crate::{Bookmark, Hello, LogIndex, Millis, Page, Reach, ReceiptKey, SiteId, State, ToSite};
+use crate::{
+    Bookmark, Event, Hello, LogIndex, Millis, Page, Reach, ReceiptKey, SiteId, State, ToSite,
+};
 
 /// A site is not sound while it has failed to save a page for this long.
 const SAVING_MS: Millis = 3_000;
@@ -82,12 +84,18 @@ pub(in crate::hub) struct Keeping {
 }
 
 impl Keeping {
-    pub(in crate::hub) fn new(key: ReceiptKey, precautions: &Precautions) -> Self {
+    pub(in crate::hub) fn new(
+        state: &State,
+        now: Millis,
+        key: ReceiptKey,
+        precautions: &Precautions,
+    ) -> Self {
+        let (size, reach) = state.noted_as_saved().unwrap_or_default();
         Self {
             savers: BTreeMap::new(),
             pages: Pages::new(key),
-            continuity: Continuity::default(),
-            kept: Mark::default(),
+            continuity: Continuity::new(state, now),
+            kept: Mark { size, reach },
             has_inherited: false,
             waits_for_all_sites: precautions.waits_for_all_sites,
         }
@@ -202,20 +210,8 @@ impl Keeping {
     /// head needs some quorum, and not all the same one.
     pub(in crate::hub) fn advance(&mut self, state: &State) {
         let (is_handed_over, savers) = (self.is_handed_over(state), &self.savers);
-        self.continuity.advance(|since, forgetful| {
-            let was_heard = |site| {
-                savers
-                    .get(&site)
-                    .is_some_and(|saver| saver.heard_at >= since)
-            };
-            let keepers = state.keepers();
-            let counts =
-                |site| was_heard(site) && (keepers.len() <= 2 || !forgetful.contains(&site));
-            // Once all have been heard, nobody is left who could know better.
-            let is_enough =
-                keepers.iter().all(|&site| was_heard(site)) || is_quorum(keepers, counts);
-            keepers.is_empty() || (is_handed_over && is_enough)
-        });
+        let heard_at = |site| Some(savers.get(&site)?.heard_at);
+        self.continuity.advance(state, is_handed_over, heard_at);
         if state.keepers().is_empty() || !is_handed_over {
             return;
         }
@@ -273,11 +269,30 @@ impl Keeping {
         self.kept.size
     }
 
-    /// The first entry whose completions a quorum may lack. Nothing until a quorum has said how far it is,
-    /// and nothing if there are too few hospitals for replies to need one.
+    /// The event that tells later leaders how far a quorum has come, if that would let them report more.
+    pub(in crate::hub) fn note_for_successors(&self, state: &State) -> Option<Event> {
+        let Mark { size, reach } = self.kept;
+        let is_news = state.noted_as_saved().is_none_or(|(_, noted)| {
+            noted.links < reach.links || noted.completions < reach.completions
+        });
+        let event = Event::Saved { size, reach };
+        let is_due = self.has_inherited && is_news && state.has_three_hospitals();
+        (is_due && state.may_hold(&event)).then_some(event)
+    }
+
+    /// The first entry whose completions a quorum may lack. Nothing until a quorum or the ledger has said
+    /// how far that is, and nothing if there are too few hospitals for replies to need one.
     pub(in crate::hub) fn first_unsaved_completion(&self, state: &State) -> Option<LogIndex> {
-        let is_known = state.has_three_hospitals() && self.has_inherited;
-        is_known.then(|| state.first_completion_beyond(self.kept.size, self.kept.reach))
+        let is_known = self.has_inherited || state.noted_as_saved().is_some();
+        (is_known && state.has_three_hospitals())
+            .then(|| state.first_completion_beyond(self.kept.size, self.kept.reach))
+    }
+
+    /// Whether an earlier leader may have reported a completion that this one takes for unsaved.
+    pub(in crate::hub) fn may_understate(&self, state: &State) -> bool {
+        !self.has_inherited
+            && self.kept.reach.completions < state.reach().completions
+            && self.first_unsaved_completion(state).is_some()
     }
 
     /// The [`Self::kept_size`], as far as a change of the lease may rely on it. A longer lease must be known to so many

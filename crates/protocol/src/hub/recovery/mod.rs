@@ -10,10 +10,11 @@
 //! So if anything that was reported is lost, the survey finds [`evidence`] of that, and the federation
 //! halts until the sites have given it back, even those that were [`left_out`] if only they may have it.
 //! When hospitals that may know more are away and the
-//! keepers cannot speak for them, linked identifiers are [`held_back`].
+//! keepers cannot speak for them, linked identifiers are [`held_back`]. Removed hospitals need not
+//! run, since the keepers have their [rosters](returning_rosters).
 //!
 //! A hub that is resumed from a snapshot of its memory has no cold start. So a site whose lease has
-//! ended gets another only once [`continuity`] is shown.
+//! ended gets another only once [`continuity`] is shown, and until then no erasure completes.
 
 mod confirming;
 mod continuity;
@@ -23,6 +24,7 @@ mod keeping;
 mod left_out;
 mod naming;
 mod pages;
+mod returning_rosters;
 mod saved;
 mod spares;
 mod survey;
@@ -33,6 +35,7 @@ pub(super) use held_back::{HeldBack, may_follow_links};
 pub(super) use keeping::Keeping;
 pub(super) use left_out::{LeftOut, removed_by};
 pub(super) use naming::Naming;
+pub(super) use returning_rosters::ReturningRosters;
 pub(super) use saved::Questions;
 pub(super) use survey::Survey;
 

@@ -40,6 +40,8 @@ pub(in crate::hub) struct Survey {
     unwitnessed: BTreeSet<SiteId>,
     /// Those of them that may hold patients whom only lost entries enrolled, and cannot show it.
     unsure: BTreeSet<SiteId>,
+    /// The hello of a member that was turned away because an earlier survey had spoken for it.
+    turned_away: Option<Hello>,
     /// Whether a member's operator has consented to a recovery.
     has_consent: bool,
     /// See [`Precautions::waits_for_all_sites`].
@@ -63,6 +65,7 @@ impl Survey {
             forgetful: BTreeSet::new(),
             unwitnessed: BTreeSet::new(),
             unsure: BTreeSet::new(),
+            turned_away: None,
             has_consent: false,
             waits_for_all_sites: precautions.waits_for_all_sites,
             is_vouched_for: false,
@@ -94,6 +97,18 @@ impl Survey {
             self.forgetful.insert(site);
             self.unsure.insert(site);
         }
+    }
+
+    pub(in crate::hub) fn turn_away(&mut self, hello: &Hello) {
+        self.turned_away = Some(hello.clone());
+    }
+
+    /// That hello, once it is clear that the hubs cannot vouch for the ledger. It may then show a later
+    /// loss than the one which the earlier survey had ruled out.
+    pub(in crate::hub) fn take_dissent(&mut self, state: &State) -> Option<Hello> {
+        let is_ending = self.is_overdue(state) || self.listened_ms >= STRAGGLERS_MS;
+        let counts = state.is_restored() || (is_ending && !self.is_vouched_for);
+        self.turned_away.take_if(|_| counts)
     }
 
     pub(in crate::hub) fn listened(&mut self, duration_ms: Millis) {
@@ -143,16 +158,14 @@ impl Survey {
 
     /// The missing members of whom witnesses alone show that they know of no loss of anything reported.
     /// An operator's word may be wrong, and so may whatever an earlier survey rested on.
-    pub(in crate::hub) fn spoken_for(&self, state: &State) -> BTreeSet<SiteId> {
+    fn spoken_for(&self, state: &State) -> Option<Event> {
         let is_witnessed = |group: &Vec<SiteId>| 2 * self.witnesses_among(group) > group.len();
-        if !self.has_heard_enough() || !self.groups().into_iter().all(is_witnessed) {
-            return BTreeSet::new();
-        }
-        let was_heard_before = |&site: &SiteId| state.knows_roster(site) && !state.is_absent(site);
-        self.missing(state)
-            .into_iter()
-            .filter(was_heard_before)
-            .collect()
+        let mut sites = self.missing(state);
+        sites.retain(|&site| {
+            state.knows_roster(site) && (!state.is_absent(site) || state.is_spoken_for(site))
+        });
+        let is_shown = !sites.is_empty() && self.groups().into_iter().all(is_witnessed);
+        Some(Event::SpokenFor(sites)).filter(|event| is_shown && state.may_hold(event))
     }
 
     /// The hubs' word is taken only if the missing are one, or fewer than half. Then an erasure that
@@ -190,7 +203,8 @@ impl Survey {
         if missing.is_empty() {
             vec![surveyed(missing)]
         } else if has_listened && self.has_heard_enough() {
-            vec![surveyed(Vec::new()), Event::Absent(missing)]
+            let events = [surveyed(Vec::new()), Event::Absent(missing)];
+            events.into_iter().chain(self.spoken_for(state)).collect()
         } else if is_overdue && self.takes_hubs_word(state) {
             vec![surveyed(missing)]
         } else if is_overdue && self.has_consent {

@@ -16,6 +16,8 @@ pub(crate) enum Hold {
     LinkedErasure,
     /// Nobody is known to have held the patient, but a hospital cannot say whom it has lost.
     UnsureHospital,
+    /// See [`Event::HoldLastSteps`](crate::Event::HoldLastSteps).
+    Keepers,
 }
 
 impl Erasures {

@@ -1,0 +1,60 @@
+//! What a new leader knows of how far the keepers had saved the ledger under its predecessor.
+
+use tamsin_protocol::*;
+
+use crate::keepers::{kill, reply_to};
+use crate::links::UNHELD;
+use crate::script::*;
+
+/// One erasure is complete and saved. Two of three hospitals die, another erasure becomes complete, and
+/// the leader changes.
+fn taken_over() -> Script {
+    let mut past = Script::founded(3);
+    past.call(1, Call::erase([UNHELD]));
+    past.pass(200, &[1, 2, 3]);
+    kill(&mut past, 2..=3);
+    past.call(1, Call::erase([PATIENT]));
+    assert_eq!(past.stage(), Stage::Complete);
+    past.pass(200, &[1]);
+    let mut script = past.successor();
+    script.hello_with_lease(1);
+    script
+}
+
+fn complete(script: &Script) -> u64 {
+    let overview = script.hub.overview(script.now, script.now);
+    overview.backlog().complete
+}
+
+#[test]
+fn a_new_leader_without_keepers_gives_the_certificates_that_they_have_saved_and_no_other() {
+    let mut script = taken_over();
+    for (erasure, is_saved) in [(UNHELD, true), (PATIENT, false)] {
+        let query = Query::Proof(Wanted::Certificate(erasure));
+        let reply = reply_to(&mut script, query, Answer::Proof(Default::default()));
+        assert_eq!(reply != Reply::Unkept, is_saved);
+    }
+}
+
+#[test]
+fn a_new_leader_counts_only_the_completions_that_the_keepers_have_saved() {
+    let mut script = taken_over();
+    assert_eq!(complete(&script), 1);
+    script.hello_with_lease(2);
+    assert_eq!(complete(&script), 2);
+}
+
+/// Its predecessor may have reported a completion without noting that in the ledger.
+#[test]
+fn a_count_waits_briefly_for_the_keepers_to_reach_a_new_leader() {
+    for do_they_come in [true, false] {
+        let mut script = taken_over();
+        script.call(1, Call::Query(Query::Network));
+        assert_eq!(script.queries, []);
+        match do_they_come {
+            true => script.hello_with_lease(2),
+            false => script.pass(2_000, &[1]),
+        }
+        assert_eq!(script.queries, [Query::Network]);
+    }
+}
