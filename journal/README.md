@@ -794,6 +794,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [A resumed site does not miss its records](resumed_site_does_not_miss_its_records.md)
 - [Times that nobody was told can replace reported ones](unreported_times_replace_reported_ones.md)
 - [A restored site without keepers acts on no request](restored_site_without_keepers_acts_on_no_request.md)
+- [A restored removed hospital reports a recovered loss again](restored_removed_hospital_reports_a_recovered_loss_again.md)
 - [A hub without a quorum took over three seconds to stop](hub_without_a_quorum_takes_over_three_seconds_to_stop.md)
 - [A starting hub could answer from an unchecked file](starting_hub_answers_from_an_unchecked_file.md)
 - [A dead site counted as heard after a hub's pause](dead_site_counts_as_heard_after_a_pause.md)

@@ -4,7 +4,7 @@ This bug is open, and has [a script](../tests/known_bugs/ledger/restored_site_wi
 
 **Found by.** An independent reading of the promises, where it stood as an exception to promise 73.
 
-**How it shows.** Two of three hospitals are down. The third sends a link and is then restored. Its next request gets 503, and is not carried out either. That did not happen when the link had been confirmed a moment before the others went down.
+**How it shows.** Two of three hospitals are down. The third sends a link and a request, and is then restored. Its next request gets 503, and is not carried out either. That did not happen when the link had been confirmed a moment before the others went down.
 
 **The cause.** A restored site [first compares its trail with the ledger](withdrawal_that_the_trail_remembers_is_dropped.md), and the answers to that wait for the keepers.
 

@@ -1,5 +1,5 @@
-"""Two of three hospitals are down. The third sends a link, which gets 503, and its site is then restored from a backup.
-Its request to erase then gets 503, and is not carried out.
+"""Two of three hospitals are down. The third sends a link and a request, which get 503, and its site is then restored from a backup.
+Its next request to erase then gets 503, and is not carried out.
 Promise 73: without a quorum of the keepers, a request is acted on although it gets 503.
 Cause: a restored site first compares its audit trail with the ledger, and the answers to that wait for the keepers (crates/api/src/routes/lost_requests.rs).
 Right: the hospital purges the patient, as a site does that was not restored.
@@ -19,6 +19,7 @@ def check() -> str:
     c.kill("site-2", "site-3")
     link = c.call("site-1", "/v1/links", {"links": [["MRN-other", "MRN-alias"]]})
     need(link.status == 503, f"set-up: the link got {link.status}")
+    c.call("site-1", "/v1/erasures", {"patient_ids": ["nobody"]})
     c.kill("site-1")
     if "control" not in sys.argv:
         restore(c, "site-1", back_up(c, "site-1"))
