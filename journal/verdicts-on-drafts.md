@@ -8,7 +8,7 @@ All 44 reproductions of drafts, persons and identifiers passed after the fixes b
 |---|---|
 | An erasure is complete while a true match waits in a draft. | [Fixed](erasure_completes_while_a_match_waits.md). |
 | An erasure ends as `not_found` while a hospital is unsure. | [Fixed](not_found_while_a_hospital_is_unsure.md). One that has found the patient elsewhere still completes, and names that hospital. |
-| A refused load makes its hospital a holder. | [Open](refused_load_makes_hospital_a_holder.md), with a script. |
+| A refused load makes its hospital a holder. | [Fixed](refused_load_makes_hospital_a_holder.md), unless the erasure overtakes the load. |
 | Carriers of a number beyond the 65th of a hospital are in no draft. | Fixed earlier. Its reproduction passes. |
 | After a restore, a list of which only some patients are erased can be cancelled. | A limit, by reading alone. A confirmed approval leaves none of the list unerased, so in that case no approval has succeeded. [Other requests may have erased those](executed_list_can_be_cancelled.md). |
 | Keyed hashes of sex and date of birth outlive the erasure. | Open, with no attempt and no script. They are what keeps a late stranger's chart from being erased, and the ledger cannot drop an entry. [The security page](../docs/security.md) states it. |

@@ -348,6 +348,12 @@ pub enum Event {
     CopyRoster { site: SiteId },
     /// That whole roster is back in this log.
     RosterReturned { site: SiteId },
+    /// Pseudonyms that are not erased leave a site's roster, since their load was refused before it wrote anything.
+    Unenrol {
+        site: SiteId,
+        pseudonyms: Vec<Pseudonym>,
+        commitment: Commitment,
+    },
 }
 
 /// The terms on which a federation starts.

@@ -98,7 +98,9 @@ impl ToHub {
             Self::Attest(attestation) => attestation.is_by(site, key, origin),
             Self::Call(
                 _,
-                Call::Enrol { commitment, .. } | Call::RestoreRoster { commitment, .. },
+                Call::Enrol { commitment, .. }
+                | Call::Unenrol { commitment, .. }
+                | Call::RestoreRoster { commitment, .. },
             ) => commitment.is_by(site, key, origin),
             Self::Call(_, Call::Reconfigure(change)) => change.is_by(site, key, origin),
             // Only the ledger knows whose signature an application needs.
@@ -204,6 +206,11 @@ pub enum Call {
     CheckLoad(Vec<Pseudonym>),
     /// Lets a halt end without these sites, as [`Call::Vouch`] does, but vouches for nothing.
     Excuse(Vec<SiteId>),
+    /// Takes back a [`Call::Enrol`] of patients of whom the site has written nothing. It needs wire format 9.
+    Unenrol {
+        pseudonyms: Vec<Pseudonym>,
+        commitment: Commitment,
+    },
 }
 
 /// The outcome of a [`Call`].

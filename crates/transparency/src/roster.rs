@@ -150,6 +150,59 @@ impl Roster {
         }
     }
 
+    /// Takes out those of `pseudonyms` that are enrolled.
+    pub fn remove(&mut self, pseudonyms: &[Pseudonym]) {
+        self.root = self.shrink(Place::TOP, &ordered(pseudonyms.to_vec()));
+    }
+
+    /// The commitment that this would give.
+    pub fn root_without(&self, pseudonyms: &[Pseudonym]) -> Hash {
+        let mut rest = self.clone();
+        rest.remove(pseudonyms);
+        rest.root
+    }
+
+    /// Takes the ordered pseudonyms `removed` out of the subtree at `place`, and returns its root.
+    fn shrink(&mut self, place: Place, removed: &[Pseudonym]) -> Hash {
+        let rest = match self.node(place).into_owned() {
+            Node::Bucket(enrolled) => {
+                let mut rest = enrolled.to_vec();
+                rest.retain(|pseudonym| removed.binary_search(pseudonym).is_err());
+                self.len -= enrolled.len() - rest.len();
+                rest
+            }
+            Node::Fork(roots) => {
+                let removed = split(removed, place.depth());
+                let roots = [0, 1].map(|side| match removed[side] {
+                    [] => roots[side],
+                    removed => self.shrink(place.half(side), removed),
+                });
+                let Some(rest) = self.take_small_halves(place) else {
+                    self.nodes.insert(place, Node::Fork(roots));
+                    return node_hash(roots[0], roots[1]);
+                };
+                rest
+            }
+        };
+        let root = subtree(self.site, &rest, place.depth());
+        self.nodes.insert(place, Node::Bucket(rest.into()));
+        root
+    }
+
+    /// Drops the halves of the fork at `place` if one bucket has room for them, and returns their pseudonyms.
+    fn take_small_halves(&mut self, place: Place) -> Option<Vec<Pseudonym>> {
+        let halves = [0, 1].map(|side| place.half(side));
+        let [Node::Bucket(zeros), Node::Bucket(ones)] =
+            halves.map(|half| self.node(half).into_owned())
+        else {
+            return None;
+        };
+        (zeros.len() + ones.len() <= BUCKET_PSEUDONYMS).then(|| {
+            halves.into_iter().for_each(|half| self.nodes.remove(half));
+            [&*zeros, &*ones].concat()
+        })
+    }
+
     /// Proves that the pseudonym is enrolled, or that it is not.
     pub fn prove(&self, pseudonym: &Pseudonym) -> RosterProof {
         let (mut path, mut place) = (Vec::new(), Place::TOP);
@@ -345,6 +398,27 @@ mod tests {
         assert_eq!(roster.iter().collect::<Vec<_>>(), ordered(pseudonyms));
         let stored: Roster = postcard::from_bytes(&postcard::to_stdvec(&roster).unwrap()).unwrap();
         assert_eq!(stored.root(), expected);
+    }
+
+    #[test]
+    fn a_roster_that_has_shrunk_is_like_one_that_never_had_more() {
+        let (mut pseudonyms, mut roster) = (pseudonyms(300), Roster::new(7));
+        roster.extend(&pseudonyms);
+        let (all, root) = (pseudonyms.clone(), roster.root());
+        while let Some(last) = pseudonyms.pop() {
+            roster.remove(&all[pseudonyms.len()..]);
+            let rest = ordered(pseudonyms.clone());
+            assert_eq!(
+                (roster.root(), roster.len()),
+                (subtree(7, &rest, 0), rest.len())
+            );
+            assert_eq!(Vec::from_iter(roster.iter()), rest);
+            assert_eq!(
+                roster.prove(&last).verify(7, &last, roster.root()),
+                Some(false)
+            );
+            assert_eq!(roster.root_with(&all), root);
+        }
     }
 
     #[test]

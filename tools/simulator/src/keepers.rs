@@ -132,6 +132,8 @@ pub(crate) struct Guarded {
     is_lost: bool,
     /// The later decisions, each with the site and the patients that it enrols, if any.
     later: Vec<(LogIndex, Option<(SiteId, Patients)>)>,
+    /// Whose records each site has been allowed to write since it last enrolled them, in any history.
+    allowed: BTreeMap<SiteId, Patients>,
 }
 
 impl Guarded {
@@ -144,7 +146,21 @@ impl Guarded {
             let enrolment = match event {
                 Event::Enrol {
                     site, pseudonyms, ..
-                } => Some((*site, pseudonyms.iter().copied().collect())),
+                } => {
+                    let enrolled = pseudonyms.iter().copied().collect();
+                    *self.allowed.entry(*site).or_default() -= enrolled;
+                    Some((*site, enrolled))
+                }
+                Event::Unenrol {
+                    site, pseudonyms, ..
+                } => {
+                    let allowed = self.allowed.get(site).copied().unwrap_or_default();
+                    let written = allowed & pseudonyms.iter().copied().collect();
+                    if !written.is_empty() {
+                        return Err(Violation::UnenrolledWritten(*site, written));
+                    }
+                    continue;
+                }
                 Event::Erase { .. }
                 | Event::Link(_)
                 | Event::Admit(_)
@@ -179,7 +195,8 @@ impl Guarded {
     }
 
     /// `site` has been told that it may write records of these patients.
-    pub fn allow_load(&self, site: SiteId, patients: Patients) -> Result<(), Violation> {
+    pub fn allow_load(&mut self, site: SiteId, patients: Patients) -> Result<(), Violation> {
+        *self.allowed.entry(site).or_default() |= patients;
         let mut enrolments = self.later.iter().filter_map(|(_, enrolment)| *enrolment);
         match enrolments.find(|&(at, enrolled)| at == site && !(enrolled & patients).is_empty()) {
             Some((_, enrolled)) => Err(Violation::UnguardedEnrolment(site, enrolled & patients)),

@@ -47,6 +47,8 @@ pub enum Violation {
     LossOverlooked,
     #[error("{0} may write records of {1:?}, whose enrolment the keepers do not guard")]
     UnguardedEnrolment(SiteId, Patients),
+    #[error("{0} took {1:?} off its roster, though it may have written their records")]
+    UnenrolledWritten(SiteId, Patients),
     #[error("a client was told more than is true, or less than was told before, about {0:?}")]
     WrongStatus(Patients),
     #[error(

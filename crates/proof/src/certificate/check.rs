@@ -234,8 +234,8 @@ impl Evidence {
         require(found, Invalid::NotInLedger(what, place.log_index()))
     }
 
-    /// Returns which site held which identifier, and where its erasure was requested. A roster only
-    /// grows, and never by a patient who is erased already, so any roster from after the request
+    /// Returns which site held which identifier, and where its erasure was requested. A roster
+    /// neither gains nor loses a patient who is erased already, so any roster from after the request
     /// tells. A stay is on no roster, and is held by the hospital that asked to erase it.
     fn check_rosters(
         &self,

@@ -11,7 +11,7 @@ use crate::runs::RunNews;
 use crate::trail::Deposit;
 use crate::{
     CARRIERS_MAX, Call, CallId, Commitment, Endorsement, ErasureOrder, Event, Pseudonym, Query,
-    Reply, SiteId, Wanted,
+    Reply, RosterStatus, SiteId, Wanted,
 };
 
 /// The most patients, or links, in one call.
@@ -88,6 +88,12 @@ impl EntryBuilder<'_> {
                     self.enrol(quotas, site, pseudonyms, commitment, Purpose::Confirmation)
                 })
             }
+            Call::Unenrol {
+                pseudonyms,
+                commitment,
+            } => self
+                .refuse_the_erased(&pseudonyms)
+                .and_then(|()| self.unenrol(quotas, site, pseudonyms, commitment)),
             // A site that is over its quota is turned away here, rather than with its load half done.
             Call::CheckLoad(pseudonyms) => self
                 .require_quota(quotas, site)
@@ -294,6 +300,45 @@ impl EntryBuilder<'_> {
         )
     }
 
+    fn unenrol(
+        &mut self,
+        quotas: &mut Quotas,
+        site: SiteId,
+        pseudonyms: Vec<Pseudonym>,
+        commitment: Commitment,
+    ) -> Outcome {
+        let state = self.state;
+        let roster = &state.member(site).expect("only sites have sessions").roster;
+        let is_unconfirmed = |&id: &Pseudonym| {
+            roster.contains(&id.0) && state.erasures().listing(site, id) == RosterStatus::Held(None)
+        };
+        let is_confirming = |event: &Event| match event {
+            Event::Confirm { site: by, seals } => {
+                *by == site
+                    && seals
+                        .iter()
+                        .any(|(id, _)| pseudonyms.binary_search(id).is_ok())
+            }
+            _ => false,
+        };
+        let removed = pseudonyms.iter().map(|pseudonym| pseudonym.0).collect_vec();
+        let matches = pseudonyms.is_sorted_by(|one, next| one < next)
+            && pseudonyms.iter().all(is_unconfirmed)
+            && !self.events.iter().any(is_confirming)
+            && roster.root_without(&removed) == commitment.root;
+        let event = Event::Unenrol {
+            site,
+            pseudonyms,
+            commitment,
+        };
+        if !matches || !state.may_hold(&event) || !self.enrolling.insert(site) {
+            return Err(Reply::Unavailable(
+                "these patients cannot leave the roster".into(),
+            ));
+        }
+        self.charge(quotas, site, event, Purpose::Confirmation)
+    }
+
     /// A site's deposits form one chain, with at most one in an entry.
     fn deposit(&mut self, quotas: &mut Quotas, site: SiteId, deposit: Deposit) -> Outcome {
         if deposit.piece.len() > Deposit::BYTES_MAX {
@@ -376,6 +421,7 @@ impl Call {
         match self {
             Self::Erase(orders) => orders.iter().map(ErasureOrder::identifiers).sum(),
             Self::Enrol { pseudonyms, .. }
+            | Self::Unenrol { pseudonyms, .. }
             | Self::RestoreRoster { pseudonyms, .. }
             | Self::Query(Query::Erasures { pseudonyms, .. } | Query::Preview(pseudonyms))
             | Self::CheckLoad(pseudonyms)

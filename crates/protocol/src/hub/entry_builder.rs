@@ -155,7 +155,7 @@ impl<'a> EntryBuilder<'a> {
     ) -> bool {
         let patients = match &event {
             Event::Erase { requests, .. } => requests.len(),
-            Event::Enrol { pseudonyms, .. } => pseudonyms.len(),
+            Event::Enrol { pseudonyms, .. } | Event::Unenrol { pseudonyms, .. } => pseudonyms.len(),
             _ => 0,
         };
         let bytes = encoded_bytes(&event) + (1 + patients) * OVERHEAD_BYTES;

@@ -4,16 +4,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ed25519_dalek::VerifyingKey;
+use tamsin_transparency::Hash;
 
 use super::exchange::Exchange;
 use super::holdings::Holdings;
 use super::interface::{ClientRequest, Disk, Outcome, Output, Settings, Trouble, Verdict};
 use super::memory::{Memory, Note};
 use super::serving::Serving;
+use super::unenrolling::Unenrolling;
 use super::versions::Versions;
 use crate::governance::{Governance, Unsound};
 use crate::{
-    CallId, Configuration, Digest, Millis, Pseudonym, Query, Quota, Receipt, Reply,
+    CallId, Commitment, Configuration, Digest, Millis, Pseudonym, Query, Quota, Receipt, Reply,
     SignedConfiguration, SignedHead, SiteId, ToHub, WireFormat,
 };
 
@@ -42,6 +44,7 @@ pub(super) struct Core {
     /// When the next page of copies may be asked for. Never, while one is being saved.
     pub(super) next_page_at: Option<Millis>,
     pub(super) holdings: Holdings,
+    pub(super) unenrolling: Unenrolling,
     /// Whether [`Memory::losses`] has every loss that `holdings` knows of.
     pub(super) losses_saved: bool,
     /// How many of its [`Output::Compare`]s have yet to be answered.
@@ -179,6 +182,17 @@ impl Core {
         let listed = BTreeSet::from_iter(listed);
         let changed = listed.symmetric_difference(&self.set_aside);
         self.change_set_aside(changed.map(|id| (*id, listed.contains(id))).collect());
+    }
+
+    /// Signs for the roster with this root.
+    pub(super) fn commit_to(&self, root: Hash) -> Commitment {
+        let Settings {
+            incarnation,
+            origin,
+            signer,
+            ..
+        } = &self.settings;
+        Commitment::sign(root, incarnation.site, origin, signer)
     }
 
     /// Adds to the roster, and returns what must be saved of that.

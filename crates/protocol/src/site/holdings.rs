@@ -267,6 +267,25 @@ impl Holdings {
         }
     }
 
+    /// Whether `pseudonym` is on the roster, and is neither erased nor confirmed.
+    pub(super) fn is_only_enrolled(&self, pseudonym: Pseudonym) -> bool {
+        self.expected(pseudonym) == Some((pseudonym, RosterStatus::Held(None)))
+    }
+
+    pub(super) fn root_without(&self, pseudonyms: &[Pseudonym]) -> Hash {
+        let removed = Vec::from_iter(pseudonyms.iter().map(|pseudonym| pseudonym.0));
+        self.roster.root_without(&removed)
+    }
+
+    /// Takes such patients off the roster again.
+    pub(super) fn unenrol(&mut self, pseudonyms: &[Pseudonym]) {
+        for &pseudonym in pseudonyms {
+            self.toggle(self.expected(pseudonym));
+        }
+        let removed = Vec::from_iter(pseudonyms.iter().map(|pseudonym| pseudonym.0));
+        self.roster.remove(&removed);
+    }
+
     /// The ledger would not enrol `pseudonyms`, because they are erased.
     pub(super) fn refuse(&mut self, pseudonyms: &[Pseudonym]) {
         for &pseudonym in pseudonyms {

@@ -19,6 +19,7 @@ mod requests;
 mod samples;
 mod serving;
 mod session;
+mod unenrolling;
 mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -92,6 +93,7 @@ impl Site {
             memory,
             next_page_at: Some(0),
             holdings,
+            unenrolling: Default::default(),
             losses_saved: true,
             comparisons: 0,
             serving: Serving::default(),
@@ -140,6 +142,7 @@ impl Site {
     /// Like [`Site::greeted`], for a hub of any release.
     pub fn greeted_speaking(&mut self, wire_format: WireFormat) {
         self.core.wire_format = wire_format;
+        self.core.unenrolling.call = None;
         self.link = Link::Greeted;
         let core = &mut self.core;
         // This goes first, so that the hub can answer it ahead of the welcome.

@@ -8,7 +8,7 @@ use super::interface::{ClientRequest, Outcome, Output};
 use super::memory::Memory;
 use super::session::{Enrolment, Session};
 use crate::hub::CALL_PATIENTS_MAX;
-use crate::{Answer, Call, CallId, Commitment, Holding, Millis, Pseudonym, Query, Reply, ToHub};
+use crate::{Answer, Call, CallId, Holding, Millis, Pseudonym, Query, Reply, ToHub};
 
 /// How long a session goes on after a refusal that calls for a new one. A site that is over its
 /// quota is refused in every session, and must have time to attest in each.
@@ -70,8 +70,12 @@ impl Session {
     }
 
     /// Enrols the patients of all waiting loads together.
-    pub(super) fn send_enrolment(&mut self, core: &mut Core) {
+    pub(super) fn send_enrolment(&mut self, core: &mut Core, now: Millis) {
         if self.enrolment.is_some() || self.ends_at.is_some() {
+            return;
+        }
+        core.send_unenrolment(now);
+        if core.unenrolling.call.is_some() {
             return;
         }
         let (mut named, mut requests) = (Vec::<Pseudonym>::new(), Vec::new());
@@ -91,13 +95,8 @@ impl Session {
         let (pseudonyms, known): (Vec<_>, Vec<_>) =
             (named.into_iter()).partition(|&pseudonym| core.holdings.is_unknown(pseudonym));
         let call = (!pseudonyms.is_empty()).then(|| {
-            let (root, settings) = (core.holdings.root_with(&pseudonyms), &core.settings);
-            let commitment = Commitment::sign(
-                root,
-                settings.incarnation.site,
-                &settings.origin,
-                &settings.signer,
-            );
+            let commitment = core.commit_to(core.holdings.root_with(&pseudonyms));
+            core.unenrolling.unwritten.extend(&pseudonyms);
             let pseudonyms = pseudonyms.clone();
             self.call(
                 core,
@@ -118,6 +117,9 @@ impl Session {
     }
 
     pub(super) fn replied(&mut self, core: &mut Core, now: Millis, id: CallId, reply: Reply) {
+        if core.take_unenrolment_reply(now, id, &reply) {
+            return;
+        }
         if let Some(enrolment) = &mut self.enrolment
             && enrolment.call.take_if(|call| *call == id).is_some()
         {

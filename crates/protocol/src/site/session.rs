@@ -311,7 +311,7 @@ impl Session {
         now: Millis,
         disk: &dyn Disk,
     ) -> Verdict<bool> {
-        self.send_enrolment(core);
+        self.send_enrolment(core, now);
         self.send_requests(core, now);
         self.look_for_losses(core, disk);
         self.end_overdue_reprieves(core, now);

@@ -95,6 +95,7 @@ impl Guards {
             | Event::Publish(_)
             | Event::HandedOver => {}
             Event::Enrol { .. }
+            | Event::Unenrol { .. }
             | Event::Confirm { .. }
             | Event::MarkTrail { .. }
             | Event::Deposit { .. }

@@ -18,8 +18,8 @@ pub struct Member {
     pub key: VerifyingKey,
     /// Whether it has been removed.
     pub removed: bool,
-    /// Every pseudonym that it has ever enrolled. None can be loaded after its erasure, so this
-    /// proves for all time whether the site was a holder.
+    /// Every pseudonym under which it may have stored records. None enters or leaves after its erasure,
+    /// so this proves for all time whether the site was a holder.
     pub roster: Roster,
     /// Whether that roster was whole at the end of a survey. The releases that stored ids with outer
     /// spaces held no surveys, so it then has all of those, whatever entries are lost later.

@@ -49,6 +49,7 @@ mod starts;
 mod timeline;
 mod trail;
 mod unclaimed;
+mod unenrolling;
 mod unexplained;
 mod unsourced_links;
 mod unsure;
@@ -290,7 +291,7 @@ impl State {
             }
             if matches!(
                 event,
-                Event::Enrol { .. } | Event::Admit(_) | Event::Reinstate(_)
+                Event::Enrol { .. } | Event::Unenrol { .. } | Event::Admit(_) | Event::Reinstate(_)
             ) {
                 rosters = None;
             }
@@ -372,6 +373,11 @@ impl State {
                 self.find_late_holders(now, &gained);
                 self.reconsider_enrolled(pseudonyms);
             }
+            Event::Unenrol {
+                site,
+                pseudonyms,
+                commitment,
+            } => self.unenrol(log_index, *site, pseudonyms, *commitment),
             Event::Confirm { site, seals } => {
                 seals
                     .iter()

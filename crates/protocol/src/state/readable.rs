@@ -17,7 +17,8 @@ impl Event {
             | Self::HoldLastSteps(_)
             | Self::SpokenFor(_)
             | Self::CopyRoster { .. }
-            | Self::RosterReturned { .. } => Vocabulary::SECOND,
+            | Self::RosterReturned { .. }
+            | Self::Unenrol { .. } => Vocabulary::SECOND,
             Self::Genesis(_)
             | Self::Lead { .. }
             | Self::Join(_)

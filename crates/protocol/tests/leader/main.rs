@@ -47,6 +47,7 @@ mod quotas;
 mod reach;
 mod real_site;
 mod recovery;
+mod refused_loads;
 mod relay;
 mod removed_rosters;
 mod reprieves;

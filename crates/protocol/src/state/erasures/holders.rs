@@ -42,6 +42,12 @@ impl Erasures {
         erasures.iter().map(|&index| self.all.at(index).0).collect()
     }
 
+    /// The patient must be neither erased nor confirmed.
+    pub(in crate::state) fn unenrol(&mut self, site: SiteId, pseudonym: Pseudonym) {
+        self.holders.remove((pseudonym, site));
+        self.toggle_listing(site, (pseudonym, RosterStatus::Held(None)));
+    }
+
     pub(in crate::state) fn confirm(&mut self, site: SiteId, pseudonym: Pseudonym, seal: Seal) {
         if let Some(before) = self.holders.get((pseudonym, site)) {
             self.relist((pseudonym, site), before, RosterStatus::Held(Some(seal)));

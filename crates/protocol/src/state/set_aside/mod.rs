@@ -110,6 +110,20 @@ impl State {
         }
     }
 
+    /// `site` has turned out not to hold this identifier.
+    pub(super) fn reconsider_unenrolled(
+        &mut self,
+        log_index: LogIndex,
+        site: SiteId,
+        id: Pseudonym,
+    ) {
+        if self.set_aside.held.get((site, id)).is_some() {
+            self.set_aside.held.remove((site, id));
+            self.tell_holder(log_index, site, id, false);
+        }
+        self.reconsider(&[id]);
+    }
+
     /// The identifiers that erasing `start` would erase, itself among them, and the erased
     /// identifiers to which any of those is linked.
     pub(super) fn waiting_with(

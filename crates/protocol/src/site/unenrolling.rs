@@ -1,0 +1,89 @@
+//! Taking back the enrolments of loads that were refused before they could write.
+//!
+//! An erasure says that every hospital whose roster has the patient held them. A site takes back only what
+//! its own process has enrolled and never let a load write. After a restart it cannot tell, and stays a holder.
+
+use std::collections::BTreeSet;
+
+use super::core::Core;
+use super::interface::ClientRequest;
+use crate::hub::CALL_PATIENTS_MAX;
+use crate::{Call, CallId, Millis, Pseudonym, Reply, ToHub, WireFormat};
+
+/// How long a site waits after a refusal, as for want of quota or while some hub is of an earlier release.
+const RETRY_MS: Millis = 30_000;
+/// After each call, it rests this many times as long as the call took. A load that a slow ledger has made
+/// time out then finds its patients still enrolled when it is sent again.
+const REST_FACTOR: Millis = 8;
+
+#[derive(Default)]
+pub(super) struct Unenrolling {
+    /// The patients whom this process has asked to enrol, and whose loads have not got further.
+    pub(super) unwritten: BTreeSet<Pseudonym>,
+    /// The call that this session has in flight, when it was sent, and its patients.
+    pub(super) call: Option<(CallId, Millis, Vec<Pseudonym>)>,
+    rests_until: Millis,
+}
+
+impl Core {
+    /// Takes back the enrolments that no load waits for. No enrolment may be in flight.
+    pub(super) fn send_unenrolment(&mut self, now: Millis) {
+        let Unenrolling {
+            unwritten,
+            call,
+            rests_until,
+        } = &mut self.unenrolling;
+        let may_call =
+            call.is_none() && now >= *rests_until && self.wire_format > WireFormat::PREVIOUS;
+        if unwritten.is_empty() || !may_call {
+            return;
+        }
+        unwritten
+            .retain(|id| self.holdings.is_only_enrolled(*id) && !self.memory.roster.contains(id));
+        let mut unwanted = unwritten.clone();
+        for pending in self.requests.values() {
+            if let ClientRequest::Enrol(wanted) = &pending.request {
+                wanted.iter().for_each(|id| _ = unwanted.remove(id));
+            }
+        }
+        let pseudonyms = Vec::from_iter(unwanted.into_iter().take(CALL_PATIENTS_MAX));
+        if !pseudonyms.is_empty() {
+            let id = self.next_call();
+            let commitment = self.commit_to(self.holdings.root_without(&pseudonyms));
+            self.unenrolling.call = Some((id, now, pseudonyms.clone()));
+            self.send(ToHub::Call(
+                id,
+                Call::Unenrol {
+                    pseudonyms,
+                    commitment,
+                },
+            ));
+        }
+    }
+
+    /// Takes `reply` if it answers that call, and says whether it did.
+    pub(super) fn take_unenrolment_reply(
+        &mut self,
+        now: Millis,
+        id: CallId,
+        reply: &Reply,
+    ) -> bool {
+        let Unenrolling {
+            unwritten,
+            call,
+            rests_until,
+        } = &mut self.unenrolling;
+        let Some((_, sent_at, pseudonyms)) = call.take_if(|(call, ..)| *call == id) else {
+            return false;
+        };
+        match reply {
+            Reply::Done => {
+                self.holdings.unenrol(&pseudonyms);
+                *rests_until = now + RETRY_MS.min(REST_FACTOR * now.saturating_sub(sent_at));
+            }
+            Reply::Erased(erased) => erased.iter().for_each(|id| _ = unwritten.remove(id)),
+            _ => *rests_until = now + RETRY_MS,
+        }
+        true
+    }
+}
