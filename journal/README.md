@@ -600,6 +600,19 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [An export of Patients alone passed for the full export](export_of_patients_alone_passes_for_the_full_export.md)
 - [A folder between two exports hid a missing increment](folder_between_exports_hides_a_missing_increment.md)
 - [A fresh export of Patients made old results the newest](export_of_patients_makes_old_results_the_newest.md)
+- [A second Group's increment passes without its full export (open)](second_groups_increment_passes_without_its_full_export.md)
+- [A mere check of a load erased a rewritten number](check_only_load_erases_a_rewritten_number.md)
+- [Whole hours were refused as fine decimals](whole_hours_as_fine_decimals_are_refused.md)
+- [A stay without a subject could not be replaced](stay_without_a_subject_cannot_be_replaced.md)
+- [A joined export that began with its log was refused](joined_export_that_begins_with_its_log_is_refused.md)
+- [Named files of two exports hid their manifests](named_files_of_two_exports_hide_their_manifests.md)
+- [Named files brought in a folder that was not named](named_files_bring_in_a_folder_that_was_not_named.md)
+- [A retraction got another selection's time](retraction_in_a_second_selection_gets_the_firsts_time.md)
+- [A late increment made the whole series outdated](late_increment_makes_the_whole_series_outdated.md)
+- [Fresh Patients let an old export undo a retraction](fresh_patients_let_an_old_export_undo_a_retraction.md)
+- [A full export without a manifest left its series without a time](full_export_without_a_manifest_undates_a_groups_series.md)
+- [A stay kept the time of its full export for good](stay_of_a_continued_export_refuses_new_labels_for_good.md)
+- [`--as-of` made the oldest chart of a series the newest](as_of_of_a_series_makes_an_old_merge_the_newest.md)
 - [A load with an unclaimed number was applied in part](load_with_an_unclaimed_number_is_applied_in_part.md)
 - [An export without a manifest can be loaded in part](export_without_a_manifest_is_loaded_in_part.md) (open)
 - [A deleted Observation stays if its full export is not named](deleted_observation_stays_without_its_full_export.md) (open)

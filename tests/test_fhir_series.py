@@ -95,7 +95,7 @@ def test_an_export_of_encounters_dates_its_retraction(hospital: Hospital) -> Non
 
 
 @pytest.mark.parametrize("flags", [[], ["--fhir-replace"]])
-def test_an_export_of_patients_dates_its_correction_but_not_the_results(
+def test_an_export_of_patients_dates_no_stay(
     hospital: Hospital, flags: list[str]
 ) -> None:
     full = hospital.export(1, "$export", BOTH)
@@ -104,7 +104,7 @@ def test_an_export_of_patients_dates_its_correction_but_not_the_results(
     assert hospital.load(full, increment) == (0, 3)
     assert hospital.load(full, people, "--fhir-replace") == (1, 3)
     assert hospital.load(full, increment, people, *flags) == (0, 3)
-    assert hospital.load(full, increment, "--fhir-replace") == (1, 3)
+    assert hospital.load(full, increment) == (1, 3)
 
 
 def test_a_full_export_with_a_wider_filter_is_newer_and_can_be_continued(hospital: Hospital) -> None:
@@ -173,6 +173,9 @@ def test_a_stay_without_a_subject_needs_the_operators_word(hospital: Hospital) -
     full = hospital.export(1, "$export", [*unowned, *stay("bob")])
     assert hospital.load(full) == (1, 0)
     assert hospital.load(full, "--fhir-partial") == (0, 2)
+    assert hospital.load(full, "--fhir-partial", "--fhir-replace") == (0, 2)
+    cut = hospital.export(2, "$export?_elements=id", BOTH)
+    assert hospital.load(cut, "--fhir-partial", "--fhir-replace") == (1, 2)
 
 
 def test_an_increment_without_changes_is_whole(hospital: Hospital) -> None:
@@ -197,3 +200,56 @@ def test_a_retracted_visit_keeps_only_its_own_time_out_of_an_open_stay(hospital:
     second = hospital.export(4, f"$export?_since={at(3)}", [after])
     assert hospital.load(full, first) == (0, 2)
     assert hospital.load(full, first, second) == (0, 3)
+
+
+def test_named_files_bring_their_manifests_and_nothing_else(hospital: Hospital) -> None:
+    full = hospital.export(1, "$export", BOTH)
+    late = hospital.export(3, f"$export?_since={at(2)}", [pulse("anna", 2, 95)])
+    assert hospital.load(full / "all.ndjson", late / "all.ndjson") == (1, 0)
+    late.rename(full / "trial")
+    assert hospital.load(full / "all.ndjson") == (0, 2)
+
+
+def test_a_file_may_begin_with_its_log(hospital: Hospital) -> None:
+    kickoff = {"eventId": "kickoff", "eventDetail": {"exportUrl": f"{SERVER}/$export"}}
+    assert hospital.load(hospital.export(1, "$export", [kickoff, *BOTH])) == (0, 2)
+
+
+def test_fresh_patients_undo_no_retraction(hospital: Hospital) -> None:
+    people, rest = [it | {"gender": "female"} for it in BOTH[::3]], [*BOTH[1:3], *BOTH[4:]]
+    old = hospital.export(1, "$export?_type=Encounter,Observation", rest)
+    new = hospital.export(2, "$export", [*people, encounter("anna", "entered-in-error"), *rest[1:]])
+    assert hospital.load(new) == (0, 1)
+    assert hospital.load(old, hospital.export(3, "$export?_type=Patient", people)) == (1, 1)
+
+
+def test_a_retraction_has_the_time_of_its_own_selection(hospital: Hospital) -> None:
+    asked, wrong = "$export?_typeFilter=Observation%3Fcategory%3D", pulse("anna", 1, 190)
+    first = hospital.export(1, f"{asked}vital-signs", BOTH)
+    old = hospital.export(2, f"{asked}laboratory", [wrong])
+    new = hospital.export(3, f"{asked}laboratory", [wrong | {"status": "entered-in-error"}])
+    assert hospital.load(first, new) == (0, 2)
+    assert hospital.load(first, old) == (1, 2)
+
+
+@pytest.mark.parametrize("is_dated", [True, False])
+def test_a_groups_increments_date_the_export_that_they_continue(hospital: Hospital, is_dated: bool) -> None:
+    full = hospital.export(1, "$export", [*BOTH, pulse("bob", 1, 90)])
+    if not is_dated:
+        (full / "manifest.json").unlink()
+    later = hospital.export(3, f"Group/icu/$export?_since={at(1)}", [pulse("carl", 2, 95)])
+    assert hospital.load(full, later) == (0, 3)
+    assert hospital.load(hospital.export(2, "$export", BOTH), "--fhir-replace") == (1, 3)
+
+
+def test_a_stated_time_dates_only_the_last_exports_charts(hospital: Hospital) -> None:
+    merged = BOTH[3] | {"link": [{"other": {"reference": "Patient/anna"}, "type": "replaced-by"}]}
+    full = hospital.export(1, "$export", [*BOTH[:3], merged, *BOTH[4:]])
+    later = hospital.export(3, f"$export?_since={at(1)}", [pulse("anna", 1, 90)])
+    (full / "manifest.json").unlink()
+    assert hospital.load(full, "--as-of", at(1)) == (0, 2)
+    apart = {"id": f"{SERVER}|bob", "updated_at": at(2)}
+    hospital.net.persist("site-1", "/v1/charts", json={"charts": [apart]})
+    assert hospital.load(full, later, "--as-of", at(3)) == (0, 3)
+    preview = hospital.net.persist("site-1", "/v1/erasures/preview", json={"patient_ids": [f"{SERVER}|anna"]})
+    assert preview["patients"][0]["identifiers"] == 1

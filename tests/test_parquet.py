@@ -31,6 +31,7 @@ SAME = [
     ("patient_id", COLUMNS["patient_id"].cast(pa.large_string())),
     ("hour", pa.array([0, 3], pa.uint16())),
     ("hour", pa.array([0.0, 3.0])),
+    ("hour", pa.array([Decimal(0), Decimal(3)], pa.decimal256(65, 30))),
     ("HR", pa.array([200, None], pa.uint8())),
     ("HR", pa.array([200, float("nan")])),
     ("HR", pa.array(np.array([200, np.nan], np.float16))),

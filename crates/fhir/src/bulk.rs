@@ -75,6 +75,10 @@ pub struct Export {
     pub presumed_intensive: usize,
     /// Each sign that an export is not whole, by its manifest, its server's errors or its log.
     pub gaps: Vec<String>,
+    /// Whether any of those is more than a doubt about whose a stay is.
+    pub may_lack_results: bool,
+    /// The ids of the Patients that the last export has.
+    pub last_patients: BTreeSet<String>,
     /// The first export's manifest says that it has only what changed since some time.
     pub begins_with_increment: bool,
     /// How many deletions remove nothing, because the export that has their Observations is not named.
@@ -151,6 +155,13 @@ pub fn read_export(
         skipped_codes: BTreeMap::new(),
         presumed_intensive: 0,
         gaps,
+        may_lack_results: false,
+        last_patients: server
+            .patients
+            .iter()
+            .filter(|(_, it)| it.version.export + 1 == exports.len())
+            .map(|(id, _)| id.clone())
+            .collect(),
         begins_with_increment,
         unplaced_deletions: if lacks_full_export {
             server.unseen_deletions.len()
@@ -202,7 +213,7 @@ pub fn read_export(
             admitted: date_of_admission(&server, index),
             rows,
         });
-        export.times.push(past.times(&coverage));
+        export.times.push(past.times(&coverage, &export_times));
         export.dates.push(past.dates);
         export.label_lines.push(stay.line);
     }
@@ -210,6 +221,7 @@ pub fn read_export(
     export
         .gaps
         .extend(gap_in_stays(labels_file, &headless, reason));
+    export.may_lack_results = !export.gaps.is_empty();
     let reason =
         "have no subject that names a Patient of these exports, so they may be somebody else's";
     export

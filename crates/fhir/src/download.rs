@@ -177,7 +177,12 @@ pub(crate) fn oldest_first(exports: &[Vec<PathBuf>]) -> Result<Vec<&[PathBuf]>, 
             download.read_manifest(path)?;
         }
         for path in files.iter().filter(|path| begins_as_log(path)) {
-            download.read(path, |_, _| (), |(), _| Err("not an event of a log".into()))?;
+            let text = open_text(path).map_err(|error| ExportError::Read(path.into(), error))?;
+            let log = download.logs.entry(path.into()).or_default();
+            let events = text
+                .lines()
+                .map_while(|line| serde_json::from_str(&line.ok()?).ok());
+            events.for_each(|event| log.take(event));
         }
         if let Some((time, (path, ..))) = download.as_of().zip(download.stated_times().next()) {
             dated.push((time, path.to_owned(), files.as_slice()));

@@ -17,10 +17,10 @@ use crate::version::Retracted;
 /// The times that the manifests give a stay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct StayTimes {
-    /// Nothing in the stay is newer than this.
+    /// No result or retraction in the stay is newer than this.
     pub newest: SystemTime,
-    /// It lacks no result from up to this time. That is earlier than `newest` if the last export to
-    /// change it had only other resources, or only some of the results.
+    /// It lacks no result from up to this time. That is earlier than `newest` if a later export
+    /// has only some of its results, or only the status of its Encounter.
     pub whole: SystemTime,
 }
 
@@ -36,19 +36,25 @@ pub(crate) struct Past {
     retracted: Option<BTreeSet<Retracted>>,
     /// Whether any export has withdrawn the Encounter.
     was_withdrawn: bool,
+    is_withdrawn: bool,
     /// The numbers of the exports that have the newest versions of its Observations.
     sources: BTreeSet<usize>,
-    /// The time of the last export that changed it.
-    changed: Option<Timestamp>,
+    /// The time of the last export that withdrew or reinstated the Encounter.
+    turned: Option<Timestamp>,
 }
 
 impl Past {
-    pub fn times(&self, coverage: &Coverage) -> Option<StayTimes> {
-        let whole = coverage.whole_until(&self.sources)?;
-        let newest = self.changed.map_or(whole, |changed| changed.max(whole));
+    /// `exported` has the time of each export.
+    pub fn times(&self, coverage: &Coverage, exported: &[Option<Timestamp>]) -> Option<StayTimes> {
+        let results = self.sources.iter().filter_map(|&export| exported[export]);
+        let newest = results
+            .chain(self.turned)
+            .fold(coverage.whole_until(&self.sources, true)?, Ord::max);
         // A withdrawn stay has no results that could be outdated.
-        let is_gone = self.was_withdrawn && self.sources.is_empty();
-        let whole = if is_gone { newest } else { whole };
+        let whole = coverage
+            .whole_until(&self.sources, false)
+            .filter(|_| !self.is_withdrawn)
+            .unwrap_or(newest);
         Some(StayTimes {
             newest: newest.into(),
             whole: whole.into(),
@@ -74,22 +80,19 @@ impl Past {
         rows
     }
 
-    /// Takes the hours as they now are. Returns whether any is new or different.
-    fn add_versions(&mut self, rows: Vec<Row>) -> bool {
+    /// Takes the hours as they now are.
+    fn add_versions(&mut self, rows: Vec<Row>) {
         let mut present = BTreeMap::new();
         for row in rows {
             self.hours.entry(row.hour).or_default();
             present.insert(row.hour, row);
         }
-        let mut is_changed = false;
         for (hour, versions) in &mut self.hours {
             let row = present.remove(hour).unwrap_or(Row::empty(*hour));
             if versions.last() != Some(&row) {
                 versions.push(row);
-                is_changed = true;
             }
         }
-        is_changed
     }
 }
 
@@ -122,6 +125,7 @@ pub(crate) fn add_export<'a>(
                 .into_iter()
                 .chain(sorting.stays_of(observed))
             {
+                pasts[stay].sources.insert(observed.version.export);
                 pasts[stay]
                     .retracted
                     .get_or_insert_default()
@@ -130,7 +134,7 @@ pub(crate) fn add_export<'a>(
         }
     }
     for (index, (chart, past)) in charts.into_iter().zip(pasts).enumerate() {
-        let (stay, mut rows, mut is_changed) = (&labels.stays[index], Vec::new(), false);
+        let (stay, mut rows) = (&labels.stays[index], Vec::new());
         past.admitted = None;
         match &sorting.periods[index] {
             Some(period) if period.start.is_some() => {
@@ -146,15 +150,15 @@ pub(crate) fn add_export<'a>(
                 let id = format!("Encounter/{}", stay.encounter.as_str());
                 let retraction = Retracted::new(&id, !past.hours.is_empty());
                 past.retracted.get_or_insert_default().insert(retraction);
-                (past.was_withdrawn, is_changed) = (true, true);
+                past.was_withdrawn = true;
             }
             _ => {}
         }
-        is_changed |= past.add_versions(rows);
+        past.add_versions(rows);
         let date = date_of_admission(server, index).filter(|day| past.dates.last() != Some(day));
         past.dates.extend(date);
-        if is_changed || date.is_some() {
-            past.changed = past.changed.max(as_of);
+        if past.is_withdrawn != sorting.periods[index].is_none() {
+            (past.is_withdrawn, past.turned) = (!past.is_withdrawn, as_of);
         }
     }
 }

@@ -72,6 +72,16 @@ struct Strand {
     /// The time of the last.
     until: Option<Timestamp>,
     holes: Vec<Hole>,
+    /// The strand that its first export is an increment of.
+    parent: Option<usize>,
+}
+
+impl Strand {
+    /// Whether it is known to be of all the patients of `other`.
+    fn has_patients_of(&self, other: &Self) -> bool {
+        let mut groups = other.selection.iter().filter(|it| it.starts_with("Group/"));
+        groups.all(|group| self.selection.contains(group))
+    }
 }
 
 /// A stretch of time whose changes no export has.
@@ -109,7 +119,9 @@ impl Coverage {
             .filter(|it| known.is_none() || it.selection.is_empty() || it.selection == selection);
         let until = continued.filter_map(|it| it.until).max();
         if known.is_none() {
+            let latest = (0..index).max_by_key(|&it| self.strands[it].until);
             self.strands.push(Strand {
+                parent: latest.filter(|_| since.is_some()),
                 selection,
                 until,
                 holes: Vec::new(),
@@ -144,10 +156,20 @@ impl Coverage {
 
     /// The time up to which the series has every change to a stay whose results are from these
     /// `exports`. Any selection could have had the results of a stay that has none.
-    pub fn whole_until(&self, exports: &BTreeSet<usize>) -> Option<Timestamp> {
+    ///
+    /// A Group may get a new id each night, or be another unit, so its increments count only `across_groups`.
+    pub fn whole_until(&self, exports: &BTreeSet<usize>, across_groups: bool) -> Option<Timestamp> {
+        let mut ends = Vec::from_iter(self.strands.iter().map(|it| it.until));
+        for (index, strand) in self.strands.iter().enumerate().rev() {
+            if let Some(parent) = strand.parent
+                && (across_groups || strand.has_patients_of(&self.strands[parent]))
+            {
+                ends[parent] = ends[parent].max(ends[index]);
+            }
+        }
         let own = exports.iter().filter_map(|it| self.strand_of.get(it));
-        let own = own.map(|&index| self.strands[index].until).min();
-        own.or_else(|| self.strands.iter().map(|it| it.until).min())?
+        let own = own.map(|&index| ends[index]).min();
+        own.or_else(|| ends.into_iter().min())?
     }
 
     /// Whether the series is known to lack the full export.

@@ -156,6 +156,14 @@ async fn store(
     mode: LoadMode,
     as_of: AsOf,
 ) -> Result<LoadCounts> {
+    if app.site.config().padded_id_width > 0 || app.site.config().rewritten_ids {
+        let patients = std::iter::zip(&batch.stays, &pseudonyms);
+        let new = patients.filter(|&(_, &patient)| app.site.engine().records(patient) == 0);
+        let new = new
+            .map(|(stay, &patient)| (patient, stay.patient.clone()))
+            .collect();
+        link_spellings_of_new(app, caller, new).await?;
+    }
     let (app, mut load) = (app.clone(), (batch, pseudonyms));
     let has_dates = load.0.stays.iter().any(|stay| stay.admitted.is_some());
     if has_dates {
@@ -223,14 +231,6 @@ async fn read(
         batch = crate::plausibility::require(batch).await?;
     }
     let pseudonyms = identify_stays(app, caller, &batch).await?;
-    if app.site.config().padded_id_width > 0 || app.site.config().rewritten_ids {
-        let patients = std::iter::zip(&batch.stays, &pseudonyms);
-        let new = patients.filter(|&(_, &patient)| app.site.engine().records(patient) == 0);
-        let new = new
-            .map(|(stay, &patient)| (patient, stay.patient.clone()))
-            .collect();
-        link_spellings_of_new(app, caller, new).await?;
-    }
     let pseudonyms = batch.unite(pseudonyms)?;
     Ok((batch, pseudonyms))
 }

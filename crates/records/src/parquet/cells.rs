@@ -136,12 +136,16 @@ fn decimal<N>(unscaled: N, scale: i32, is_id: bool) -> Cell
 where
     N: Num + CheckedMul + ToPrimitive + From<u8> + Clone + Display,
 {
-    if is_id
-        && let Ok(places) = u8::try_from(scale)
+    if let Ok(places) = u8::try_from(scale)
         && let Some(divisor) = checked_pow(N::from(10), places.into())
         && (unscaled.clone() % divisor.clone()).is_zero()
     {
-        return digits(unscaled / divisor);
+        let whole = unscaled / divisor;
+        return if is_id {
+            digits(whole)
+        } else {
+            whole.to_f64().map_or(Cell::Other, Cell::Number)
+        };
     }
     unscaled
         .to_f64()

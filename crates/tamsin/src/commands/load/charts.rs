@@ -56,7 +56,7 @@ pub struct Assertions<'a> {
 
 impl<'a> Assertions<'a> {
     /// Refuses what the site would refuse only after it had taken the charts before it. A chart
-    /// that the export does not date has the time `as_of`.
+    /// without a time has that of `as_of`, if the last export has it.
     pub fn new(
         export: &'a Export,
         as_of: Option<Timestamp>,
@@ -113,7 +113,9 @@ impl<'a> Assertions<'a> {
                 birth_date: identity.birth_date.clone(),
                 sex: identity.sex.clone(),
                 birth_order: identity.birth_order,
-                updated_at: updated.map(Timestamp::from).or(as_of),
+                updated_at: updated
+                    .map(Timestamp::from)
+                    .or(as_of.filter(|_| export.last_patients.contains(&identity.id))),
             })
         };
         let charts = identities

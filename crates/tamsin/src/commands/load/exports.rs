@@ -47,22 +47,31 @@ pub fn list_exports(paths: &[PathBuf], labels: &Path) -> Result<Vec<Vec<PathBuf>
         files.sort();
         Ok(files)
     };
-    match whole_folder(paths) {
-        Some(folder) => Ok(vec![list(&folder)?]),
-        None => paths.iter().map(list).collect(),
+    let (mut exports, mut seen) = (Vec::new(), BTreeSet::new());
+    let named = BTreeSet::from_iter(paths.iter().flat_map(std::path::absolute));
+    for path in paths {
+        let absolute = std::path::absolute(path)?;
+        if let Some(files) = export_around(&absolute, &named) {
+            if seen.insert(files.clone()) {
+                exports.push(files);
+            }
+        } else {
+            exports.push(list(path)?);
+        }
     }
+    Ok(exports)
 }
 
-/// The folder with a manifest of which `paths` are all the files of resources, as after `export/*.ndjson`.
-fn whole_folder(paths: &[PathBuf]) -> Option<PathBuf> {
-    let named = BTreeSet::from_iter(paths.iter().flat_map(std::path::absolute));
-    let folder = named.first()?.parent()?;
-    let files = Vec::from_iter(fs::read_dir(folder).ok()?.flatten().map(|it| it.path()));
-    let resources = files
-        .iter()
-        .filter(|file| has_resources(file) && !is_hidden(file));
-    let has_one_manifest = files.iter().filter(|file| is_manifest(file)).count() == 1;
-    (has_one_manifest && named == resources.cloned().collect()).then(|| folder.into())
+/// The resources and the one manifest beside `file`, if all those resources are `named`, as by `export/*.ndjson`.
+fn export_around(file: &Path, named: &BTreeSet<PathBuf>) -> Option<Vec<PathBuf>> {
+    let folder = file.parent().filter(|_| has_resources(file))?;
+    let all = fs::read_dir(folder).ok()?.flatten().map(|it| it.path());
+    let files = BTreeSet::from_iter(
+        all.filter(|it| !is_hidden(it) && (has_resources(it) || is_manifest(it))),
+    );
+    let unnamed = Vec::from_iter(files.difference(named));
+    let is_export = files.contains(file) && matches!(unnamed[..], [only] if is_manifest(only));
+    is_export.then(|| Vec::from_iter(files))
 }
 
 fn walk(folder: &Path, labels: &Path, files: &mut Vec<PathBuf>) -> Result<()> {
@@ -129,6 +138,10 @@ pub fn ensure_whole(export: &Export, may_be_partial: bool, replaces: bool) -> Re
         may_be_partial,
         "the export is partial, so its stays may lack results:{gaps}\nDownload or export it again. \
          If the labels are right and nothing of their stays is missing, pass --fhir-partial"
+    );
+    ensure!(
+        !(replaces && export.may_lack_results),
+        "the export is partial, so --fhir-replace could remove good values:{gaps}"
     );
     eprintln!("Loading a PARTIAL export:{gaps}");
     Ok(())

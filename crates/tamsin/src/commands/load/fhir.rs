@@ -62,7 +62,7 @@ pub struct Args {
     // data; that gain was not measured. It is off because a stay that lacks results would be trained
     // on as a whole one. Turn it on once you have read the errors. See
     // journal/is-an-export-whole.md.
-    #[arg(long, requires = "fhir_labels", conflicts_with = "fhir_replace")]
+    #[arg(long, requires = "fhir_labels")]
     fhir_partial: bool,
     /// Load although merges or identifiers are in doubt. They are listed and not linked, so send the
     /// right links with `tamsin link` [default: refuse to load]

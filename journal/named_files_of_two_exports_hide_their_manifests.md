@@ -1,0 +1,11 @@
+# Named files of two exports hid their manifests
+
+**Who found it.** A test of the fixes to series of exports, on c5c58c2f.
+
+**How it showed.** `full/*.ndjson tuesday/*.ndjson` loaded although an increment was missing.
+
+**The cause.** [Our fix for named files](named_files_hide_their_manifest.md) knew only one folder.
+
+**The fix.** Files are grouped by their folders.
+
+**The test.** `test_named_files_bring_their_manifests_and_nothing_else` in `tests/test_fhir_series.py`. It failed before the fix.
