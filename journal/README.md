@@ -681,8 +681,11 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [One hospital dying while members travelled stopped the others](one_hospital_dying_while_members_travel_stops_the_others.md)
 - [A standby missed its patient in a system that was declared later](standby_misses_its_patient_in_a_system_declared_later.md)
 - [A member outlasted its approved time under a leader with a slow clock](member_outlasts_its_time_under_a_slow_clock.md)
+- [A hospital that a recovery left out was missing without a warning](hospital_left_out_of_a_recovery_is_missing_without_a_warning.md)
+- [A site that started in a storm answered many points worse](site_that_starts_in_a_storm_without_a_base_answers_poorly.md)
 - [A standby missed its patient at a hospital that joined later](standby_misses_its_patient_at_a_newcomer.md)
 - [An erasure stayed open while a learner's own `train` raised](erasure_stays_open_while_own_train_raises.md)
+- [A member outlasted its time when the hub and the holder restarted](member_outlasts_its_time_when_hub_and_holder_restart.md)
 - [Erasures stayed open when a learner's `build` or export raised](erasures_stay_open_when_build_or_export_raises.md)
 - [A refused installation left a standby of an erased patient in place](refused_reinstall_leaves_standby_of_erased_patient.md)
 - [A hidden child of a lost run kept an erased patient](hidden_child_of_lost_run_keeps_erased_patient.md)

@@ -12,4 +12,4 @@
 
 **Cost.** One hospital whose every member was tainted while it was away is excused, so the others answer as they did in its absence.
 
-**Test.** `training_from_nothing_after_an_absence_or_a_switch_is_not_put_down_to_erasures`.
+**Test.** `one_hospitals_first_training_stops_nobody_even_if_it_erases_meanwhile`, since [the hospitals' own reports](site_that_starts_in_a_storm_without_a_base_answers_poorly.md) have replaced this rule.

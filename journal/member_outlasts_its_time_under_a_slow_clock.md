@@ -8,6 +8,6 @@
 
 **Fix.** The holder also keeps it, by its steady clock and across sessions. It drops the member a little later than a sound leader would ask it to.
 
-**What is left.** If the holder has been restarted too, no steady clock remains. Ending every reprieve at such a restart would stop predictions for days after each rolling upgrade. `member_outlasts_its_time_when_hub_and_holder_restart.py` is an expected failure, and its control is the case that is fixed.
+**What was left.** If the holder was restarted too, [no steady clock remained](member_outlasts_its_time_when_hub_and_holder_restart.md).
 
 **Test.** `a_reprieve_runs_on_through_a_new_session_whatever_its_leader_thinks`.

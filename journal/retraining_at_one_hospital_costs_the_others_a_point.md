@@ -10,7 +10,7 @@
 
 **Fix.** A site notes which share of each hospital's members went in a version that raised the low watermark. That share always counts until it has returned. One hospital is still excused for the rest.
 
-**What is left.** The note is in memory, so a site that starts in the middle of the retraining answers as before. Trimmed members are told from tainted ones [only by inference](site_that_was_away_refuses_for_good_over_anothers_trimmed_member.md). A version that gave the reason would end both, and needs a new message.
+**What was left.** The note was in memory, and told trimmed members from tainted ones only by inference. [The hospitals' own reports](site_that_starts_in_a_storm_without_a_base_answers_poorly.md) have since replaced it.
 
 **What else was weighed.** The remaining members could take over the missing share. That does nothing for a hospital whose own members are poor, and changes the risks of versions that are being served.
 

@@ -10,6 +10,6 @@
 
 **What else was weighed.** A site could forget all that it had noted after any absence, but would then answer through a storm that began meanwhile. The hubs' count of erasures that wait for a hospital leaves out patients who are set aside.
 
-**What is left.** The rule is an inference, since a version does not say what is trimmed. From reading, it misses a hospital whose members are all trimmed, or whose trimmed one is far larger than the rest. A restart of the refusing site or a larger budget ends that. A hospital that fills its budget almost exactly can be excused for retraining its smallest member.
+**What was left.** The rule was an inference, and missed a hospital whose members were all trimmed. [The hospitals' own reports](site_that_starts_in_a_storm_without_a_base_answers_poorly.md) have since replaced it.
 
 **Test.** `a_site_that_was_away_does_not_take_a_trimmed_member_for_a_tainted_one`.

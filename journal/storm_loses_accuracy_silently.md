@@ -55,8 +55,8 @@ A refusal is allowed, and a risk that is ten points worse is not. So rule 1 is n
 | what does not count | why |
 |---|---|
 | A hospital whose slot is empty | While one is unreachable, the remaining shards serve. |
-| What one other hospital lacks, except through erasures | Its slow link, first training or trimmed members must not stop the others. At first [its retraining did not count either](retraining_at_one_hospital_costs_the_others_a_point.md). |
-| An unsound member, or a hospital that does not contribute | A full retrain lacks it too. |
+| What one other hospital lacks, except through erasures | Its slow link or first training must not stop the others. At first [its retraining did not count either](retraining_at_one_hospital_costs_the_others_a_point.md). |
+| An unsound or trimmed member, or a hospital that does not contribute | A full retrain lacks it too. |
 | Members at a weight of 0, and the default learner | They change no risk. |
 
 The rule is applied to each prediction, and not when a version is installed. A version that cannot answer would otherwise be held back, and the fence with it.
@@ -71,11 +71,13 @@ The rule is applied to each prediction, and not when a version is installed. A v
 | 100 on 1 | 87% | a storm's and its backlog's; the mean includes those |
 | 150 on 1, or 100 on 8 | 96%, 99% | only until a storm's replays are nine tenths done |
 
-A hospital whose only member stays at home refuses from each of its erasures until that member is retrained. A site also refuses during its members' first training, unless enough others make up for it, and while over a tenth are trimmed for the budget.
+A hospital whose only member stays at home refuses from each of its erasures until that member is retrained. A site also refuses during its members' first training, unless enough others make up for it.
 
 **The tests.** `by_default_no_answer_in_a_storm_is_over_a_point_worse` was an expected failure, and now passes. `by_default_a_refusal_names_the_remedies_and_holds_up_no_fence` and `by_default_retraining_anywhere_causes_a_refusal_but_one_slow_link_does_not` are new.
 Tests that demand answers while members are away now set `min_serving_share = 0`, which is the behaviour that they were written for. They are in `base`, `depleted`, `resharding` and `workers`, and so do `tamsin demo`, and `tamsin-lab chaos` and the promise check with a learner that has members.
 
 ## What is left
 
-A site answers without one other hospital's members that are untrained, trimmed or on their way. So it does if it has started in the middle of that hospital's retraining, or if that hospital has returned from an absence with no member, since it then cannot tell why they are out. Among two to four hospitals that can cost over a point, as an unreachable hospital can.
+Each hospital now [states why it lacks members](site_that_starts_in_a_storm_without_a_base_answers_poorly.md), so a storm counts whenever a site starts and until the members have arrived.
+A site still answers without one other hospital's members that were never trained, were lost with a disk, or are on their way after a load. Between two hospitals that cost seven points, as an unreachable hospital can.
+[Counting those too](retraining_at_one_hospital_costs_the_others_a_point.md) was tried, and let a newcomer stop everybody for days. `site_answers_poorly_without_one_hospitals_untrained_members.py` is an expected failure.

@@ -8,7 +8,7 @@
 
 **Fix.** A hospital also counts if its members are on their way, or if it has sent members, has been in every version since, and has no slice in service now. The stopgap that serves while a member loads applies the same rule.
 
-**What is left.** A site that starts in the storm has seen no member of those hospitals, and answers as before. So it does if they were away and return with no member. `site_that_starts_in_a_storm_without_a_base_answers_poorly.py` is an expected failure. A hospital so small that it has an empty shard is missed too.
+**What was left.** A site that started in the storm answered as before. [The hospitals' own reports](site_that_starts_in_a_storm_without_a_base_answers_poorly.md) have since replaced this rule, and ended its cost.
 
 **What else was weighed.** Counting every hospital that has no slice in service would let those that do not contribute stop the others. A hospital could say whether it contributes, but that needs a new message, which d5d8d780 would not send.
 

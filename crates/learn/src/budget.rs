@@ -104,22 +104,6 @@ pub fn trim(learner: &dyn Learner, budget: Budget, members: &mut Parts) -> Vec<(
     reasons
 }
 
-/// Whether a hospital's shared `members` leave its `budget` no room for another like the largest.
-pub fn is_full(learner: &dyn Learner, budget: Budget, members: &[Part]) -> bool {
-    let Some(largest) = members.iter().max_by_key(|member| member.relayed_bytes()) else {
-        return false;
-    };
-    // This spares reading every member in the usual case.
-    let has_ample_room = learner.serving_cost(largest).is_ok_and(|mut cost| {
-        cost.relay_bytes = largest.relayed_bytes();
-        budget.spend(cost.times(members.len() as u32 + 1)).is_ok()
-    });
-    let mut meter = Meter(budget);
-    let cost = |member: &Part| Ok(learner.serving_cost(member).unwrap_or(Budget::NONE));
-    let overruns = |member| meter.charge(member, true, cost).is_err();
-    !has_ample_room && members.iter().chain([largest]).any(overruns)
-}
-
 #[cfg(test)]
 mod tests {
     use tamsin_protocol::ModelSpec;

@@ -21,6 +21,7 @@ pub mod governance;
 pub mod holding;
 pub mod hub;
 mod identity;
+mod member_report;
 mod message;
 mod model;
 mod names;
@@ -77,6 +78,7 @@ pub use identity::{
     LinkState, Linked, ListMark, Origin, PERSON_IDENTIFIERS_MAX, PatientLink, Preview, Remainder,
     WaitingLink,
 };
+pub use member_report::MemberReport;
 pub use message::{Call, CallId, ENDED_RUNS_MAX, Hello, Reply, ToHub, ToSite, Welcome};
 pub use model::{
     Contribution, Keep, Layout, Manifest, ModelSpec, Part, Parts, Purge, Retirement, ShardHead,

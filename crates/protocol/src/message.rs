@@ -13,9 +13,9 @@ use crate::trail::{Deposit, TrailMark};
 use crate::{
     Admitted, Answer, Application, Attestation, Bookmark, Commitment, ConfigChange, Denial, Digest,
     Endorsement, ErasureOrder, Fetch, Incarnation, LinkChange, LinkRefusal, Linked, LogIndex,
-    Millis, OmittedBuckets, Page, Piece, Provenance, Pseudonym, Query, Quota, Receipt, Reprieve,
-    RosterSignature, RosterStatus, RosterSummary, Seal, SealedCopies, SignedConfiguration,
-    SignedHead, SiteId, StatusList, StaysDigest, Unexplained, VersionUpdate,
+    MemberReport, Millis, OmittedBuckets, Page, Piece, Provenance, Pseudonym, Query, Quota,
+    Receipt, Reprieve, RosterSignature, RosterStatus, RosterSummary, Seal, SealedCopies,
+    SignedConfiguration, SignedHead, SiteId, StatusList, StaysDigest, Unexplained, VersionUpdate,
 };
 
 /// Matches a reply to its call.
@@ -79,6 +79,8 @@ pub enum ToHub {
     ExpectsStays(StaysDigest),
     /// Right behind the hello, and whenever it changes. It needs wire format 9.
     Unexplained(Unexplained),
+    /// Goes with the [`Self::Offer`] that follows. It needs wire format 9.
+    MemberReport(MemberReport),
 }
 
 impl ToHub {
@@ -108,7 +110,7 @@ impl ToHub {
             Self::Kept(_) | Self::Ended(_) | Self::RosterPartReceived | Self::NothingRestored => {
                 true
             }
-            Self::Unexplained(_) | Self::ExpectsStays(_) => true,
+            Self::Unexplained(_) | Self::ExpectsStays(_) | Self::MemberReport(_) => true,
             Self::Holds(_) | Self::Received(_) | Self::Fetch(_) | Self::Pieces(_) => true,
             Self::Ping | Self::Ask { .. } | Self::Renew { .. } | Self::Keys(_) | Self::Call(..) => {
                 true
@@ -355,6 +357,12 @@ pub enum ToSite {
         keepers: Vec<SiteId>,
         hubs_voting: u32,
     },
+    /// How the hospitals' reports in the [`Self::Version`] that follows differ from those in the
+    /// session's last. It needs wire format 9.
+    MemberReports(Arc<[(SiteId, Option<MemberReport>)]>),
+    /// Earlier leaders gave the reprieves through this log index, so this one may take them for younger
+    /// than they are. It needs wire format 9.
+    ReprievesInherited { through: LogIndex },
 }
 
 impl ToSite {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::encode;
-use crate::{Budget, Digest, Pseudonym, SiteId};
+use crate::{Budget, Digest, MemberReport, Pseudonym, SiteId};
 
 /// A symmetric key.
 pub type Key = [u8; 32];
@@ -316,7 +316,7 @@ pub struct Parts {
 }
 
 /// What a site makes of its shards' checkpoints. Confidential, and never written to a disk.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Eq)]
 pub struct Contribution {
     /// What it was made from.
     pub manifest: Manifest,
@@ -328,6 +328,23 @@ pub struct Contribution {
     /// The erased or set-aside patients whose [reprieves](crate::Reprieve) the site is using, in order.
     /// Its members may have seen them, and so may those that are being trained.
     pub reprieved: Vec<Pseudonym>,
+    /// Why it lacks any members. Nothing if the model is a base alone.
+    pub report: Option<MemberReport>,
+}
+
+/// The report tells of the site's history, so a twin's contribution is the same even with another.
+impl PartialEq for Contribution {
+    fn eq(&self, other: &Self) -> bool {
+        let Self {
+            manifest,
+            parts,
+            base_parts,
+            reprieved,
+            report: _,
+        } = self;
+        (manifest, parts) == (&other.manifest, &other.parts)
+            && (base_parts, reprieved) == (&other.base_parts, &other.reprieved)
+    }
 }
 
 impl Contribution {
@@ -354,6 +371,7 @@ impl Contribution {
             parts,
             base_parts: 0,
             reprieved: Vec::new(),
+            report: None,
         }
     }
 }

@@ -11,7 +11,6 @@ use tamsin_protocol::{Budget, Digest, Parts, Presence, SiteId, Version};
 
 use crate::error::Error;
 use crate::extent::{Extent, Makeup, MemberShares, Seating, Trained};
-use crate::retraining::Retraining;
 
 /// A hospital, this one or another, of which some members are not served. The rest are.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -103,6 +102,9 @@ pub(crate) fn without_members(version: &Version, members: &Members) -> (Version,
     for presence in &mut version.presence {
         presence.shards_serving = 0;
     }
+    for report in members.reports.values_mut() {
+        report.slices_untrained = report.slices_due() - report.slices_retraining;
+    }
     for (_, shared) in &mut members.others {
         *shared = Bundle::shared_base(shared).into();
     }
@@ -136,6 +138,7 @@ pub(crate) fn among_hospitals(
     members.own.take_if(|_| !kept.contains(&own));
     members.others.retain(|(site, _)| kept.contains(site));
     members.missing.retain(|(site, _)| kept.contains(site));
+    members.reports.retain(|site, _| kept.contains(site));
     members.unreadable.retain(|site| kept.contains(site));
     (version, members)
 }
@@ -154,7 +157,6 @@ pub(crate) struct Combining {
     /// With the name of its model spec.
     combiner: Option<(Digest, Box<dyn Combiner>)>,
     verdicts: Verdicts,
-    pub(crate) retraining: Retraining,
 }
 
 impl Combining {
@@ -164,7 +166,6 @@ impl Combining {
             min_share,
             combiner: None,
             verdicts: Verdicts::default(),
-            retraining: Retraining::default(),
         }
     }
 
@@ -178,7 +179,6 @@ impl Combining {
         let (spec, combiner) = self.combiner.as_ref()?;
         Some(Self {
             combiner: Some((*spec, combiner.loaded_only()?)),
-            retraining: self.retraining.clone(),
             ..self.another()
         })
     }
@@ -217,9 +217,6 @@ impl Combining {
         self.combiner.take_if(|(spec, _)| *spec != version.spec);
         let ServingPlan { learner, budget } =
             plan.ok_or_else(|| Error::unavailable("this site cannot build the version's learner"))?;
-        let present = hospitals_in(members);
-        self.retraining
-            .begin_version(learner.identity(), |site| present.contains(&site));
         let (_, combiner) =
             (self.combiner).get_or_insert_with(|| (version.spec, learner.combiner()));
         // The version's own count of hospitals, so that a version always means one function.
@@ -254,38 +251,12 @@ impl Combining {
                 "there is no model, because its members are left out; the site's status says why"
             })
         })?;
-        self.excuse_full_hospitals(version, members, &**learner, budget);
         let mut extent = self.extent(version, members, &**learner).without(0)?;
         extent.has_seen_sepsis = combined.has_seen_sepsis;
         Ok((model, extent))
     }
 
-    /// Members for which a hospital's budget has no room are trimmed, and no retraining brings them back.
-    fn excuse_full_hospitals(
-        &mut self,
-        version: &Version,
-        members: &Members,
-        learner: &dyn Learner,
-        budget: Budget,
-    ) {
-        // A hospital trims to its share among all that belong, whether or not they are reachable.
-        let budget = budget::in_force(learner, budget, version.presence.len());
-        for (site, parts) in &members.others {
-            let base_parts = learner
-                .base()
-                .map_or(0, |_| Bundle::shared_base(parts).len());
-            let lacks_members = |presence: &Presence| {
-                presence.site == *site && presence.shards_serving < presence.shards_total
-            };
-            if version.presence.iter().any(lacks_members)
-                && budget::is_full(learner, budget, &parts[base_parts..])
-            {
-                self.retraining.forget(*site);
-            }
-        }
-    }
-
-    fn extent(&mut self, version: &Version, members: &Members, learner: &dyn Learner) -> Extent {
+    fn extent(&self, version: &Version, members: &Members, learner: &dyn Learner) -> Extent {
         let makeup = match learner.base() {
             // Members that have no weight are not missed.
             Some(_) if learner.blending().weight == 0.0 => Makeup::BaseAlone,
@@ -318,47 +289,35 @@ impl Combining {
     /// Among the hospitals that are reachable and contribute. A member that is left out as unsound
     /// counts as trained, since a full retrain lacks it too.
     fn trained(
-        &mut self,
+        &self,
         hospitals: &[(Presence, Seating)],
         members: &Members,
         makeup: Makeup,
     ) -> Option<Trained> {
         let senders = members.others.iter().filter(|(_, parts)| !parts.is_empty());
         let mut senders = BTreeSet::from_iter(senders.map(|(sender, _)| *sender));
-        senders.extend(members.own.as_ref().map(|_| self.site));
         senders.extend(members.missing.iter().map(|&(sender, _)| sender));
-        let mut shares = Vec::new();
-        for (presence, seating) in hospitals {
-            if !senders.contains(&presence.site) && self.retraining.is_following(presence.site) {
-                // Without a base, a hospital whose every member is tainted has nothing to send.
-                if makeup == Makeup::MembersAlone && presence.share_serving == Some(0.0) {
-                    senders.insert(presence.site);
-                } else {
-                    self.retraining.forget(presence.site);
-                }
+        let arrived = self.verdicts.members.iter();
+        let arrived = BTreeSet::from_iter(arrived.map(|(site, member)| (*site, member.shard)));
+        let shares = |&(presence, seating): &(Presence, Seating)| {
+            let site = presence.site;
+            if seating.is_refused || presence.shards_total == 0 {
+                return None;
             }
-            let counts = senders.contains(&presence.site) && presence.shards_total > 0;
-            let Some(slices) = presence
-                .share_serving
-                .filter(|_| counts && !seating.is_refused)
-            else {
-                continue;
-            };
-            let shards = f64::from(presence.shards_total);
-            let trained = match makeup {
-                Makeup::MembersAlone => slices,
-                _ => f64::from(presence.shards_serving) / shards,
-            };
-            shares.push(MemberShares {
-                site: presence.site,
-                at_hand: trained - f64::from(seating.missing) / shards,
-                if_excused: match presence.site == self.site {
-                    true => trained,
-                    false => 1.0 - self.retraining.follow(presence.site, trained),
-                },
-            });
-        }
-        Trained::among(&shares)
+            presence.share_serving?;
+            match members.reports.get(&site) {
+                Some(report) => {
+                    let has_arrived = |shard| arrived.contains(&(site, shard));
+                    MemberShares::reported(site, report, seating, has_arrived)
+                }
+                None if senders.contains(&site) => {
+                    MemberShares::unreported(presence, seating, makeup)
+                }
+                None => None,
+            }
+        };
+        let shares = Vec::from_iter(hospitals.iter().filter_map(shares));
+        Trained::among(self.site, &shares)
     }
 
     fn note(&mut self, verdicts: Verdicts) {

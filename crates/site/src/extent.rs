@@ -3,7 +3,7 @@
 //! A version says what each hospital has in service. From that go the members that this site does
 //! not serve, and then those that gave no probability for the hour in question.
 
-use tamsin_protocol::{Presence, SiteId};
+use tamsin_protocol::{MemberReport, Presence, SiteId};
 
 use crate::error::Error;
 
@@ -37,6 +37,9 @@ const DEFAULT_MIN_SHARE: f64 = 0.05;
 /// Unless a site sets `min_serving_share`, it refuses while a smaller share of the members is trained.
 /// It cannot know what they add to the base, and that can be ten points of AUROC.
 pub(crate) const DEFAULT_MIN_TRAINED: f64 = 0.9;
+
+/// Exactly nine tenths of the members are enough, however the sum of their shares is rounded.
+const ROUNDING: f64 = 1e-9;
 
 /// How much of the model a site serves.
 #[derive(Clone, Copy, Debug, Default)]
@@ -169,11 +172,49 @@ impl Extent {
 
 /// The shares of one reachable hospital's members.
 pub(crate) struct MemberShares {
-    pub(crate) site: SiteId,
+    site: SiteId,
     /// Those that are trained and have arrived.
-    pub(crate) at_hand: f64,
-    /// For another hospital, all but those that erasures keep out.
-    pub(crate) if_excused: f64,
+    at_hand: f64,
+    /// All but those that erasures keep out. That lasts until the retrained member has arrived.
+    if_excused: f64,
+}
+
+impl MemberShares {
+    /// By the hospital's own word. Nothing if a full retrain would have no member of it.
+    pub(crate) fn reported(
+        site: SiteId,
+        report: &MemberReport,
+        seating: Seating,
+        has_arrived: impl Fn(u32) -> bool,
+    ) -> Option<Self> {
+        let of_members = |count: u32| f64::from(count) / f64::from(report.members_due);
+        let of_slices = |count: u32| f64::from(count) / f64::from(report.slices_due());
+        let awaited = report
+            .retrained
+            .iter()
+            .filter(|&&shard| !has_arrived(shard));
+        let awaited = seating.missing.min(awaited.count() as u32);
+        let untainted = 1.0 - of_slices(report.slices_retraining);
+        (report.members_due > 0).then(|| Self {
+            site,
+            at_hand: untainted - of_slices(report.slices_untrained) - of_members(seating.missing),
+            if_excused: untainted - of_members(awaited),
+        })
+    }
+
+    /// If the hospital or the leader runs release d5d8d780, nobody says why members are lacking.
+    pub(crate) fn unreported(presence: Presence, seating: Seating, makeup: Makeup) -> Option<Self> {
+        let shards = f64::from(presence.shards_total);
+        let trained = match makeup {
+            Makeup::MembersAlone => presence.share_serving?,
+            _ => f64::from(presence.shards_serving) / shards,
+        };
+        Some(Self {
+            site: presence.site,
+            at_hand: trained - f64::from(seating.missing) / shards,
+            if_excused: 1.0,
+        })
+    }
 }
 
 /// How many of the members are trained and have arrived.
@@ -185,19 +226,20 @@ pub(crate) struct Trained {
 }
 
 impl Trained {
-    /// One other hospital is excused for whatever it lacks, except through erasures. Its slow link,
-    /// first training or trimmed members must not stop the others from serving.
-    pub(crate) fn among(hospitals: &[MemberShares]) -> Option<Self> {
+    /// One hospital other than the site's `own` is excused for whatever it lacks, except through
+    /// erasures. Its slow link or first training must not stop the others from serving.
+    pub(crate) fn among(own: SiteId, hospitals: &[MemberShares]) -> Option<Self> {
         let fewest = hospitals
             .iter()
             .min_by(|one, other| one.at_hand.total_cmp(&other.at_hand))?;
         let at_hand = hospitals.iter().map(|hospital| hospital.at_hand);
         let excusable = hospitals
             .iter()
+            .filter(|hospital| hospital.site != own)
             .map(|hospital| hospital.if_excused - hospital.at_hand);
         let sum = at_hand.sum::<f64>() + excusable.fold(0.0, f64::max);
         Some(Self {
-            share: sum / hospitals.len() as f64,
+            share: sum.max(0.0) / hospitals.len() as f64 + ROUNDING,
             fewest_at: fewest.site,
         })
     }
@@ -285,7 +327,7 @@ mod tests {
                 at_hand,
                 if_excused,
             });
-            extent.trained = Trained::among(&Vec::from_iter(shares));
+            extent.trained = Trained::among(SiteId(2), &Vec::from_iter(shares));
             extent.require_trained().is_ok()
         };
         let (whole, retraining, slow) = ((1.0, 1.0), (0.0, 0.0), (0.0, 1.0));
@@ -295,6 +337,29 @@ mod tests {
         assert!(serves(None, &[&[whole; 9][..], &[retraining]].concat()));
         assert!(serves(None, &[]));
         assert!(serves(Some(0.0), &[retraining; 3]));
+    }
+
+    #[test]
+    fn a_retrained_member_counts_as_out_until_it_has_arrived() {
+        let share = |retrained: &[u32], arrived: &[u32]| {
+            let report = MemberReport {
+                members_due: 4,
+                slices: 2,
+                slices_retraining: 2,
+                slices_untrained: 2,
+                retrained: retrained.to_vec(),
+            };
+            let seating = Seating {
+                missing: 2 - arrived.len() as u32,
+                ..Seating::default()
+            };
+            let has_arrived = |shard| arrived.contains(&shard);
+            let shares = MemberShares::reported(SiteId(2), &report, seating, has_arrived);
+            Trained::among(SiteId(1), &[shares.unwrap()]).unwrap().share
+        };
+        assert_eq!(share(&[0], &[1]), 0.5 + ROUNDING);
+        assert_eq!(share(&[0], &[0]), 0.75 + ROUNDING);
+        assert_eq!(share(&[], &[]), 0.75 + ROUNDING);
     }
 
     #[test]

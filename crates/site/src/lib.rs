@@ -32,7 +32,6 @@ mod proofs;
 mod proposals;
 mod records;
 mod recovery_log;
-mod retraining;
 mod runs;
 mod served_log;
 mod serving;

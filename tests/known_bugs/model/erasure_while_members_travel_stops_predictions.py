@@ -2,7 +2,7 @@
 That takes one member of 80 out, but every site refuses predictions until enough have arrived. Release d5d8d780 answers throughout.
 
 It breaks promise 22, which allows the refusal only while too many members are being trained.
-Cause: the erasure ends the installed version, and no fence waits for the default refusal (`Leased::may_outlast` in crates/site/src/serving.rs).
+Cause: the erasure ends the installed version, and no fence waits for the default refusal (`Leased::outlasting` in crates/site/src/serving/leased.rs).
 Right: the old members that never saw the patient serve until their successors have arrived.
 
 With `control`, the sites have `min_serving_share = 0`."""

@@ -2,7 +2,7 @@
 All nodes are well, but the fence waits for the second site's whole lease, and that site then refuses predictions until a new member has arrived.
 
 It breaks promise 20.
-Cause: without a base the site has nothing clean to answer from, so `Leased::outlasting` (crates/site/src/serving.rs) uses up the old version's lease.
+Cause: without a base the site has nothing clean to answer from, so `Leased::outlasting` (crates/site/src/serving/leased.rs) uses up the old version's lease.
 Right: the fence is prompt and the site goes on answering.
 
 With `control`, the model has a base, and the second site has `min_serving_share = 0`."""

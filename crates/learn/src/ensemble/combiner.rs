@@ -46,7 +46,8 @@ pub struct MemberStatus {
     pub part: Digest,
     /// Why it is left out of the model altogether, if it is.
     pub refusal: Option<Error>,
-    shard: u32,
+    /// Which of its hospital's shards it is.
+    pub shard: u32,
     has_seen_sepsis: bool,
     has_failed: Arc<AtomicBool>,
 }

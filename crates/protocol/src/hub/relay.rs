@@ -7,8 +7,8 @@ use std::sync::Arc;
 use crate::model::version_name;
 use crate::sealing::{Cover, CoverChange, Keyring, KeyringTree, SealedContribution};
 use crate::{
-    Budget, Digest, Layout, LogIndex, Manifest, Presence, ShardHead, SiteId, Slot, SlotUpdate,
-    VersionUpdate, encoded_bytes,
+    Budget, Digest, Layout, LogIndex, Manifest, MemberReport, Presence, ShardHead, SiteId, Slot,
+    SlotUpdate, VersionUpdate, encoded_bytes,
 };
 
 /// About what a version's provenance, and the head that it rests on, add to it.
@@ -26,6 +26,7 @@ pub(super) struct Offer {
     /// Whether every shard has all its slices.
     pub(super) is_whole: bool,
     sealed: Arc<Sealed>,
+    report: Option<Arc<MemberReport>>,
     /// Whether it reaches the readers of this generation.
     reaches: Cell<Option<(u64, bool)>>,
 }
@@ -68,8 +69,18 @@ impl Offer {
                 keyring,
                 outline,
             }),
+            report: None,
             reaches: Cell::new(None),
         })
+    }
+
+    /// Nothing if no honest site could have stated that.
+    pub(super) fn with_report(mut self, report: Option<MemberReport>) -> Option<Self> {
+        let fits = report.iter().all(|report| {
+            report.is_possible() && report.members_due as usize <= self.manifest.shards.len()
+        });
+        self.report = report.map(Arc::new);
+        fits.then_some(self)
     }
 
     pub(super) fn has_key_of(&self, other: &Self) -> bool {
@@ -145,6 +156,7 @@ struct CoverOutline {
 pub(super) struct Outline {
     log_index: LogIndex,
     slots: BTreeMap<SiteId, (Presence, Option<Arc<CoverOutline>>)>,
+    reports: BTreeMap<SiteId, Arc<MemberReport>>,
 }
 
 /// A hospital's place in a version.
@@ -161,6 +173,8 @@ pub(super) struct Update {
     pub(super) version: VersionUpdate,
     /// The keyrings from which it needs its copies, each with the site that made it.
     pub(super) keyrings: Vec<(SiteId, Arc<KeyringTree>)>,
+    /// See [`ToSite::MemberReports`](crate::ToSite::MemberReports).
+    pub(super) reports: Arc<[(SiteId, Option<MemberReport>)]>,
     pub(super) bytes: usize,
 }
 
@@ -191,12 +205,14 @@ impl Relay {
             let cover = place.offer.map(|offer| Arc::clone(&offer.sealed.outline));
             (place.site, (presence, cover))
         };
+        let report = |(site, offer): (SiteId, &Offer)| Some((site, offer.report.clone()?));
         Self {
             name: version_name(spec, offers.clone().map(|(_, offer)| offer.name)),
             spec,
             outline: Arc::new(Outline {
                 log_index: 0,
                 slots: slots.iter().map(outline).collect(),
+                reports: offers.clone().filter_map(report).collect(),
             }),
             contributions: offers
                 .map(|(site, offer)| (site, Arc::clone(&offer.sealed)))
@@ -216,6 +232,7 @@ impl Relay {
         let own = self.contributions.get(&site);
         own.map(|sealed| sealed.outline.fingerprint)
             == offer.map(|offer| offer.sealed.outline.fingerprint)
+            && self.outline.reports.get(&site) == offer.and_then(|offer| offer.report.as_ref())
     }
 
     /// Each contribution's maker, its cover, and that cover's fingerprint.
@@ -274,8 +291,21 @@ impl Relay {
             spec: self.spec,
             slots: slots.into(),
         };
+        let changed_report = |&site: &SiteId| {
+            let report = self.outline.reports.get(&site);
+            let is_news = report != before.reports.get(&site);
+            is_news.then(|| (site, report.map(Arc::as_ref).cloned()))
+        };
+        let reports: Arc<[_]> = self
+            .outline
+            .slots
+            .keys()
+            .filter_map(changed_report)
+            .collect();
+        let report_bytes: usize = reports.iter().map(encoded_bytes).sum();
         Update {
-            bytes: encoded_bytes(&version) + PROOF_BYTES,
+            bytes: encoded_bytes(&version) + report_bytes + PROOF_BYTES,
+            reports,
             version,
             keyrings,
         }

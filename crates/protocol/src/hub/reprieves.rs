@@ -94,6 +94,8 @@ pub(super) struct ReprieveTimers {
     /// Until the first write: how late it was at least at the takeover, by the last leader's wall
     /// clock, when the takeover was, and what this hub had seen by then.
     takeover: Option<(u64, Millis, Sightings)>,
+    /// The log index of this leader's claim.
+    claimed_at: LogIndex,
 }
 
 impl ReprieveTimers {
@@ -106,6 +108,7 @@ impl ReprieveTimers {
         sightings: Sightings,
     ) {
         let last_ms = state.time_ms(state.last_index() - 1).unwrap_or(0);
+        self.claimed_at = state.last_index();
         self.takeover = Some((last_ms.saturating_add(quiet_ms), now, sightings));
         self.duration_ms = state.reprieves().duration_ms();
     }
@@ -179,6 +182,13 @@ impl ReprieveTimers {
             earlier.limit_at = earlier.limit_at.min(new.limit_at);
         }
         timers.push_back(new);
+    }
+
+    /// The last of the reprieves of `site` that an earlier leader gave, if there is any.
+    pub(super) fn inherited_through(&self, state: &State, site: SiteId) -> Option<LogIndex> {
+        let mut newest_first = state.reprieves().of(site).rev();
+        let (last, _) = newest_first.find(|(reprieve, _)| reprieve.log_index < self.claimed_at)?;
+        Some(last.log_index)
     }
 
     /// Ends every reprieve of the holders that are `gone`.

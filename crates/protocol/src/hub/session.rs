@@ -12,8 +12,9 @@ use super::sent_versions::SentVersions;
 use super::stay_transfer::StayTransfer;
 use crate::sealing::KeyringTree;
 use crate::{
-    Attestation, Call, CallId, Claim, Hello, Incarnation, LogIndex, Millis, Pseudonym, Query,
-    SignedHead, SiteId, State, StaysDigest, Unexplained, WireFormat, encoded_bytes,
+    Attestation, Call, CallId, Claim, Hello, Incarnation, LogIndex, MemberReport, Millis,
+    Pseudonym, Query, SignedHead, SiteId, State, StaysDigest, Unexplained, WireFormat,
+    encoded_bytes,
 };
 
 /// A site's calls are turned away once this many wait, or this many bytes of them.
@@ -57,6 +58,8 @@ pub(super) struct Session {
     pub(super) lookup_turn: u64,
     /// What opens its next offers.
     pub(super) keyring: Option<Arc<KeyringTree>>,
+    /// What goes with its next offer.
+    pub(super) member_report: Option<MemberReport>,
     pub(super) versions: SentVersions,
     /// The patients of its attestations that are not in the ledger yet.
     pub(super) attesting: BTreeSet<(Claim, Pseudonym)>,
@@ -99,6 +102,7 @@ impl Session {
             questions: Questions::default(),
             lookup_turn: 0,
             keyring: None,
+            member_report: None,
             versions: SentVersions::default(),
             attesting: BTreeSet::new(),
             told: 0,

@@ -395,7 +395,7 @@ impl Slots {
                 .for_each(|progress| progress.released.append(&mut progress.attestations));
             return None;
         }
-        let (next, mut excluded) = assemble(spec, choices, taken_in);
+        let (next, mut excluded) = assemble(state, spec, choices, taken_in);
 
         // These offers are sound, and return once nothing is held back.
         excluded.retain(|site| !withheld.contains(site));
@@ -630,8 +630,15 @@ fn fitness(state: &State, readers: &Readers) -> impl Fn(SiteId, &Offer) -> bool 
 /// slot is then clean through.
 type Choice<'a> = (SiteId, &'a Member, Option<&'a Offer>, LogIndex);
 
+/// Whether a recovery has left `site` out. Before the first, a roster that is unknown is that of a
+/// founder which has never started.
+fn has_lost_roster(state: &State, site: SiteId) -> bool {
+    !state.knows_roster(site) && !state.erasures().is_unheard(site) && state.epoch() > 0
+}
+
 /// The version that `choices` make, and the sites left out of it.
 fn assemble(
+    state: &State,
     spec: Digest,
     choices: Vec<Choice>,
     taken_in: Vec<(SiteId, LogIndex)>,
@@ -644,7 +651,7 @@ fn assemble(
             site,
             slot: change.slot,
             offer,
-            has_patients: !member.roster.is_empty(),
+            has_patients: !member.roster.is_empty() || has_lost_roster(state, site),
         }));
         excluded.extend(offer.is_none().then_some(site));
         if change.slot != member.slot {

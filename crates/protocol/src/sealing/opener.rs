@@ -9,7 +9,7 @@ use tamsin_transparency::Hash;
 
 use super::{Body, Cover, Credentials, Key, KeyCopy, SealedPart, decrypt, statement, wrapping_key};
 use crate::model::{member_name, version_name};
-use crate::{Contribution, Digest, Parcel, Parcels, Part, SiteId, Version};
+use crate::{Contribution, Digest, MemberReport, Parcel, Parcels, Part, SiteId, Version};
 
 /// The covers of a version's contributions.
 pub(crate) type Covers = BTreeMap<SiteId, Arc<Cover>>;
@@ -28,6 +28,8 @@ pub struct Members {
     /// Hospitals that signed something that does not open, or is not what it is named. They are
     /// left out, since one of them could otherwise stop everybody's predictions.
     pub unreadable: Vec<SiteId>,
+    /// What the hospitals have stated of their members, the site's own included.
+    pub reports: BTreeMap<SiteId, MemberReport>,
 }
 
 impl Members {

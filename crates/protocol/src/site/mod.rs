@@ -14,6 +14,7 @@ mod interface;
 mod leaving;
 mod memory;
 mod recovery;
+mod reports;
 mod reprieves;
 mod requests;
 mod samples;

@@ -5,7 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::{LogIndex, Millis, Pseudonym, Reprieve};
 
 /// When the site first heard of the reprieves that each entry gave it, by its own steady clock.
-pub(super) type FirstHeard = BTreeMap<LogIndex, Millis>;
+pub(super) type FirstHeard = BTreeMap<LogIndex, Heard>;
+
+#[derive(Clone, Copy)]
+pub(super) struct Heard {
+    at: Millis,
+    /// Whether a welcome brought the news, so that they may have run for any time before.
+    is_late: bool,
+}
 
 #[derive(Clone, Copy)]
 struct Place {
@@ -21,12 +28,17 @@ pub(super) struct Reprieves {
     is_told: bool,
     /// Whether [`FirstHeard`] has exactly their entries.
     are_timed: bool,
+    /// The last entry whose reprieves the welcome listed.
+    welcomed_through: LogIndex,
+    /// See [`ToSite::ReprievesInherited`](crate::ToSite::ReprievesInherited), until that is acted on.
+    pub(super) inherited_through: LogIndex,
 }
 
 impl Reprieves {
     /// Those that a welcome lists.
     pub(super) fn welcome(&mut self, reprieves: Vec<Reprieve>) {
         for reprieve in reprieves {
+            self.welcomed_through = self.welcomed_through.max(reprieve.log_index);
             self.add(reprieve, reprieve.log_index.saturating_sub(1));
         }
     }
@@ -55,6 +67,7 @@ impl Reprieves {
 
     /// Ends those that the site has known of for `limit_ms`, and returns whether there were any. A
     /// leader ends them sooner, unless it has been restarted and its wall clock is behind.
+    /// This also ends those whose age neither the site nor the leader knows by a steady clock.
     pub(super) fn end_overdue(
         &mut self,
         heard: &mut FirstHeard,
@@ -63,13 +76,19 @@ impl Reprieves {
     ) -> bool {
         if !std::mem::replace(&mut self.are_timed, true) {
             let entries = self.running.values().map(|place| place.log_index);
-            let with_time = |entry| (entry, heard.get(&entry).copied().unwrap_or(now));
+            let with_time = |entry| {
+                let is_late = entry <= self.welcomed_through;
+                let known = heard.get(&entry).copied();
+                (entry, known.unwrap_or(Heard { at: now, is_late }))
+            };
             *heard = entries.map(with_time).collect();
         }
         let overdue = heard
             .iter()
-            .take_while(|(_, at)| now >= at.saturating_add(limit_ms));
-        let Some((&through, _)) = overdue.last() else {
+            .take_while(|(_, heard)| now >= heard.at.saturating_add(limit_ms));
+        let inherited = heard.range(..=std::mem::take(&mut self.inherited_through));
+        let untimed = inherited.filter(|(_, heard)| heard.is_late);
+        let Some(through) = overdue.chain(untimed).map(|(&entry, _)| entry).max() else {
             return false;
         };
         self.end_through(through);
@@ -116,5 +135,28 @@ mod tests {
         assert!(reprieves.take_news() == Some([second.pseudonym].into()));
         assert!(!reprieves.end_overdue(&mut heard, 198, 100));
         assert!(reprieves.end_overdue(&mut heard, 199, 100));
+    }
+
+    #[test]
+    fn a_reprieve_ends_if_neither_the_site_nor_the_leader_saw_it_begin() {
+        let reprieve = Reprieve {
+            log_index: 5,
+            pseudonym: Pseudonym([1; 16]),
+        };
+        let ends = |has_seen_it_begin: bool, inherited_through| {
+            let (mut heard, mut reprieves) = (FirstHeard::new(), Reprieves::default());
+            match has_seen_it_begin {
+                true => reprieves.add(reprieve, 0),
+                false => reprieves.welcome(vec![reprieve]),
+            }
+            assert!(!reprieves.end_overdue(&mut heard, 0, 100));
+            reprieves = Reprieves::default();
+            reprieves.welcome(vec![reprieve]);
+            reprieves.inherited_through = inherited_through;
+            reprieves.end_overdue(&mut heard, 1, 100)
+        };
+        assert!(ends(false, 5));
+        assert!(!ends(false, 4));
+        assert!(!ends(true, 5));
     }
 }

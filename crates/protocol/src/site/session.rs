@@ -14,6 +14,7 @@ use crate::hub::CALL_PATIENTS_MAX;
 use crate::{
     Attestation, Call, CallId, Claim, Contribution, Digest, LogIndex, Millis, Pseudonym, Purge,
     Receipt, Reply, RosterSignature, Seal, SignedHead, ToHub, ToSite, TrainingPlans, Welcome,
+    WireFormat,
 };
 
 /// How long a purge waits for its retraining, so that one signature can cover both. A learner that
@@ -162,7 +163,7 @@ impl Session {
                 return self.history.extend(core, head, &proof);
             }
             ToSite::Grant { .. } | ToSite::Keys(_) | ToSite::Version { .. } if self.removed => {}
-            ToSite::Pieces(_) if self.removed => {}
+            ToSite::Pieces(_) | ToSite::MemberReports(_) if self.removed => {}
             // Only the site knows whether its disk is fit to serve, and it says so by asking.
             ToSite::Grant { asked_at, .. } if Some(asked_at) > self.asked_at => return Err(None),
             ToSite::Grant {
@@ -205,6 +206,7 @@ impl Session {
                     self.reprieves.add(reprieve, self.last_erasure());
                 }
             }
+            ToSite::ReprievesInherited { through } => self.reprieves.inherited_through = through,
             ToSite::ReprievesEnded { through } => {
                 self.reprieves.end_through(through);
                 self.batch(core, self.last_erasure(), Vec::new());
@@ -238,6 +240,7 @@ impl Session {
                 self.follow_versions(core, now)?;
                 core.versions.learn(&core.settings, copies);
             }
+            ToSite::MemberReports(reports) => core.versions.receive_reports(reports),
             ToSite::Version {
                 version,
                 provenance,
@@ -519,6 +522,11 @@ impl Session {
                 return;
             };
             self.reprieves.end_through(applied);
+            if let Some(report) = &contribution.report
+                && core.wire_format > WireFormat::PREVIOUS
+            {
+                core.send(ToHub::MemberReport(report.clone()));
+            }
             let exchange = &mut core.exchange;
             let messages =
                 exchange.offer(&core.settings, others, (applied, taken_in), contribution);

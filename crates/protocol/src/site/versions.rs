@@ -13,6 +13,7 @@ use ed25519_dalek::VerifyingKey;
 
 use super::exchange::Exchange;
 use super::interface::{Output, Settings, Trouble, Verdict};
+use super::reports::{ReportChanges, Reports};
 use super::serving::Serving;
 use crate::parcels::Fetcher;
 use crate::sealing::{Covers, KeyCopy, Keyring, Members, Opener, Unopened};
@@ -41,6 +42,7 @@ pub(super) struct Versions {
 #[derive(Default)]
 struct ThisSession {
     presence: BTreeMap<SiteId, Presence>,
+    reports: Reports,
     /// The newest version, until the site has been able to open it.
     unopened: Option<Version>,
     /// The version that the opener holds.
@@ -89,6 +91,11 @@ impl Versions {
         self.opener.learn(settings.credentials(), copies);
     }
 
+    /// Takes the reports of the version that follows.
+    pub(super) fn receive_reports(&mut self, changes: ReportChanges) {
+        self.session.reports.changes = changes;
+    }
+
     /// Takes a version that is known to be in the ledger.
     pub(super) fn receive(&mut self, update: &VersionUpdate) -> Verdict {
         let all = &mut self.session.presence;
@@ -116,6 +123,8 @@ impl Versions {
             all.insert(presence.site, *presence);
         }
         self.covers.retain(|site, _| all.contains_key(site));
+        let is_in_version = |site: &SiteId| self.covers.contains_key(site);
+        self.session.reports.take_changes(is_in_version);
         self.session.unopened = Some(Version {
             log_index: update.log_index,
             name: update.name,
@@ -150,6 +159,7 @@ impl Versions {
         }
         offers.drop_superseded(self.opener.own(), last_erasure);
         self.fetcher.want(self.opener.missing());
+        self.session.reports.open(now, self.opener.missing());
         self.note_news(now);
         Ok(())
     }
@@ -166,6 +176,9 @@ impl Versions {
         serving: &mut Serving,
         outputs: &mut Vec<Output>,
     ) {
+        if self.session.reports.notice_stalls(now) {
+            self.note_news(now);
+        }
         let session = &self.session;
         let (Some(version), Some(since)) = (&session.opened, session.waiting_since) else {
             return;
@@ -175,13 +188,18 @@ impl Versions {
         if !serving.may_install(version, watermark) || (!is_needed && now < session.due_at) {
             return;
         }
-        let members = self.opener.members();
+        let mut members = self.opener.members();
         let due_at = since + self.patience_ms(&members);
         if !is_needed && now < due_at {
             self.session.due_at = due_at;
             return;
         }
         let version = version.clone();
+        members.reports = session.reports.in_force();
+        // A leader of release d5d8d780 relays no report.
+        if let Some(own) = members.own.as_ref().and_then(|own| own.report.clone()) {
+            members.reports.insert(site, own);
+        }
         let mut contributions = members.contributions.iter().copied();
         let hospitals = contributions.clone().map(|(maker, _)| maker);
         self.installed = (hospitals.collect(), parts_of_others(&members));
@@ -203,6 +221,8 @@ impl Versions {
         let parcels = parcels.map_err(|_| forged("its hospital did not sign a member"))?;
         if !parcels.is_empty() {
             self.opener.take_in(&parcels);
+            let (arrived, missing) = (parcels.into_keys(), self.opener.missing());
+            self.session.reports.follow_arrivals(now, arrived, missing);
             self.note_news(now);
         }
         Ok(())

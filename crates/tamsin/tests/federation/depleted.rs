@@ -62,6 +62,22 @@ fn score(stays: &[Stay], risks: &[f64]) -> f64 {
     areas(risks.iter().copied().zip(labels)).unwrap().auroc
 }
 
+/// Waits until `site` refuses predictions for want of the members of `hospital`.
+pub async fn until_refused_for(site: &Client, hospital: &str) -> Result<()> {
+    let (hours, words) = (&stays(1)[0].rows, format!("{hospital} has the fewest"));
+    eventually(
+        format!("the refusal to name {hospital}"),
+        PATIENCE,
+        || async {
+            let reply = site.predict(hours).await;
+            let refusal = reply.map_or_else(|error| error.to_string(), |risk| format!("{risk:?}"));
+            ensure!(refusal.contains(&words), "{refusal}");
+            Ok(())
+        },
+    )
+    .await
+}
+
 async fn card(site: &Client) -> Result<Value> {
     let observation = json!({
         "resourceType": "Observation", "status": "final", "subject": {"reference": "Patient/p"},
@@ -106,13 +122,7 @@ async fn another_hospitals_retraining_causes_a_refusal_while_it_is_reachable() -
     std::fs::write(flaky.file("fault"), "start slowly")?;
     let (site, hours) = (region.site(2), region.population.held_out(0).rows);
     fenced(site, erase(site, &region.held_by(&[1])[..1]).await?[0]).await?;
-    eventually("the refusal to name site-1", PATIENCE, || async {
-        let reply = site.predict(&hours).await;
-        let refusal = reply.map_or_else(|error| error.to_string(), |risk| format!("{risk:?}"));
-        ensure!(refusal.contains("site-1 has the fewest"), "{refusal}");
-        Ok(())
-    })
-    .await?;
+    until_refused_for(site, "site-1").await?;
     region.kill("site-1");
     assert_eq!(
         retry(PATIENCE, || site.predict(&hours))
@@ -146,15 +156,30 @@ async fn without_a_base_a_hospital_with_no_member_left_counts_if_it_contributes(
     retry(PATIENCE, || site.predict(&stays[0].rows)).await?;
 
     fenced(site, erase(site, &[stays[80].patient.clone()]).await?[0]).await?;
-    eventually("the refusal to name site-2", PATIENCE, || async {
-        let reply = site.predict(&stays[0].rows).await;
-        let refusal = reply.map_or_else(|error| error.to_string(), |risk| format!("{risk:?}"));
-        ensure!(refusal.contains("site-2 has the fewest"), "{refusal}");
-        Ok(())
-    })
-    .await?;
+    until_refused_for(site, "site-2").await?;
+    cluster.kill("site-1");
+    cluster.start("site-1")?;
+    until_refused_for(site, "site-2").await?;
     cluster.kill("site-2");
     retry(PATIENCE, || site.predict(&stays[0].rows)).await?;
+    cluster.start("site-2")?;
+    until_refused_for(site, "site-2").await
+}
+
+#[tokio::test]
+#[ignore = "needs the Python environment that scripts/test makes"]
+async fn one_hospitals_first_training_stops_nobody_even_if_it_erases_meanwhile() -> Result<()> {
+    let flaky = Flaky::new()?;
+    let spec = flaky.spec(2).with(["--shards=1", "--slices=1"]);
+    let cluster = Cluster::launch(TAMSIN, spec).await?;
+    let (site, stays) = (cluster.site(1), stays(160));
+    load(site, &stays[..80]).await?;
+    cluster.settle().await?;
+    std::fs::write(flaky.file("fault"), "start slowly")?;
+    load(cluster.site(2), &stays[80..]).await?;
+    fenced(site, erase(site, &[stays[80].patient.clone()]).await?[0]).await?;
+    let prediction = retry(PATIENCE, || site.predict(&stays[0].rows)).await?;
+    assert_eq!((prediction.shards_serving, prediction.shards_total), (1, 2));
     Ok(())
 }
 

@@ -1037,3 +1037,20 @@ async fn a_patient_whom_only_a_mirror_remembers_is_found() -> Result<()> {
     assert_eq!(outcome, Some(Outcome::Erased));
     Ok(())
 }
+
+#[tokio::test]
+async fn a_risk_says_that_it_lacks_a_hospital_that_a_recovery_has_left_out() -> Result<()> {
+    let region = Region::launch(Spec::new(3)).await?;
+    region.kill("site-3");
+    lose_the_ledger(&region)?;
+    tamsin(region.dir(), "recover . --without site-3").succeeds();
+    // Once this is fenced, no version from before the loss can answer.
+    let ids = erase(region.site(1), &region.held_by(&[1])[..1]).await?;
+    crate::support::fenced(region.site(1), ids[0]).await?;
+    region.settle_among(&region.sites()[..2]).await?;
+    let hours = region.population.held_out(0).rows;
+    let prediction = retry(PATIENCE, || region.site(1).predict(&hours)).await?;
+    let codes = Vec::from_iter(prediction.warnings.iter().map(|warning| &warning.code));
+    assert_eq!(codes, ["partial_model"]);
+    Ok(())
+}

@@ -9,6 +9,7 @@ use tamsin_client::shapes::State;
 use tamsin_records::to_csv;
 use tamsin_testbed::{PATIENCE, complete, erase, eventually, load};
 
+use crate::depleted::until_refused_for;
 use crate::support::{Region, fenced, stays, tamsin};
 use crate::workers::Flaky;
 
@@ -82,9 +83,17 @@ async fn a_member_serves_through_an_audit_and_a_restart_until_it_is_replaced() -
 #[tokio::test]
 #[ignore = "needs the Python environment that scripts/test makes"]
 async fn a_shorter_duration_fences_and_purges_although_the_training_hangs() -> Result<()> {
+    check_shorter_duration(true).await?;
+    check_shorter_duration(false).await
+}
+
+async fn check_shorter_duration(needs_members: bool) -> Result<()> {
     let flaky = Flaky::new()?;
-    // By default a site refuses while an erasure keeps half of the members out.
-    let region = Region::launch_needing_no_members(flaky.spec(2).with(FLAGS)).await?;
+    let spec = flaky.spec(2).with(FLAGS);
+    let region = match needs_members {
+        true => Region::launch(spec).await?,
+        false => Region::launch_needing_no_members(spec).await?,
+    };
     fs::write(flaky.file("fault"), "start slowly")?;
     let site = region.site(2);
     let ids = erase(site, &region.held_by(&[1])[..1]).await?;
@@ -93,7 +102,11 @@ async fn a_shorter_duration_fences_and_purges_although_the_training_hangs() -> R
         .await?;
     region.decide("model switch site-1 --wait").await?;
     fenced(site, ids[0]).await?;
-    until_members_serve(&region, 1).await?;
+    match needs_members {
+        // By default a site refuses while an erasure keeps half of the members out.
+        true => until_refused_for(site, "site-1").await?,
+        false => until_members_serve(&region, 1).await?,
+    }
     eventually("the purge", PATIENCE, || async {
         ensure!(site.erasure(ids[0]).await?.purged_at.is_some());
         Ok(())
@@ -128,4 +141,41 @@ async fn evaluate_retrains_without_the_patients_whose_purge_waits() -> Result<()
     complete(site, &ids).await?;
     assert_eq!(while_open, retrained_score());
     Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs the Python environment that scripts/test makes"]
+async fn a_member_stops_once_neither_the_leader_nor_the_holder_has_timed_it() -> Result<()> {
+    let flaky = Flaky::new()?;
+    let region = stalled(&flaky).await?;
+    region.decide("lease site-1 10m").await?;
+    let site = region.site(2);
+    let before = region.answers(site).await?;
+    let ids = erase(site, &region.held_by(&[1])[..5]).await?;
+    eventually("the base to be subtracted", PATIENCE, || async {
+        ensure!(region.answers(site).await? != before);
+        Ok(())
+    })
+    .await?;
+
+    // The holder still knows the age. This load is in the model only if it has heard the new leader.
+    let before = region.answers(site).await?;
+    region.kill("hub-1");
+    region.start("hub-1")?;
+    load(region.site(1), &[region.population.held_out(9)]).await?;
+    eventually("the load to be in the base", PATIENCE, || async {
+        ensure!(region.answers(site).await? != before);
+        Ok(())
+    })
+    .await?;
+    until_members_serve(&region, 2).await?;
+
+    region.kill("site-1");
+    region.start("site-1")?;
+    until_refused_for(site, "site-1").await?;
+    eventually("the purge", PATIENCE, || async {
+        ensure!(site.erasure(ids[0]).await?.purged_at.is_some());
+        Ok(())
+    })
+    .await
 }

@@ -5,10 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tamsin_learn::{Stop, Tally};
-use tamsin_protocol::{Digest, Keep, Pseudonym, Retirement, ShardHead};
+use tamsin_protocol::{
+    Digest, Keep, Manifest, MemberReport, ModelSpec, Pseudonym, Retirement, ShardHead,
+};
 
 use super::replay::Replay;
 use super::replay_queue::PendingId;
+use super::service::Service;
 use super::subtract::Subtract;
 use super::trainer::{Before, Change, Made, Outlook, Task, Trainer, Urgency};
 use crate::Timestamp;
@@ -69,6 +72,7 @@ pub(crate) struct Lineage {
     backoffs: BTreeMap<u32, Backoff>,
     /// Shards that have never been trained to the end.
     unfinished: Vec<u32>,
+    service: Service,
     /// By shard, the member that [`Self::failure`] last read, and what it found.
     failures: RefCell<BTreeMap<u32, (Digest, Option<String>)>>,
     /// Only while the lineage contributes.
@@ -101,6 +105,7 @@ impl Lineage {
             Default::default();
         let mut lineage = Self {
             id,
+            service: Service::new(plan.layout.shards),
             plan,
             keep,
             trainer,
@@ -121,6 +126,48 @@ impl Lineage {
             .filter(|&shard| !lineage.has_member(shard))
             .collect();
         lineage
+            .shards()
+            .for_each(|shard| lineage.note_if_whole(shard));
+        lineage
+    }
+
+    /// Finds out which members an earlier process had in service, from what that `contributed`. Its
+    /// pending erasures arrive again, but the patients who are set aside are left out already.
+    pub fn recall_service(&mut self, contributed: &[Arc<Label>]) {
+        let subject = (self.plan.spec.trained(), self.plan.layout);
+        for label in contributed {
+            if (label.spec, label.layout) == subject
+                && label.head.slices == label.layout.slices
+                && !self.serves_all_of(label.shard)
+            {
+                self.service.note_whole(label.shard, !label.seen.is_empty());
+            }
+        }
+        for &pseudonym in &self.resources.store.index.read().set_aside {
+            self.service.note_taken_out(self.shard_of(pseudonym));
+        }
+    }
+
+    fn note_if_whole(&mut self, shard: u32) {
+        let whole = self.serving(shard).filter(|head| self.is_last(head));
+        if let Some(member) = whole.or(self.trainer.incumbent(shard)) {
+            self.service.note_whole(shard, member.ancestry.rows > 0);
+        }
+    }
+
+    /// What to state of a contribution that this lineage leads, unless it is a base alone.
+    pub fn report(&mut self, manifest: &Manifest) -> Option<MemberReport> {
+        if self.plan.spec.learner == ModelSpec::BASE_LEARNER {
+            return None;
+        }
+        if !self.resources.contribute && self.plan.learner.blending().shared {
+            return Some(MemberReport {
+                slices: manifest.slices,
+                ..MemberReport::default()
+            });
+        }
+        let is_incumbent = |shard| self.trainer.incumbent(shard).is_some();
+        Some(self.service.report(manifest, is_incumbent))
     }
 
     /// Whether it trains these very checkpoints, and keeps the same ones of them.
@@ -158,6 +205,7 @@ impl Lineage {
             return (work, false);
         }
         self.trainer.erase(shard, changes, Some(pending_id));
+        self.service.note_taken_out(shard);
         self.retry_at_once(shard);
         (work, true)
     }
@@ -184,6 +232,7 @@ impl Lineage {
         let shard = self.shard_of(change.pseudonym);
         self.trainer
             .erase(shard, std::slice::from_ref(change), None);
+        self.service.note_taken_out(shard);
         self.retry_at_once(shard);
     }
 
@@ -298,6 +347,7 @@ impl Lineage {
                 }
             }
         }
+        self.note_if_whole(shard);
         if self.has_member(shard) {
             self.unfinished.retain(|&other| other != shard);
             // The aggregate would otherwise keep the old head's file until the next contribution.

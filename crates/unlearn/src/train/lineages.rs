@@ -106,6 +106,7 @@ impl Lineages {
             }
         }
         lineages.lead_with(0);
+        lineages.active[0].recall_service(contributed);
         lineages.arrange();
         lineages
     }
@@ -227,6 +228,7 @@ impl Lineages {
         (contribution, self.trimmed) =
             plan.contribution(&self.resources.secret, members, portions.next());
         contribution.reprieved.clone_from(&self.leading().reprieved);
+        contribution.report = self.active[0].report(&contribution.manifest);
         contribution
     }
 

@@ -10,5 +10,6 @@ pub(crate) mod lineage;
 pub(crate) mod lineages;
 pub(crate) mod replay;
 pub(crate) mod replay_queue;
+mod service;
 pub(crate) mod subtract;
 pub(crate) mod trainer;

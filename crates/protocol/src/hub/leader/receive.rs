@@ -168,6 +168,10 @@ impl LeaderState {
                 session.keyring = possible.then(|| Arc::new(KeyringTree::new(keyring)));
                 possible
             }
+            ToHub::MemberReport(report) => {
+                session.member_report = Some(report);
+                true
+            }
             ToHub::Offer {
                 applied,
                 taken_in,
@@ -175,6 +179,7 @@ impl LeaderState {
             } => (session.keyring.clone())
                 .filter(|_| applied <= taken_in && taken_in <= state.erasures().last_erasure(site))
                 .and_then(|keyring| Offer::new(site, applied, taken_in, &contribution, keyring))
+                .and_then(|offer| offer.with_report(session.member_report.take()))
                 .map(|offer| self.slots.offer(site, offer))
                 .is_some(),
             ToHub::Cosign(cosigned) => {

@@ -3,7 +3,7 @@
 use super::LeaderState;
 use crate::hub::output::Output;
 use crate::hub::settings::GRACE_MS;
-use crate::{Millis, SiteId, State, ToSite};
+use crate::{Millis, SiteId, State, ToSite, WireFormat};
 
 impl LeaderState {
     /// A version has just been published.
@@ -57,6 +57,10 @@ impl LeaderState {
             .collect();
         if !copies.is_empty() {
             self.tell(state, outputs, site, ToSite::Keys(copies));
+        }
+        if !update.reports.is_empty() && self.sessions[&site].wire_format > WireFormat::PREVIOUS {
+            let reports = ToSite::MemberReports(update.reports.clone());
+            self.tell(state, outputs, site, reports);
         }
         let provenance = self.head_proofs.provenance(state);
         let provenance = provenance.expect("this version was published");

@@ -3,7 +3,7 @@
 use super::LeaderState;
 use crate::hub::output::{LinkId, Output};
 use crate::hub::roster_transfer::Step;
-use crate::{Hello, Millis, State, ToSite, Welcome};
+use crate::{Hello, Millis, State, ToSite, Welcome, WireFormat};
 
 impl LeaderState {
     pub(super) fn welcome(
@@ -73,6 +73,11 @@ impl LeaderState {
                 .map(|it| (it, state.tree().consistency(it.head.size, head.head.size))),
         };
         outputs.push(Output::Send(link, ToSite::Welcome(Box::new(welcome))));
+        if session.wire_format > WireFormat::PREVIOUS
+            && let Some(through) = self.slots.reprieves.inherited_through(state, site)
+        {
+            outputs.push(Output::Send(link, ToSite::ReprievesInherited { through }));
+        }
         if state.has_unknown_loss(site) {
             outputs.push(Output::Send(link, ToSite::UnknownLoss));
         }
