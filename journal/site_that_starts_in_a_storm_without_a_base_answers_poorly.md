@@ -18,8 +18,8 @@ A shard is being retrained if it has had a whole member and somebody has been ta
 
 **Tests.** `without_a_base_a_hospital_with_no_member_left_counts_if_it_contributes` now restarts the site and the holder. `one_hospitals_first_training_stops_nobody_even_if_it_erases_meanwhile` and the unit tests of `extent.rs` and `reports.rs` are new. The bug's script was seen to fail before the fix and to pass after it. The Rust tests were run only with the fix.
 
-**Failed runs.** The new messages send the simulator's seeds down other paths, and three then failed, each after a recovery. None of them is fixed.
+**Failed runs.** The new messages send the simulator's seeds down other paths, and three then failed, each after a recovery. None had to do with these messages.
 
-- In seed 7674, two of three keepers are removed and the third restarts. The leader never grants it a lease again.
-- In seed 17930, an identifier is fenced, and later one that is linked to it. After the recovery the first lags behind the second, probably because its saved fence is of a person of one identifier.
-- In seed 100010601, the erasure of a linked identifier never completes. That was not traced.
+- In seed 7674, [the last keeper got no lease](last_keeper_gets_no_lease_after_two_removals.md).
+- In seed 17930, [an earlier request lagged behind a linked identifier](earlier_request_lags_after_a_linked_id_is_lost.md).
+- In seed 100010601 the judge was wrong, [as in seed 100010695](a-hub-that-is-resumed.md#what-the-simulators-seeds-showed). A returning link added an identifier to a complete erasure, and that one rightly waited for the person's draft. `a_complete_erasure_names_what_a_returning_link_adds_until_the_persons_draft_is_decided` shows that the decision ends the wait.

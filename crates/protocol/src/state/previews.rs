@@ -83,9 +83,7 @@ impl<'a> Remainders<'a> {
         }
         let (graph, erasures) = (self.state.links.graph(), &self.state.erasures);
         let person = graph.walk(pseudonym, |_, to| erasures.get(to).is_some());
-        let was_held = person
-            .iter()
-            .any(|&member| erasures.attestations(member).next().is_some());
+        let was_held = person.iter().any(|&member| self.state.had_records(member));
         self.held
             .extend(person.into_iter().map(|member| (member, was_held)));
         was_held
@@ -108,7 +106,7 @@ impl<'a> Remainders<'a> {
             let is_later = |other: Erasure| own.position.precedes(other.position);
             let is_current = |said: &Carrier| !said.is(Relation::Former);
             erasures.get(chart).is_some_and(is_later)
-                && erasures.attestations(chart).next().is_some()
+                && state.had_records(chart)
                 && graph.standing_of(chart, number).iter().any(is_current)
         })
     }
@@ -137,7 +135,7 @@ impl<'a> Remainders<'a> {
             is_erased
         });
         let is_open = |member: &Pseudonym| erasures.get(*member).is_some_and(|e| e.completed == 0);
-        let was_held = |member: &Pseudonym| erasures.attestations(*member).next().is_some();
+        let was_held = |member: &Pseudonym| self.state.had_records(*member);
         unfinished.extend(erased.iter().copied().filter(is_open));
         let remainder = Rc::new(Remainder {
             drafts: first_few(DRAFTS_NAMED_MAX, drafts.into_iter()),
@@ -157,6 +155,13 @@ fn first_few<T: Ord>(count: usize, items: impl Iterator<Item = T>) -> Vec<T> {
 }
 
 impl State {
+    /// Whether a hospital has purged the `erased` identifier, or held it in a lost history. Entries of the
+    /// first vocabulary count only the purge.
+    fn had_records(&self, erased: Pseudonym) -> bool {
+        self.erasures.attestations(erased).next().is_some()
+            || (self.vocabulary() != Vocabulary::FIRST && self.was_held_earlier(erased))
+    }
+
     /// What erasing each of these now would find, or each of the first ones if their persons are large.
     pub fn previews(&self, pseudonyms: &[Pseudonym]) -> Vec<Preview> {
         let (mut remainders, mut work) = (Remainders::new(self), 0);

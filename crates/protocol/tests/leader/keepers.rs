@@ -792,3 +792,22 @@ fn the_keepers_get_no_start_for_which_its_own_site_can_have_no_receipt() {
         assert_eq!(has_start, is_noted);
     }
 }
+
+#[test]
+fn the_last_keeper_gets_a_lease_again_once_the_removed_ones_are_heard_though_they_save_nothing() {
+    let mut script = Script::founded(3);
+    script.pass(15_000, &[1, 2, 3]);
+    script.stalled.extend(2..=3);
+    for removed in [3, 2] {
+        let (proposal, _) = script.propose(1, removal(removed));
+        script.approve(2, proposal);
+        assert!(!script.hub.state().belongs(SiteId(removed)));
+    }
+    kill(&mut script, 1..=3);
+    script.pass(3 * LEASE_MS, &[]);
+    for site in 1..=3 {
+        script.show(hello_of(&script, site));
+        let awake = Vec::from_iter(1..=site);
+        assert_eq!(is_granted_a_lease(&mut script, 1, &awake), site == 3);
+    }
+}

@@ -3,6 +3,7 @@
 use tamsin_protocol::*;
 
 use crate::charts::{UNSTATED, assertion, id, with_charts};
+use crate::drafts::erase_reviewed;
 use crate::script::*;
 use crate::unsourced_links::{limited, link};
 
@@ -356,4 +357,44 @@ fn an_erasure_waits_for_the_draft_of_a_match_that_is_erased_by_name() {
         }
         assert_eq!([10, 20].map(|chart| script.steps_of(chart)), [DONE; 2]);
     }
+}
+
+#[test]
+fn an_earlier_request_has_found_its_patient_if_a_lost_history_held_a_linked_identifier() {
+    let mut lost = Script::founded(3);
+    lost.enrol(2, id(20));
+    lost.call(1, link([10, 20]));
+    lost.call(1, erase_reviewed(id(10), &[]));
+    lost.call(1, Call::erase([id(20)]));
+    for is_unsure in [true, false] {
+        let mut script = Script::founded(3);
+        script.pass(2_000, &[1, 2, 3]);
+        script.call(2, Call::NoteUnknownLoss(is_unsure));
+        script.call(1, Call::RestoreCopies(lost.copies(1)));
+        script.finish_charts(&[]);
+        let outcomes = [10, 20].map(|erased| script.status(id(erased)).unwrap().outcome);
+        assert_eq!(outcomes, [Some(Finding::Erased); 2]);
+    }
+}
+
+#[test]
+fn a_complete_erasure_names_what_a_returning_link_adds_until_the_persons_draft_is_decided() {
+    let mut lost = Script::founded(3);
+    lost.call(1, link([10, 11]));
+
+    let mut script = Script::founded(3);
+    script.enrol(2, id(20));
+    script.pass(2_000, &[1, 2, 3]);
+    script.call(1, Call::erase([id(10)]));
+    script.finish_charts(&[]);
+    let draft = script.link_late(1, &[id(10), id(20)]);
+    script.call(1, Call::RestoreCopies(lost.copies(1)));
+    script.finish_charts(&[]);
+    let unfinished = |script: &Script| script.status(id(10)).unwrap().unfinished;
+    assert_eq!([10, 11].map(|erased| script.steps_of(erased)), [DONE, OPEN]);
+    assert_eq!(unfinished(&script), [id(11)]);
+
+    script.cancel_whole(draft);
+    assert_eq!([10, 11].map(|erased| script.steps_of(erased)), [DONE; 2]);
+    assert_eq!(unfinished(&script), []);
 }
