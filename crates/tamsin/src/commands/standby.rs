@@ -1,7 +1,6 @@
 //! `tamsin standby`.
 
 use std::collections::BTreeSet;
-use std::fmt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -118,6 +117,22 @@ fn local_sites(target: &Target) -> Result<Vec<LocalSite>> {
 
 async fn install(sites: &[LocalSite], paths: &[PathBuf]) -> Result<()> {
     let stays = read_records(paths)?;
+    let installed = train_and_install(sites, &stays).await;
+    if installed.is_err() {
+        for site in sites {
+            if let Err(error) = remove_if_tainted(site, &stays).await {
+                eprintln!(
+                    "The present standby of {} could not be checked: {}",
+                    site.name,
+                    error.root_cause()
+                );
+            }
+        }
+    }
+    installed
+}
+
+async fn train_and_install(sites: &[LocalSite], stays: &[Stay]) -> Result<()> {
     let mut standby = Standby::train(&Vec::from_iter(stays.iter().map(|stay| &stay.rows[..])))?;
     let mut census = Census::default();
     stays.iter().for_each(|stay| census.add_stay(&stay.rows));
@@ -127,18 +142,15 @@ async fn install(sites: &[LocalSite], paths: &[PathBuf]) -> Result<()> {
             finding.detail
         );
     }
-    let ids = try_join_all(sites.iter().map(|site| require_strangers(site, &stays))).await;
-    if ids.as_ref().is_err_and(|error| error.is::<NotStrangers>()) {
-        try_join_all(sites.iter().map(|site| remove_if_tainted(site, &stays))).await?;
-    }
-    for (site, ids) in sites.iter().zip(ids?) {
+    let ids = try_join_all(sites.iter().map(|site| require_strangers(site, stays))).await?;
+    for (site, ids) in sites.iter().zip(ids) {
         let patients = stays.iter().map(|stay| &stay.patient);
         standby.install(&SiteConfig::open(&site.folder)?, patients, &ids)?;
     }
     let version = Some(standby.version());
     try_join_all(sites.iter().map(|site| until_taken_up(site, version))).await?;
     // From now on the sites refuse these stays, but one may have been loaded since the first check.
-    let checks = sites.iter().map(|site| require_strangers(site, &stays));
+    let checks = sites.iter().map(|site| require_strangers(site, stays));
     if let Err(error) = try_join_all(checks).await {
         for site in sites {
             Standby::remove(&site.folder)?;
@@ -174,10 +186,20 @@ async fn remove_if_tainted(site: &LocalSite, stays: &[Stay]) -> Result<()> {
         return Ok(());
     };
     let config = SiteConfig::open(&site.folder)?;
-    let seen = stays
-        .iter()
-        .filter(|stay| installed.has_seen_patient(&config, &stay.patient));
-    if overlap(site, &Vec::from_iter(seen)).await?.patients > 0 {
+    let mut seen = Vec::from_iter(stays);
+    seen.retain(|stay| installed.has_seen_patient(&config, &stay.patient));
+    if seen.is_empty() {
+        return Ok(());
+    }
+    // The site refuses to look up an id of an unknown system, which no hospital can have had.
+    let systems = retry(PATIENCE, || site.client.systems()).await?;
+    seen.retain(|stay| {
+        stay.patient
+            .split()
+            .0
+            .is_none_or(|name| systems.knows(name))
+    });
+    if overlap(site, &seen).await?.patients > 0 {
         Standby::remove(&site.folder)?;
         until_taken_up(site, None).await?;
         eprintln!(
@@ -186,30 +208,6 @@ async fn remove_if_tainted(site: &LocalSite, stays: &[Stay]) -> Result<()> {
         );
     }
     Ok(())
-}
-
-#[derive(Debug)]
-struct NotStrangers {
-    site: String,
-    patients: u64,
-    stays: u64,
-}
-
-impl fmt::Display for NotStrangers {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        let Self {
-            site,
-            patients,
-            stays,
-        } = self;
-        write!(
-            formatter,
-            "these are the federation's own records: it holds or has erased {patients} of the \
-             patients, and {site} holds {stays} of the stays. No erasure can reach a standby, so \
-             none was installed. Train it on public records that no hospital has loaded. If their \
-             ids only look like a hospital's own, give them a prefix"
-        )
-    }
 }
 
 /// Fails if the federation has had any of these patients, or the site holds any of these stays.
@@ -222,14 +220,13 @@ async fn require_strangers(
         patients,
         stays,
     } = overlap(site, &Vec::from_iter(stays)).await?;
-    let site = site.name.clone();
+    let site = &site.name;
     ensure!(
         patients == 0 && stays == 0,
-        NotStrangers {
-            site,
-            patients,
-            stays
-        }
+        "these are the federation's own records: it holds or has erased {patients} of the \
+         patients, and {site} holds {stays} of the stays. No erasure can reach a standby, so \
+         none was installed. Train it on public records that no hospital has loaded. If their \
+         ids only look like a hospital's own, give them a prefix"
     );
     Ok(ids)
 }

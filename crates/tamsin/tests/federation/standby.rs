@@ -405,6 +405,11 @@ async fn a_standby_without_pseudonyms_goes_at_a_request_or_a_refused_installatio
     try_to_install(&region, "site-1", &first).fails(1, "was removed");
     assert!(!is_installed());
 
+    let mixed = [first, renamed(public_stays(10), "study|p")].concat();
+    install_as_d5d8d780(&mixed).await?;
+    try_to_install(&region, "site-1", &mixed).fails(1, "tamsin systems declare");
+    assert!(!is_installed());
+
     install_as_d5d8d780(&second).await?;
     tamsin_testbed::erase(region.site(1), &[second[0].patient.clone()]).await?;
     assert!(!is_installed());
