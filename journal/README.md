@@ -683,6 +683,13 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [A member outlasted its approved time under a leader with a slow clock](member_outlasts_its_time_under_a_slow_clock.md)
 - [A hospital that a recovery left out was missing without a warning](hospital_left_out_of_a_recovery_is_missing_without_a_warning.md)
 - [A site that started in a storm answered many points worse](site_that_starts_in_a_storm_without_a_base_answers_poorly.md)
+- [An earlier request lagged behind a linked identifier after a recovery](earlier_request_lags_after_a_linked_id_is_lost.md)
+- [The last keeper got no lease after the other two were removed](last_keeper_gets_no_lease_after_two_removals.md)
+- [An erasure let a failed layout or candidate take over](erasure_lets_a_failed_layout_or_candidate_take_over.md)
+- [A candidate whose members were all unsound was ready](candidate_whose_members_are_all_unsound_is_ready.md)
+- [A layout whose shards got no model took over](layout_whose_shards_get_no_model_takes_over.md)
+- [An export that `train` made escaped the check of exactness](export_made_in_train_escapes_the_check_of_exactness.md)
+- [An unknown system in a second installation left a standby of an erased patient](unknown_system_in_a_reinstall_leaves_standby_of_erased_patient.md)
 - [A standby missed its patient at a hospital that joined later](standby_misses_its_patient_at_a_newcomer.md)
 - [An erasure stayed open while a learner's own `train` raised](erasure_stays_open_while_own_train_raises.md)
 - [A member outlasted its time when the hub and the holder restarted](member_outlasts_its_time_when_hub_and_holder_restart.md)

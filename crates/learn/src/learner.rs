@@ -64,9 +64,8 @@ pub trait Learner: Send + Sync {
         None
     }
 
-    /// Present if training can end in a checkpoint that has no model, so that erasures complete
-    /// although the learner fails on a shard's records.
-    fn failure_reader(&self) -> Option<FailureReader> {
+    /// Present if training can end in a member that no site would serve.
+    fn examiner(&self) -> Option<&dyn Examiner> {
         None
     }
 
@@ -105,8 +104,30 @@ pub trait Learner: Send + Sync {
     }
 }
 
-/// Says why a checkpoint has no model, if the learner failed to make one.
-pub type FailureReader = fn(checkpoint: &[u8]) -> Option<String>;
+/// Puts a member to the checks of a site that is to serve it.
+pub trait Examiner {
+    /// What the member in a finished checkpoint takes of its hospital's budget, if it passes them.
+    fn examine(&self, checkpoint: &[u8]) -> Result<Budget, Flaw>;
+}
+
+/// Why a site would leave a member out.
+#[derive(Clone, Debug)]
+pub struct Flaw {
+    /// What an operator is told.
+    pub reason: String,
+    /// Whether it merely gives everybody a risk of 0, as when its shard has too few septic hours.
+    pub has_no_opinion: bool,
+}
+
+impl Flaw {
+    /// A flaw that a lack of septic hours does not explain.
+    pub fn broken(reason: impl ToString) -> Self {
+        Self {
+            reason: reason.to_string(),
+            has_no_opinion: false,
+        }
+    }
+}
 
 /// A learner whose checkpoint is a sum of integers with one term for each stay.
 ///

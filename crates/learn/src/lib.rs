@@ -24,7 +24,7 @@ mod vectors;
 
 pub use error::Error;
 pub use learner::{
-    Combined, Combiner, Driver, FailureReader, Learner, Members, Model, Reversible, Seed, Tally,
+    Combined, Combiner, Driver, Examiner, Flaw, Learner, Members, Model, Reversible, Seed, Tally,
     Vote,
 };
 pub use registry::{DEFAULT_LEARNER, default_layout, default_spec, learner, suited_to, with_base};

@@ -117,6 +117,12 @@ impl<'a> Export<'a> {
         read().ok_or_else(|| "it lacks the learner's own risks".into())
     }
 
+    /// Whether the learner itself gives next to no risk for every row of the probe.
+    pub fn has_no_opinion(&self) -> bool {
+        let mut own_risks = self.own_risks.iter().copied().map(f32::from_le_bytes);
+        own_risks.all(|risk| (0.0..ROUNDING).contains(&risk))
+    }
+
     /// Refuses a model whose `outputs` for the whole probe prove nothing. Any two models agree to
     /// within [`ROUNDING`] where both give about 0 or about 1.
     ///

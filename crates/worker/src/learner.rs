@@ -4,12 +4,11 @@ use std::sync::Arc;
 
 use tamsin_learn::blend::Blending;
 use tamsin_learn::features::Features;
-use tamsin_learn::{Combiner, Error, FailureReader, Learner, Run, Seed, Tally, ensemble};
+use tamsin_learn::{Combiner, Error, Examiner, Flaw, Learner, Run, Seed, Tally, ensemble};
 use tamsin_protocol::{Budget, Digest, ModelSpec, Part};
 
 use crate::checkpoint::Checkpoint;
 use crate::custody::Custody;
-use crate::export::Export;
 use crate::home::AtHome;
 use crate::identity::Identity;
 use crate::pool::{Pool, Workers};
@@ -47,6 +46,13 @@ impl WorkerLearner {
             pool: Arc::new(pool),
             form,
         })
+    }
+}
+
+impl Examiner for WorkerLearner {
+    fn examine(&self, checkpoint: &[u8]) -> Result<Budget, Flaw> {
+        let checkpoint = Checkpoint::decode(checkpoint).map_err(Flaw::broken)?;
+        self.form.with_own_runners().examine(checkpoint.export)
     }
 }
 
@@ -90,8 +96,8 @@ impl Learner for WorkerLearner {
         self.pool.keep_places(kept);
     }
 
-    fn failure_reader(&self) -> Option<FailureReader> {
-        Some(|checkpoint| Export::withheld(Checkpoint::decode(checkpoint).ok()?.export))
+    fn examiner(&self) -> Option<&dyn Examiner> {
+        Some(self)
     }
 
     fn tally(&self) -> Box<dyn Tally> {

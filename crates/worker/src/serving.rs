@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tamsin_learn::ensemble::{self, Ballot, Runtime, read_member};
 use tamsin_learn::features::Features;
-use tamsin_learn::{Error, Model, Vote};
+use tamsin_learn::{Error, Flaw, Model, Vote};
 use tamsin_onnx::Network;
 use tamsin_protocol::{Budget, Part};
 use tamsin_records::{Row, contain_panic};
@@ -76,11 +76,7 @@ impl Form {
     /// Reads the export of the sample, and says what a member like it costs in all.
     pub fn vet(&self, export: &[u8]) -> Result<(Scorer, Budget), Error> {
         let vet = || {
-            let serving = self.measure(export)?;
-            let cost = match self.shared {
-                true => ensemble::shared_cost(export, serving),
-                false => serving,
-            };
+            let cost = self.whole_cost(export)?;
             // The sample is too small to make a sensible model, and its model is never served.
             Ok((self.compare(export)?.0, cost))
         };
@@ -95,6 +91,24 @@ impl Form {
         let (scorer, outputs) = self.compare(bytes)?;
         Export::read(bytes)?.require_telling(&outputs)?;
         Ok(scorer)
+    }
+
+    /// What a member with this export costs in all, unless [`Self::read`] would refuse it.
+    pub fn examine(&self, bytes: &[u8]) -> Result<Budget, Flaw> {
+        let cost = self.whole_cost(bytes).map_err(Flaw::broken)?;
+        Budget::WHOLE.spend(cost).map_err(Flaw::broken)?;
+        self.read(bytes).map(|_| cost).map_err(|reason| Flaw {
+            reason,
+            has_no_opinion: Export::read(bytes).is_ok_and(|export| export.has_no_opinion()),
+        })
+    }
+
+    fn whole_cost(&self, export: &[u8]) -> Result<Budget, String> {
+        let serving = self.measure(export)?;
+        Ok(match self.shared {
+            true => ensemble::shared_cost(export, serving),
+            false => serving,
+        })
     }
 
     /// Loads an export that agrees with its learner on the probe, and gives its outputs there.

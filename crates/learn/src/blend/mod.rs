@@ -162,8 +162,8 @@ impl Learner for Blended {
         self.members.reversible()
     }
 
-    fn failure_reader(&self) -> Option<crate::FailureReader> {
-        self.members.failure_reader()
+    fn examiner(&self) -> Option<&dyn crate::Examiner> {
+        self.members.examiner()
     }
 
     fn tally(&self) -> Box<dyn Tally> {

@@ -360,9 +360,10 @@ impl Scheduler {
                     lineage,
                     shard,
                     made,
+                    verdict,
                 }) => {
                     for (pending_id, replacements) in
-                        lineages.get_mut(lineage).finish(shard, made, now)
+                        lineages.get_mut(lineage).finish(shard, made, verdict, now)
                     {
                         self.erasures.clear(lineage, pending_id, &replacements);
                     }

@@ -1,6 +1,5 @@
 //! One training plan's checkpoints: their trainer, its failures, and its portion of a contribution.
 
-use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -12,6 +11,7 @@ use tamsin_protocol::{
 use super::replay::Replay;
 use super::replay_queue::PendingId;
 use super::service::Service;
+use super::soundness::{Soundness, Verdict, Verdicts};
 use super::subtract::Subtract;
 use super::trainer::{Before, Change, Made, Outlook, Task, Trainer, Urgency};
 use crate::Timestamp;
@@ -56,6 +56,7 @@ pub(crate) struct TaskOutcome {
     pub lineage: LineageId,
     pub shard: u32,
     pub made: Result<Made, Error>,
+    pub verdict: Option<Verdict>,
 }
 
 /// All the checkpoints of one training plan.
@@ -73,8 +74,7 @@ pub(crate) struct Lineage {
     /// Shards that have never been trained to the end.
     unfinished: Vec<u32>,
     service: Service,
-    /// By shard, the member that [`Self::failure`] last read, and what it found.
-    failures: RefCell<BTreeMap<u32, (Digest, Option<String>)>>,
+    verdicts: Verdicts,
     /// Only while the lineage contributes.
     aggregate: Option<Aggregate>,
     /// The heads of the last contribution.
@@ -114,7 +114,7 @@ impl Lineage {
             resources,
             backoffs,
             unfinished,
-            failures: RefCell::default(),
+            verdicts: Verdicts::default(),
             aggregate,
             contributed,
             reprieved: Vec::new(),
@@ -149,8 +149,7 @@ impl Lineage {
     }
 
     fn note_if_whole(&mut self, shard: u32) {
-        let whole = self.serving(shard).filter(|head| self.is_last(head));
-        if let Some(member) = whole.or(self.trainer.incumbent(shard)) {
+        if let Some(member) = self.member(shard) {
             self.service.note_whole(shard, member.ancestry.rows > 0);
         }
     }
@@ -272,8 +271,19 @@ impl Lineage {
         } = self.trainer.next_task(urgency, now, &ready)?;
         let (lineage, resources, plan) = (self.id, self.resources.clone(), self.plan.clone());
         let stop = self.running.entry(shard).or_default().clone();
+        let is_waiting = self.contributed.is_empty();
         Some(StagedJob::new("tamsin-train", bulk, move || {
             let checkpoint = train(&resources, &plan, &stop);
+            // Loading a large model on the scheduler's thread would hold erasures up.
+            let verdict = checkpoint.as_ref().ok().and_then(|made| {
+                let is_due = is_waiting && made.ancestry.slices == plan.layout.slices;
+                Verdict::on(
+                    made,
+                    plan.learner
+                        .examiner()
+                        .filter(|_| is_due && made.ancestry.rows > 0)?,
+                )
+            });
             Next::stage(move || {
                 let store = |checkpoint: Checkpoint| {
                     let is_wanted =
@@ -292,6 +302,7 @@ impl Lineage {
                     lineage,
                     shard,
                     made: checkpoint.map(store),
+                    verdict,
                 })
             })
         }))
@@ -326,6 +337,7 @@ impl Lineage {
         &mut self,
         shard: u32,
         made: Result<Made, Error>,
+        verdict: Option<Verdict>,
         now: Timestamp,
     ) -> Vec<(PendingId, Vec<ShardHead>)> {
         self.running.remove(&shard);
@@ -348,7 +360,8 @@ impl Lineage {
             }
         }
         self.note_if_whole(shard);
-        if self.has_member(shard) {
+        if let Some(digest) = self.member(shard).map(Checkpoint::digest) {
+            self.verdicts.note(shard, digest, verdict);
             self.unfinished.retain(|&other| other != shard);
             // The aggregate would otherwise keep the old head's file until the next contribution.
             let member = self
@@ -439,52 +452,54 @@ impl Lineage {
     }
 
     /// Whether it can take over from `leading` now. It must be whole, and erasures must have left it
-    /// as many members as the site needs in order to answer, or as great a share as `leading` has.
+    /// as many sound members as the site needs in order to answer, or as great a share as `leading` has.
     /// Nor may its learner have failed; see [`Self::failure_beside`].
     pub fn can_replace(&self, leading: &Self) -> bool {
-        let share = |it: &Self| {
-            let members = it.shards().filter(|&shard| it.has_member(shard)).count();
-            members as f64 / it.shards().len() as f64
+        if self.id == leading.id {
+            return self.is_whole();
+        }
+        let share = |lineage: &Self, soundness: &Soundness| {
+            let sound = (lineage.shards()).filter(|shard| !soundness.flaws.contains_key(shard));
+            let lacking = sound.clone().filter(|&shard| !lineage.has_member(shard));
+            let count = sound.count().max(1);
+            (count - lacking.count()) as f64 / count as f64
         };
+        let soundness = self.soundness();
+        let own = share(self, &soundness);
         let has_no_weight = self.plan.spec.weight().map(f64::from) == Some(0.0);
-        let needed = self.resources.members_needed.min(share(leading));
+        let could_answer = has_no_weight
+            || (own >= self.resources.members_needed
+                && (own > 0.0 || self.plan.spec.base.is_some()));
         self.is_whole()
-            && (has_no_weight || share(self) >= needed)
+            && !soundness.has_unexamined
+            && (could_answer || own >= share(leading, &leading.soundness()))
             && self.failure_beside(leading).is_none()
     }
 
-    /// Why it may not take over from `leading`, if its learner has left shards without a model. Another
-    /// weight or layout of the model in service may lack as great a share as `leading` does.
+    /// Why it may not take over from `leading`, if the site would leave some of its members out.
+    ///
+    /// Another weight or layout of the model in service may lack as great a share as `leading` does. So
+    /// may another model, if its members only have no opinion: a hospital with few septic stays must not
+    /// hold up the others' decision. For the same reason any number of them may have none over a base.
     pub fn failure_beside(&self, leading: &Self) -> Option<String> {
-        let (shard, reason) = self
-            .shards()
-            .find_map(|shard| Some((shard, self.failure(shard)?)))?;
-        let share_failed = |lineage: &Self| {
-            let failed = lineage.shards().filter_map(|shard| lineage.failure(shard));
-            failed.count() as f64 / lineage.shards().len() as f64
+        let soundness = self.soundness();
+        let (shard, worst) =
+            (soundness.flaws.iter()).min_by_key(|(_, flaw)| flaw.has_no_opinion)?;
+        let is_no_worse = || soundness.share_flawed() <= leading.soundness().share_flawed();
+        let is_allowed = match self.plan.is_same_model(&leading.plan) {
+            true => is_no_worse(),
+            false => worst.has_no_opinion && (self.plan.spec.base.is_some() || is_no_worse()),
         };
-        let is_no_worse =
-            self.plan.is_same_model(&leading.plan) && share_failed(self) <= share_failed(leading);
-        (!is_no_worse).then(|| {
+        let reason = &worst.reason;
+        (!is_allowed).then(|| {
             format!("the new model or layout is not ready, because shard {shard} has no member: {reason}")
         })
     }
 
-    /// Why the learner made no model of a shard that it has trained to the end.
-    fn failure(&self, shard: u32) -> Option<String> {
-        let read = self.plan.learner.failure_reader()?;
-        let whole = self.serving(shard).filter(|head| self.is_last(head));
-        let member = whole.or(self.trainer.incumbent(shard))?;
-        let mut failures = self.failures.borrow_mut();
-        if let Some((digest, failure)) = failures.get(&shard)
-            && *digest == member.digest()
-        {
-            return failure.clone();
-        }
-        // A checkpoint that cannot be read is trained again once it is to be contributed.
-        let failure = member.state().ok().and_then(|state| read(&state));
-        failures.insert(shard, (member.digest(), failure.clone()));
-        failure
+    fn soundness(&self) -> Soundness {
+        let members = self.shards().map(|shard| self.member(shard));
+        let judge = |examiner| self.verdicts.soundness(members, examiner, self.plan.budget);
+        self.plan.learner.examiner().map(judge).unwrap_or_default()
     }
 
     pub fn rows_serving(&self) -> u64 {
@@ -580,9 +595,14 @@ impl Lineage {
         self.serving(shard).is_some_and(|head| self.is_last(head))
     }
 
-    /// Whether a shard has a whole member, if only one that serves while it is retrained.
+    /// A shard's whole member, if only one that serves while it is retrained.
+    fn member(&self, shard: u32) -> Option<&Checkpoint> {
+        let whole = self.serving(shard).filter(|head| self.is_last(head));
+        whole.or(self.trainer.incumbent(shard))
+    }
+
     fn has_member(&self, shard: u32) -> bool {
-        self.serves_all_of(shard) || self.trainer.incumbent(shard).is_some()
+        self.member(shard).is_some()
     }
 
     fn is_last(&self, checkpoint: &Checkpoint) -> bool {

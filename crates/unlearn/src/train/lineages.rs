@@ -120,6 +120,13 @@ impl Lineages {
 
     /// Puts the lineages that should contribute first, and dismisses those that are not wanted.
     pub fn arrange(&mut self) {
+        // Those that wait are judged by the budget under which they would serve.
+        for lineage in &mut self.active[1..] {
+            let mut wanted = self.wanted.iter();
+            if let Some((plan, _)) = wanted.find(|(plan, keep)| lineage.is_of(plan, *keep)) {
+                lineage.plan.budget = plan.budget;
+            }
+        }
         let serving = &self.plans.serving;
         let target = self.position(serving, self.keep).expect(EVERY_PLAN);
         if target > 0

@@ -11,5 +11,6 @@ pub(crate) mod lineages;
 pub(crate) mod replay;
 pub(crate) mod replay_queue;
 mod service;
+mod soundness;
 pub(crate) mod subtract;
 pub(crate) mod trainer;
