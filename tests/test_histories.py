@@ -206,14 +206,14 @@ def test_whichever_histories_meet_each_hour_has_its_last_value_or_the_site_says_
     def send_again(chosen: set[str]) -> int:
         return load({key: pulse for key, (_, pulse) in known.items() if key[0] in chosen})
 
-    def in_conflict(one: int, other: int) -> set[str]:
-        """Those who have an hour in which two backups differ, although neither knows the other's load."""
-        patients = set()
+    def in_conflict(one: int, other: int) -> set[tuple[str, int]]:
+        """The patients' hours in which two backups differ, although neither knows the other's load."""
+        hours = set()
         for key in backups[one].keys() & backups[other].keys():
             (number, pulse), (other_number, other_pulse) = backups[one][key], backups[other][key]
             if pulse != other_pulse and number not in seen_by[other] and other_number not in seen_by[one]:
-                patients.add(key[0])
-        return patients
+                hours.add(key)
+        return hours
 
     for step in range(12):
         load({(patient, dice.randrange(3)): dice.randrange(70, 72) for patient in dice.sample(patients, 400)})
@@ -232,12 +232,15 @@ def test_whichever_histories_meet_each_hour_has_its_last_value_or_the_site_says_
         asked = net.persist("site-1", "/v1/records/missing", json={"patient_ids": patients})
         listed = set(itertools.compress(patients, asked["missing"]))
         assert send_again(set(dice.sample(patients, 150)) - listed) == 0
-        disputed = in_conflict(of_nodes, of_mirror)
+        conflicts = in_conflict(of_nodes, of_mirror)
+        disputed = {patient for patient, _ in conflicts}
         assert disputed <= listed
         assert send_again(listed - disputed) >= len(listed - disputed)
         ledgers = backups[of_nodes]
         outdated = {key[0] for key, (_, pulse) in known.items() if key in ledgers and ledgers[key][1] != pulse}
         assert send_again(disputed - outdated) == 0
-        send_again(disputed & outdated)
+        # A disputed hour keeps the value of the ledger's history, so the resend corrects those that are older.
+        stale = [key for key in conflicts if ledgers[key] < backups[of_mirror][key]]
+        assert send_again(disputed & outdated) == len(stale)
         assert not is_missing(net)
     tamsin("audit", net.folder / "site-1")

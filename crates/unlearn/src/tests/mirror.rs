@@ -11,7 +11,7 @@ use super::toy::{marked, patient, pseudonym};
 use crate::Patient;
 
 /// A site that holds patient 2 is backed up, has both its disks emptied and is sent the patient
-/// again. The backup is then restored over one of its folders. Its machine stays up from that resend on.
+/// again. The backup is then restored over one of its folders.
 #[derive(Clone, Copy)]
 struct Restore {
     folder: &'static str,
@@ -21,6 +21,8 @@ struct Restore {
     loads_in_ledger: u32,
     /// Whether the later process draws smaller numbers than the backup's did.
     are_numbers_set_back: bool,
+    /// Whether the machine was rebooted after the resend, so that it no longer knows the order of its runs.
+    is_rebooted: bool,
 }
 
 impl Restore {
@@ -29,6 +31,7 @@ impl Restore {
         loads: 1,
         loads_in_ledger: 1,
         are_numbers_set_back: false,
+        is_rebooted: false,
     };
 
     /// The site once the ledger has chosen between its frames.
@@ -76,28 +79,43 @@ impl Restore {
         }
         let in_ledger = confirmed.seal(&[7; 32]).open(&[7; 32]);
         let restored = Rig::on(setup, disk, &[]);
-        let runs = vec![new.engine.run(), restored.engine.run()];
-        restored.engine.note_runs_since_boot(runs);
+        if !self.is_rebooted {
+            let runs = vec![new.engine.run(), restored.engine.run()];
+            restored.engine.note_runs_since_boot(runs);
+        }
         (restored, in_ledger)
     }
 
     fn keeps_the_newer_values(self) {
         let setup = Setup::subtracted(1, 1).mirrored();
         let everyone = (10..30).map(|person| (person, 0)).chain([(2, 3)]);
+        let twin = setup.twin(everyone);
         let restored = self.after(&setup, patient(2, 3));
-        assert_eq!(restored.settle(), setup.twin(everyone));
+        assert_eq!(restored.settle(), twin);
+
+        // After a reboot the site may also ask for the patient again, but it must choose the same values.
+        let with_reboot = Self {
+            is_rebooted: true,
+            ..self
+        };
+        let (rebooted, confirmed) = with_reboot.before_the_ledger_is_heard(&setup, patient(2, 3));
+        let_the_ledger_choose(&rebooted, confirmed);
+        assert_eq!(rebooted.settle(), twin);
     }
 }
 
-fn compare(rig: &Rig, confirmed: Holding) {
+/// Returns what the site then holds of patient 2.
+fn let_the_ledger_choose(rig: &Rig, confirmed: Holding) -> Holding {
     let patients = vec![(pseudonym(2), Some(confirmed.clone()))];
     rig.engine.compare(patients).unwrap();
     let held = rig.engine.holding(pseudonym(2)).unwrap();
-    assert!(
-        held.follows(&confirmed) && !held.has_lost(),
-        "the backup has won"
-    );
+    assert!(held.follows(&confirmed), "the backup has won");
     assert!(rig.engine.rivals().is_empty());
+    held
+}
+
+fn compare(rig: &Rig, confirmed: Holding) {
+    assert!(!let_the_ledger_choose(rig, confirmed).has_lost());
 }
 
 const OLD_MIRROR: Restore = Restore {
@@ -105,6 +123,7 @@ const OLD_MIRROR: Restore = Restore {
     loads: 3,
     loads_in_ledger: 0,
     are_numbers_set_back: true,
+    is_rebooted: false,
 };
 
 #[test]
