@@ -800,7 +800,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [A chart's lost correction was not named](lost_correction_of_a_chart_is_not_named.md)
 - [A recovery named withdrawals that were never lost](recovery_names_withdrawals_that_were_never_lost.md)
 - [Which of a restored trail's calls has the ledger lost?](which-calls-has-the-ledger-lost.md) Those of which it has no deposit and no mark.
-- [Is the test of a restored mirror as strict as before 84abcf5a?](fourth-reading-of-the-fault-tests.md)
+- [Are the fault tests that changed in and after 84abcf5a as strict as before?](fourth-reading-of-the-fault-tests.md)
 - [A site that lost its disk put a sound link in doubt](restored_site_undoes_a_restored_link_on_a_sound_ledger.md)
 - [A trail from the mirror or a backup cast doubt on a whole ledger](trail_from_the_mirror_casts_doubt_on_a_whole_ledger.md)
 - [A restart before the comparison dropped what a trail remembered](restart_before_the_trail_is_compared_drops_what_it_remembers.md)

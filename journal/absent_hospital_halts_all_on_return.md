@@ -17,3 +17,4 @@ We first wrote the survey's finding in the ledger, and took that out when a seed
 If the site is up during a cold start at which the hubs cannot vouch for their disks, it halts everybody, since its head may then show a newer loss.
 
 **The tests.** `unreported_losses` in `crates/protocol`. The two about later leaders and surveys were seen to fail without the event.
+[A script](../tests/known_bugs/fixed/absent_hospital_halts_all_under_a_later_leader.py) checks the fix on real processes.

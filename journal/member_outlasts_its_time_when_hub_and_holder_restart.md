@@ -13,3 +13,4 @@
 **Cost.** If the holder has restarted and the leader has changed since a request, its member stops at once, even with sound clocks. After a rolling restart, sites may refuse predictions until the retraining ends. It takes a leader and a holder of this release.
 
 **Tests.** `a_member_stops_once_neither_the_leader_nor_the_holder_has_timed_it` and `a_reprieve_ends_if_neither_the_site_nor_the_leader_saw_it_begin`, which were run only with the fix. The bug's script failed before it and passes with it.
+[A script](../tests/known_bugs/fixed/member_outlasts_its_time_when_hub_and_holder_restart.py) checks the fix on real processes.

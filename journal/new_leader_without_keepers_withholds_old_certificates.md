@@ -13,3 +13,4 @@
 **The cost.** An idle leader writes one more small entry after each completion or link. We have not measured that. If it dies just before that write and the keepers are down, that erasure gets 503 and counts as open until they are back.
 
 **The tests.** `saved_before` in `crates/protocol`, which were seen to fail without the fix.
+[A script](../tests/known_bugs/fixed/new_leader_without_keepers_withholds_old_certificates.py) checks the fix on real processes.

@@ -21,3 +21,4 @@ No record survives and none is lost, but the outcome is wrong.
 **What is left.** An erasure that comes while the load still waits finds the patient on the roster, and says `erased` ([script](../tests/known_bugs/reports/erasure_overtakes_a_first_load_and_says_erased.py)). That needs the attestation.
 
 **The tests.** `refused_loads` in `crates/protocol/tests/leader`, and the simulator's `UnenrolledWritten`. They were not run without the fix, but the bug's script passed only after it.
+[A script](../tests/known_bugs/fixed/refused_load_makes_hospital_a_holder.py) checks the fix on real processes.

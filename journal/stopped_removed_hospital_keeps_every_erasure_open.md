@@ -19,3 +19,4 @@ A recovery puts it together again, and trusts it if it has that root. The hospit
 **What still waits for the hospital.** All erasures do if the ledger was lost before the keepers had the roster, or if the leader changes between getting it back and writing it. A roster of over two million patients is not copied, since it must return in one entry.
 
 **The tests.** `removed_rosters` in `crates/protocol`, and `test_a_recovery_does_without_a_removed_hospital_that_is_switched_off`. Both were seen to fail without the fix.
+[A script](../tests/known_bugs/fixed/stopped_removed_hospital_keeps_every_erasure_open.py) checks the fix on real processes.

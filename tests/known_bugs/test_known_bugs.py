@@ -1,4 +1,6 @@
-"""Runs the script of each open bug as a strict expected failure. See README.md beside this file."""
+"""Runs the script of each open bug as a strict expected failure, and those in fixed/ as ordinary tests.
+
+See README.md beside this file."""
 
 import os
 import subprocess
@@ -10,7 +12,8 @@ from federation import ROOT, TAMSIN
 
 HERE = Path(__file__).parent
 SUPPORT = HERE / "support"
-SCRIPTS = sorted(script for script in HERE.glob("*/*.py") if script.parent != SUPPORT)
+FIXED = HERE / "fixed"
+SCRIPTS = sorted(script for script in HERE.glob("*/*.py") if script.parent not in (SUPPORT, FIXED))
 # Some bugs are races, which a single run can miss.
 TRIES = 3
 # Each run gets a network, a /dev/shm and processes of its own, all of which end with it.
@@ -22,20 +25,29 @@ class BugShown(Exception):
     """A script reached its own check, and that failed."""
 
 
+def run_apart(script: Path) -> subprocess.CompletedProcess[str]:
+    return subprocess.run(
+        [*APART, PREPARE, "-", sys.executable, "-B", script],
+        cwd=ROOT,
+        env=os.environ | {"TAMSIN": str(TAMSIN), "PYTHONPATH": f"{SUPPORT}:{HERE.parent}"},
+        capture_output=True,
+        text=True,
+        errors="replace",
+        check=False,
+    )
+
+
+@pytest.mark.parametrize("script", sorted(FIXED.glob("*.py")), ids=lambda script: script.stem)
+def test_fixed_bug(script: Path) -> None:
+    done = run_apart(script)
+    assert done.returncode == 0, done.stdout + done.stderr
+
+
 @pytest.mark.xfail(strict=True, raises=BugShown, reason="an open bug; see the README's known issues")
 @pytest.mark.parametrize("script", SCRIPTS, ids=lambda script: script.stem)
 def test_known_bug(script: Path) -> None:
-    environment = os.environ | {"TAMSIN": str(TAMSIN), "PYTHONPATH": f"{SUPPORT}:{HERE.parent}"}
     for _ in range(TRIES):
-        done = subprocess.run(
-            [*APART, PREPARE, "-", sys.executable, "-B", script],
-            cwd=ROOT,
-            env=environment,
-            capture_output=True,
-            text=True,
-            errors="replace",
-            check=False,
-        )
+        done = run_apart(script)
         verdict = done.stdout.strip().rpartition("\n")[2]
         if done.returncode == 1 and verdict.startswith("BUG"):
             raise BugShown(verdict)

@@ -2,8 +2,9 @@
 //!
 //! An erasure counts as fenced, purged or complete from the instant that the ledger says so, since
 //! a client could be told from then on. The one exception is an entry that the ledger loses before
-//! any leader may report it, if the hubs then go on by the keepers' word: at the end of a survey, or
-//! with the first lease after they were resumed.
+//! any leader may report it, if the hubs then go on without a halt. The oracle lets go of it when the
+//! keepers end a survey, and at the first lease that resumed hubs grant, whether or not they have heard
+//! any keeper.
 
 use std::collections::{BTreeMap, BTreeSet};
 

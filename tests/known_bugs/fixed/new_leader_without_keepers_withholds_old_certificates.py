@@ -1,0 +1,29 @@
+"""A new leader must give the certificate of an erasure that every keeper has saved, even while too few keepers are up (promise 73).
+
+The erasure is complete. Two of three hospitals then go down, and the leading hub is killed.
+With `control`, the leader does not change."""
+
+import sys
+
+from common import erase, put, rows
+from harness import Cluster, need, run
+from lost_ledger_steps import reaches, within
+
+
+def check() -> str:
+    c = Cluster(3, 3)
+    put(c, "site-1", rows("MRN-patient", [1, 2]) + rows("MRN-other", [1, 2], hr=90))
+    erasure = erase(c, "site-1", "MRN-patient")[0]["id"]
+    need(reaches(c, "site-1", erasure, "complete", seconds=60), "set-up: not complete")
+    c.settle()
+    c.kill("site-2", "site-3")
+    if "control" not in sys.argv:
+        c.kill(c.ask("site-1", "/v1/status")["leader"])
+    need(
+        within(20, lambda: c.call("site-1", f"/v1/erasures/{erasure}/certificate").status == 200),
+        "BUG: the certificate of an erasure that every keeper has saved is refused",
+    )
+    return "ok"
+
+
+run(check)
