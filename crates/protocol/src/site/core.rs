@@ -11,7 +11,6 @@ use super::holdings::Holdings;
 use super::interface::{ClientRequest, Disk, Outcome, Output, Settings, Trouble, Verdict};
 use super::memory::{Memory, Note};
 use super::serving::Serving;
-use super::unenrolling::Unenrolling;
 use super::versions::Versions;
 use crate::governance::{Governance, Unsound};
 use crate::{
@@ -80,6 +79,16 @@ pub(super) struct Core {
 pub(super) struct Pending {
     pub(super) request: ClientRequest,
     pub(super) deadline: Millis,
+}
+
+/// The enrolments that this site may have to take back.
+#[derive(Default)]
+pub(super) struct Unenrolling {
+    /// The patients whom this process has asked to enrol, and whose loads have not got further.
+    pub(super) unwritten: BTreeSet<Pseudonym>,
+    /// The call that this session has in flight, when it was sent, and its patients.
+    pub(super) call: Option<(CallId, Millis, Vec<Pseudonym>)>,
+    pub(super) rests_until: Millis,
 }
 
 impl Core {

@@ -3,27 +3,16 @@
 //! An erasure says that every hospital whose roster has the patient held them. A site takes back only what
 //! its own process has enrolled and never let a load write. After a restart it cannot tell, and stays a holder.
 
-use std::collections::BTreeSet;
-
-use super::core::Core;
+use super::core::{Core, Unenrolling};
 use super::interface::ClientRequest;
 use crate::hub::CALL_PATIENTS_MAX;
-use crate::{Call, CallId, Millis, Pseudonym, Reply, ToHub, WireFormat};
+use crate::{Call, CallId, Millis, Reply, ToHub, WireFormat};
 
 /// How long a site waits after a refusal, as for want of quota or while some hub is of an earlier release.
 const RETRY_MS: Millis = 30_000;
 /// After each call, it rests this many times as long as the call took. A load that a slow ledger has made
 /// time out then finds its patients still enrolled when it is sent again.
 const REST_FACTOR: Millis = 8;
-
-#[derive(Default)]
-pub(super) struct Unenrolling {
-    /// The patients whom this process has asked to enrol, and whose loads have not got further.
-    pub(super) unwritten: BTreeSet<Pseudonym>,
-    /// The call that this session has in flight, when it was sent, and its patients.
-    pub(super) call: Option<(CallId, Millis, Vec<Pseudonym>)>,
-    rests_until: Millis,
-}
 
 impl Core {
     /// Takes back the enrolments that no load waits for. No enrolment may be in flight.
