@@ -849,6 +849,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [`--as-of` did not date an export's charts](as_of_does_not_date_an_exports_charts.md)
 - [A record number that was mistyped after the erasure had its owner erased](local_number_mistyped_after_the_erasure_erases_its_owner.md)
 - [A match that was erased by name hid the chart beyond it](match_erased_by_name_hides_the_chart_beyond_it.md)
+- [The simulator's oracle did not follow a chain of drafts](oracle_misses_a_chain_of_drafts.md)
 - [A late approval cancelled another draft](late_approval_cancels_another_draft.md)
 - [An erased chart kept a date of birth that was taken back](erased_chart_keeps_a_date_that_was_taken_back.md)
 - [A feed's link beyond a crossed number still set a stranger aside](feeds_link_beyond_a_number_still_sets_a_stranger_aside.md)

@@ -495,15 +495,26 @@ impl Persons {
         let all_erased = self.all_erased();
         let joined = self.links.ways().map(|(way, _)| way);
         let joined = Vec::from_iter(joined.filter(|[_, to]| all_erased.has(*to)));
+        // A draft may lead on to what another request has erased, and so to the drafts that it has left.
+        let along_chain = |start: Patients, waiting_on: &dyn Fn(Patients) -> Patients| {
+            let mut waiting = Patients::default();
+            loop {
+                let further = waiting_on(closure(start | waiting, &joined) - waiting);
+                if further == waiting {
+                    return waiting;
+                }
+                waiting = further;
+            }
+        };
         let mut awaiting = [Patients::default(); 2];
         for id in erased.pseudonyms() {
             let only = Patients::from_iter([id]);
             let waiting = match &self.charts {
                 Some(charts) => charts.waiting_with(id),
-                None => {
-                    let person = closure(only, &joined);
-                    [self.waiting_on(person), self.set_aside_for(person, ledger)]
-                }
+                None => [
+                    along_chain(only, &|person| self.waiting_on(person)),
+                    along_chain(only, &|person| self.set_aside_for(person, ledger)),
+                ],
             };
             for (awaiting, waiting) in std::iter::zip(&mut awaiting, waiting) {
                 if !(waiting & stored).is_empty() {
