@@ -1,6 +1,7 @@
 """A restored trail is heeded for just those calls that the ledger has lost, whatever comes between."""
 
 import shutil
+import signal
 from collections.abc import Callable
 from pathlib import Path
 
@@ -142,3 +143,54 @@ def test_a_lost_restoration_leads_to_a_draft_until_it_is_sent_again(
     net.erase("site-1", ["ben", "carl"])
     assert erasure_of(net, "ben-2")
     assert not erasure_of(net, "carl").get("drafts") and not erasure_of(net, "stranger")
+
+
+def restore_all_and_stall(net: Federation, backups: Path, site: str) -> None:
+    """Restores every node and keeps the trails. `site` greets the hub, and is paused before it gets a welcome."""
+    net.close()
+    for node in net.nodes:
+        data = net.folder / node / "data"
+        present = Path(shutil.move(data, backups / f"{node}-present"))
+        shutil.copytree(backups / node, data)
+        if node in net.sites:
+            shutil.move(present / "office", data / "office/restored-1")
+    net.start("hub-1", site)
+    eventually(lambda: "wait to hear from" in net.call(site, "/v1/status").text)
+    net.processes[site].send_signal(signal.SIGSTOP)
+    net.start(*(other for other in net.sites if other != site))
+
+
+def test_no_hospital_follows_a_link_before_every_restored_trail_is_shown(
+    federation: Callable[..., Federation], tmp_path: Path
+) -> None:
+    net = federation(3, "--lease", "2s").start()
+    net.persist("site-1", "/v1/links", json=LINK)
+    back_up(net, tmp_path)
+    net.persist("site-1", "/v1/links/withdraw", json=LINK)
+    restore_all_and_stall(net, tmp_path, "site-1")
+    net.erase("site-2", ["unlinked"])
+    refusal = net.call("site-2", "/v1/erasures", json={"patient_ids": ["patient"]})
+    assert refusal.status_code == 503 and "site-1 was restored" in refusal.text
+    net.processes["site-1"].send_signal(signal.SIGCONT)
+    net.erase("site-2", ["patient"])
+    assert erasure_of(net, "patient")["drafts"] and not erasure_of(net, "other")
+
+
+def test_a_holder_claims_the_id_whose_erasure_another_trail_has_restored_first(
+    federation: Callable[..., Federation], tmp_path: Path
+) -> None:
+    net = federation(3, "--lease", "2s").start()
+    net.settle()
+    back_up(net, tmp_path)
+    net.load("site-1", ["patient"])
+    net.load("site-2", ["other"])
+    net.persist("site-3", "/v1/links", json=LINK)
+    net.erase("site-1", ["patient"], "complete")
+    eventually(lambda: noted(net, "linked_identifiers_erased"))
+    eventually(lambda: "patients_erased" in net.call("site-2", "/v1/audit-trail/latest").text)
+    restore_all_and_stall(net, tmp_path, "site-2")
+    eventually(lambda: erasure_of(net, "other"))
+    net.processes["site-2"].send_signal(signal.SIGCONT)
+    eventually(lambda: net.persist("site-2", "/v1/audit-trail/latest")["is_witnessed"])
+    net.load("site-2", ["other", "next"])
+    assert net.persist("site-2", "/v1/status")["records"] == 8

@@ -58,12 +58,16 @@ use tamsin_records::Columns;
 use tamsin_site::Site;
 use tokio::net::TcpListener;
 
-/// Serves a site's clients and delivers its webhooks. Returns only if it cannot start.
+/// Connects an [opened](Site::open) site to the hubs, serves its clients and delivers its webhooks. Returns only if it cannot start.
 pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
     let columns = Columns::with_further(&site.config().trust.terms.columns)?;
     let mapping = Mapping::of_site(&site.config().folder, &columns)?;
     let config = site.config();
     let disks = [Some(config.data_dir.clone()), config.mirror.clone()];
+    // The hubs must hear of a restored trail with the site's first word. Other starts need not wait for the trail.
+    if !site.may_have_gone_back() {
+        site.connect();
+    }
     let office = Office::open(
         &Vec::from_iter(disks.into_iter().flatten()),
         Owner::of(config.signing_key.verifying_key().as_bytes()),
@@ -72,6 +76,12 @@ pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
     )
     .map_err(Error::Thread)?;
     office.note_start(site.was_restored());
+    if office.has_links_to_show() {
+        _ = site.with_rules(|rules| rules.set_links_to_show(true)).await;
+    }
+    if site.may_have_gone_back() {
+        site.connect();
+    }
     let sign_in =
         (config.oidc.as_ref()).map(|settings| SignIn::new(config, settings, office.clone()));
     let app = Arc::new(AppState {

@@ -354,6 +354,8 @@ pub enum Event {
         pseudonyms: Vec<Pseudonym>,
         commitment: Commitment,
     },
+    /// While this `stands`, the restored audit trail of `site` may have a withdrawal that the ledger has lost.
+    LinksToShow { site: SiteId, stands: bool },
 }
 
 /// The terms on which a federation starts.

@@ -81,6 +81,9 @@ pub enum ToHub {
     Unexplained(Unexplained),
     /// Goes with the [`Self::Offer`] that follows. It needs wire format 9.
     MemberReport(MemberReport),
+    /// Whether the site has yet to compare the links in its restored audit trail with the ledger. If so, it
+    /// says that ahead of each hello too. It needs wire format 9.
+    LinksToShow(bool),
 }
 
 impl ToHub {
@@ -111,6 +114,7 @@ impl ToHub {
                 true
             }
             Self::Unexplained(_) | Self::ExpectsStays(_) | Self::MemberReport(_) => true,
+            Self::LinksToShow(_) => true,
             Self::Holds(_) | Self::Received(_) | Self::Fetch(_) | Self::Pieces(_) => true,
             Self::Ping | Self::Ask { .. } | Self::Renew { .. } | Self::Keys(_) | Self::Call(..) => {
                 true

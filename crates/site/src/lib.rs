@@ -124,6 +124,7 @@ pub struct Site {
     /// One for each id whose other spellings are being looked for.
     spelling_turns: Arc<tokio::sync::Semaphore>,
     was_restored: bool,
+    may_be_old: bool,
     started_ms: u64,
     /// Each sender waits for its reply or is paced by its source, which bounds this queue.
     inputs: mpsc::UnboundedSender<Input>,
@@ -132,6 +133,16 @@ pub struct Site {
 impl Site {
     /// Opens the site's disk and starts to look for a hub. Needs a Tokio runtime.
     pub fn start(config: SiteConfig) -> Result<Self, StartError> {
+        Self::open(config).inspect(Self::connect)
+    }
+
+    /// Starts to look for a hub. Call it once, after [`open`](Self::open).
+    pub fn connect(&self) {
+        links::start(&self.config, &self.inputs);
+    }
+
+    /// Opens the site's disk, and dials no hub yet. Needs a Tokio runtime.
+    pub fn open(config: SiteConfig) -> Result<Self, StartError> {
         let (inputs, inbox) = mpsc::unbounded_channel();
         let reports = inputs.clone();
         let engine = Engine::open(engine_settings(&config), move |report| {
@@ -174,6 +185,7 @@ impl Site {
             engine: Arc::new(engine),
             serving,
             was_restored,
+            may_be_old,
             started_ms: tamsin_node::clock::wall_ms(),
             process_file: process_file.ok().map(Arc::new),
             layout_trouble: Arc::default(),
@@ -188,7 +200,6 @@ impl Site {
             inputs,
         };
         Driver::start(&site, rules, recovery_log, inbox)?;
-        links::start(&site.config, &site.inputs);
         layout::watch(&site.config, &site.inputs);
         tokio::spawn(runs::keep_listed(site.clone(), has_news));
         tokio::spawn(changeover::report_progress(site.clone()));
@@ -205,6 +216,11 @@ impl Site {
     /// Whether this process began on a folder that was emptied, or restored from a backup.
     pub fn was_restored(&self) -> bool {
         self.was_restored
+    }
+
+    /// Whether this process began on a folder that may have gone back in time, as after any reboot.
+    pub fn may_have_gone_back(&self) -> bool {
+        self.was_restored || self.may_be_old
     }
 
     /// When this process began, since 1970.

@@ -9,10 +9,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
 
-use tamsin_client::shapes::IDS_MAX;
+use tamsin_client::shapes::{IDS_MAX, Timestamp};
 use tamsin_office::{Action, Event, Unwitnessed};
 use tamsin_protocol::trail::TrailMark;
-use tamsin_protocol::{ErasureOrder, Pseudonym};
+use tamsin_protocol::{ErasureOrder, Finding, Pseudonym};
 
 use super::lost_links::{LinkChanges, Lost};
 use super::recalled_links::{Withdrawals, makes_links, recall_links};
@@ -47,10 +47,13 @@ async fn compare(app: &App, witnessed: TrailMark) -> Result<()> {
     calls.retain(|&id| undeposited.contains(id));
     let (withdrawals, changes) = lost_changes(app, &calls, witnessed).await?;
     let mut lost_links = Lost::default();
-    // These go first, since any erasure may follow a link until then.
+    // These go first, since the hubs follow no link until then.
     if unwitnessed.follows_restore {
         withdrawals.recall(app, &mut lost_links).await?;
     }
+    app.site
+        .with_rules(|rules| rules.set_links_to_show(false))
+        .await?;
     look_for_listed_requests(app, witnessed).await?;
     let later = later_events(app, &unwitnessed).await?;
     let lost = unknown_to_ledger(app, later.erased.clone()).await?;
@@ -65,6 +68,7 @@ async fn compare(app: &App, witnessed: TrailMark) -> Result<()> {
     if !lost.is_empty() {
         restore(app, &lost, later.linked, &later.claimed).await?;
     }
+    claim_restored(app, &later.held).await?;
     recall_links(app, &calls, &withdrawals, &mut lost_links).await?;
     changes.note_lost(app, lost_links).await
 }
@@ -155,6 +159,23 @@ async fn restore(
     ask_again(app, &unreached, &BTreeSet::new(), is_by_name).await
 }
 
+/// Asks by name for the `held` patients whose erasures another site has restored first. That site may have known
+/// only that a link took the id along, so the ledger would treat it as a number that a clerk has mistyped.
+async fn claim_restored(app: &App, held: &BTreeMap<Pseudonym, Timestamp>) -> Result<()> {
+    for some in Vec::from_iter(held.keys().copied()).chunks(IDS_MAX) {
+        let statuses = app.site.lookup(some.to_vec()).await?.into_iter().flatten();
+        let restored = statuses.filter(|status| {
+            held[&status.pseudonym].0 != status.accepted_ms
+                && status.asker.erased_with.is_none()
+                && status.outcome != Some(Finding::Erased)
+                && status.asker.site != app.site.config().id
+        });
+        let ids = Vec::from_iter(restored.map(|status| status.pseudonym));
+        ask_again(app, &ids, &BTreeSet::new(), |_| true).await?;
+    }
+    Ok(())
+}
+
 /// Follows links only to those who `may_go_along`, since the ledger may have lost a withdrawal too.
 async fn ask_again(
     app: &App,
@@ -196,6 +217,8 @@ async fn ask_again(
 #[derive(Default)]
 struct LaterEvents {
     erased: BTreeSet<Pseudonym>,
+    /// The whole patients among them who were held here, and when each erasure was accepted.
+    held: BTreeMap<Pseudonym, Timestamp>,
     /// Those of them that a link took along.
     linked: BTreeSet<Pseudonym>,
     /// Those who were handed back to a registry's next list.
@@ -212,6 +235,10 @@ async fn later_events(app: &App, unwitnessed: &Unwitnessed) -> Result<LaterEvent
     while let Some(id) = after {
         let page = app.office.page(id, 0..u64::MAX).await?;
         for (id, event) in std::iter::zip(page.ids, page.events) {
+            if let (Action::PatientsErased, Some(accepted)) = (event.action, event.since) {
+                let patients = event.pseudonyms.iter().filter(|id| !id.is_stay());
+                later.held.extend(patients.map(|&id| (id, accepted)));
+            }
             match event.action {
                 Action::PatientsErased | Action::RequestRecovered => {
                     later.claimed.extend(&event.pseudonyms);

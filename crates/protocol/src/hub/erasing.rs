@@ -143,6 +143,8 @@ impl EntryBuilder<'_> {
             let reason = "a stay can be erased only at its hospital and that one's predecessors";
             return Err(Reply::Forbidden(reason.into()));
         }
+        let is_linked = |id| !self.is_erased(id) && !self.links.is_alone(id);
+        self.await_trails(|| orders.iter().any(|order| is_linked(order.pseudonym)))?;
         let may_follow = may_follow_links(self.state);
         // A review cannot be carried out later, because the ledger does not keep what was shown.
         let rests_on_links = |order: &ErasureOrder| {
@@ -485,7 +487,9 @@ impl EntryBuilder<'_> {
     /// of those that were [held back](HeldBack). This waits for the end of a halt, since
     /// any site may yet show that a link was withdrawn.
     pub(super) fn resolve_persons(&mut self, held_back: &mut HeldBack) {
-        let (erasures, may_follow) = (self.state.erasures(), may_follow_links(self.state));
+        let erasures = self.state.erasures();
+        let may_follow =
+            may_follow_links(self.state) && self.state.unshown_trails().next().is_none();
         let mut seen = BTreeSet::new();
         let start = held_back.next.filter(|_| !may_follow).unwrap_or_default();
         for (place, pseudonym, erasure) in erasures.unresolved_from(start) {

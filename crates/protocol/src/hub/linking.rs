@@ -110,6 +110,9 @@ impl<'a> EntryBuilder<'a> {
                 return Err(Reply::held_back());
             }
         }
+        if let LinkAction::Add(_) | LinkAction::Assert(_) = change.action {
+            self.await_trails(|| change.pseudonyms().into_iter().any(|id| self.is_erased(id)))?;
+        }
         let local = &change.local_systems;
         match &change.action {
             _ if change.is_recalled() && self.has_recovered_all_for(site) => Ok(LinkReply {

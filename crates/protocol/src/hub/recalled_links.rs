@@ -15,6 +15,17 @@ use crate::{
 };
 
 impl EntryBuilder<'_> {
+    /// Refuses a call that `may_follow_link` to an erasure, while a trail may yet show that link as withdrawn.
+    pub(super) fn await_trails(&self, may_follow_link: impl FnOnce() -> bool) -> Result<(), Reply> {
+        match self.state.unshown_trails().next() {
+            Some(site) if may_follow_link() => Err(Reply::Unavailable(format!(
+                "{site} was restored, and its audit trail may show that a link was withdrawn; ask again \
+                 once that site runs or is removed"
+            ))),
+            _ => Ok(()),
+        }
+    }
+
     /// Whether a recovery since the last mark of the site's trail has heard enough whole disks to bring back
     /// all that was confirmed. Where the two disagree, the trail is then out of date, or has a refused call.
     pub(super) fn has_recovered_all_for(&self, site: SiteId) -> bool {

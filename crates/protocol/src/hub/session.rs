@@ -36,6 +36,7 @@ pub(super) struct Peer {
 pub(super) struct Preamble {
     pub(super) renewing_at: Option<Millis>,
     pub(super) expected_stays: Option<StaysDigest>,
+    pub(super) has_links_to_show: bool,
 }
 
 /// A site's one conversation with the leader.

@@ -73,6 +73,8 @@ pub struct Site {
     ended_runs: Vec<u64>,
     leaving: Option<Leaving>,
     unexplained: Option<Unexplained>,
+    /// See [`ToHub::LinksToShow`].
+    has_links_to_show: bool,
 }
 
 impl Site {
@@ -126,6 +128,7 @@ impl Site {
             ended_runs: Vec::new(),
             leaving: None,
             unexplained: None,
+            has_links_to_show: false,
         }
     }
 
@@ -156,6 +159,9 @@ impl Site {
             && wire_format > WireFormat::PREVIOUS
         {
             core.send(ToHub::ExpectsStays(digest));
+        }
+        if self.has_links_to_show && wire_format > WireFormat::PREVIOUS {
+            core.send(ToHub::LinksToShow(true));
         }
         let hello = Hello {
             incarnation: core.settings.incarnation,
@@ -190,6 +196,15 @@ impl Site {
             && self.core.wire_format > WireFormat::PREVIOUS
         {
             self.core.send(ToHub::Unexplained(word));
+        }
+    }
+
+    /// Tells the hubs whether the site has yet to compare the links in its restored audit trail with the ledger.
+    pub fn set_links_to_show(&mut self, stands: bool) {
+        let is_news = std::mem::replace(&mut self.has_links_to_show, stands) != stands;
+        let is_linked = !matches!(self.link, Link::Down) && self.leaving.is_none();
+        if is_news && is_linked && self.core.wire_format > WireFormat::PREVIOUS {
+            self.core.send(ToHub::LinksToShow(stands));
         }
     }
 

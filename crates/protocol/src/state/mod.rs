@@ -186,6 +186,8 @@ pub struct State {
     publication: Option<(Header, Branch)>,
     unexplained: UnexplainedPatients,
     keepers_word: KeepersWord,
+    /// See [`Event::LinksToShow`].
+    unshown_trails: BTreeSet<SiteId>,
 }
 
 tables!(
@@ -260,6 +262,7 @@ impl State {
             publication: None,
             unexplained: UnexplainedPatients::default(),
             keepers_word: KeepersWord::default(),
+            unshown_trails: BTreeSet::new(),
         };
         for &key in &genesis.sites {
             // A ledger that is new cannot be told from one that was lost whole.
@@ -465,6 +468,8 @@ impl State {
             Event::EarlierFenceHolds(holds) => self.inherit_fence_holds(*holds),
             Event::Resume => self.resume(now),
             Event::BeginSettingAside => self.begin_setting_aside(),
+            Event::LinksToShow { site, stands: true } => _ = self.unshown_trails.insert(*site),
+            Event::LinksToShow { site, .. } => _ = self.unshown_trails.remove(site),
             Event::MarkTrail { site, mark } => self.member_mut(*site).trail = *mark,
             Event::NoteRuns { site, news } => news.apply(&mut self.member_mut(*site).runs),
             Event::Deposit { site, deposit } => {

@@ -18,7 +18,8 @@ impl Event {
             | Self::SpokenFor(_)
             | Self::CopyRoster { .. }
             | Self::RosterReturned { .. }
-            | Self::Unenrol { .. } => Vocabulary::SECOND,
+            | Self::Unenrol { .. }
+            | Self::LinksToShow { .. } => Vocabulary::SECOND,
             Self::Genesis(_)
             | Self::Lead { .. }
             | Self::Join(_)

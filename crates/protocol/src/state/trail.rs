@@ -9,6 +9,12 @@ use crate::{LogIndex, Pseudonym, SiteId};
 const SEARCHED_MAX: usize = 5000;
 
 impl State {
+    /// The members that [have yet to show](crate::Event::LinksToShow) their restored audit trails.
+    pub(crate) fn unshown_trails(&self) -> impl Iterator<Item = SiteId> {
+        let sites = self.unshown_trails.iter().copied();
+        sites.filter(|&site| self.belongs(site))
+    }
+
     /// What is known of the deposit that `site` made at `log_index`, without reading that entry.
     pub fn damaged_deposit(
         &self,

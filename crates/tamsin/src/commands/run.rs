@@ -77,7 +77,7 @@ async fn serve(node: Node, stop: impl Future<Output = ()>) -> anyhow::Result<()>
             config.claim_data()?;
             #[cfg(target_os = "linux")]
             end_earlier_workers(&config)?;
-            let site = Site::start(config)?;
+            let site = Site::open(config)?;
             tokio::select! {
                 failure = tamsin_api::serve(listener, site.clone()) => failure?,
                 () = stop => site.stop().await,

@@ -48,6 +48,12 @@ impl LeaderState {
                 self.preambles.entry(link).or_default().expected_stays = Some(digest);
                 return;
             }
+            (ToHub::LinksToShow(true), None)
+                if preamble.is_none_or(|said| !said.has_links_to_show) =>
+            {
+                self.preambles.entry(link).or_default().has_links_to_show = true;
+                return;
+            }
             (ToHub::Hello(_), Some(_)) | (_, None) => return self.close(outputs, link),
             (_, Some(site)) => site,
         };
@@ -76,6 +82,7 @@ impl LeaderState {
             self.sites.insert(link, site);
             self.keeping.begin_session(state, &hello);
             let preamble = self.preambles.remove(&link).unwrap_or_default();
+            self.evidence.note_trail(site, preamble.has_links_to_show);
             let continuity = &mut self.keeping.continuity;
             continuity.begin_session(now, &hello, preamble.renewing_at.is_some());
             let session = Session::new(link, peer.wire_format, &preamble, hello);
@@ -127,6 +134,10 @@ impl LeaderState {
             }
             ToHub::Unexplained(word) => {
                 session.unexplained = Some(word);
+                true
+            }
+            ToHub::LinksToShow(stands) => {
+                self.evidence.note_trail(site, stands);
                 true
             }
             ToHub::RosterPartReceived => std::mem::take(&mut session.roster.is_part_under_way),

@@ -20,6 +20,8 @@ pub(in crate::hub) struct RollbackEvidence {
     /// Sites that have said hello, and whether each remembers all that is on its disks. For one that a
     /// survey missed, that may end the doubt.
     heard: BTreeMap<SiteId, bool>,
+    /// Whether each site has said that it has [links to show](Event::LinksToShow).
+    trails: BTreeMap<SiteId, bool>,
     /// No lease was granted after this, if the ledger is halted.
     halted_at: Millis,
 }
@@ -31,6 +33,7 @@ impl RollbackEvidence {
             configurations: VecDeque::new(),
             doubted: BTreeSet::new(),
             heard: BTreeMap::new(),
+            trails: BTreeMap::new(),
             halted_at: now,
         }
     }
@@ -83,6 +86,26 @@ impl RollbackEvidence {
         self.heard.extend(site.map(|site| (site, remembers)));
     }
 
+    pub(in crate::hub) fn note_trail(&mut self, site: SiteId, has_links_to_show: bool) {
+        self.trails.insert(site, has_links_to_show);
+    }
+
+    /// A ledger that has been in use has lost nothing, so it waits for no restored site.
+    fn take_trail_events(&mut self, state: &State) -> Vec<Event> {
+        let may_have_gone_back = state.is_surveying() || state.is_halted();
+        let mut trails = std::mem::take(&mut self.trails);
+        trails.retain(
+            |&site, &mut stands| match state.unshown_trails().any(|it| it == site) {
+                true => !stands,
+                false => stands && may_have_gone_back && state.belongs(site),
+            },
+        );
+        let events = trails
+            .into_iter()
+            .map(|(site, stands)| Event::LinksToShow { site, stands });
+        events.filter(|event| state.may_hold(event)).collect()
+    }
+
     /// Whether a hello has shown something that may stop leases, and is in no entry yet.
     pub(in crate::hub) fn has_news(&self) -> bool {
         self.lost_epoch.is_some() || !self.configurations.is_empty() || !self.doubted.is_empty()
@@ -124,6 +147,7 @@ impl RollbackEvidence {
             .chain(doubts.map(|site| Event::Doubt { site }))
             // This undoes neither a halt nor a doubt that comes before it.
             .chain(heard.map(|site| Event::Heard { site }))
+            .chain(self.take_trail_events(state))
             .chain(reinstated.map(Event::Reinstate))
             .collect()
     }
