@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use indexmap::IndexSet;
 use tamsin_client::shapes::{Action, Event, Timestamp};
-use tamsin_protocol::trail::{TrailItem, TrailMark};
+use tamsin_protocol::trail::{FormerStay, TrailItem, TrailMark};
 use tamsin_protocol::{Pseudonym, SiteId, Tag};
 use tokio::sync::watch;
 
@@ -205,7 +205,16 @@ impl Office {
             .iter()
             .filter(|item| item.is_held && !item.pseudonym.is_stay());
         self.draft_duplicates_of(held.map(|item| item.pseudonym).collect());
+        let mut former_stays = BTreeMap::<_, Vec<_>>::new();
         for item in items {
+            if let Some(stay) = item.erased_with.filter(|_| item.asked_at != own) {
+                let (holder, alias) = (item.asked_at, item.pseudonym);
+                former_stays.entry(stay).or_default().push(FormerStay {
+                    stay,
+                    holder,
+                    alias,
+                });
+            }
             let held = item.is_held && !lock(&self.chronicle).patients.contains(&item.pseudonym);
             let asked_at = item.asked_at;
             let taken = (asked_at == own)
@@ -234,6 +243,11 @@ impl Office {
                 },
                 Line::Held { asked_at } => Event {
                     asked_at_site: Some(asked_at.to_string()),
+                    former_stays: pseudonyms
+                        .iter()
+                        .filter_map(|id| former_stays.remove(id))
+                        .flatten()
+                        .collect(),
                     ..event(
                         Action::PatientsErased,
                         &format!("asked by {}", label(asked_at)),

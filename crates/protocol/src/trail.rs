@@ -33,6 +33,9 @@ pub struct TrailPlace {
 }
 
 /// An erasure that a site took, or whose patient it held.
+///
+/// A stay's [alias](crate::ErasureOrder::add_alias) at a predecessor comes on the stay's page, and has that
+/// predecessor as `asked_at`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TrailItem {
     /// The identifier that is erased.
@@ -50,6 +53,17 @@ pub struct TrailItem {
     pub erased_with: Option<Pseudonym>,
     /// Stands for whoever made that request, if it was recorded. Only that site is told.
     pub requester: Option<Tag>,
+}
+
+/// The id under which a predecessor had a stay, and which the stay's erasure took along.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FormerStay {
+    /// The stay's id at the site that asked.
+    pub stay: Pseudonym,
+    /// The predecessor.
+    pub holder: SiteId,
+    /// Its id there.
+    pub alias: Pseudonym,
 }
 
 /// The next erasures that concern a site.

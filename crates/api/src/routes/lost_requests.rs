@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering;
 
 use tamsin_client::shapes::{IDS_MAX, Timestamp};
 use tamsin_office::{Action, Event, Unwitnessed};
-use tamsin_protocol::trail::TrailMark;
+use tamsin_protocol::trail::{FormerStay, TrailMark};
 use tamsin_protocol::{ErasureOrder, Finding, Pseudonym};
 
 use super::lost_links::{LinkChanges, Lost};
@@ -66,7 +66,7 @@ async fn compare(app: &App, witnessed: TrailMark) -> Result<()> {
     }
     name_lost_requests(app, unwitnessed.after, &later).await?;
     if !lost.is_empty() {
-        restore(app, &lost, later.linked, &later.claimed).await?;
+        restore(app, &lost, &later).await?;
     }
     claim_restored(app, &later.held).await?;
     recall_links(app, &calls, &withdrawals, &mut lost_links).await?;
@@ -141,22 +141,18 @@ async fn name_lost_requests(app: &App, compared_id: i64, later: &LaterEvents) ->
 /// Asks for the `lost` erasures again. A `linked` identifier goes with its person if the ledger still has
 /// that link. Unless it is `claimed`, it may be somebody else's number, whose records would be dropped if it
 /// were asked for by name.
-async fn restore(
-    app: &App,
-    lost: &[Pseudonym],
-    mut linked: BTreeSet<Pseudonym>,
-    claimed: &BTreeSet<Pseudonym>,
-) -> Result<()> {
+async fn restore(app: &App, lost: &[Pseudonym], later: &LaterEvents) -> Result<()> {
+    let (mut linked, former_stays) = (later.linked.clone(), &later.former_stays);
     for (named, _) in app.office.requests_within(&(0..u64::MAX)) {
         linked.remove(&named);
     }
     let (taken_along, asked): (Vec<_>, Vec<_>) =
         lost.iter().copied().partition(|id| linked.contains(id));
     let taken_along = BTreeSet::from_iter(taken_along);
-    ask_again(app, &asked, &taken_along, |_| true).await?;
+    ask_again(app, &asked, &taken_along, former_stays, |_| true).await?;
     let unreached = unknown_to_ledger(app, taken_along).await?;
-    let is_by_name = |id: Pseudonym| id.is_stay() || claimed.contains(&id);
-    ask_again(app, &unreached, &BTreeSet::new(), is_by_name).await
+    let is_by_name = |id: Pseudonym| id.is_stay() || later.claimed.contains(&id);
+    ask_again(app, &unreached, &BTreeSet::new(), former_stays, is_by_name).await
 }
 
 /// Asks by name for the `held` patients whose erasures another site has restored first. That site may have known
@@ -171,7 +167,7 @@ async fn claim_restored(app: &App, held: &BTreeMap<Pseudonym, Timestamp>) -> Res
                 && status.asker.site != app.site.config().id
         });
         let ids = Vec::from_iter(restored.map(|status| status.pseudonym));
-        ask_again(app, &ids, &BTreeSet::new(), |_| true).await?;
+        ask_again(app, &ids, &BTreeSet::new(), &BTreeMap::new(), |_| true).await?;
     }
     Ok(())
 }
@@ -181,6 +177,7 @@ async fn ask_again(
     app: &App,
     ids: &[Pseudonym],
     may_go_along: &BTreeSet<Pseudonym>,
+    former_stays: &BTreeMap<Pseudonym, Vec<FormerStay>>,
     is_by_name: impl Fn(Pseudonym) -> bool,
 ) -> Result<()> {
     for some in ids.chunks(IDS_MAX) {
@@ -200,6 +197,9 @@ async fn ask_again(
             let mut order = ErasureOrder::unasked(id);
             if is_by_name(id) {
                 order.reviewed = Some(reviewed);
+            }
+            for &former in former_stays.get(&id).into_iter().flatten() {
+                order.add_former_stay(former);
             }
             if let Some(first) = app.office.requests(id).first() {
                 order.requester = app.site.tag_of(&first.requested_by);
@@ -221,6 +221,8 @@ struct LaterEvents {
     held: BTreeMap<Pseudonym, Timestamp>,
     /// Those of them that a link took along.
     linked: BTreeSet<Pseudonym>,
+    /// What the erasure of each stay took along at the hospital's old sites.
+    former_stays: BTreeMap<Pseudonym, Vec<FormerStay>>,
     /// Those who were handed back to a registry's next list.
     listed: BTreeSet<Pseudonym>,
     /// Those who were held here or named in a link, and so are more than a number on a chart.
@@ -235,6 +237,13 @@ async fn later_events(app: &App, unwitnessed: &Unwitnessed) -> Result<LaterEvent
     while let Some(id) = after {
         let page = app.office.page(id, 0..u64::MAX).await?;
         for (id, event) in std::iter::zip(page.ids, page.events) {
+            for &former in &event.former_stays {
+                later
+                    .former_stays
+                    .entry(former.stay)
+                    .or_default()
+                    .push(former);
+            }
             if let (Action::PatientsErased, Some(accepted)) = (event.action, event.since) {
                 let patients = event.pseudonyms.iter().filter(|id| !id.is_stay());
                 later.held.extend(patients.map(|&id| (id, accepted)));

@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use tamsin_protocol::Pseudonym;
-use tamsin_protocol::trail::TrailMark;
+use tamsin_protocol::trail::{FormerStay, TrailMark};
 use utoipa::ToSchema;
 
 use super::{LinkCall, Timestamp};
@@ -321,6 +321,10 @@ pub struct Event {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(ignore, value_type = Option<Object>)]
     pub witnessed: Option<TrailMark>,
+    /// For `patients_erased`, the ids that its stays had at the hospital's old sites. No reply has this either.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(ignore, value_type = Vec<Object>)]
+    pub former_stays: Vec<FormerStay>,
     /// More, in words.
     pub detail: Option<String>,
     /// The patients, by the ids that their erasures have or would have.
@@ -379,6 +383,7 @@ impl Event {
             precedes_check: false,
             link_call: None,
             witnessed: None,
+            former_stays: Vec::new(),
             asked_at_site: None,
             since: None,
             detail: None,

@@ -32,6 +32,22 @@ impl State {
         })
     }
 
+    fn aliases_at_predecessors(&self, stay: TrailItem) -> impl Iterator<Item = TrailItem> {
+        let of_patient = self.erasures.all_within(stay.pseudonym.patient_and_stays());
+        of_patient.filter_map(move |pseudonym| {
+            let erased_with = self.erasures.origin(pseudonym)?.erased_with;
+            let holder = self.erasures.get(pseudonym)?.asked_at;
+            (erased_with == Some(stay.pseudonym) && holder != stay.asked_at).then_some(TrailItem {
+                pseudonym,
+                asked_at: holder,
+                is_held: false,
+                is_asked: false,
+                erased_with,
+                ..stay
+            })
+        })
+    }
+
     /// The erasures `after` a place that concern `site`. A recovery may reorder erasures and add
     /// holders, so a place in another epoch counts as the start.
     pub fn trail_page(&self, site: SiteId, after: Option<TrailPlace>) -> Option<TrailPage> {
@@ -57,9 +73,17 @@ impl State {
             }
         };
         let concerning = self.erasures.concerning(site, start..searched);
+        let mut items = Vec::from_iter(concerning.map(item));
+        if self.governance().predecessors_of(site).next().is_some() {
+            let is_own_stay = |item: &&TrailItem| item.pseudonym.is_stay() && item.asked_at == site;
+            let stays = items.iter().filter(is_own_stay);
+            items.extend(Vec::from_iter(
+                stays.flat_map(|&stay| self.aliases_at_predecessors(stay)),
+            ));
+        }
         Some(TrailPage {
             mark: member.trail,
-            items: concerning.map(item).collect(),
+            items,
             reached: TrailPlace { epoch, searched },
             has_more: searched < total,
         })
