@@ -1,5 +1,6 @@
 """A restored trail is heeded for just those calls that the ledger has lost, whatever comes between."""
 
+import json
 import shutil
 import signal
 from collections.abc import Callable
@@ -194,3 +195,75 @@ def test_a_holder_claims_the_id_whose_erasure_another_trail_has_restored_first(
     eventually(lambda: net.persist("site-2", "/v1/audit-trail/latest")["is_witnessed"])
     net.load("site-2", ["other", "next"])
     assert net.persist("site-2", "/v1/status")["records"] == 8
+
+
+def test_a_restored_erasure_waits_for_the_holder_of_a_chart_whose_link_is_lost(
+    federation: Callable[..., Federation], tmp_path: Path
+) -> None:
+    net = federation(3, "--lease", "2s").start()
+    net.load("site-1", ["patient"])
+    net.load("site-2", ["other"])
+    back_up(net, tmp_path)
+    net.persist("site-1", "/v1/links", json=LINK)
+    net.erase("site-1", ["patient"], "complete")
+    eventually(lambda: noted(net, "linked_identifiers_erased") and noted(net, "patients_erased"))
+    restore_all_and_stall(net, tmp_path, "site-2")
+    erasure = eventually(lambda: erasure_of(net, "patient"))
+    assert erasure["identifiers"] == 2 and "site-2" in erasure["waiting_for"]
+    net.processes["site-2"].send_signal(signal.SIGCONT)
+    eventually(lambda: erasure_of(net, "patient")["state"] == "complete")
+    certificate = net.persist("site-1", f"/v1/erasures/{erasure['id']}/certificate")
+    (tmp_path / "certificate.json").write_text(json.dumps(certificate))
+    tamsin("verify", "--strict", "--trust", net.folder / "trust.json", tmp_path / "certificate.json")
+
+
+def test_write_offs_elsewhere_do_not_silence_a_trail(
+    federation: Callable[..., Federation], tmp_path: Path
+) -> None:
+    net = federation(3, "--lease", "2s").start()
+    net.persist("site-1", "/v1/links", json=LINK)
+    back_up(net, tmp_path)
+    net.persist("site-1", "/v1/links/withdraw", json=LINK)
+    for node in net.nodes:
+        net.kill(node)
+    for node in net.nodes:
+        shutil.move(net.folder / node / "data", tmp_path / f"{node}-present")
+        shutil.copytree(tmp_path / node, net.folder / node / "data")
+    # A trail that cannot be opened is not compared before the write-offs.
+    office = net.folder / "site-1/data/office"
+    shutil.rmtree(office)
+    office.touch()
+    shutil.rmtree(net.folder / "hub-1/data")
+    net.start()
+    eventually(lambda: all("tamsin recover" in net.call(site, "/v1/status").text for site in net.sites))
+    for site in net.sites:
+        net.call(site, "/v1/recovery", json={})
+    net.erase("site-2", ["taken-once-the-ledger-is-recovered"])
+    for site in net.sites[1:]:
+        net.persist(site, "/v1/records/write-off", json={"all": True})
+    net.kill("site-1")
+    office.unlink()
+    office.mkdir()
+    shutil.move(tmp_path / "site-1-present/office", office / "restored-1")
+    net.start("site-1")
+    net.erase("site-1", ["patient"])
+    assert not erasure_of(net, "other")
+
+
+def test_sending_lost_charts_again_follows_no_merge_that_a_later_one_undid(
+    federation: Callable[..., Federation], tmp_path: Path
+) -> None:
+    def send_both() -> None:
+        send_chart(net, MERGED, 1)
+        send_chart(net, {"id": "patient"}, 2)
+
+    net = federation(1).start()
+    net.load("site-1", ["patient", "other"])
+    back_up(net, tmp_path)
+    send_both()
+    net.erase("site-1", ["patient"])
+    eventually(lambda: noted(net, "patients_erased"))
+    restore(net, tmp_path)
+    eventually(lambda: noted(net, "erasures_restored"))
+    send_both()
+    assert not erasure_of(net, "other") and net.persist("site-1", "/v1/drafts")["drafts"]

@@ -380,3 +380,30 @@ def test_a_successor_takes_records_after_its_predecessors_last_patient_is_erased
     new = succeed(net, tmp_path, MISFILED + stay("MRN-new", "V-3"))
     loaded = json.loads(attempt("load", new, tmp_path / "table.csv", "--json").stdout)
     assert (loaded["unchanged"], loaded["suppressed"]) == (4, 4)
+
+
+def test_a_stays_erasure_that_the_trail_restores_reaches_the_predecessor(
+    federation: Callable[..., Federation], tmp_path: Path
+) -> None:
+    net = fill(federation(2, "--lease", "2s"), OTHER_STAY + MISFILED)
+    new, nodes = succeed(net, tmp_path, OTHER_STAY), [*net.nodes, "site-3"]
+    net.close()
+    for node in nodes:
+        shutil.copytree(net.folder / node / "data", tmp_path / node)
+        net.launch(node)
+    (tmp_path / "table.csv").write_text(HEADER + MISFILED)
+    eventually(lambda: attempt("load", new, tmp_path / "table.csv").returncode == 0)
+    command("erase", new, "MRN-wrong", "--stay", "V-2", "--yes")
+    assert "patients_erased" in command("trail", new)
+    net.close()
+    trail = shutil.move(new / "data/office", tmp_path / "trail")
+    for node in nodes:
+        shutil.rmtree(net.folder / node / "data")
+        shutil.copytree(tmp_path / node, net.folder / node / "data")
+    shutil.move(trail, new / "data/office/restored-1")
+    assert is_on_disk(net)
+    for node in nodes:
+        net.launch(node)
+    eventually(lambda: "erasures_restored" in attempt("trail", new).stdout)
+    eventually(lambda: attempt("erase", new, "MRN-wrong", "--stay", "V-2", "--yes").returncode == 0)
+    assert not is_on_disk(net)

@@ -228,6 +228,10 @@ impl Office {
                 shared.push(item.pseudonym);
             }
         }
+        let causes = items
+            .iter()
+            .filter_map(|item| Some((item.pseudonym, item.erased_with?)));
+        let mut causes = BTreeMap::from_iter(causes);
         for ((accepted_ms, line), pseudonyms) in lines {
             let since = Timestamp(accepted_ms);
             let event = |action, words: &str| Event {
@@ -239,6 +243,10 @@ impl Office {
                 Line::Linked { who, reference } => Event {
                     who,
                     reference,
+                    erased_with: pseudonyms
+                        .iter()
+                        .filter_map(|id| causes.remove_entry(id))
+                        .collect(),
                     ..event(Action::LinkedIdentifiersErased, "accepted")
                 },
                 Line::Held { asked_at } => Event {

@@ -124,10 +124,19 @@ pub struct RecalledChart {
     pub id: Pseudonym,
     /// That id, with the chart's merges and numbers.
     pub kept: BTreeSet<Pseudonym>,
+    /// The merges and numbers that an older lost version has, and a newer one lacks. This is one of the two.
+    pub dropped: BTreeSet<Pseudonym>,
     /// The [digest](Traits::digest) of its traits.
     pub traits: u32,
     /// See [`Assertion::updated_s`].
     pub updated_s: Option<u32>,
+}
+
+impl RecalledChart {
+    /// How many identifiers it names.
+    pub fn identifiers(&self) -> usize {
+        self.kept.len() + self.dropped.len()
+    }
 }
 
 /// What the ledger keeps of an [`Asserted`] identifier, as a remark on its pair with the chart. The

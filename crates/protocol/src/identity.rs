@@ -263,7 +263,8 @@ pub enum LinkAction {
     Assert(Vec<Assertion>),
     /// Shows withdrawals from the site's audit trail. What they would take back leads only to drafts.
     RecallWithdrawals(Vec<Vec<Identifier>>),
-    /// Shows links from that trail. Those that the ledger lacks lead only to drafts.
+    /// Shows links from that trail. Those that the ledger lacks lead only to drafts. If a recovery has brought
+    /// back all that was confirmed, no trail is heeded, and the reply has row 0 as `withdrawn`.
     RecallLinks(Vec<Vec<Identifier>>),
     /// Shows versions of charts from that trail. What they would take away leads only to drafts.
     RecallCharts(Vec<crate::RecalledChart>),
@@ -309,7 +310,9 @@ impl LinkChange {
             | LinkAction::Withdraw(lists) => {
                 lists.iter().map(|list| Self::links_in(list).max(1)).sum()
             }
-            LinkAction::RecallCharts(charts) => charts.iter().map(|chart| chart.kept.len()).sum(),
+            LinkAction::RecallCharts(charts) => {
+                charts.iter().map(|chart| chart.identifiers()).sum()
+            }
             LinkAction::Cancel(links) => links.len(),
             LinkAction::Assert(charts) => charts.iter().map(|chart| 1 + chart.others.len()).sum(),
         }

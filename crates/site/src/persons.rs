@@ -78,9 +78,18 @@ impl Site {
         Ok(all)
     }
 
+    /// Whether a recovery has brought back all that was confirmed, so that this site's trail can add no link.
+    pub async fn is_recovered_whole(&self) -> Result<bool, Error> {
+        let nothing = LinkChange::new(Tag::default(), LinkAction::RecallLinks(Vec::new()));
+        Ok(!self.send_links(nothing).await?.withdrawn.is_empty())
+    }
+
     /// Shows the ledger versions of charts from the audit trail. Returns the charts on which the two disagree.
     pub async fn recall_charts(&self, charts: &[RecalledChart]) -> Result<Vec<Pseudonym>, Error> {
-        let (parts, mut lacking) = (batches(charts, PART_LINKS, |it| it.kept.len()), Vec::new());
+        let (parts, mut lacking) = (
+            batches(charts, PART_LINKS, RecalledChart::identifiers),
+            Vec::new(),
+        );
         for some in parts.into_iter().filter(|some| !some.is_empty()) {
             let action = LinkAction::RecallCharts(some.to_vec());
             // A chart is its hospital's, whoever has sent it.

@@ -11,7 +11,7 @@ use tamsin_office::Weight;
 use tamsin_protocol::trail::{TrailMark, TrailPlace};
 use tamsin_protocol::{Answer, Query, Quota};
 use tamsin_site::Error;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::lists::label;
 use super::lost_requests;
@@ -25,6 +25,8 @@ const MARK_PERIOD: Duration = Duration::from_secs(1);
 const RETRY_PERIOD: Duration = Duration::from_millis(250);
 /// How long a reader of the trail waits for a hub, and a mark for a deposit.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// How long a request waits for a restored trail to be compared with the ledger.
+const COMPARISON_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Follows the ledger for ever.
 pub async fn run(app: App) {
@@ -93,8 +95,16 @@ pub async fn check_registries(app: &App) -> Result<()> {
 
 /// Returns once no erasure can follow a link whose withdrawal only this site's trail remembers.
 pub async fn check_links(app: &App) -> Result<()> {
-    if app.office.has_links_to_show() {
-        check_registries(app).await?;
+    let deadline = Instant::now() + COMPARISON_PATIENCE;
+    // The follower makes the comparison, so that no caller who gives up can cut it short.
+    while app.office.has_links_to_show() && !app.site.with_rules(|rules| rules.is_removed()).await?
+    {
+        if Instant::now() >= deadline {
+            let reason =
+                "this site was restored, and has yet to compare its audit trail with the ledger";
+            return Err(Error::unavailable(reason).into());
+        }
+        sleep(RETRY_PERIOD).await;
     }
     Ok(())
 }

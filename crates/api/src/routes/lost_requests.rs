@@ -9,10 +9,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
 
+use itertools::izip;
 use tamsin_client::shapes::{IDS_MAX, Timestamp};
 use tamsin_office::{Action, Event, Unwitnessed};
 use tamsin_protocol::trail::{FormerStay, TrailMark};
-use tamsin_protocol::{ErasureOrder, Finding, Pseudonym};
+use tamsin_protocol::{
+    Answer, ErasureOrder, Finding, Identifier, LinkAction, Pseudonym, Query, Tag,
+};
 
 use super::lost_links::{LinkChanges, Lost};
 use super::recalled_links::{Withdrawals, makes_links, recall_links};
@@ -45,6 +48,9 @@ async fn compare(app: &App, witnessed: TrailMark) -> Result<()> {
     let undeposited = app.deposits.lacked().await;
     let mut calls = std::mem::take(&mut unwitnessed.link_calls);
     calls.retain(|&id| undeposited.contains(id));
+    if witnessed.is_stale && !calls.is_empty() && app.site.is_recovered_whole().await? {
+        calls.clear();
+    }
     let (withdrawals, changes) = lost_changes(app, &calls, witnessed).await?;
     let mut lost_links = Lost::default();
     // These go first, since the hubs follow no link until then.
@@ -85,8 +91,9 @@ async fn lost_changes(
         let page = app.office.page(id, 0..u64::MAX).await?;
         for (id, event) in std::iter::zip(&page.ids, &page.events) {
             withdrawals.add(event, calls.contains(id));
-            // After a recovery, only the hubs can tell a loss from a later change elsewhere.
-            changes.add(event, calls.contains(id) && !witnessed.is_stale);
+            // After a recovery the hubs are the better judge, but they are not shown an earlier release's calls.
+            let is_judged = !witnessed.is_stale || event.link_call.is_none();
+            changes.add(event, calls.contains(id) && is_judged);
         }
         after = page.last_id;
     }
@@ -149,10 +156,50 @@ async fn restore(app: &App, lost: &[Pseudonym], later: &LaterEvents) -> Result<(
     let (taken_along, asked): (Vec<_>, Vec<_>) =
         lost.iter().copied().partition(|id| linked.contains(id));
     let taken_along = BTreeSet::from_iter(taken_along);
+    join_again(app, &asked, &taken_along, &later.erased_with).await?;
     ask_again(app, &asked, &taken_along, former_stays, |_| true).await?;
     let unreached = unknown_to_ledger(app, taken_along).await?;
     let is_by_name = |id: Pseudonym| id.is_stay() || later.claimed.contains(&id);
     ask_again(app, &unreached, &BTreeSet::new(), former_stays, is_by_name).await
+}
+
+/// Links each identifier that was `taken_along`, and that a hospital holds, to the one that was `asked` for, if the
+/// ledger has lost what joined them. That erasure would otherwise complete without waiting for the holder.
+async fn join_again(
+    app: &App,
+    asked: &[Pseudonym],
+    taken_along: &BTreeSet<Pseudonym>,
+    erased_with: &BTreeMap<Pseudonym, Pseudonym>,
+) -> Result<()> {
+    let asked = BTreeSet::from_iter(asked);
+    let mut pairs = Vec::from_iter(erased_with.iter().map(|(&id, &cause)| [id, cause]));
+    pairs.retain(|[id, cause]| !id.is_stay() && taken_along.contains(id) && asked.contains(cause));
+    for some in pairs.chunks(IDS_MAX) {
+        let (ids, causes): (Vec<_>, Vec<_>) = some.iter().map(|&[id, cause]| (id, cause)).unzip();
+        let holders = match app.site.ask(Query::Holders(ids)).await? {
+            Answer::Holders(holders) => holders,
+            other => return Err(other.into()),
+        };
+        let (previews, _) = app.site.preview(&causes).await?;
+        let (mut lists, system) = (Vec::new(), Tag::default());
+        for (pair, holders, preview) in izip!(some, holders, previews) {
+            let is_reached = preview.linked.iter().any(|(it, _)| it.pseudonym == pair[0]);
+            if !holders.is_empty() && !is_reached {
+                lists.push(
+                    pair.map(|pseudonym| Identifier { pseudonym, system })
+                        .to_vec(),
+                );
+            }
+        }
+        while !lists.is_empty() {
+            let action = LinkAction::AddForErasure;
+            match app.site.change_links("", false, action, &lists, &[]).await {
+                Err(tamsin_site::Error::Link { row, .. }) => _ = lists.swap_remove(row),
+                outcome => outcome.map(|_| lists.clear())?,
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Asks by name for the `held` patients whose erasures another site has restored first. That site may have known
@@ -221,6 +268,8 @@ struct LaterEvents {
     held: BTreeMap<Pseudonym, Timestamp>,
     /// Those of them that a link took along.
     linked: BTreeSet<Pseudonym>,
+    /// The identifier whose request took each of those along.
+    erased_with: BTreeMap<Pseudonym, Pseudonym>,
     /// What the erasure of each stay took along at the hospital's old sites.
     former_stays: BTreeMap<Pseudonym, Vec<FormerStay>>,
     /// Those who were handed back to a registry's next list.
@@ -256,6 +305,7 @@ async fn later_events(app: &App, unwitnessed: &Unwitnessed) -> Result<LaterEvent
                 Action::LinkedIdentifiersErased => {
                     later.erased.extend(&event.pseudonyms);
                     later.linked.extend(event.pseudonyms);
+                    later.erased_with.extend(event.erased_with);
                 }
                 Action::RegistryRequestsLost if id > unwitnessed.after => {
                     later.listed.extend(event.pseudonyms)

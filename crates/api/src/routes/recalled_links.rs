@@ -5,12 +5,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use tamsin_office::{Action, Event};
-use tamsin_protocol::{Identifier, LinkAction, Pseudonym, RecalledChart};
+use tamsin_protocol::{Identifier, LinkAction, LinkChange, Pseudonym, RecalledChart, Tag};
 use tamsin_site::Error;
 
 use super::lost_links::Lost;
 use crate::app::App;
 use crate::problem::Result;
+
+/// The leader does nothing else while it takes a call.
+const LINKS_AT_ONCE: usize = 10_000;
 
 type List = Vec<Identifier>;
 
@@ -20,8 +23,15 @@ struct Sender {
     is_limited: bool,
 }
 
-/// The sender and the lists of a call, unless it sent charts or an earlier release recorded it.
+/// The sender and the lists of a call, unless it sent charts or its lists are not known.
 fn call_in(event: &Event) -> Option<(Sender, Vec<List>)> {
+    // An earlier release kept no lists, but fewer than four identifiers were in one.
+    if event.link_call.is_none() && event.action == Action::Unlinked && event.pseudonyms.len() < 4 {
+        let (who, is_limited, system) = (event.who.clone()?, false, Tag::default());
+        let ids = event.pseudonyms.iter().sorted();
+        let list = ids.map(|&pseudonym| Identifier { pseudonym, system });
+        return Some((Sender { who, is_limited }, vec![list.collect()]));
+    }
     let call = event.link_call.as_ref().filter(|call| !call.has_charts)?;
     let mut lists = call.lists(&event.pseudonyms);
     lists.iter_mut().for_each(|list| list.sort());
@@ -58,9 +68,18 @@ impl Withdrawals {
     /// Takes in the next event of the trail, whose call the ledger has unless it `is_lost`.
     pub fn add(&mut self, event: &Event, is_lost: bool) {
         let calls = event.link_call.iter();
-        for chart in calls.flat_map(|call| call.charts(&event.pseudonyms)) {
+        for mut chart in calls.flat_map(|call| call.charts(&event.pseudonyms)) {
             if is_lost {
-                self.charts.entry(chart.id).or_default().insert(chart);
+                let versions = self.charts.entry(chart.id).or_default();
+                for earlier in versions.iter() {
+                    let is_outdated =
+                        chart.updated_s.is_some() && chart.updated_s < earlier.updated_s;
+                    chart.dropped.extend(match is_outdated {
+                        true => chart.kept.difference(&earlier.kept),
+                        false => earlier.kept.difference(&chart.kept),
+                    });
+                }
+                versions.insert(chart);
             } else if let Some(earlier) = self.charts.get_mut(&chart.id) {
                 earlier.retain(|version| version.updated_s.is_some());
             }
@@ -107,46 +126,80 @@ impl Withdrawals {
     }
 }
 
-/// Sends the links of the lost `calls`. Each call goes by itself, so that one which was refused for a
-/// placeholder is refused again.
+/// Sends the links of the lost `calls`.
 pub async fn recall_links(
     app: &App,
     calls: &BTreeSet<i64>,
     withdrawals: &Withdrawals,
     lost: &mut Lost,
 ) -> Result<()> {
-    let withdrawn = &withdrawals.parted;
     let (mut sent, mut next) = (BTreeSet::new(), calls.first());
     while let Some(first) = next {
         let page = app.office.page(first - 1, 0..u64::MAX).await?;
+        let mut alike = BTreeMap::<_, Vec<Vec<List>>>::new();
         for (id, event) in std::iter::zip(&page.ids, &page.events) {
             let due = (calls.contains(id) && makes_links(event)).then_some(event);
-            let Some((sender, mut lists)) = due.and_then(call_in) else {
+            let Some((sender, lists)) = due.and_then(call_in) else {
                 continue;
             };
-            let restores = event.action == Action::LinksRestored;
-            lists.retain(|list| !sent.contains(&(restores, list.clone())));
-            let still_restores =
-                |list: &List| restores && !pairs_in(list).any(|pair| withdrawn.contains(&pair));
-            let (restored, plain): (Vec<_>, Vec<_>) = lists.into_iter().partition(still_restores);
-            for (action, lists) in [
-                (LinkAction::RecallRestorations as fn(_) -> _, restored),
-                (LinkAction::RecallLinks, plain),
-            ] {
-                let lacking = match send(app, &sender, action, &lists).await {
-                    Err(Error::Link { .. } | Error::PartlyLinked { .. }) => continue,
-                    // No request is confirmed until this is over, so it must not wait for a quota.
-                    Err(_) if is_over_quota(app).await? => lists.clone(),
-                    outcome => outcome?,
-                };
-                lost.links
-                    .extend(lacking.iter().flatten().map(|id| id.pseudonym));
-                sent.extend(lists.into_iter().map(|list| (restores, list)));
+            let restores = |list: &List| {
+                event.action == Action::LinksRestored
+                    && !pairs_in(list).any(|pair| withdrawals.parted.contains(&pair))
+            };
+            let lists = lists.into_iter().map(|list| (restores(&list), list));
+            for (restores, lists) in lists.filter(|list| !sent.contains(list)).into_group_map() {
+                alike
+                    .entry((restores, sender.clone()))
+                    .or_default()
+                    .push(lists);
             }
+        }
+        for ((restores, sender), calls) in alike {
+            let taken = send_calls(app, &sender, restores, &calls, lost).await?;
+            sent.extend(taken.into_iter().map(|list| (restores, list)));
         }
         next = page.last_id.and_then(|id| calls.range(id + 1..).next());
     }
     Ok(())
+}
+
+/// Sends many `calls` at once, and returns the lists of those that were taken. A call that was refused for a
+/// placeholder is refused again, and takes no other with it.
+async fn send_calls(
+    app: &App,
+    sender: &Sender,
+    restores: bool,
+    calls: &[Vec<List>],
+    lost: &mut Lost,
+) -> Result<Vec<List>> {
+    let action = match restores {
+        true => LinkAction::RecallRestorations,
+        false => LinkAction::RecallLinks,
+    };
+    let (mut parts, mut taken) = (vec![calls], Vec::new());
+    while let Some(part) = parts.pop() {
+        let (lists, (earlier, later)) = (part.concat(), part.split_at(part.len() / 2));
+        let links: usize = lists.iter().map(|list| LinkChange::links_in(list)).sum();
+        if part.len() > 1 && links > LINKS_AT_ONCE {
+            parts.extend([later, earlier]);
+            continue;
+        }
+        let lacking = match send(app, sender, action, &lists).await {
+            Err(Error::Link { .. } | Error::PartlyLinked { .. }) => {
+                if part.len() > 1 {
+                    parts.extend([later, earlier]);
+                }
+                continue;
+            }
+            // No request is confirmed until this is over, so it must not wait for a quota.
+            Err(_) if is_over_quota(app).await? => lists.clone(),
+            outcome => outcome?,
+        };
+        lost.links
+            .extend(lacking.iter().flatten().map(|id| id.pseudonym));
+        taken.extend(lists);
+    }
+    Ok(taken)
 }
 
 async fn is_over_quota(app: &App) -> Result<bool> {

@@ -76,6 +76,7 @@ impl LinkCall {
         let chart = |(place, (list, &traits)): (usize, (Vec<Identifier>, &u32))| RecalledChart {
             id: list[0].pseudonym,
             kept: list.iter().map(|id| id.pseudonym).collect(),
+            dropped: Default::default(),
             traits,
             updated_s: self.updated_s.get(place).copied().flatten(),
         };

@@ -325,6 +325,10 @@ pub struct Event {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(ignore, value_type = Vec<Object>)]
     pub former_stays: Vec<FormerStay>,
+    /// For `linked_identifiers_erased`, the identifier whose request took each along. No reply has this either.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(ignore, value_type = Object)]
+    pub erased_with: BTreeMap<Pseudonym, Pseudonym>,
     /// More, in words.
     pub detail: Option<String>,
     /// The patients, by the ids that their erasures have or would have.
@@ -383,6 +387,7 @@ impl Event {
             precedes_check: false,
             link_call: None,
             witnessed: None,
+            erased_with: BTreeMap::new(),
             former_stays: Vec::new(),
             asked_at_site: None,
             since: None,

@@ -208,7 +208,8 @@ impl<'a> EntryBuilder<'a> {
                 let word = self.carried_word(sender, [&assertion.chart, asserted], position);
                 gained.extend((!was_carried).then_some(number));
                 let pair = attempt.graph.pair(word.ends).without_question();
-                if pair.carried().is_none() && !pair.bars(word) {
+                // A pair without words can be barred only by an audit trail. The word then leads to a draft.
+                if pair.carried().is_none() && (pair.words().is_empty() || !pair.bars(word)) {
                     attempt.say(word);
                 }
             }

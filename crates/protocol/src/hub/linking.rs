@@ -117,6 +117,7 @@ impl<'a> EntryBuilder<'a> {
         match &change.action {
             _ if change.is_recalled() && self.has_recovered_all_for(site) => Ok(LinkReply {
                 is_recalled: true,
+                withdrawn: vec![0],
                 ..LinkReply::default()
             }),
             LinkAction::Add(lists) => self.link(quotas, sender, local, lists, false, Purpose::Load),

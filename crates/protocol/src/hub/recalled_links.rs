@@ -11,7 +11,8 @@ use super::limited_linking::Sender;
 use super::quota::{Purpose, Quotas};
 use crate::state::{KEEPERS_MAX, ends};
 use crate::{
-    Identifier, LinkRefusal, LinkState, PairRemark, RecalledChart, Relation, Remark, Reply, SiteId,
+    Identifier, LinkRefusal, LinkState, ListMark, PairRemark, RecalledChart, Relation, Remark,
+    Reply, SiteId,
 };
 
 impl EntryBuilder<'_> {
@@ -32,7 +33,7 @@ impl EntryBuilder<'_> {
         let state = self.state;
         let members = || state.governance().membership().present();
         let cannot_tell =
-            |&site: &SiteId| !state.knows_roster(site) || state.has_unknown_loss(site);
+            |&site: &SiteId| !state.knows_roster(site) || state.had_unknown_loss_in_recovery(site);
         state
             .member(site)
             .is_some_and(|member| member.trail.is_stale)
@@ -88,6 +89,16 @@ impl EntryBuilder<'_> {
         for (row, version) in versions.iter().enumerate() {
             let (chart, kept) = (version.id, &version.kept);
             let known = self.said_by(&attempt, sender, chart);
+            // A feed that sends the lost versions again would bring these back for a moment.
+            for &id in version.dropped.iter().filter(|id| !known.contains_key(id)) {
+                let (ends, hash) = (ends(chart, id), ListMark::hash_of([chart].into_iter()));
+                if attempt.graph.pair(ends).retractions_in_doubt(hash) == 0 {
+                    let list = Some(hash);
+                    let remark = Remark::RetractedInDoubt { list, position };
+                    attempt.note(PairRemark { ends, remark });
+                }
+                reply.asserted.push(ends);
+            }
             let known_s = known.get(&chart).and_then(|own| own.updated_s);
             if version.updated_s.is_some() && version.updated_s < known_s {
                 continue;

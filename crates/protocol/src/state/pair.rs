@@ -330,7 +330,7 @@ impl Pair {
     }
 
     /// How many of those are against the list with this hash.
-    fn retractions_in_doubt(&self, hash: [u8; 4]) -> u16 {
+    pub(crate) fn retractions_in_doubt(&self, hash: [u8; 4]) -> u16 {
         let counts = |remark: &Remark| match *remark {
             Remark::RetractedInDoubt { list, .. } => is_against(list, hash),
             _ => false,
