@@ -742,7 +742,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [A dated repeat in a resend ended the alarm with a mistyped date](dated_repeat_in_a_resend_ends_alarm_with_mistyped_date.md)
 - [A successor's limit on age stopped in silence](successors_limit_on_age_stops_in_silence.md)
 - [A padded stay outlived its erasure at the predecessor](padded_stay_outlives_its_erasure_at_the_predecessor.md)
-- [A stay's restored erasure forgets the predecessor](restored_stay_erasure_forgets_the_predecessor.md)
+- [A stay's restored erasure forgot the predecessor](restored_stay_erasure_forgets_the_predecessor.md)
 - [A correction from before the upgrade was undone, and then kept out](upgraded_correction_is_undone_and_then_kept_out.md)
 - [A date from before the upgrade went back, and a recent stay was erased](upgraded_date_goes_back_and_recent_stay_is_erased.md)
 - [A padded stay from before the upgrade was taken under a second patient](upgraded_padded_stay_is_taken_under_a_second_patient.md)
@@ -808,6 +808,13 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [An old chart that was sent again hid a lost correction](old_chart_sent_again_hides_a_lost_correction.md)
 - [A cancellation that the trail remembered was dropped](cancellation_that_the_trail_remembers_is_dropped.md)
 - [A lost restoration of a link was dropped in silence](lost_restoration_is_neither_named_nor_a_draft.md)
+- [An erasure elsewhere overtook a trail's withdrawal](erasure_elsewhere_overtakes_a_trails_withdrawal.md)
+- [A restored erasure of a linked id made the resend of lost records fail](restored_erasure_of_a_linked_id_refuses_the_resend.md)
+- [A restored erasure completed without its linked holder](restored_erasure_completes_without_its_linked_holder.md)
+- [Write-offs elsewhere made the hubs ignore a trail](write_offs_elsewhere_make_the_hubs_ignore_a_trail.md)
+- [Sending lost charts again erased a stranger](replaying_lost_charts_after_a_restore_erases_a_stranger.md)
+- [A restored site replayed every link before it took a request](restored_site_replays_every_link_call_before_it_erases.md)
+- [An earlier release's lost withdrawal was not even named](earlier_releases_lost_withdrawal_is_not_even_named.md)
 - [A trail that a second restore merged dropped an erasure](trail_merged_by_a_second_restore_drops_an_erasure.md)
 - [The trail's requests were still dropped after a snapshot or a late merge](trails_requests_are_still_dropped_after_a_snapshot_or_late_merge.md)
 - [A start under the earlier release became a false loss](earlier_sites_start_becomes_a_false_loss.md)

@@ -46,6 +46,7 @@ A site asks for consent only before it lets go of the head on its disk (`History
 
 **Whether that is right.** An operator could bring nothing back, since no copy of the lost entries is left, and `records_missing` stands until somebody writes the loss off.
 But promise 175 says that nothing is served until operators recover the ledger, and here the site serves again without them. It takes a restore of the hubs and of every site, on machines that were not rebooted.
+That is [an open bug](../tests/known_bugs/ledger/halt_ends_without_an_operator_if_every_site_went_back.py), and no fix has been tried. The hub could turn away a site whose witness has a lost head, until its operator consents. Every restored site would then need that consent.
 
 **The other Python tests that wait for `tamsin recover` in a status** have no such race, by reading. Most ask a site that has kept its disk, and whose trouble lasts until its operator consents.
 `test_lost_lease.py` and `test_lost_requests.py` ask a restored site too, but another hospital keeps their halt from ending.

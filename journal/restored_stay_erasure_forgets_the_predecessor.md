@@ -1,12 +1,13 @@
-# A stay's restored erasure forgets the predecessor
+# A stay's restored erasure forgot the predecessor
 
-**Found by** an independent test of [a stay's aliases](a-stays-aliases.md). It is open.
+**Found by** an independent test of [a stay's aliases](a-stays-aliases.md).
 
-**How it shows.** Every node is restored to before a successor was sent a stay that it has since erased. The erasure returns from the trail and completes, but the old site has the stay again. Asking again does not remove it.
+**How it showed.** Every node was restored to before a successor was sent a stay that it had since erased. The erasure returned from the trail and completed, but the old site had the stay again.
 
-**The cause.** The trail has only the stay's own id. Its aliases were in the frame and in the ledger, and both went back.
+**The cause.** The trail had only the stay's own id. Its aliases were in the frame and in the ledger, and both went back.
 
-**What was weighed.** No fix has been built. The trail could keep each alias with its holder, which changes its events. A repeated request could add the missing alias, but that gives a complete erasure a new identifier, and still needs somebody to ask.
-Holding the erasure back until the stay is sent again would let that load store it.
+**The fix.** The hubs tell a successor a stay's aliases along with its erasure, and the line that proves the erasure keeps them. The restored request takes them along. A line that was written before this fix has none.
 
-**The test.** [Its script](../tests/known_bugs/stays/restored_stay_erasure_forgets_the_predecessor.py) is an expected failure.
+**What else was weighed.** A repeated request could add the missing alias, but that gives a complete erasure a new identifier, and still needs somebody to ask.
+
+**The test.** `test_a_stays_erasure_that_the_trail_restores_reaches_the_predecessor`, which we saw fail first. The script that found the bug now passes.

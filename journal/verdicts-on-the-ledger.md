@@ -36,7 +36,7 @@ Nothing was run for a row unless the row or its page says so.
 | A site is resumed with its memory while the ledger is lost. | [A machine whose clocks show no leap.](resumed_site_does_not_miss_its_records.md) It has an expected failure. |
 | Hubs begin anew, and closed hospitals stop requests. | [Hubs rebuilt from their new folders](limits-without-a-fix.md#the-hubs-have-lost-every-entry-and-their-memory) and [a minority that is left alone](limits-without-a-fix.md#most-hospitals-close-before-they-are-removed) have no fix that keeps the other promises. Each has a script. |
 | A paused site's clocks stand still. | [A machine whose hardware clock stops too.](a-site-whose-clocks-stand-still.md) |
-| Every node goes back to one backup. | [What a trail remembers comes back.](request_that_the_trail_remembers_is_dropped.md) If no copy of any kind is left, no fix is possible. |
+| Every node goes back to one backup. | [What a trail remembers comes back.](request_that_the_trail_remembers_is_dropped.md) If no copy of any kind is left, no fix is possible. [A halt can end without an operator](fourth-reading-of-the-fault-tests.md), and [one person can return as two](restored_erasure_completes_without_its_linked_holder.md). |
 
 ## Not reproduced
 

@@ -16,7 +16,6 @@ We did not have the site simply repeat its calls, because the trail says neither
 **The cost.** An officer must decide drafts that a whole ledger would not have had, and their charts are set aside meanwhile. After a restore, that can also happen to a withdrawal that was refused, or that another hospital has overruled. Restoring the link ends the doubt.
 A restored site that has sent links or charts answers requests with 503, and does not act on them, until it has compared its trail with the ledger. That needs a quorum of the keepers.
 
-**What is left.** An erasure at another hospital follows the old link if it comes before the site has shown its trail, which [a script](../tests/known_bugs/ledger/erasure_elsewhere_overtakes_a_trails_withdrawal.py) shows. The hubs would have to know that a site has yet to do so, and a site reads its trail only after it has greeted them.
-A number that a chart has gained, a link for which the quota has no room and a call that an earlier release recorded are only named. So is everything while a hub of the previous release leads. After a recovery, only what the hubs find lacking is named, and lost proposals never are.
+**What is left.** A number that a chart has gained, a link for which the quota has no room and [most calls that an earlier release recorded](earlier_releases_lost_withdrawal_is_not_even_named.md) are only named. So is everything while a hub of the previous release leads. After a recovery, only what the hubs find lacking is named, and lost proposals never are.
 
 **The tests.** Those about links, withdrawals and merges in `tests/test_lost_requests.py`.

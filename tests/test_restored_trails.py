@@ -231,13 +231,14 @@ def test_write_offs_elsewhere_do_not_silence_a_trail(
         shutil.copytree(tmp_path / node, net.folder / node / "data")
     # A trail that cannot be opened is not compared before the write-offs.
     office = net.folder / "site-1/data/office"
-    shutil.rmtree(office)
+    shutil.rmtree(office.parent)
+    office.parent.mkdir()
     office.touch()
     shutil.rmtree(net.folder / "hub-1/data")
     net.start()
-    eventually(lambda: all("tamsin recover" in net.call(site, "/v1/status").text for site in net.sites))
-    for site in net.sites:
-        net.call(site, "/v1/recovery", json={})
+    eventually(lambda: all("tamsin recover" in net.call(site, "/v1/status").text for site in net.sites[1:]))
+    for site in net.sites[1:]:
+        assert net.call(site, "/v1/recovery", json={}).ok
     net.erase("site-2", ["taken-once-the-ledger-is-recovered"])
     for site in net.sites[1:]:
         net.persist(site, "/v1/records/write-off", json={"all": True})
