@@ -20,22 +20,18 @@ Every test found further bugs, so none of these areas can be called finished.
 | Resumed hubs, saved answers and etcd | eb25058b | Three bugs, two of them new. Three upgrades under load with a lost ledger changed no status and no model. |
 | All the fixes up to then, in [three tests](outside-tests-of-the-later-fixes.md) | dadfc442 | 19 bugs. |
 | Erased charts, a stay's aliases, travelling members, welcomes, trails and registries, in four more | 24deac5e | 25 bugs, seven of them new. |
+| All the fixes up to then, in [five tests](outside-tests-of-84abcf5a.md) | 84abcf5a | About 38 bugs. Both runs of the check of promises failed. |
+| Series of exports, histories, rewritten numbers, reused ids and learners, in [three more](outside-tests-of-84abcf5a.md#three-tests-of-c5c58c2f) | c5c58c2f | 24 bugs, 14 of them new. |
 
 ## Fixes that no independent test has seen
 
-These are all the fixes after 24deac5e.
+- Each hospital's report of why it lacks members, reprieves that nobody has timed, and the takeover of layouts and candidates (7877b8e8 to cfaf49c5).
+- The wait for restored trails, and a restored stay's predecessor (the four commits up to 464356f5).
+- The second version of the stays' times, and the check of a load's ids (bbe6fa9a, 3ff539c7).
+- All fixes after 90c54af2.
+- Of those in c5c58c2f: clocks that were set back, workers under `hidepid`, frozen audits and the console's comparison.
 
-- What a chart or a link may erase after an erasure, the likely matches that feeds have linked, and drafts after a recovery (b3fed76b, 3d155af4 and their neighbours).
-- The links and withdrawals that only a trail remembers, a newcomer's first load, an absent hospital's return and the naming of missing keepers (de1b3b04, fa86b300).
-- Resends, write-offs, the frames `TRG3` and a successor's limit on age (f6956988, c3b84e07, 345d8fa2).
-- The readiness of a candidate, the count of members as hospitals come and go, and a standby's systems (afba8a4e).
-- The sweep under `hidepid`, and learners that catch errors (4641063a). Its cost at each start is not measured.
-- Which exports cover and date a series (7b485b27).
-
-Nobody has run these beside nodes of d5d8d780.
-
-Two designs keep giving relatives of their bugs, since each infers what nobody tells it. A site infers why another hospital lacks members, where that hospital could say so in its offer.
-And a resend infers from checksums which of two undated values was confirmed.
+One design keeps giving relatives of its bugs: a resend infers from checksums which of two undated values was confirmed.
 
 ## What second readers made of the changed fault tests
 
@@ -64,6 +60,6 @@ They found most as strict as before, or stricter. Two that had become weaker are
 - A draft that would erase no records can keep an erasure open. Placeholder dates in older folders may rule out true matches.
 - The loss of a removed hospital's records on an old machine goes unnoticed, and the erasure says `not_found`. A restore of every node undoes a removal without a word.
 - An upgrade from 6881317d names a refused request as `requests_lost`. That trouble also stays after another site has erased the patient.
-- A download log's `requestParameters._since` is not read. Adjoining increments that are named by their parent folder are refused, and so is a gap that a later increment fills.
+- Adjoining increments that are named by their parent folder are refused.
 - An alias that two stays share drops out of the second erasure's `identifiers` after a recovery.
 - `HDR1001` and `TRL1002` pass as patients beside `MRN4821`. `tamsin erase` warns of an earlier try although the site was down.
