@@ -36,8 +36,14 @@ All the project's checks passed on that commit.
 
 After an upgrade from d5d8d780, 236 of 2,910 random stays were refused on some night. Each had [a cancellation that the earlier release had loaded](reinstated_encounter_is_refused_for_good.md).
 
+## A test of 7150419f
+
+It took the fixes to resumed hubs, refused loads and restored trails, and found five near relatives of their bugs. Two upgrades from d5d8d780 under load passed, each with a lost ledger afterwards. So did 43 of 47 earlier scripts.
+Three of the others no longer reach their checks. `hub_with_hung_disk_counts_as_voting` failed in its set-up at a load of 105, and passed when it was run again, which explains nothing.
+
 ## Leads
 
+- Two loads that got no answer ended as `erased`. Nobody checked whether they had stored anything.
 - A draft that an upgrade or a recovery renames gets a new `created_at`.
 - Sending a lost correction of a chart again ends the trouble, but its match still becomes a draft. An approved draft's restored erasure is also reported as `requests_lost`.
 - `tamsin status` says "Start it" of a running site that needs `tamsin recover`.

@@ -22,6 +22,7 @@ Every test found further bugs, so none of these areas can be called finished.
 | Erased charts, a stay's aliases, travelling members, welcomes, trails and registries, in four more | 24deac5e | 25 bugs, seven of them new. |
 | All the fixes up to then, in [five tests](outside-tests-of-84abcf5a.md) | 84abcf5a | About 38 bugs. Both runs of the check of promises failed. |
 | Series of exports, histories, rewritten numbers, reused ids and learners, in [three more](outside-tests-of-84abcf5a.md#three-tests-of-c5c58c2f) | c5c58c2f | 24 bugs, 14 of them new. |
+| Resumed hubs, refused loads and restored trails | 7150419f | Five bugs. |
 
 ## Fixes that no independent test has seen
 
