@@ -15,7 +15,7 @@ Where memory is short, large requests [wait for each other across lanes](sorted_
 | the list of erasures | Pages of 1,000. |
 | `audit` | Four at a time. Loads wait for one pause of 10 s at most. |
 
-Not examined: the replies of drafts, exports, the trail and certificates, which grow with what the site has stored and not with what a caller sends.
+Some replies grow with what the site has stored, and not with what a caller sends. [Exports](unread_exports_kill_site.md) and [drafts and certificates](drafts_and_certificates_take_no_room.md) were bounded later.
 
 ## Two suspicions
 

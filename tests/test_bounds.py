@@ -1,21 +1,88 @@
 """Large and repeated calls neither kill a site nor grow what it must read at a start."""
 
+import json
 import resource
+import ssl
 from collections.abc import Callable, Iterator
+from http.client import HTTPSConnection
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import requests
-from federation import Federation, eventually, tamsin
+from federation import PATIENCE_SECONDS, Federation, eventually, tamsin
 
 CSV = {"Content-Type": "text/csv"}
 
 
+def memory_bytes(net: Federation, site: str, measure: str) -> int:
+    status = Path(f"/proc/{net.processes[site].pid}/status").read_text()
+    return int(status.partition(f"{measure}:")[2].split()[0]) << 10
+
+
 def spare_only(net: Federation, site: str, mebibytes: int) -> None:
     """Caps the site's memory at so much more than it has now."""
-    pid = net.processes[site].pid
-    status = Path(f"/proc/{pid}/status").read_text()
-    cap = (int(status.partition("VmData:")[2].split()[0]) << 10) + (mebibytes << 20)
-    resource.prlimit(pid, resource.RLIMIT_DATA, (cap, cap))
+    cap = memory_bytes(net, site, "VmData") + (mebibytes << 20)
+    resource.prlimit(net.processes[site].pid, resource.RLIMIT_DATA, (cap, cap))
+
+
+def test_many_who_list_many_drafts_at_once_take_turns(
+    federation: Callable[..., Federation],
+) -> None:
+    net = federation(1).start()
+    net.erase("site-1", [f"gone-{number}" for number in range(48 * 32)])
+    token = tamsin("token", "create", net.folder / "site-1", "feed", "--role", "load").strip()
+    for first in range(0, 48 * 32, 32):
+        row = [f"{kind}-{number}" for kind in ("gone", "new") for number in range(first, first + 32)]
+        net.persist(
+            "site-1", "/v1/links", json={"links": [row]}, headers={"Authorization": f"Bearer {token}"}
+        )
+    tls = ssl.create_default_context(cafile=net.folder / "ca.pem")
+    address = urlsplit(net.url("site-1")).netloc
+    callers = [HTTPSConnection(address, timeout=PATIENCE_SECONDS, context=tls) for _ in range(300)]
+    spare_only(net, "site-1", 300)
+    for caller in callers:
+        caller.request("GET", "/v1/drafts", headers={"Authorization": f"Bearer {net.token('site-1')}"})
+    replies = [caller.getresponse() for caller in callers]
+    assert {reply.status for reply in replies} <= {200, 503}
+    assert {len(json.load(reply)["drafts"]) for reply in replies if reply.status == 200} == {48}
+
+
+def test_large_certificates_that_nobody_reads_do_not_kill_the_site(
+    federation: Callable[..., Federation],
+) -> None:
+    net = federation(2, "--learner", "mlp", "--shards", 4, "--slices", 8).start()
+    person = [f"id-{number}" for number in range(64)]
+    for site in net.sites:
+        net.load(site, person)
+    net.settle()
+    net.persist("site-1", "/v1/links", json={"links": [person]})
+    wanted = {"ids": 32 * net.erase("site-1", person[:1], wait="complete")}
+    path = "/v1/erasures/certificates"
+    assert len(eventually(lambda: net.call("site-1", path, json=wanted)).content) > 25 << 20
+    spare_only(net, "site-1", 250)
+    unread = [net.call("site-1", path, json=wanted, stream=True) for _ in range(16)]
+    assert {reply.status_code for reply in unread} <= {200, 503}
+    assert eventually(lambda: net.call("site-1", path, json=wanted)).content.count(b"\x1e") == 32
+
+
+def test_an_emptied_site_takes_back_a_long_trail_in_less_memory_than_that_has(
+    federation: Callable[..., Federation],
+) -> None:
+    net = federation(1).start()
+    net.persist("site-1", "/v1/erasures", json={"patient_ids": ["anna"], "reference": "first case"})
+    many, look_ups = json.dumps({"patient_ids": [f"p{number}" for number in range(50_000)]}), 250
+    for number in range(look_ups):
+        net.persist("site-1", "/v1/placements", data=many, headers={"Content-Type": "application/json"})
+        if number % 25 == 0:
+            eventually(lambda: net.persist("site-1", "/v1/audit-trail/latest")["is_witnessed"])
+    net.persist("site-1", "/v1/erasures", json={"patient_ids": ["bob"], "reference": "last case"})
+    net.lose_disk("site-1")
+    net.start("site-1")
+    found = net.persist("site-1", "/v1/erasures/find", json={"patient_ids": ["anna", "bob"]})["erasures"]
+    assert [erasure["reference"] for erasure in found] == ["first case", "last case"]
+    assert memory_bytes(net, "site-1", "VmHWM") < look_ups * 50_000 * 16
+    latest = net.persist("site-1", "/v1/audit-trail/latest")
+    assert latest["is_checked"] and not latest["gaps"]
 
 
 def test_a_registrys_list_for_which_memory_lacks_is_refused_and_a_shorter_one_is_read(

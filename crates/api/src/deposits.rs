@@ -8,21 +8,21 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::time::{Duration, Instant};
 
-use axum::body::Bytes;
 use tamsin_client::shapes::Timestamp;
 use tamsin_office::{Office, Undeposited, Unread};
-use tamsin_protocol::sealing::{PieceSize, open_batches, seal_batch};
+use tamsin_protocol::sealing::{PieceSize, seal_batch};
 use tamsin_protocol::trail::{DamagedDeposit, Deposit, Deposited};
-use tamsin_protocol::{Answer, LogIndex, Query};
+use tamsin_protocol::{Answer, Query};
 use tamsin_site::{Error, Site};
-use tokio::sync::{Mutex, MutexGuard};
+use tokio::sync::Mutex;
 use tokio::time::timeout;
 
-use crate::pools;
 use crate::problem::Result;
+use crate::retrieval::Retrieval;
+use crate::tries::Tries;
 
 /// How long a reply waits for the ledger to keep the trail.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -46,36 +46,6 @@ struct Standing {
     damaged: Vec<DamagedDeposit>,
 }
 
-/// How far a fetch has come. Over a narrow link, one that began again after each failure might never end.
-struct Progress {
-    /// Where the deposits stood when it began.
-    deposited: Deposited,
-    /// The latest deposit that it lacks, or 0.
-    next: LogIndex,
-    pieces: Vec<Bytes>,
-    damaged: Vec<DamagedDeposit>,
-}
-
-/// Counts the tries at depositing, so that all who wait at one moment can share one.
-#[derive(Default)]
-struct Tries {
-    begun: AtomicU64,
-}
-
-impl Tries {
-    /// Waits for `lock`. Returns nothing if a try has begun meanwhile, since that had all that the
-    /// caller has to deposit.
-    async fn begin<'a, T>(&self, lock: &'a Mutex<T>) -> Option<MutexGuard<'a, T>> {
-        let earlier = self.begun.load(Ordering::SeqCst);
-        let guard = lock.lock().await;
-        if self.begun.load(Ordering::SeqCst) > earlier {
-            return None;
-        }
-        self.begun.fetch_add(1, Ordering::SeqCst);
-        Some(guard)
-    }
-}
-
 /// Clones share it.
 #[derive(Clone)]
 pub struct Deposits {
@@ -83,7 +53,7 @@ pub struct Deposits {
     office: Office,
     /// As last known. It is held throughout each exchange with the ledger that may change it.
     standing: Arc<Mutex<Option<Standing>>>,
-    progress: Arc<Mutex<Option<Progress>>>,
+    retrieval: Arc<Mutex<Option<Retrieval>>>,
     has_fetched: Arc<AtomicBool>,
     /// What the ledger lacked at the start, or when its deposits last stood elsewhere than expected.
     lacked: Arc<Mutex<Undeposited>>,
@@ -100,7 +70,7 @@ impl Deposits {
             site,
             office,
             standing: Arc::default(),
-            progress: Arc::default(),
+            retrieval: Arc::default(),
             has_fetched: Arc::default(),
             lacked: Arc::default(),
             tries: Arc::default(),
@@ -233,10 +203,7 @@ impl Deposits {
         }
         let (undeposited, damaged) = match self.office.undeposited(deposited.prefix).await? {
             Some(undeposited) => (undeposited, Vec::new()),
-            None => {
-                let (batches, damaged) = self.batches(deposited).await?;
-                (self.office.take_back(batches).await?, damaged)
-            }
+            None => self.take_back(deposited).await?,
         };
         self.office.do_without(unread(&damaged));
         *self.lacked.lock().await = undeposited.clone();
@@ -314,40 +281,15 @@ impl Deposits {
         }
     }
 
-    /// The batches of all the deposits up to `deposited`, and the deposits that cannot be read.
-    async fn batches(&self, deposited: Deposited) -> Result<(Vec<Vec<u8>>, Vec<DamagedDeposit>)> {
-        let mut kept = self.progress.lock().await;
-        kept.take_if(|progress| progress.deposited != deposited);
-        let progress = kept.get_or_insert_with(|| Progress {
-            deposited,
-            next: deposited.log_index,
-            pieces: Vec::new(),
-            damaged: Vec::new(),
-        });
-        while progress.next > 0 {
-            let deposits = match self.site.ask(Query::Deposits(progress.next)).await? {
-                Answer::Deposits(deposits) => deposits,
-                Answer::DamagedDeposit(damaged) if damaged.earlier < progress.next => {
-                    progress.next = damaged.earlier;
-                    progress.damaged.push(damaged);
-                    continue;
-                }
-                other => return Err(other.into()),
-            };
-            let earlier = deposits.last().map(|oldest| oldest.after.log_index);
-            let earlier = earlier.filter(|&earlier| earlier < progress.next);
-            progress.next = earlier.ok_or_else(|| {
-                Error::unavailable("the ledger lacks a deposit that it has named")
-            })?;
-            let pieces = deposits.into_iter().map(|deposit| deposit.piece);
-            progress.pieces.extend(pieces);
-        }
-        let pieces = std::mem::take(&mut progress.pieces);
-        let damaged = std::mem::take(&mut progress.damaged);
-        *kept = None;
-        let secret = self.site.config().secret;
-        let batches = pools::bulk(move || open_batches(&secret, pieces)).await;
-        Ok((batches, damaged))
+    /// Gives the trail all the deposits up to `deposited`. Returns what the ledger lacks, and the
+    /// deposits that cannot be read.
+    async fn take_back(&self, deposited: Deposited) -> Result<(Undeposited, Vec<DamagedDeposit>)> {
+        let mut kept = self.retrieval.lock().await;
+        kept.take_if(|retrieval| retrieval.deposited != deposited);
+        let retrieval = kept.get_or_insert_with(|| Retrieval::new(deposited));
+        retrieval.go_on(&self.site, &self.office).await?;
+        let retrieval = kept.take().expect("it has just gone on");
+        retrieval.finish(&self.site, &self.office).await
     }
 }
 
@@ -358,29 +300,4 @@ fn unread(damaged: &[DamagedDeposit]) -> Option<Unread> {
     let age_ms = with_requests.map(|deposit| deposit.age_ms).min();
     let requests_until = age_ms.map(|age_ms| Timestamp(Timestamp::now().0.saturating_sub(age_ms)));
     (!damaged.is_empty()).then_some(Unread { requests_until })
-}
-
-#[cfg(test)]
-mod tests {
-    use std::task::{Context, Waker};
-
-    use super::*;
-
-    #[tokio::test]
-    async fn all_who_come_during_one_try_share_the_next() {
-        let (tries, lock) = (Tries::default(), Mutex::new(()));
-        let under_way = tries.begin(&lock).await.unwrap();
-        let mut callers = Vec::from_iter((0..20).map(|_| Box::pin(tries.begin(&lock))));
-        let context = &mut Context::from_waker(Waker::noop());
-        for caller in &mut callers {
-            assert!(caller.as_mut().poll(context).is_pending());
-        }
-        drop(under_way);
-        let mut begun = 0;
-        for caller in callers {
-            begun += usize::from(caller.await.is_some());
-        }
-        assert_eq!(begun, 1);
-        assert!(tries.begin(&lock).await.is_some());
-    }
 }

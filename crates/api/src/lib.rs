@@ -29,6 +29,7 @@ mod pools;
 mod problem;
 mod reference;
 mod repoll;
+mod retrieval;
 mod review;
 mod routes;
 mod schemas;
@@ -36,6 +37,7 @@ mod server;
 mod sign_in;
 mod spreadsheet;
 mod standby;
+mod tries;
 mod warnings;
 mod webhook;
 
@@ -89,6 +91,7 @@ pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
         deposits: deposits::Deposits::new(site.clone(), office.clone()),
         office,
         waiting_links: Default::default(),
+        link_refreshes: Default::default(),
         implausible_records: Default::default(),
         list_turn: Default::default(),
         retention: Default::default(),

@@ -77,7 +77,7 @@ impl Office {
         // An earlier call may have taken events back, and then failed to rebuild the register.
         let is_replay_due = self.with_replicas(|replicas| Ok(replicas.is_replay_due));
         if is_replay_due.await? {
-            self.take_back(Vec::new()).await?;
+            self.take_back(Vec::new(), HashSet::new()).await?;
         }
         self.with_replicas(move |replicas| {
             // A trail that could not be opened yet would seem to lack everything.
@@ -132,13 +132,30 @@ impl Office {
         .await
     }
 
-    /// Gives the trail what it lacks of all the ledger's `batches`, and says what those lack. Calls
-    /// must not overlap.
-    pub async fn take_back(&self, batches: Vec<Vec<u8>>) -> Result<Undeposited, Error> {
+    /// Gives the trail what it lacks of some of the ledger's batches, oldest first, and returns the
+    /// ids of their events. Nothing follows from them until the last are [taken back](Self::take_back).
+    pub async fn take_back_part(&self, batches: Vec<Vec<u8>>) -> Result<HashSet<i64>, Error> {
+        let chronicle = self.chronicle.clone();
+        self.with_replicas(move |replicas| {
+            // While the disk fails, no further part piles up in memory.
+            replicas.write()?;
+            Ok(merge(replicas, &chronicle, batches))
+        })
+        .await
+    }
+
+    /// Gives the trail what it lacks of the ledger's last `batches`, and says what the ledger lacks.
+    /// Its other batches have the events with the ids `earlier`. Calls must not overlap.
+    pub async fn take_back(
+        &self,
+        batches: Vec<Vec<u8>>,
+        earlier: HashSet<i64>,
+    ) -> Result<Undeposited, Error> {
         let (register, chronicle) = (self.register.clone(), self.chronicle.clone());
         let (reply, outcome) = oneshot::channel();
         let work = move |replicas: &mut Replicas| {
-            let except = merge(replicas, &chronicle, batches);
+            let mut except = earlier;
+            except.extend(merge(replicas, &chronicle, batches));
             // Who asked first, and how far a list has come, depend on the order of all the events.
             let approval = lock(&register).approval;
             let (written, rebuilt) = (replicas.write(), replicas.replay(approval));

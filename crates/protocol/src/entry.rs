@@ -356,6 +356,8 @@ pub enum Event {
     },
     /// While this `stands`, the restored audit trail of `site` may have a withdrawal that the ledger has lost.
     LinksToShow { site: SiteId, stands: bool },
+    /// `site` has spent so many `bytes` of its reserve, and has yet to earn them back.
+    ReserveSpent { site: SiteId, bytes: u64 },
 }
 
 /// The terms on which a federation starts.

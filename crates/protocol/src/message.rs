@@ -351,7 +351,7 @@ pub enum ToSite {
     /// The site must make an offer that is clean through this log index.
     ReprievesEnded { through: LogIndex },
     /// Ahead of a welcome, some of a [`Welcome::roster`] that would be too long. If a patient is listed
-    /// twice, the later listing counts.
+    /// twice, the later listing counts. A stay that any listing calls owed is owed.
     RosterPart(Vec<(Pseudonym, RosterStatus)>),
     /// Ahead of a welcome, answers a [`ToHub::ExpectsStays`] that was right. The welcome then lists only
     /// the stays that the site owes.
@@ -403,7 +403,7 @@ pub struct Welcome {
     /// The log index of the site's last pending erasure.
     pub last_erasure: LogIndex,
     /// Every pseudonym that the site has ever enrolled, except those in the `omitted` buckets or in a
-    /// [`ToSite::RosterPart`]. It always has the erasures that the site owes.
+    /// [`ToSite::RosterPart`]. Each erasure that the site owes is here or in a part.
     pub roster: Vec<(Pseudonym, RosterStatus)>,
     /// The parts of the roster that are just as the hello expected.
     pub omitted: OmittedBuckets,

@@ -96,7 +96,7 @@ pub async fn assert_charts(
             let event = Event::new(Action::LateLinkHeld, who).about(drafts::waiting_ends(&waiting));
             app.office.record(event).await?;
         }
-        _ = drafts::refresh(&app).await;
+        drafts::refresh(&app).await;
     }
     let positions = waiting
         .iter()

@@ -104,7 +104,7 @@ async fn decide_all(
             });
         }
     }
-    _ = drafts::refresh(app).await;
+    drafts::refresh(app).await;
     Ok(Json(DraftDecisions { decisions }))
 }
 

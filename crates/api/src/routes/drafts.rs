@@ -4,9 +4,10 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use axum::Json;
 use axum::extract::State;
+use axum::http::HeaderMap;
 use axum::response::Response;
+use axum::{Extension, Json};
 use itertools::Itertools;
 use serde::Deserialize;
 use tamsin_client::shapes::{DEADLINE_MS, Draft, DraftKind, Drafts, LinkCall, Receipts, Timestamp};
@@ -19,8 +20,10 @@ use utoipa::IntoParams;
 
 use super::erasures::{Options, accepted, submit};
 use super::{due_stays, follower};
+use crate::admission::Pass;
 use crate::app::App;
 use crate::extract::{Named, Params, Who};
+use crate::lane::ITEM_BYTES;
 use crate::problem::{Refusal, Result};
 use crate::review::{Names, Review, fingerprint, link_draft_id, link_position};
 
@@ -45,19 +48,34 @@ pub struct Listing {
 )]
 pub async fn list(
     State(app): State<App>,
+    Extension(pass): Extension<Pass>,
     Params(listing): Params<Listing>,
 ) -> Result<Json<Drafts>> {
-    let links = match refresh(&app).await {
+    let last_heard = app.waiting_links.borrow().len();
+    make_room(&pass, last_heard).await?;
+    let links = match fetch_links(&app).await {
         // Its drafts of links have passed to the members, but its lists are still its own.
         Err(Refusal::Site(tamsin_site::Error::Removed)) => Vec::new(),
         links => links?,
     };
+    make_room(&pass, links.len()).await?;
     app.deposits.ensure_fetched().await?;
     let lists = app.office.open_lists();
     let mut drafts = describe(&app, &links, listing.review).await?;
     drafts.extend(lists.iter().map(|(id, list)| of_list(id, list)));
     drafts.sort_by_key(|draft| draft.created_at);
     Ok(Json(Drafts { drafts }))
+}
+
+/// Takes room for the work on so many links or identifiers.
+async fn make_room(pass: &Pass, items: usize) -> Result<()> {
+    pass.lane.widen(&pass.room, items * ITEM_BYTES).await
+}
+
+/// Takes as much room as it took to send the list, if the draft is of one.
+async fn make_room_for_draft(app: &App, pass: &Pass, id: &str) -> Result<()> {
+    let list = app.office.list(id);
+    make_room(pass, list.map_or(0, |list| list.patients.all().len())).await
 }
 
 /// See one draft, with every identifier that approving it would erase now
@@ -73,9 +91,11 @@ pub async fn list(
 pub async fn draft(
     State(app): State<App>,
     Who(caller): Who,
+    Extension(pass): Extension<Pass>,
     Named(id): Named<String>,
 ) -> Result<Json<Draft>> {
     app.deposits.ensure_fetched().await?;
+    make_room_for_draft(&app, &pass, &id).await?;
     let names = Names::new(&app);
     let (mut draft, review) = match link_position(&id) {
         Some(position) => {
@@ -158,10 +178,14 @@ impl Shown {
 pub async fn approve(
     State(app): State<App>,
     Who(caller): Who,
+    Extension(pass): Extension<Pass>,
+    headers: HeaderMap,
     Named(id): Named<String>,
     Params(options): Params<Options>,
     Params(shown): Params<Shown>,
 ) -> Result<Response> {
+    make_room_for_draft(&app, &pass, &id).await?;
+    pass.confirm(&headers)?;
     let outcome = approve_one(&app, &caller.name, &id, shown, options).await;
     refresh_after_deciding(&app, &id).await;
     Ok(accepted(outcome?).await)
@@ -399,9 +423,13 @@ async fn statuses_of(
 pub async fn cancel(
     State(app): State<App>,
     Who(caller): Who,
+    Extension(pass): Extension<Pass>,
+    headers: HeaderMap,
     Named(id): Named<String>,
     Params(shown): Params<Shown>,
 ) -> Result<Json<serde_json::Value>> {
+    make_room_for_draft(&app, &pass, &id).await?;
+    pass.confirm(&headers)?;
     let outcome = cancel_one(&app, &caller.name, &id, shown).await;
     refresh_after_deciding(&app, &id).await;
     outcome.map(|()| Json(serde_json::json!({})))
@@ -417,7 +445,7 @@ pub async fn cancel_one(app: &App, who: &str, id: &str, shown: Shown) -> Result<
 
 async fn refresh_after_deciding(app: &App, id: &str) {
     if link_position(id).is_some() {
-        _ = refresh(app).await;
+        refresh(app).await;
     }
 }
 
@@ -515,12 +543,20 @@ pub fn waiting_ends(links: &[WaitingLink]) -> Vec<Pseudonym> {
 /// need not wait for a hub. If no hub answers, the last list stands.
 pub async fn watch_links(app: App) {
     loop {
-        _ = refresh(&app).await;
+        refresh(&app).await;
         tokio::time::sleep(REFRESH_EVERY).await;
     }
 }
 
-pub async fn refresh(app: &App) -> Result<Vec<WaitingLink>> {
+/// Tries once. Each try fetches every waiting link, so all who call at one moment share one.
+pub async fn refresh(app: &App) {
+    let (tries, turn) = &app.link_refreshes;
+    if let Some(_turn) = tries.begin(turn).await {
+        _ = fetch_links(app).await;
+    }
+}
+
+async fn fetch_links(app: &App) -> Result<Vec<WaitingLink>> {
     let links = app.site.waiting_links(None).await?;
     app.waiting_links.send_replace(links.clone());
     Ok(links)

@@ -318,7 +318,7 @@ async fn send(
         app.office.record(event).await?;
     }
     if has_drafts {
-        _ = drafts::refresh(app).await;
+        drafts::refresh(app).await;
     }
     let positions = waiting
         .iter()

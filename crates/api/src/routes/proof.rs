@@ -1,9 +1,11 @@
 //! What an outsider can check: certificates, and the ledger in the text formats of C2SP.
 
-use axum::Json;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{Html, IntoResponse, Response};
+use axum::{Extension, Json};
 use futures_util::future::try_join_all;
 use serde::Deserialize;
 use serde_json::json;
@@ -11,10 +13,11 @@ use tamsin_client::shapes::{CERTIFICATES_MAX, CertificateRequest, RECORD_SEPARAT
 use tamsin_office::{Action, Event};
 use tamsin_proof::audit::Challenge;
 use tamsin_proof::{Certificate, Evidence, Explanation, Signed};
-use tamsin_protocol::{LogIndex, Millis, Pseudonym, Query, Stage, Wanted};
+use tamsin_protocol::{LogIndex, Millis, Pseudonym, Query, Stage, Wanted, encoded_bytes};
 use tokio::sync::Semaphore;
 use utoipa::IntoParams;
 
+use crate::admission::Pass;
 use crate::app::App;
 use crate::extract::{self, Named, Params, Who};
 use crate::pools;
@@ -25,6 +28,10 @@ const NEW_PROOF_PATIENCE_MS: Millis = 5_000;
 /// How much evidence all requests for many certificates may await from the hub at once. Erasures
 /// share that link, and this much takes a regional one about as long as the question's round trip.
 static AWAITED_EVIDENCE: Semaphore = Semaphore::const_new(32);
+
+/// The size of the last certificate's evidence. That grows with the hospitals and with a person's
+/// identifiers, to megabytes. So a request takes this much room before it asks, and the rest afterwards.
+static LAST_EVIDENCE_BYTES: AtomicUsize = AtomicUsize::new(0);
 
 /// Get the certificate of a complete erasure
 ///
@@ -39,7 +46,7 @@ static AWAITED_EVIDENCE: Semaphore = Semaphore::const_new(32);
 )]
 pub async fn certificate(
     State(app): State<App>,
-    Who(caller): Who,
+    Extension(pass): Extension<Pass>,
     Named(id): Named<Pseudonym>,
 ) -> Result<impl IntoResponse> {
     Ok((
@@ -47,7 +54,7 @@ pub async fn certificate(
         issue(
             app,
             Action::CertificateIssued,
-            &caller.name,
+            &pass,
             id,
             |certificate, _| certificate.to_json(),
         )
@@ -69,7 +76,7 @@ pub async fn certificate(
 )]
 pub async fn certificates(
     State(app): State<App>,
-    Who(caller): Who,
+    Extension(pass): Extension<Pass>,
     extract::Object(CertificateRequest { ids }, _room): extract::Object<CertificateRequest>,
 ) -> Result<impl IntoResponse> {
     if ids.len() > CERTIFICATES_MAX {
@@ -81,23 +88,42 @@ pub async fn certificates(
         .iter()
         .map(|id| id.parse().map_err(|_| Refusal::Unknown("erasure")));
     let ids = ids.collect::<Result<Vec<Pseudonym>>>()?;
-    let files = try_join_all(ids.iter().map(|&id| one_of_many(&app, id))).await?;
+    expect_evidence(&pass, ids.len()).await?;
+    let evidence = try_join_all(ids.iter().map(|&id| one_of_many(&app, id))).await?;
+    make_room_for(&pass, &evidence).await?;
+    let write = |(&id, evidence)| {
+        let site = app.site.clone();
+        pools::bulk(move || {
+            site.certify(id, evidence)
+                .map(|(certificate, _)| certificate.to_json())
+        })
+    };
+    let files = try_join_all(Vec::from_iter(ids.iter().zip(evidence).map(write))).await?;
     let mut body = Vec::with_capacity(files.iter().map(|file| 1 + file.len()).sum());
     for (id, file) in ids.into_iter().zip(files) {
         body.push(RECORD_SEPARATOR);
         body.extend_from_slice(file.as_bytes());
-        let event = Event::new(Action::CertificateIssued, &caller.name);
+        let event = Event::new(Action::CertificateIssued, &pass.caller.name);
         app.office.note(event.about(vec![id]));
     }
     Ok(([(CONTENT_TYPE, "application/json-seq")], body))
 }
 
-async fn one_of_many(app: &App, id: Pseudonym) -> Result<String> {
-    let turn = AWAITED_EVIDENCE.acquire().await;
-    let evidence = fetch_evidence(app, id).await?;
-    drop(turn);
-    let site = app.site.clone();
-    pools::bulk(move || Ok(site.certify(id, evidence)?.0.to_json())).await
+async fn one_of_many(app: &App, id: Pseudonym) -> Result<Evidence> {
+    let _turn = AWAITED_EVIDENCE.acquire().await;
+    fetch_evidence(app, id).await
+}
+
+async fn expect_evidence(pass: &Pass, certificates: usize) -> Result<()> {
+    let bytes = certificates * LAST_EVIDENCE_BYTES.load(Ordering::Relaxed);
+    // This is only a guess, so nobody is refused for lack of that much memory.
+    pass.lane.widen_towards(&pass.room, bytes).await.map(drop)
+}
+
+async fn make_room_for(pass: &Pass, evidence: &[Evidence]) -> Result<()> {
+    let bytes: usize = evidence.iter().map(encoded_bytes).sum();
+    LAST_EVIDENCE_BYTES.store(bytes / evidence.len().max(1), Ordering::Relaxed);
+    pass.lane.widen(&pass.room, bytes).await
 }
 
 /// Get a certificate as a page to print
@@ -111,7 +137,7 @@ async fn one_of_many(app: &App, id: Pseudonym) -> Result<String> {
 )]
 pub async fn printable(
     State(app): State<App>,
-    Who(caller): Who,
+    Extension(pass): Extension<Pass>,
     Named(id): Named<Pseudonym>,
 ) -> Result<Html<String>> {
     app.deposits.ensure_fetched().await?;
@@ -143,7 +169,7 @@ pub async fn printable(
     let write = move |certificate: &Signed<Certificate>, explanation: &Explanation| {
         certificate.printable(explanation, &notes, &hospitals)
     };
-    issue(app, Action::CertificateIssued, &caller.name, id, write)
+    issue(app, Action::CertificateIssued, &pass, id, write)
         .await
         .map(Html)
 }
@@ -161,7 +187,7 @@ pub async fn printable(
 )]
 pub async fn holders(
     State(app): State<App>,
-    Who(caller): Who,
+    Extension(pass): Extension<Pass>,
     Named(id): Named<Pseudonym>,
 ) -> Result<impl IntoResponse> {
     let write = |certificate: &Signed<Certificate>, _: &Explanation| {
@@ -174,7 +200,7 @@ pub async fn holders(
         });
         json!({ "holders": Vec::from_iter(holders) }).to_string()
     };
-    let body = issue(app, Action::RequestOpened, &caller.name, id, write).await?;
+    let body = issue(app, Action::RequestOpened, &pass, id, write).await?;
     Ok(([(CONTENT_TYPE, "application/json")], body))
 }
 
@@ -182,18 +208,20 @@ pub async fn holders(
 async fn issue(
     app: App,
     action: Action,
-    who: &str,
+    pass: &Pass,
     id: Pseudonym,
     write: impl FnOnce(&Signed<Certificate>, &Explanation) -> String + Send + 'static,
 ) -> Result<String> {
+    expect_evidence(pass, 1).await?;
     let evidence = fetch_evidence(&app, id).await?;
+    make_room_for(pass, std::slice::from_ref(&evidence)).await?;
     let site = app.site.clone();
     let work = move || {
         site.certify(id, evidence)
             .map(|(certificate, explanation)| write(&certificate, &explanation))
     };
     let text = pools::bulk(work).await?;
-    let event = Event::new(action, who).about(vec![id]);
+    let event = Event::new(action, &pass.caller.name).about(vec![id]);
     app.office.note(event);
     Ok(text)
 }

@@ -27,6 +27,7 @@ mod limited_linking;
 mod linking;
 mod output;
 mod overlap;
+mod owed_transfer;
 mod pace;
 mod quota;
 mod reach;

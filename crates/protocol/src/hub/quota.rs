@@ -3,11 +3,12 @@
 //! A site has a daily quota for each kind of work. It can spend a whole day's at once, and earns that
 //! back evenly over a day. Some honest work comes in far larger bursts, such as a national registry's
 //! first list. What a day's quota cannot pay for of such work comes from the site's *reserve*, which
-//! is earned back over a year.
+//! is earned back over a year. The ledger is told what has been spent of a reserve, so a new leader
+//! fills only the daily quotas again.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::{Millis, Quota, SiteId};
+use crate::{Event, Millis, Quota, SiteId, State};
 
 /// What a hub spends on a patient, or on an entry, besides the bytes that a site sends.
 pub(super) const OVERHEAD_BYTES: usize = 128;
@@ -111,6 +112,8 @@ pub(super) struct Quotas {
     allowance: Allowance,
     daily: BTreeMap<(SiteId, Quota), Debt>,
     reserves: BTreeMap<SiteId, Debt>,
+    /// When each reserve will be repaid, by what the ledger says. Nothing until that has been read.
+    noted: Option<BTreeMap<SiteId, Millis>>,
     /// The quotas that have refused something, and until when each counts as used up.
     used_up_until: BTreeMap<(SiteId, Quota), Millis>,
     /// The sites whose entries there have come or gone since they were last told.
@@ -123,9 +126,43 @@ impl Quotas {
             allowance,
             daily: BTreeMap::new(),
             reserves: BTreeMap::new(),
+            noted: None,
             used_up_until: BTreeMap::new(),
             untold: BTreeSet::new(),
         }
+    }
+
+    /// Takes over what earlier leaders have noted, unless this one has done so already.
+    pub(super) fn inherit(&mut self, state: &State, now: Millis, wall_ms: u64) {
+        if self.noted.is_some() {
+            return;
+        }
+        let noted = self.noted.insert(BTreeMap::new());
+        for (site, spent) in state.spent_reserves() {
+            // An operator may have changed the size of the reserve since.
+            let cost_ms = cost_ms(spent.bytes as usize, self.allowance.reserve_bytes, YEAR_MS);
+            let earned_ms = wall_ms.saturating_sub(spent.time_ms);
+            let repaid_at = now + cost_ms.min(YEAR_MS).saturating_sub(earned_ms);
+            self.reserves.insert(site, Debt { repaid_at });
+            noted.insert(site, repaid_at);
+        }
+    }
+
+    /// An event for each site that has spent a day's share of its reserve since the ledger was told.
+    pub(super) fn take_notes(&mut self, state: &State, now: Millis) -> Vec<Event> {
+        let (mut notes, all_noted) = (Vec::new(), self.noted.get_or_insert_default());
+        for (&site, &Debt { repaid_at }) in &self.reserves {
+            let noted = all_noted.entry(site).or_default();
+            let debt_ms = u128::from(repaid_at.saturating_sub(now));
+            let bytes =
+                (debt_ms * u128::from(self.allowance.reserve_bytes) / u128::from(YEAR_MS)) as u64;
+            let note = Event::ReserveSpent { site, bytes };
+            if repaid_at >= now.max(*noted) + DAY_MS && state.may_hold(&note) {
+                *noted = repaid_at;
+                notes.push(note);
+            }
+        }
+        notes
     }
 
     /// The largest roster that a removed hospital may give back, which is 8 million by default.

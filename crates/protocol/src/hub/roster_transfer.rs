@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
+use super::owed_transfer::OwedTransfer;
 use super::stay_transfer::StayTransfer;
 use crate::roster_summary::{Listing, RosterDigests, UNSURE_MAX, bucket_of, start_of};
 use crate::{OmittedBuckets, Pseudonym, RosterSummary, SiteId, State};
@@ -34,6 +35,7 @@ pub(super) struct RosterTransfer {
     /// For each bucket that has yet to be sent whole, the pseudonym to go on from.
     unsent: VecDeque<Pseudonym>,
     stays: StayTransfer,
+    pub(super) owed: OwedTransfer,
     /// Whether a part is on its way. Only one is, so that no queue builds up on a narrow link.
     pub(super) is_part_under_way: bool,
 }
@@ -42,12 +44,17 @@ pub(super) struct RosterTransfer {
 struct Difference {
     /// The buckets that must be sent, each with the ledger's digest.
     stale: Vec<(usize, u64)>,
-    /// The owed and the unsure patients, who are listed in any case.
+    /// The owed and the unsure patients, whom the welcome lists unless a part has.
     named: Vec<Listing>,
 }
 
 impl RosterTransfer {
-    pub(super) fn new(site: SiteId, summary: RosterSummary, stays: StayTransfer) -> Self {
+    pub(super) fn new(
+        site: SiteId,
+        summary: RosterSummary,
+        stays: StayTransfer,
+        owed: OwedTransfer,
+    ) -> Self {
         let digests = summary.digests();
         Self {
             site,
@@ -56,13 +63,14 @@ impl RosterTransfer {
             unsure: summary.unsure.into_iter().take(UNSURE_MAX).collect(),
             unsent: VecDeque::new(),
             stays,
+            owed,
             is_part_under_way: false,
         }
     }
 
     /// About how many patients the next step will look up.
     pub(super) fn cost(&self, state: &State) -> usize {
-        if !self.unsent.is_empty() {
+        if !self.unsent.is_empty() || self.owed.has_part(state) {
             return PART_PATIENTS;
         }
         let Difference { stale, named } = self.compare(state);
@@ -70,14 +78,19 @@ impl RosterTransfer {
             .member(self.site)
             .map_or(0, |member| member.roster.len());
         let in_buckets = PART_PATIENTS.min(patients * stale.len() / self.copy.0.len());
-        COMPARISON_PATIENTS + self.unsure.len() + named.len() + in_buckets + self.stays.cost(state)
+        let stays = self.stays.cost(state, &self.owed.stays(state));
+        COMPARISON_PATIENTS + self.unsure.len() + named.len() + in_buckets + stays
     }
 
     pub(super) fn next_step(&mut self, state: &State) -> Step {
         if !self.unsent.is_empty() {
             return Step::Part(self.take_part(state));
         }
-        if let Some(stays) = self.stays.take_part(state) {
+        if let Some(owed) = self.owed.take_part(state, self.copy.0.len(), &self.unsure) {
+            return Step::Part(owed);
+        }
+        let owed_stays = self.owed.stays(state);
+        if let Some(stays) = self.stays.take_part(state, &owed_stays) {
             return Step::Part(stays);
         }
         // After parts, this also finds whatever has changed since they were sent.
@@ -92,13 +105,14 @@ impl RosterTransfer {
             return Step::Part(listings);
         }
         listings.extend(named);
-        let stays = self.stays.rest(state);
+        let stays = self.stays.rest(state, &owed_stays);
         let omits_stays = stays.is_none();
         listings.extend(stays.unwrap_or_default());
         // Of an owed stay's two listings, this keeps the first.
         listings.sort_by_key(|&(pseudonym, _)| pseudonym);
         listings.dedup_by_key(|&mut (pseudonym, _)| pseudonym);
         (self.copy.0, self.unsure) = (vec![0], BTreeSet::new());
+        self.owed.finish();
         Step::Last {
             roster: listings,
             omitted: std::mem::take(&mut self.omitted),
@@ -109,13 +123,17 @@ impl RosterTransfer {
     fn compare(&self, state: &State) -> Difference {
         let (site, count) = (self.site, self.copy.0.len());
         let roster = &state.member(site).expect("only sites have sessions").roster;
-        let (digests, owed) = state.erasures().roster_digests(site);
-        let mut digests = digests.joined(count);
+        let owed = Vec::from_iter(self.owed.rest(state));
+        let mut digests = state.erasures().roster_digests(site).joined(count);
         let mut named = Vec::from_iter(owed.iter().map(|erasure| erasure.listing));
         let mut unsure = self.unsure.clone();
         let (owed_and_unsure, owed): (Vec<_>, Vec<_>) = owed
             .into_iter()
             .partition(|erasure| unsure.remove(&erasure.listing.0));
+        for &counted in &self.owed.unsure {
+            unsure.remove(&counted.0);
+            digests.toggle(counted);
+        }
         for erasure in owed_and_unsure {
             digests.toggle(erasure.counted);
         }
@@ -125,9 +143,15 @@ impl RosterTransfer {
             named.push(listing);
         }
         // The site has heard of the erasures that it owes up to some point, which may be any.
-        let mut is_current =
-            Vec::from_iter(digests.0.iter().zip(&self.copy.0).map(|(a, b)| a == b));
+        let is_explained = |bucket: usize| {
+            self.owed
+                .explains(bucket, digests.0[bucket] ^ self.copy.0[bucket])
+        };
+        let mut is_current = Vec::from_iter((0..count).map(is_explained));
         let mut once_heard = digests.clone();
+        for (&bucket, change) in &self.owed.changes {
+            once_heard.0[bucket] ^= change;
+        }
         for erasure in owed {
             once_heard.toggle(erasure.counted);
             once_heard.toggle(erasure.listing);

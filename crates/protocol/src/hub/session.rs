@@ -6,6 +6,7 @@ use std::sync::Arc;
 use ed25519_dalek::VerifyingKey;
 
 use super::output::LinkId;
+use super::owed_transfer::OwedTransfer;
 use super::recovery::Questions;
 use super::roster_transfer::RosterTransfer;
 use super::sent_versions::SentVersions;
@@ -89,8 +90,9 @@ impl Session {
     ) -> Self {
         let site = hello.incarnation.site;
         let stays = StayTransfer::new(site, preamble.expected_stays, wire_format);
+        let owed = OwedTransfer::new(site, wire_format);
         Self {
-            roster: RosterTransfer::new(site, std::mem::take(&mut hello.roster), stays),
+            roster: RosterTransfer::new(site, std::mem::take(&mut hello.roster), stays, owed),
             link,
             wire_format,
             incarnation: hello.incarnation,

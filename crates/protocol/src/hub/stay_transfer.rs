@@ -4,8 +4,8 @@
 //! expects, by one digest of them all. If that is right it is sent none. Otherwise it is sent all, in
 //! parts between which the leader goes on leading.
 //!
-//! Every stay is listed as attested here. The welcome itself names those that the site owes, which
-//! include any that it has erased since the first part.
+//! Every stay is listed as attested here. Those that the site owes are [listed apart](super::owed_transfer),
+//! and include any that it has erased since the first part.
 
 use crate::roster_summary::{Listing, StaysDigest};
 use crate::{Pseudonym, RosterStatus, SiteId, State, WireFormat};
@@ -40,17 +40,22 @@ impl StayTransfer {
         }
     }
 
-    /// About how many stays the next step will list.
-    pub(super) fn cost(&self, state: &State) -> usize {
-        match self.is_as_expected(state) {
+    /// About how many stays the next step will list. Here and below, `owed` has the stays that the
+    /// site has yet to attest, oldest first.
+    pub(super) fn cost(&self, state: &State, owed: &[StaysDigest]) -> usize {
+        match self.is_as_expected(state, owed) {
             true => 0,
             false => self.unsent(state).take(PART_STAYS).count(),
         }
     }
 
     /// Returns nothing once the rest can go in the welcome.
-    pub(super) fn take_part(&mut self, state: &State) -> Option<Vec<Listing>> {
-        if !self.takes_parts || self.is_as_expected(state) {
+    pub(super) fn take_part(
+        &mut self,
+        state: &State,
+        owed: &[StaysDigest],
+    ) -> Option<Vec<Listing>> {
+        if !self.takes_parts || self.is_as_expected(state, owed) {
             return None;
         }
         // A predecessor can give back a lost request at any time, and the site owes nothing for that.
@@ -64,11 +69,11 @@ impl StayTransfer {
     }
 
     /// What no part has listed, or nothing if the site can fill in all the stays by itself.
-    pub(super) fn rest(&self, state: &State) -> Option<Vec<Listing>> {
-        (!self.is_as_expected(state)).then(|| self.unsent(state).map(listing).collect())
+    pub(super) fn rest(&self, state: &State, owed: &[StaysDigest]) -> Option<Vec<Listing>> {
+        (!self.is_as_expected(state, owed)).then(|| self.unsent(state).map(listing).collect())
     }
 
-    fn is_as_expected(&self, state: &State) -> bool {
+    fn is_as_expected(&self, state: &State, owed: &[StaysDigest]) -> bool {
         let Some(mut expected) = self.expected else {
             return false;
         };
@@ -76,8 +81,8 @@ impl StayTransfer {
         let actual = erasures.stays_digest(self.site) + self.digest_of_predecessors(state);
         // The site has heard of the erasures that it owes up to some point, which may be any.
         expected == actual
-            || erasures.owed_stays(self.site).rev().any(|unheard| {
-                expected = expected + StaysDigest::of(unheard);
+            || owed.iter().rev().any(|&unheard| {
+                expected = expected + unheard;
                 expected == actual
             })
     }

@@ -57,22 +57,36 @@ pub fn seal_batch(secret: &Key, batch: &[u8], has_requests: bool, size: PieceSiz
     contents.zip(first_number..).map(seal).collect()
 }
 
-/// The batches of which `pieces` has every piece, in any order and however often.
-pub fn open_batches(secret: &Key, pieces: impl IntoIterator<Item = Bytes>) -> Vec<Vec<u8>> {
-    let open = |piece: Bytes| {
-        let (salt, sealed) = piece.split_first_chunk()?;
-        postcard::from_bytes::<Piece>(&decrypt(&key(secret, salt), sealed)?).ok()
-    };
-    let mut batches = BTreeMap::<(Digest, bool), BTreeMap<u32, Vec<u8>>>::new();
-    for (name, number, content) in pieces.into_iter().filter_map(open) {
-        let cut = (name, number >= FIRST_LARGE_NUMBER);
-        batches.entry(cut).or_default().insert(number, content);
+/// Puts batches together from their pieces, which may come in any order and however often.
+#[derive(Default)]
+pub struct BatchOpener {
+    /// The contents of the batches that still lack a piece, by name and size of piece.
+    unfinished: BTreeMap<(Digest, bool), BTreeMap<u32, Vec<u8>>>,
+}
+
+impl BatchOpener {
+    /// The batches that `pieces` make whole.
+    pub fn open(&mut self, secret: &Key, pieces: impl IntoIterator<Item = Bytes>) -> Vec<Vec<u8>> {
+        let open = |piece: Bytes| {
+            let (salt, sealed) = piece.split_first_chunk()?;
+            postcard::from_bytes::<Piece>(&decrypt(&key(secret, salt), sealed)?).ok()
+        };
+        for (name, number, content) in pieces.into_iter().filter_map(open) {
+            let cut = (name, number >= FIRST_LARGE_NUMBER);
+            self.unfinished
+                .entry(cut)
+                .or_default()
+                .insert(number, content);
+        }
+        let mut batches = Vec::new();
+        self.unfinished.retain(|&(name, _), contents| {
+            let batch = Vec::from_iter(contents.values().map(Vec::as_slice)).concat();
+            let is_whole = name_of(&batch) == name;
+            batches.extend(is_whole.then_some(batch));
+            !is_whole
+        });
+        batches
     }
-    let if_whole = |((name, _), contents): ((Digest, bool), BTreeMap<u32, Vec<u8>>)| {
-        let batch = Vec::from_iter(contents.into_values().flatten());
-        (name_of(&batch) == name).then_some(batch)
-    };
-    batches.into_iter().filter_map(if_whole).collect()
 }
 
 fn name_of(batch: &[u8]) -> Digest {
@@ -86,6 +100,19 @@ fn key(secret: &Key, salt: &Key) -> Key {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn open_batches(secret: &Key, pieces: impl IntoIterator<Item = Bytes>) -> Vec<Vec<u8>> {
+        BatchOpener::default().open(secret, pieces)
+    }
+
+    #[test]
+    fn a_batch_opens_once_its_last_piece_comes() {
+        let (batch, mut opener) = (vec![7; 2 * Deposit::BYTES_MAX], BatchOpener::default());
+        let mut pieces = seal_batch(&[1; 32], &batch, true, PieceSize::Large);
+        let last = pieces.pop();
+        assert!(opener.open(&[1; 32], pieces).is_empty());
+        assert!(opener.open(&[1; 32], last) == [batch] && opener.unfinished.is_empty());
+    }
 
     #[test]
     fn a_batch_opens_only_whole_and_only_at_its_own_site() {

@@ -24,7 +24,7 @@ pub(crate) mod tests;
 
 pub(crate) use cover::Cover;
 pub use cover::{Body, CoverChange, SealedPart, Stretch};
-pub use deposit::{PieceSize, open_batches, seal_batch};
+pub use deposit::{BatchOpener, PieceSize, seal_batch};
 use ed25519_dalek::{Signature, VerifyingKey};
 pub use identity::{Credentials, Identity, WrappedKey};
 pub(crate) use keyring::KeyringTree;

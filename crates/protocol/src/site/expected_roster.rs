@@ -129,10 +129,11 @@ fn patients_being_loaded(core: &Core) -> Vec<Pseudonym> {
     patients.into_iter().take(UNSURE_MAX).collect()
 }
 
-/// The last listing of each patient, in the order of the pseudonyms.
+/// The last listing of each patient, in the order of the pseudonyms. A stay that is owed is
+/// also listed as attested among all the stays, perhaps later, and that does not count.
 fn latest_of_each(mut listings: Vec<Listing>) -> Vec<Listing> {
     listings.reverse();
-    listings.sort_by_key(|&(pseudonym, _)| pseudonym);
+    listings.sort_by_key(|&(id, status)| (id, id.is_stay() && status == RosterStatus::Attested));
     listings.dedup_by_key(|&mut (pseudonym, _)| pseudonym);
     listings
 }

@@ -41,6 +41,7 @@ mod removed_rosters;
 mod reports;
 mod reprieves;
 mod reprieving;
+mod reserves;
 mod retractions;
 mod returned_drafts;
 mod reused_ids;
@@ -61,7 +62,7 @@ use std::collections::{BTreeMap, BTreeSet};
 pub(crate) use crossing::Crossing;
 use earlier_completions::EarlierCompletions;
 pub(crate) use effort::Effort;
-pub(crate) use erasures::{Age, Hold, Located, STEP_ERASURES};
+pub(crate) use erasures::{Age, Hold, Located, OwedListing, STEP_ERASURES};
 pub use erasures::{Erasure, ErasureKey, Erasures, Fence};
 pub(crate) use guards::Guard;
 use guards::{Guards, KeepersWord};
@@ -188,6 +189,7 @@ pub struct State {
     keepers_word: KeepersWord,
     /// See [`Event::LinksToShow`].
     unshown_trails: BTreeSet<SiteId>,
+    spent_reserves: BTreeMap<SiteId, reserves::SpentReserve>,
 }
 
 tables!(
@@ -263,6 +265,7 @@ impl State {
             unexplained: UnexplainedPatients::default(),
             keepers_word: KeepersWord::default(),
             unshown_trails: BTreeSet::new(),
+            spent_reserves: BTreeMap::new(),
         };
         for &key in &genesis.sites {
             // A ledger that is new cannot be told from one that was lost whole.
@@ -463,6 +466,9 @@ impl State {
                 self.assign_restored(now, *count);
             }
             Event::Judge(count) => self.erasures.judge(log_index, *count),
+            &Event::ReserveSpent { site, bytes } => {
+                self.note_spent_reserve(now.time_ms, site, bytes)
+            }
             Event::HoldFences => self.hold_fences(),
             Event::ReleaseFences => self.release_fences(log_index),
             Event::EarlierFenceHolds(holds) => self.inherit_fence_holds(*holds),

@@ -16,9 +16,13 @@ const TIGHT: Allowance = Allowance {
 
 /// Like [`Script::new`], under this allowance.
 fn allowing(allowance: Allowance) -> Script {
+    restarted(allowance, &Script::new().entries)
+}
+
+fn restarted(allowance: Allowance, entries: &[Entry]) -> Script {
     let mut hub = hub_allowing(allowance, 1, 1, 2, false);
     hub.vouch(LogIndex::MAX);
-    let mut script = Script::of(hub, &Script::new().entries);
+    let mut script = Script::of(hub, entries);
     for site in BOTH {
         script.hello(site, 0, None);
     }
@@ -50,6 +54,32 @@ fn told(script: &Script, site: u16) -> Vec<&[Quota]> {
         _ => None,
     });
     said.collect()
+}
+
+#[test]
+fn a_new_leader_does_not_fill_the_reserve_again_but_an_operator_can_enlarge_it() {
+    let with_reserve = |mebibytes: u64| Allowance {
+        daily_bytes: 64 << 10,
+        reserve_bytes: mebibytes << 20,
+    };
+    // No day's quota pays for one of these lists, and a mebibyte pays for six.
+    let mut batches = 0..;
+    let mut lists_taken = |script: &mut Script| {
+        let lists = batches
+            .by_ref()
+            .map(|batch| Call::erase(pseudonyms(batch, 1_000)));
+        lists
+            .map(|list| is_taken(script, list))
+            .take_while(|&taken| taken)
+            .count()
+    };
+    let mut script = allowing(with_reserve(1));
+    assert_eq!(lists_taken(&mut script), 6);
+    let mut script = restarted(with_reserve(1), &script.entries);
+    assert_eq!(lists_taken(&mut script), 0);
+    assert!(is_taken(&mut script, Call::erase(pseudonyms(99, 1))));
+    let mut script = restarted(with_reserve(2), &script.entries);
+    assert!((6..=7).contains(&lists_taken(&mut script)));
 }
 
 /// The allowance and the work are both a thousandth of the real ones.

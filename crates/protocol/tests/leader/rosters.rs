@@ -220,6 +220,35 @@ fn an_emptied_site_gets_a_large_roster_in_parts_while_erasures_go_on() {
     assert_eq!(site.missing(|_| None).unwrap().len(), 24_000 - 30);
 }
 
+#[test]
+fn a_site_that_owes_much_is_told_in_parts_and_sent_nothing_else() {
+    let (mut script, memory, disk) = holding(26_000);
+    let mut site = holder(&script, memory);
+    // At first it has heard of none. Then it has heard of some that are in a part, or in the welcome.
+    for (owed, listed) in [
+        (12_000, vec![10_000, 2_000]),
+        (21_000, vec![10_000, 10_000, 1_000]),
+        (22_000, vec![10_000, 10_000, 2_000]),
+    ] {
+        script.call(BYSTANDER, Call::erase(patients(0..owed)));
+        let start = connect(&mut site, &mut script, &disk);
+        assert_eq!(start.listed, listed);
+        assert!(start.erased == patients(0..owed));
+    }
+}
+
+#[test]
+fn owed_stays_that_come_in_parts_stay_owed() {
+    let (mut script, memory) = with_erased_stays(10);
+    script.call(HOLDER, Call::erase(stays(10..11_000)));
+    for memory in [memory, Memory::default()] {
+        let mut site = holder(&script, memory);
+        let start = connect(&mut site, &mut script, &Empty);
+        assert!(start.listed.iter().all(|&count| count <= 10_000));
+        assert!(start.erased == stays(10..11_000));
+    }
+}
+
 fn stays(numbers: Range<u128>) -> Vec<Pseudonym> {
     Vec::from_iter(patients(numbers).iter().map(|patient| patient.stay(1)))
 }

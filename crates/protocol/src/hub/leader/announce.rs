@@ -158,6 +158,7 @@ impl LeaderState {
             Event::Attest { site, attestation } => {
                 let claim = attestation.claim;
                 if let Some(session) = self.sessions.get_mut(site) {
+                    session.roster.owed.note_attestation();
                     for pseudonym in attestation.pseudonyms() {
                         session.attesting.remove(&(claim, pseudonym));
                     }

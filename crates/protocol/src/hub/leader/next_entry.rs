@@ -48,6 +48,7 @@ impl LeaderState {
             "invariant 5: a reply waits for the write that follows its request, and no other"
         );
         self.slots.reprieves.inherit(state, now, wall_ms);
+        self.quotas.inherit(state, now, wall_ms);
         self.deferred.extend(
             self.ungreeted
                 .drain(..)
@@ -113,6 +114,7 @@ impl LeaderState {
             entry
                 .events
                 .extend(copying.filter(|event| state.may_hold(event)));
+            entry.events.extend(self.quotas.take_notes(state, now));
             if state.erasures().has_unjudged() || state.has_postponed_drafts() {
                 entry.events.push(Event::Judge(STEP_ERASURES));
             }

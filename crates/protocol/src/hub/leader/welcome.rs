@@ -34,6 +34,9 @@ impl LeaderState {
         let Some(session) = self.sessions.get_mut(&site) else {
             return;
         };
+        if session.roster.owed.is_stale(state) {
+            return self.close(outputs, link);
+        }
         let (roster, omitted) = match session.roster.next_step(state) {
             Step::Last {
                 roster,

@@ -150,7 +150,7 @@ impl Erasures {
                     self.debtors.remove((index as u32, site));
                     self.attestations.insert((index as u32, site), log_index);
                     self.pending.entry(site).or_default().owed.remove(&index);
-                    if index < self.swept
+                    if !self.is_left_to_the_sweep(index)
                         && let Some(seal) = self.holders.get((pseudonym, site))
                     {
                         self.free_row((pseudonym, site), seal);
@@ -256,12 +256,29 @@ impl Erasures {
         stays.map(|(stay, ())| stay)
     }
 
-    /// Those of them that it has yet to attest, oldest first.
-    pub(crate) fn owed_stays(&self, site: SiteId) -> impl DoubleEndedIterator<Item = Pseudonym> {
-        let pending = self.pending.get(&site).into_iter();
-        let indexes = pending.flat_map(|pending| &pending.owed);
-        let owed = indexes.map(|&index| self.all.at(index).0);
+    /// Those of them that it has yet to attest, oldest first, from the erasure at index `first` on.
+    pub(crate) fn owed_stays_from(
+        &self,
+        site: SiteId,
+        first: usize,
+    ) -> impl Iterator<Item = Pseudonym> {
+        let owed = self
+            .owed_from(site, first)
+            .map(|index| self.all.at(index).0);
         owed.filter(|id| id.is_stay())
+    }
+
+    /// The indexes, from `first` on, of the erasures that `site` has yet to attest.
+    pub(crate) fn owed_from(&self, site: SiteId, first: usize) -> impl Iterator<Item = usize> {
+        let pending = self.pending.get(&site).into_iter();
+        pending.flat_map(move |pending| pending.owed.range(first..).copied())
+    }
+
+    /// How many erasures `site` has yet to attest.
+    pub(crate) fn owed_count(&self, site: SiteId) -> usize {
+        self.pending
+            .get(&site)
+            .map_or(0, |pending| pending.owed.len())
     }
 
     /// The digest of all [`Self::stays_at`].
@@ -309,6 +326,27 @@ mod tests {
     use crate::ErasureRequest;
 
     #[test]
+    fn only_so_many_attested_erasures_are_left_to_the_sweep() {
+        let (mut erasures, site) = (Erasures::default(), SiteId(1));
+        let patients = Vec::from_iter((1..=9).map(|byte| Pseudonym([byte; 16])));
+        erasures.enrol(1, site, &patients);
+        for &patient in &patients {
+            erasures.accept(2, site, ErasureRequest::new(patient, 0), false);
+        }
+        erasures.assign(2);
+        for &patient in &patients {
+            erasures.attest(3, site, &retrained(patient));
+        }
+        let first = (Pseudonym::default(), site);
+        assert_eq!(erasures.holders.starting_at(first).count(), 4);
+        let digests = erasures.roster_digests(site);
+        for _ in &patients {
+            erasures.sweep(1);
+            assert_eq!(erasures.roster_digests(site), digests);
+        }
+    }
+
+    #[test]
     fn a_sweep_frees_the_rows_of_attested_erasures_and_changes_no_answer() {
         let (mut erasures, site) = (Erasures::default(), SiteId(1));
         let patients = [1, 2, 3].map(|byte| Pseudonym([byte; 16]));
@@ -318,7 +356,7 @@ mod tests {
         }
         erasures.assign(2);
         erasures.attest(3, site, &retrained(patients[0]));
-        let (digests, _) = erasures.roster_digests(site);
+        let digests = erasures.roster_digests(site);
         let first = (Pseudonym::default(), site);
         for rows in [3, 2, 2, 2] {
             assert_eq!(erasures.holders.starting_at(first).count(), rows);
@@ -332,7 +370,7 @@ mod tests {
             );
             let is_held = |patient| erasures.waiting_for(patient).eq([site]);
             assert_eq!(patients.map(is_held), [false, true, true]);
-            assert_eq!(erasures.roster_digests(site).0, digests);
+            assert_eq!(erasures.roster_digests(site), digests);
             erasures.sweep(1);
         }
         erasures.attest(4, site, &retrained(patients[1]));

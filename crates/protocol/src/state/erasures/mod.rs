@@ -26,6 +26,7 @@ pub(crate) use located::Located;
 use serde::{Deserialize, Serialize};
 use tamsin_tables::{Key, List, Map, Value, tables};
 
+pub(crate) use self::roster_digests::OwedListing;
 use super::persons::Persons;
 use crate::{Finding, LogIndex, Position, Pseudonym, Seal, SiteId, StaysDigest, Tag};
 

@@ -12,6 +12,10 @@ use crate::{Pseudonym, RosterStatus, Seal, SiteId};
 /// Each row of the table has so many digests, so that a welcome reads few rows.
 pub(super) const DIGESTS_PER_ROW: usize = 16;
 
+/// Each welcome looks up the attested erasures that still have rows. So only this many are left to
+/// the sweep, which is enough for the longest list of one call.
+const UNSWEPT_MAX: usize = if cfg!(test) { 4 } else { 1 << 16 };
+
 /// An erasure whose retraining a site has yet to attest.
 pub(crate) struct OwedListing {
     pub(crate) listing: Listing,
@@ -20,36 +24,41 @@ pub(crate) struct OwedListing {
 }
 
 impl Erasures {
-    /// The digests of the roster of `site`, and the erasures that it owes, oldest first.
-    pub(crate) fn roster_digests(&self, site: SiteId) -> (RosterDigests, Vec<OwedListing>) {
+    /// The digests of the roster of `site`.
+    pub(crate) fn roster_digests(&self, site: SiteId) -> RosterDigests {
         let mut digests = RosterDigests::default();
         for ((_, number), row) in self.roster_digests.group((site, 0), |(owner, _)| owner) {
             let first = usize::from(number) * DIGESTS_PER_ROW;
             digests.0[first..first + DIGESTS_PER_ROW].copy_from_slice(&row);
         }
         let Some(pending) = self.pending.get(&site) else {
-            return (digests, Vec::new());
+            return digests;
         };
-        let listings = |index: usize| {
-            let (pseudonym, _) = self.all.at(index);
-            let row = self.holders.get((pseudonym, site));
-            let counted = row.map_or(RosterStatus::Attested, RosterStatus::Held);
-            OwedListing {
-                listing: (pseudonym, self.listing_at(site, index)),
-                counted: (pseudonym, counted),
-            }
-        };
-        for (index, ()) in pending.held.starting_at(self.swept as u32) {
-            if !pending.owed.contains(&(index as usize)) {
-                let unswept = listings(index as usize);
+        let held = pending.held.starting_at(self.swept as u32);
+        let indexes = held.map(|(index, ())| index as usize);
+        for index in indexes.take_while(|&index| self.is_left_to_the_sweep(index)) {
+            if !pending.owed.contains(&index) {
+                let unswept = self.owed_listing(site, index);
                 digests.toggle(unswept.counted);
                 digests.toggle(unswept.listing);
             }
         }
-        (
-            digests,
-            pending.owed.iter().copied().map(listings).collect(),
-        )
+        digests
+    }
+
+    /// Whether the rows of the erasure at `index` stay when their sites attest.
+    pub(super) fn is_left_to_the_sweep(&self, index: usize) -> bool {
+        (self.swept..self.swept + UNSWEPT_MAX).contains(&index)
+    }
+
+    pub(crate) fn owed_listing(&self, site: SiteId, index: usize) -> OwedListing {
+        let (pseudonym, _) = self.all.at(index);
+        let row = self.holders.get((pseudonym, site));
+        let counted = row.map_or(RosterStatus::Attested, RosterStatus::Held);
+        OwedListing {
+            listing: (pseudonym, self.listing_at(site, index)),
+            counted: (pseudonym, counted),
+        }
     }
 
     /// Adds a listing to the digests of `site`, or takes it out again.
