@@ -183,6 +183,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [An erasure while members travel stops predictions](erasure_while_members_travel_stops_predictions.md)
 - [A lost disk made a site forget an audit](killed_audits_frozen_worker_is_forgotten_with_a_lost_disk.md)
 - [A plan and an invitation at once pass the budget](plan_and_invitation_at_once_pass_the_budget.md)
+- [Two invitations at once passed the budget](two_invitations_at_once_pass_the_budget.md)
 - [Requests get 503 once half the hospitals have closed, and lookups while too few keepers are up](attack-on-the-keepers.md)
 - [A hub's memory grew with every load](hub_growth.md)
 - [`records_missing` stayed true after a full resend](records_missing_never_clears.md)
@@ -700,6 +701,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [A standby missed its patient at a hospital that joined later](standby_misses_its_patient_at_a_newcomer.md)
 - [An erasure stayed open while a learner's own `train` raised](erasure_stays_open_while_own_train_raises.md)
 - [A member outlasted its time when the hub and the holder restarted](member_outlasts_its_time_when_hub_and_holder_restart.md)
+- [A learner's killed child was blamed on the records](killed_helper_is_blamed_on_the_records.md)
 - [Erasures stayed open when a learner's `build` or export raised](erasures_stay_open_when_build_or_export_raises.md)
 - [A refused installation left a standby of an erased patient in place](refused_reinstall_leaves_standby_of_erased_patient.md)
 - [A hidden child of a lost run kept an erased patient](hidden_child_of_lost_run_keeps_erased_patient.md)
@@ -744,6 +746,8 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [A correction was dropped in silence after a clock went back](correction_is_dropped_after_a_clock_went_back.md)
 - [A second restore trained on written-off hours in silence](second_restore_trains_on_written_off_hours_in_silence.md)
 - [A replacement that was sent again ended the alarm with a mistyped date](resent_replacement_ends_alarm_with_mistyped_date.md)
+- [A whole stay that was sent again ended the alarm with a mistyped value](resent_whole_stay_ends_alarm_with_mistyped_value.md)
+- [A removed stay's date keeps the alarm after a full resend](removed_stays_date_keeps_the_alarm_after_a_full_resend.md)
 - [A stay that d5d8d780 stored under two patients got no draft](earlier_copy_of_a_stay_gets_no_draft.md)
 - [A resend over a backup ended the alarm with a mistyped value](resend_over_a_backup_ends_alarm_with_mistyped_value.md)
 - [A dated repeat in a resend ended the alarm with a mistyped date](dated_repeat_in_a_resend_ends_alarm_with_mistyped_date.md)
@@ -870,6 +874,9 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [Erasure after its numbers completes beside a draft](erasure_after_its_numbers_completes_beside_a_draft.md)
 - [An old backup with a mistyped date still undid the right one](old_backup_with_a_mistyped_date_still_undoes_the_right_one.md)
 - [Records under an untried spelling outlive erasure](records_under_an_untried_spelling_outlive_erasure.md)
+- [A removed hospital that held nothing was unsure for good](removed_hospital_that_holds_nothing_is_unsure_for_good.md)
+- [A request from before the upgrade misses a number and is sure](list_from_before_the_upgrade_misses_a_number_and_is_sure.md)
+- [A link or request at an old site misses a number and is sure](link_or_request_at_an_old_site_misses_a_number_and_is_sure.md)
 - [Ordinary load stops predictions while members travel](ordinary_load_stops_predictions_while_members_travel.md)
 - [An outdated version of an erased chart approved a draft](outdated_version_of_erased_chart_approves_a_draft.md)
 - [Owners chart under an unclaimed number erases him](owners_chart_under_an_unclaimed_number_erases_him.md)

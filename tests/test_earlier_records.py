@@ -4,6 +4,7 @@ Each function in `PASTS` wrote the archive of its name in `earlier/`. To make on
 `TAMSIN=THAT_PROGRAM python tests/test_earlier_records.py NAME`.
 """
 
+import itertools
 import shutil
 import sys
 import tempfile
@@ -13,6 +14,7 @@ from pathlib import Path
 import pytest
 from archives import Unpacked, pack
 from federation import Federation, eventually
+from federation import tamsin as command
 
 import tamsin
 
@@ -186,6 +188,29 @@ def test_a_hospital_is_unsure_until_the_patients_whom_no_id_explains_are_gone(up
     net.persist("site-1", "/v1/records/write-off", json={"all": True})
     assert unsure_sites(net, "MRN-4") == [] and status(net)["records"] == 1
     assert unsure_sites(net, "MRN-1") == ["site-1"], "a completion never changes"
+
+
+def test_a_removed_hospital_is_unsure_only_while_it_holds_unexplained_patients(upgrade: Upgrade) -> None:
+    net = upgrade("6881317d-rewritten-number")
+    data, backup = net.folder / "site-2/data", net.folder.parent / "backup"
+    net.kill("site-2")
+    settings = net.folder / "site-2/site.toml"
+    others = [line for line in settings.read_text().splitlines() if not line.startswith("padded_id_width")]
+    settings.write_text("\n".join(["padded_id_width = 20", *others]))
+    net.start("site-2").settle()
+    command("remove", net.folder / "site-1", "site-2", "--yes")
+    net.sites.remove("site-2")
+    strangers = (f"stranger-{number}" for number in itertools.count())
+    assert unsure_sites(net, next(strangers)) == ["site-2"]
+    net.kill("site-2")
+    data.rename(backup)
+    net.start("site-2")
+    eventually(lambda: unsure_sites(net, next(strangers)) == [])
+    net.kill("site-2")
+    shutil.rmtree(data)
+    backup.rename(data)
+    net.start("site-2")
+    eventually(lambda: unsure_sites(net, next(strangers)) == ["site-2"])
 
 
 def test_a_link_from_before_the_upgrade_leaves_a_hospital_unsure(upgrade: Upgrade) -> None:

@@ -1,7 +1,9 @@
 """An error that a shard's records cause costs its member and holds up no erasure. Any other is tried again."""
 
+import subprocess
 import sys
 from collections.abc import Callable
+from concurrent.futures.process import BrokenProcessPool
 from pathlib import Path
 
 import pytest
@@ -131,3 +133,40 @@ def test_an_error_that_wraps_a_fault_of_the_machine_is_one() -> None:
     wrapper.__cause__ = TimeoutError()
     assert is_fault_of_machine(wrapper)
     assert is_fault_of_machine(ValueError("All the 2 fits failed. FileNotFoundError: weights.npy"))
+
+
+@pytest.mark.parametrize(
+    "error",
+    [
+        subprocess.CalledProcessError(-9, "helper"),
+        subprocess.CalledProcessError(137, "sh"),
+        subprocess.TimeoutExpired("helper", 5),
+        BrokenProcessPool(),
+        EOFError(),
+        RuntimeError("DataLoader worker (pid 7) is killed by signal: Killed."),
+        RuntimeError("DataLoader worker (pid(s) 7) exited unexpectedly"),
+    ],
+    ids=repr,
+)
+def test_a_helper_that_is_killed_or_late_is_a_fault_of_the_machine(error: Exception) -> None:
+    assert is_fault_of_machine(error)
+
+
+def test_a_helper_that_gives_up_by_itself_may_have_failed_on_the_records() -> None:
+    assert not is_fault_of_machine(subprocess.CalledProcessError(1, "helper"))
+
+
+def test_a_shortage_that_strikes_only_long_stays_costs_no_member(
+    federation: Callable[..., Federation], tmp_path: Path
+) -> None:
+    in_train = "fail(is_broken and np.bincount(data.stays).max() >= 200, ValueError())"
+    net, worker = start(federation, tmp_path, in_train)
+    table = "patient_id,encounter_id,hour,HR,SepsisLabel\n"
+    table += "".join(f"long,1,{hour},80,0\n" for hour in range(1, 201))
+    net.persist("site-1", "/v1/records", data=table, headers={"Content-Type": "text/csv"})
+    net.settle()
+    (tmp_path / "broken").touch()
+    (erasure,) = net.erase("site-1", ["P-1"])
+    eventually(lambda: "ValueError" in str(net.persist("site-1", "/v1/status")))
+    (tmp_path / "broken").unlink()
+    assert not left_out_once_complete(net, worker, [erasure])

@@ -291,7 +291,9 @@ def test_an_hour_from_before_a_write_off_is_reported_until_a_load_speaks_of_it(h
 
 
 @pytest.mark.parametrize("folders", [[DATA, MIRROR], [DATA]], ids=["alone", "beside a whole mirror"])
-def test_an_hour_from_before_a_write_off_stays_out_of_the_model(hospital: Hospital, folders: list[str]) -> None:
+def test_an_hour_from_before_a_write_off_stays_out_of_the_model(
+    hospital: Hospital, folders: list[str]
+) -> None:
     write_off_a_removal(hospital)
     before = hospital.model()
     hospital.restore("old", *folders)
@@ -304,7 +306,9 @@ def test_an_hour_from_before_a_write_off_stays_out_of_the_model(hospital: Hospit
 
 
 @pytest.mark.parametrize("decision", ["sent again", "written off again", "the write-off is lost too"])
-def test_an_hour_from_before_a_write_off_is_kept_and_can_count_again(hospital: Hospital, decision: str) -> None:
+def test_an_hour_from_before_a_write_off_is_kept_and_can_count_again(
+    hospital: Hospital, decision: str
+) -> None:
     hospital.post(TABLE, RIGHT + SECOND_HOUR)
     with_both = hospital.model()
     write_off_a_removal(hospital)
@@ -363,7 +367,9 @@ def test_an_erasure_takes_the_hours_that_were_written_off(hospital: Hospital, is
     assert not hospital.is_missing() and not is_on_disk()
 
 
-def test_an_hour_from_before_a_write_off_stays_out_although_the_copy_lacks_another(hospital: Hospital) -> None:
+def test_an_hour_from_before_a_write_off_stays_out_although_the_copy_lacks_another(
+    hospital: Hospital,
+) -> None:
     empty = hospital.model()
     write_off_a_removal(hospital)
     before = hospital.model()
@@ -387,7 +393,9 @@ def test_a_copy_from_after_a_write_off_is_trained_on_although_it_lacks_an_hour(h
     assert hospital.model() == before and hospital.is_missing()
 
 
-def test_an_hour_from_before_a_write_off_leaves_the_model_once_the_others_are_back(hospital: Hospital) -> None:
+def test_an_hour_from_before_a_write_off_leaves_the_model_once_the_others_are_back(
+    hospital: Hospital,
+) -> None:
     write_off_a_removal(hospital)
     hospital.post(TABLE, "p,e,3,70,0\n")
     before = hospital.model()
@@ -674,3 +682,22 @@ def test_a_replacement_that_is_sent_again_does_not_end_the_alarm_with_its_mistak
     assert hospital.is_missing()
     send(now(), right, 2)
     assert not hospital.is_missing()
+
+
+@pytest.mark.parametrize("earlier_version", [RIGHT, "p,e,1,withdrawn,0\n"], ids=["shown", "withdrawn"])
+def test_a_whole_stay_that_is_sent_again_does_not_end_the_alarm_with_its_mistake(
+    hospital: Hospital, earlier_version: str
+) -> None:
+    amended, current = earlier_version + WRONG + SECOND_HOUR, RIGHT + SECOND_HOUR
+    hospital.post(TABLE, RIGHT)
+    hospital.back_up("old")
+    hospital.post(WHOLE, amended)
+    correction = now()
+    assert hospital.post(correction, current)["stored"] == 1
+    confirmed = hospital.model()
+    hospital.restore("old", DATA, MIRROR)
+    hospital.post(WHOLE, amended)
+    hospital.post(correction, current)
+    assert hospital.is_missing()
+    hospital.post(now(), current)
+    assert not hospital.is_missing() and hospital.model() == confirmed

@@ -447,7 +447,7 @@ impl Loader {
         let (after, write_off) = (chart.hashes(secret), mode == LoadMode::WriteOff);
         match (as_of.values_ms, mode.sent()) {
             (Some(time_ms), _) => chart.vouch_for_changes(time_ms),
-            (None, Sent::Rows | Sent::VouchedFor) if chart.history.forgotten_ms.is_some() => {
+            (None, _) if chart.history.forgotten_ms.is_some() => {
                 chart.doubt_changes(&stored.before, &after)
             }
             (None, Sent::VouchedFor) => chart.vouch_for_changes(u64::MAX),

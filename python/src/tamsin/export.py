@@ -4,10 +4,13 @@ NumPy and ONNX are imported late, so that the worker can configure them first.
 """
 
 import builtins
+import multiprocessing
+import queue
 import re
 import struct
 import warnings
 from collections.abc import Iterator
+from concurrent.futures import BrokenExecutor
 from contextlib import contextmanager
 from typing import Any
 
@@ -23,6 +26,13 @@ _MACHINE_ERRORS = MemoryError, OSError, ImportError, SystemError
 _MACHINE_WORDS = re.compile(
     r"bad_m?alloc|\ballocat|out of memory|not enough memory|MemoryError|cuda|cudnn|cublas|start new thread"
     r"|temporarily unavailable|no space left",
+    re.IGNORECASE,
+)
+# How a learner hears that a process of its own was killed or is late. A shell reports a signal as 128 plus its
+# number, and `timeout` exits with 124.
+_LOST_HELPER_ERRORS = BrokenExecutor, EOFError, multiprocessing.TimeoutError, queue.Empty
+_LOST_HELPER_WORDS = re.compile(
+    r"died with|\bkilled\b|SIGKILL|exited unexpectedly|timed out|exit status (124|129|1[3-5]\d)\b",
     re.IGNORECASE,
 )
 _inexactness_collectors: list[list[str]] = []
@@ -66,11 +76,13 @@ def failed_part(error: Exception) -> str | None:
 
 
 def is_fault_of_machine(error: BaseException) -> bool:
-    """Whether this error, or one that led to it, speaks of memory, a file, a device or the installation."""
+    """Whether this error, or one that led to it, speaks of memory, a file, a device, the installation or a lost helper."""
     seen: list[BaseException] = []
     link: BaseException | None = error
     while link is not None and link not in seen:
         if isinstance(link, _MACHINE_ERRORS) or _MACHINE_WORDS.search(str(link)):
+            return True
+        if isinstance(link, _LOST_HELPER_ERRORS) or _LOST_HELPER_WORDS.search(str(link)):
             return True
         if any(issubclass(kind, _MACHINE_ERRORS) for kind in _kinds_named_by(link)):
             return True

@@ -26,7 +26,7 @@ _OWN_FILES = [
 # every federation that upgrades. After a change that alters no sound checkpoint, the new hash goes here, and stands
 # for the first that was released.
 _TRAINS_ALIKE = {
-    "d783ad798bef776c554c47a44eb7be6be6994213ecd902644456530e721dc834": (
+    "e3fe0a3401f7808d92372c4541e78ca5af0966c1f34279a7de4841b7b469f0e8": (
         "8dcde9350d21798cccaca50cd8f7cf781914fbdb63a04fd3e0e8f13d6595a11a"
     ),
     "e83eb39767abe7a99f7357e8af87060ebb01c1e46b95da17a070410efcc33802": (

@@ -9,8 +9,9 @@ from typing import Any, Self
 
 from tamsin.learner import Slice
 
-# Made-up rows outnumber a shard's own by this many, which is enough for a learner that needs some of each class.
-SPARE_ROWS = 4096
+# Made-up stays outnumber a shard's own by this many, which is enough for a learner that needs some of each class.
+SPARE_STAYS = 256
+MADE_UP_HOURS_MIN = 16
 
 
 class Column:
@@ -80,11 +81,12 @@ class Shard:
         )
 
     def made_up(self, number: int, count: int) -> Slice:
-        """More rows than the shard has, of both classes and in many stays. They owe nothing to any record."""
+        """Random rows of both classes. They have a stay as long as each of the shard's, and so need as much memory."""
         import numpy
 
-        rows = numpy.arange(self.rows + SPARE_ROWS)
-        stays = (rows // 16).astype(numpy.uint32)
+        hours = numpy.bincount(self.columns[2].view(), minlength=self.stays + SPARE_STAYS)
+        stays = numpy.arange(len(hours), dtype=numpy.uint32).repeat(hours.clip(min=MADE_UP_HOURS_MIN))
+        rows = numpy.arange(len(stays))
         labels = ((stays % 4 == 0) & (rows % 16 >= 8)).astype(numpy.float32)
         inputs = numpy.random.default_rng(0).random((len(rows), len(self.inputs)), numpy.float32)
         inputs += labels[:, None] / 16 - 0.5

@@ -3,8 +3,8 @@
 //! Hospitals share one bound on members, so each newcomer shrinks everybody's share. An approved
 //! invitation holds a place until it is used or expires, since it needs no further consent.
 //!
-//! A site also counts the open proposals that it has signed. Two majorities always share a site, so a
-//! plan and an invitation that exclude each other cannot both pass, even at the same moment.
+//! A site also counts the open proposals that it has signed. Two majorities always share a site, so two
+//! proposals that exclude each other cannot both pass, even at the same moment.
 
 use tamsin_learn::budget;
 use tamsin_node::clock;
@@ -63,7 +63,6 @@ async fn require_room(app: &App, proposal: &Standing) -> Result<()> {
     others.retain(|other| other.id != proposal.id);
     let is_open_and_signed =
         |other: &Standing| other.missing.is_some() && other.ballot.has(app.site.config().id);
-    let is_plan = matches!(proposal.ballot.proposal.change, Change::Train(_));
     let (most, newcomers, remedy) = match (&proposal.ballot.proposal.change, &proposal.plan) {
         (Change::Invite(_), _) => {
             let signed = others.iter().filter(|other| is_open_and_signed(other));
@@ -73,8 +72,8 @@ async fn require_room(app: &App, proposal: &Standing) -> Result<()> {
                 limit_of(plans).await?,
                 1,
                 "First switch to fewer shards or a smaller model with `tamsin model propose`, abandon \
-             the candidate if that is the larger, or remove a hospital. A candidate that this site has \
-             approved counts until its proposal is withdrawn",
+             the candidate if that is the larger, or remove a hospital. A candidate or an open invitation \
+             that this site has approved counts until its proposal is withdrawn",
             )
         }
         (Change::Train(_), Some(plan)) => (
@@ -90,7 +89,7 @@ async fn require_room(app: &App, proposal: &Standing) -> Result<()> {
     let holds_a_place = |other: &&Standing| {
         let proposal = &other.ballot.proposal;
         matches!(proposal.change, Change::Invite(_))
-            && (other.missing.is_none() || (is_plan && is_open_and_signed(other)))
+            && (other.missing.is_none() || is_open_and_signed(other))
             && other.joined.is_none()
             && clock::wall_ms() < proposal.expires_ms
     };

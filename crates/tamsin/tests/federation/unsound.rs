@@ -207,3 +207,19 @@ async fn a_site_signs_only_one_of_a_plan_and_an_invitation_that_exclude_each_oth
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn a_site_signs_only_one_of_two_invitations_to_the_last_place() -> Result<()> {
+    let model = [
+        "--learner=mlp",
+        "--setting=width=4096",
+        "--shards=60",
+        "--slices=1",
+    ];
+    let region = Region::init(Spec::new(3).with(model).with(["--approvals=2"]))?;
+    region.start_all().await?;
+    let invite = |file| support::tamsin(region.dir(), &format!("invite site-1 --output ../{file}"));
+    assert_eq!(invite("first").code, 3);
+    invite("second").fails(1, "fit at most 4 hospitals");
+    Ok(())
+}
