@@ -8,6 +8,7 @@ from http.client import HTTPSConnection
 from pathlib import Path
 from urllib.parse import urlsplit
 
+import pytest
 import requests
 from federation import PATIENCE_SECONDS, Federation, eventually, tamsin
 
@@ -118,6 +119,19 @@ def test_a_repeated_list_adds_nothing_to_the_recovery_log(federation: Callable[.
     sizes = [repeat() for _ in range(5)]
     # A receipt takes over a hundred bytes, so even one more for each patient would show.
     assert sizes[-1] - before < 100 * len(patients)
+
+
+@pytest.mark.parametrize("is_erased", [True, False])
+def test_a_site_saves_a_dated_chart_with_every_trait(federation: Callable[..., Federation], is_erased: bool) -> None:
+    net = federation(1).start()
+    net.erase("site-1", ["anna" if is_erased else "somebody"], wait="complete")
+    chart = {"id": "anna", "sex": "female", "birth_date": "1950-03-04", "updated_at": "2026-01-02T00:00:00Z"}
+    net.persist("site-1", "/v1/charts", json={"charts": [chart if is_erased else {**chart, "birth_order": 1}]})
+    net.erase("site-1", ["anna", "bob"], wait="complete")
+    assert net.processes["site-1"].poll() is None
+    net.kill("site-1")
+    net.start("site-1")
+    net.erase("site-1", ["carl"], wait="complete")
 
 
 def test_a_long_text_in_place_of_a_date_of_birth_is_refused(federation: Callable[..., Federation]) -> None:

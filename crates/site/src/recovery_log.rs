@@ -2,7 +2,7 @@
 //! requests and links that it has seen and the patients whom it has enrolled.
 //!
 //! The head exposes a ledger that was rolled back; the rest is what such a ledger is recovered
-//! from. The files are arrays of fixed-size, checksummed records, so damage costs only the record
+//! from. The files are arrays of fixed-size, checksummed records, so damage costs only the note
 //! hit. Each is a [`PairedFile`], so a block that cannot be read costs nothing.
 
 use std::collections::HashSet;
@@ -31,6 +31,8 @@ pub(crate) const FOLDER: &str = "recovery-log";
 pub(crate) const CONFIGURATION: &str = "configuration";
 pub(crate) const LOSSES: &str = "losses";
 const NOTE_BYTES: usize = 112;
+/// What a [`Record::Part`] has room for, beside its header and its checksum.
+const PART_BYTES: usize = NOTE_BYTES - 12;
 /// The notes are read this much at a time.
 const PIECE_BYTES: usize = 8_192 * NOTE_BYTES;
 /// A record must have room for a link, and so has room for this many pseudonyms.
@@ -59,6 +61,12 @@ enum Record {
     Receipt(Receipt),
     Enrolled(Vec<Pseudonym>),
     UnknownLoss(bool),
+    /// Some of a record that is longer than [`NOTE_BYTES`]. That has its own checksum, which holds only
+    /// once all of its parts are joined.
+    Part {
+        is_first: bool,
+        bytes: Vec<u8>,
+    },
 }
 
 impl Record {
@@ -81,12 +89,39 @@ impl Record {
         records
     }
 
-    fn unpack(self) -> Vec<Note> {
-        match self {
+    /// Takes as many times [`NOTE_BYTES`] as it needs.
+    fn to_bytes(&self) -> Vec<u8> {
+        let whole = encode(self, bytes_for(self).max(NOTE_BYTES));
+        if whole.len() == NOTE_BYTES {
+            return whole;
+        }
+        let part = |(at, bytes): (usize, &[u8])| Self::Part {
+            is_first: at == 0,
+            bytes: bytes.to_vec(),
+        };
+        let parts = whole.chunks(PART_BYTES).enumerate().map(part);
+        parts.flat_map(|part| encode(&part, NOTE_BYTES)).collect()
+    }
+
+    /// The notes that end in this record. `joined` carries parts from one call to the next.
+    fn unpack(self, joined: &mut Vec<u8>) -> io::Result<Vec<Note>> {
+        Ok(match self {
             Self::Receipt(receipt) => vec![Note::Receipt(receipt)],
             Self::Enrolled(pseudonyms) => pseudonyms.into_iter().map(Note::Enrolled).collect(),
             Self::UnknownLoss(stands) => vec![Note::UnknownLoss(stands)],
-        }
+            Self::Part { is_first, bytes } => {
+                if is_first {
+                    joined.clear();
+                }
+                joined.extend(bytes);
+                Self::notes_in(joined, &mut Vec::new())?
+            }
+        })
+    }
+
+    /// The same for a record's bytes. A damaged one has none.
+    fn notes_in(record: &[u8], joined: &mut Vec<u8>) -> io::Result<Vec<Note>> {
+        decode::<Self>(record)?.map_or(Ok(Vec::new()), |record| record.unpack(joined))
     }
 }
 
@@ -218,7 +253,7 @@ impl RecoveryLog {
         durable: bool,
     ) -> io::Result<()> {
         for record in Record::pack(notes) {
-            self.unsynced.extend(encode(&record, NOTE_BYTES));
+            self.unsynced.extend(record.to_bytes());
         }
         let start = std::mem::take(&mut self.written_bytes);
         self.notes
@@ -268,10 +303,11 @@ impl RecoveryLog {
 
     /// Shows every intact note to `visit`, and has only a piece of the file in memory at a time.
     fn each_note(&self, mut visit: impl FnMut(Note)) -> io::Result<()> {
+        let mut joined = Vec::new();
         let mut visit_records = |bytes: &[u8]| {
             bytes.chunks(NOTE_BYTES).try_for_each(|record| {
-                let notes = decode(record)?.into_iter().flat_map(Record::unpack);
-                notes.for_each(&mut visit);
+                let notes = Record::notes_in(record, &mut joined)?;
+                notes.into_iter().for_each(&mut visit);
                 io::Result::Ok(())
             })
         };
@@ -324,7 +360,10 @@ pub(crate) fn write_whole(data_dir: &Path, name: &str, value: &impl Serialize) -
 pub(crate) mod tests {
     use std::os::unix::fs::MetadataExt;
 
-    use tamsin_protocol::{ErasureRequest, Holding, Pseudonym, ReceiptKey};
+    use tamsin_protocol::{
+        ErasureRequest, Evidence, Holding, PairRemark, Position, Pseudonym, ReceiptKey, Relation,
+        Remark, SiteId, Subject, Tag, Traits,
+    };
     use tamsin_transparency::{Hash, Head};
 
     use super::*;
@@ -351,6 +390,26 @@ pub(crate) mod tests {
         Note::Receipt(
             ReceiptKey([0; 32]).issue(ErasureRequest::new(Pseudonym([number; 16]), u64::MAX), None),
         )
+    }
+
+    /// Takes two records.
+    fn full_chart(number: u8) -> Note {
+        let remark = Remark::Evidence(Evidence {
+            chart_is_lesser: true,
+            hospital: SiteId::UNKNOWN,
+            position: Position {
+                epoch: u32::MAX,
+                tick: u64::MAX,
+            },
+            relation: Relation::Own,
+            traits: Traits([Some(Tag(std::array::from_fn(|_| number))); 5]),
+            names_person: true,
+            is_local: true,
+            is_limited: true,
+            updated_s: Some(u32::MAX),
+        });
+        let ends = [Pseudonym([number; 16]); 2];
+        Note::Receipt(ReceiptKey([0; 32]).issue(Subject::Remark(PairRemark { ends, remark }), None))
     }
 
     fn requests_on_disk(data_dir: &Path) -> io::Result<Vec<Note>> {
@@ -592,6 +651,49 @@ pub(crate) mod tests {
             .save(head(1), &vec![request(1); 1_000], false)
             .unwrap();
         assert_eq!(blocks(&recovery_log), set_aside);
+    }
+
+    #[test]
+    fn a_note_of_any_length_comes_back() {
+        for count in 0..200 {
+            let patients = Vec::from_iter((0..count).map(|number| Pseudonym([number; 16])));
+            let (bytes, mut joined) = (Record::Enrolled(patients.clone()).to_bytes(), Vec::new());
+            let records = bytes.chunks(NOTE_BYTES);
+            let notes = records.flat_map(|record| Record::notes_in(record, &mut joined).unwrap());
+            assert!(
+                notes.eq(patients.into_iter().map(Note::Enrolled)),
+                "{count}"
+            );
+        }
+    }
+
+    #[test]
+    fn a_long_note_is_joined_across_the_pieces_in_which_the_file_is_read() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut notes = vec![request(1); PIECE_BYTES / NOTE_BYTES - 1];
+        notes.push(full_chart(2));
+        let (mut recovery_log, _) = start(dir.path()).unwrap();
+        recovery_log.save(head(1), &notes, true).unwrap();
+        let recalled = requests_on_disk(dir.path()).unwrap();
+        assert_eq!(recalled, [request(1), full_chart(2)]);
+    }
+
+    #[test]
+    fn damaged_parts_cost_only_their_own_notes() {
+        for damaged in 0..1_u8 << 6 {
+            let dir = tempfile::tempdir().unwrap();
+            let (mut recovery_log, _) = start(dir.path()).unwrap();
+            recovery_log
+                .save(head(1), &[0, 1, 2].map(full_chart), true)
+                .unwrap();
+            for record in (0..6).filter(|record| damaged >> record & 1 == 1) {
+                let offset = record * NOTE_BYTES as u64;
+                recovery_log.notes.write_all_at(&[0], offset).unwrap();
+            }
+            let intact = (0..3).filter(|note| damaged >> (2 * note) & 3 == 0);
+            let recalled = requests_on_disk(dir.path()).unwrap();
+            assert_eq!(recalled, Vec::from_iter(intact.map(full_chart)));
+        }
     }
 
     #[test]
