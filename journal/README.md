@@ -184,6 +184,12 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [A lost disk made a site forget an audit](killed_audits_frozen_worker_is_forgotten_with_a_lost_disk.md)
 - [A plan and an invitation at once pass the budget](plan_and_invitation_at_once_pass_the_budget.md)
 - [Two invitations at once passed the budget](two_invitations_at_once_pass_the_budget.md)
+- [A refused restoration hides a lost withdrawal](refused_restoration_hides_a_lost_withdrawal.md)
+- [A feed's withdrawal hides an officer's lost link](feeds_withdrawal_hides_an_officers_lost_link.md)
+- [A restore after a late merge drops the trail's calls](restore_after_a_late_merge_drops_the_trails_calls.md)
+- [A refused load spoils the keepers' copy of a removed hospital's roster](refused_load_spoils_the_keepers_copy_of_a_removed_roster.md)
+- [An emptied removed hospital is unsure although its roster has returned](emptied_removed_hospital_is_unsure_despite_its_returned_roster.md)
+- [A recovery gives a complete erasure a false addendum](recovery_gives_a_complete_erasure_a_false_addendum.md)
 - [Requests get 503 once half the hospitals have closed, and lookups while too few keepers are up](attack-on-the-keepers.md)
 - [A hub's memory grew with every load](hub_growth.md)
 - [`records_missing` stayed true after a full resend](records_missing_never_clears.md)
@@ -840,6 +846,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [A starting hub could answer from an unchecked file](starting_hub_answers_from_an_unchecked_file.md)
 - [A dead site counted as heard after a hub's pause](dead_site_counts_as_heard_after_a_pause.md)
 - [A newcomer's first load preceded its copies](newcomers_first_load_precedes_its_copies.md)
+- [The judge of promise 130 crashed, and missed the refusal](judge_of_130_crashes_and_misses_the_refusal.md)
 - [A new leader counted complete erasures as open](new_leader_counts_complete_erasures_as_open.md)
 - [An unsaved erasure cleared an old certificate](unsaved_erasure_clears_an_old_certificate.md)
 - [A number's erasure completed while its owner's chart waited](number_completes_beside_its_owners_draft.md)

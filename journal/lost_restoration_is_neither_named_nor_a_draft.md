@@ -1,6 +1,6 @@
 # A lost restoration of a link was dropped in silence
 
-**Found by.** An independent test of the fixes to restores.
+**Found by.** An independent test of the fixes to restores. Another test found it too, as `lost_restoration_of_a_link_is_dropped_in_silence`.
 
 **How it showed.** Every node was restored to before a withdrawn link was restored. The patient's erasure completed without her second chart, and no status said so.
 

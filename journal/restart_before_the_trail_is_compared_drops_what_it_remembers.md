@@ -1,6 +1,6 @@
 # A restart before the comparison dropped what a trail remembered
 
-**Found by.** An independent test of the fixes to restores.
+**Found by.** An independent test of the fixes to restores. Another test found it too, as `restart_before_the_comparison_drops_the_trails_withdrawal`.
 
 **How it showed.** A site merged a newer trail, and was restarted while it waited for the hubs. An erasure then crossed a withdrawn link, and a complete erasure got 404.
 

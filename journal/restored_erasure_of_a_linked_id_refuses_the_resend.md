@@ -1,6 +1,6 @@
 # A restored erasure of a linked id made the resend of lost records fail
 
-**Found by.** An independent test of the fixes to restores.
+**Found by.** An independent test of the fixes to restores. Another test found it too, as `restored_erasure_makes_the_resend_of_lost_records_fail`.
 
 **How it showed.** Every node was restored to before a hospital had loaded a patient, who was since erased by a link. Sending that day's records again got 422, as if her id were a mistyped number.
 

@@ -1,6 +1,6 @@
 # A trail from the mirror or a backup cast doubt on a whole ledger
 
-**Found by.** An independent test of the fixes to restores.
+**Found by.** An independent test of the fixes to restores. Another test found it too, as `merged_trail_backup_undoes_old_links_on_a_sound_ledger`.
 
 **How it showed.** A site got its trail back from its mirror, or merged an old backup of it. Withdrawals that had long been overruled put their links in doubt again, and the status said that the ledger lacked them.
 

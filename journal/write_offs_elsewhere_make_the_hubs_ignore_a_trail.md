@@ -1,6 +1,6 @@
 # Write-offs elsewhere made the hubs ignore a trail
 
-**Found by.** An independent test of the fixes to restores.
+**Found by.** An independent test of the fixes to restores. Another test found it too, as `write_off_elsewhere_silences_what_a_trail_remembers`.
 
 **How it showed.** Every node was restored and the ledger recovered. Two hospitals wrote off their losses before the third had shown its trail. Its withdrawal was ignored, and an erasure took a stranger.
 
