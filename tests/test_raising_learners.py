@@ -170,3 +170,12 @@ def test_a_shortage_that_strikes_only_long_stays_costs_no_member(
     eventually(lambda: "ValueError" in str(net.persist("site-1", "/v1/status")))
     (tmp_path / "broken").unlink()
     assert not left_out_once_complete(net, worker, [erasure])
+
+
+def test_neither_a_path_nor_a_handled_import_makes_a_fault_of_the_machine() -> None:
+    report = 'All fits failed.\n  File "/opt/cuda12/fit.py", line 1\n    allocate(y)\nValueError: one class'
+    after_fallback = ValueError("one class")
+    after_fallback.__context__ = ImportError()
+    assert [is_fault_of_machine(error) for error in (ValueError(report), after_fallback)] == [False, False]
+    after_fallback.__context__ = MemoryError()
+    assert is_fault_of_machine(after_fallback)

@@ -80,14 +80,18 @@ def is_fault_of_machine(error: BaseException) -> bool:
     seen: list[BaseException] = []
     link: BaseException | None = error
     while link is not None and link not in seen:
-        if isinstance(link, _MACHINE_ERRORS) or _MACHINE_WORDS.search(str(link)):
+        # A search quotes whole tracebacks, whose paths and lines of source may have any word.
+        message = re.sub(r'^  File ".*(\n    .*)*', "", str(link), flags=re.MULTILINE)
+        if isinstance(link, _MACHINE_ERRORS) or _MACHINE_WORDS.search(message):
             return True
-        if isinstance(link, _LOST_HELPER_ERRORS) or _LOST_HELPER_WORDS.search(str(link)):
+        if isinstance(link, _LOST_HELPER_ERRORS) or _LOST_HELPER_WORDS.search(message):
             return True
         if any(issubclass(kind, _MACHINE_ERRORS) for kind in _kinds_named_by(link)):
             return True
         seen.append(link)
-        link = link.__cause__ or link.__context__
+        # A learner that handles an ImportError is doing without an optional library.
+        handled = None if isinstance(link.__context__, ImportError) else link.__context__
+        link = link.__cause__ or handled
     return False
 
 

@@ -26,7 +26,7 @@ _OWN_FILES = [
 # every federation that upgrades. After a change that alters no sound checkpoint, the new hash goes here, and stands
 # for the first that was released.
 _TRAINS_ALIKE = {
-    "e3fe0a3401f7808d92372c4541e78ca5af0966c1f34279a7de4841b7b469f0e8": (
+    "090162e5dd280247cd64846db4c5232816ee79f52ef8c0182383c091053704d3": (
         "8dcde9350d21798cccaca50cd8f7cf781914fbdb63a04fd3e0e8f13d6595a11a"
     ),
     "e83eb39767abe7a99f7357e8af87060ebb01c1e46b95da17a070410efcc33802": (
