@@ -29,7 +29,8 @@ Every test found further bugs, so none of these areas can be called finished.
 - Each hospital's report of why it lacks members, reprieves that nobody has timed, and the takeover of layouts and candidates (7877b8e8 to cfaf49c5).
 - The wait for restored trails, and a restored stay's predecessor (the four commits up to 464356f5).
 - The second version of the stays' times, and the check of a load's ids (bbe6fa9a, 3ff539c7).
-- All fixes after 90c54af2.
+- The bounds on owed erasures, deposits, drafts, certificates and reserves (39fa7847).
+- Notes that span several records, an emptied removed hospital, and which errors are a machine's (3cdca53c, 03f9cbbb, ad13f11f).
 - Of those in c5c58c2f: clocks that were set back, workers under `hidepid`, frozen audits and the console's comparison.
 
 One design keeps giving relatives of its bugs: a resend infers from checksums which of two undated values was confirmed.
@@ -47,6 +48,8 @@ They found most as strict as before, or stricter. Two that had become weaker are
 - All checks ran on 24deac5e. Only an expected failure was wrong, since its bug had just been fixed.
 - All checks ran on ad4323e7. Two modules imported each other. The new test of a trimmed member timed out, probably since it had read its version before the paused site was back. It now asks both sites each time. A second reader would also have it demand that this version is settled.
 - All checks ran on 527694d7, and one test of a restored mirror timed out. It looked for the halt in the site's status, but that site vouched by itself after a second. With a pause of four seconds before the look, the status had lost the halt too. The test now reads the site's log as well. [A second reader](fourth-reading-of-the-fault-tests.md) has narrowed that, and traced why the site vouches.
+- All checks ran on 03f9cbbb. A test of series still expected a later laboratory export to leave both of a stay's times alone, although it had one of that stay's results. It now demands that only the newest time moves, as [that fix](retraction_in_a_second_selection_gets_the_firsts_time.md) intends.
+- Simulator seeds 7674, 17930, 19854 and 100010601 failed when new messages changed their paths. The first two showed bugs, and the others errors of the oracle. All are mended.
 - An outside checker with overlapping faults passed on eb25058b with seed 83021, in 41,025 requests and 140 faults.
 - A chaos test failed once under load, through [a newcomer's false alarm](newcomer_says_records_missing_after_a_recovery.md).
 - The test of a successor once failed at its last audit, at a load of over 100. We have not found why.

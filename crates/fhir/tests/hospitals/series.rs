@@ -1,5 +1,7 @@
 //! A part of a stay, of a resource or of a series of exports does not pass for the whole.
 
+use std::time::SystemTime;
+
 use jiff::{SignedDuration, Timestamp};
 use serde_json::{Value, json};
 use tamsin_fhir::{Export, Mapping};
@@ -100,14 +102,20 @@ fn an_export_without_results_stands_for_no_part_of_a_stay() {
 }
 
 #[test]
-fn an_export_of_other_results_neither_hides_a_hole_nor_dates_the_series() {
+fn an_export_of_other_results_neither_hides_a_hole_nor_makes_a_stay_whole() {
     let (whole, late, since) = (stay(), [pulse(10.5, 90.0)], since(10.0));
     let laboratory = "_typeFilter=Observation%3Fcategory%3Dlaboratory";
     let full = ("", 9.0, &whole[..]);
-    for other in [("", 10.9, &whole[..2]), (laboratory, 10.9, &whole[..])] {
+    for (other, newest) in [
+        (("", 10.9, &whole[..2]), 9.0),
+        ((laboratory, 10.9, &whole[..]), 10.9),
+    ] {
         let export = read(&[full, other, (&since, 11.0, &late)]);
         assert_gap(&export, "an increment is missing");
-        assert_eq!(read(&[full, other]).times, read(&[full]).times);
+        let times = read(&[full, other]).times[0].unwrap();
+        let expected: [SystemTime; 2] =
+            [9.0, newest].map(|hours| at(hours).parse::<Timestamp>().unwrap().into());
+        assert_eq!([times.whole, times.newest], expected);
     }
     let filtered = |hours| (laboratory, hours, &whole[..]);
     let export = read(&[filtered(9.0), filtered(10.0), (&since, 11.0, &late)]);
