@@ -9,3 +9,9 @@
 **The fix.** A repeat must find its rows, unless the last try to deliver that stay was never confirmed.
 
 **The test.** Those two tests. The judge has no test of its own for this case.
+
+**What is left.** Both failed records pass the new judge, and all checks passed on f127dc1d. A second reader agrees that the old judge was wrong, but finds the new one looser than it need be. That is not mended:
+
+- One abandoned increment excuses the whole stay, and not only its unconfirmed rows.
+- A confirmed repeat does not end the excuse.
+- The excuse does not check that the hospital was being removed.
