@@ -6,12 +6,9 @@
 
 **The cause.** Both records show that every earlier try of that stay had got 503. The simulated EHR stops trying once a removal has begun, and the judge then counted the stay as confirmed. It showed because loads were slow: in the first run, their median was about eight seconds for 90 s. Both runs were slow at the same time, which suggests the machine, but we have not traced that.
 
-**The fix.** A repeat must find its rows, unless the last try to deliver that stay was never confirmed.
+**The first fix was too loose.** It let the judge excuse a stay whose last delivery was never confirmed. A second reader saw that one abandoned increment then excused the whole stay, for good, and at any hospital.
 
-**The test.** Those two tests. The judge has no test of its own for this case.
+**The fix.** The judge is again what it was, with no excuse. The mistake was the simulated EHR's, which called a load a repeat although the site had never confirmed it.
+Its charts now hold only confirmed hours. An abandoned stay gets no chart, an abandoned increment is not added, and an abandoned correction takes the hours that it changed out of the chart.
 
-**What is left.** Both failed records pass the new judge, and all checks passed on f127dc1d. A second reader agrees that the old judge was wrong, but finds the new one looser than it need be. That is not mended:
-
-- One abandoned increment excuses the whole stay, and not only its unconfirmed rows.
-- A confirmed repeat does not end the excuse.
-- The excuse does not check that the hospital was being removed.
+**The test.** Those two tests.

@@ -55,6 +55,6 @@ That is [an open bug](../tests/known_bugs/ledger/halt_ends_without_an_operator_i
 
 Another reader found them stricter, and two further changes of the simulator's oracle rightly looser: both excuse only a wait for a person, and everything must complete after the decisions. Three tests were weaker than their predecessors.
 
-- The tests of `slices_retraining` lack the case in which only some missing slices are being retrained. That is not mended.
+- The tests of `slices_retraining` lacked the case in which only some missing slices are being retrained. `lost_checkpoints_and_an_erasure_in_another_shard_are_counted_apart` now has it.
 - The test of restored copies accepts a halt that has ended by itself. That is [a bug](../tests/known_bugs/ledger/halt_ends_without_an_operator_if_every_site_went_back.py), and now has an expected failure.
 - A test of series no longer demands that a corrected sex outlasts `--fhir-replace`. That is [a bug](older_export_undoes_a_sex_that_only_patients_corrected.md) too, and has one.

@@ -104,3 +104,21 @@ fn the_slices_that_an_erasure_takes_out_count_as_retraining_until_they_return() 
         assert_eq!(settle_with_all_missing_slices_retraining(&mut site), 3 + 2);
     }
 }
+
+#[test]
+fn lost_checkpoints_and_an_erasure_in_another_shard_are_counted_apart() {
+    let mut site = Stepped::holding(&Setup::replayed(2, 3), 0..60);
+    site.reports.clear();
+    let disk = site.disk.after_kill();
+    for lost in site.scheduler.chain(0) {
+        let mut paths = disk.paths("/data/checkpoints").into_iter();
+        let name = lost.digest.to_string();
+        let path = paths.find(|path| path.to_string_lossy().contains(&name));
+        disk.remove(&path.unwrap()).unwrap();
+    }
+    site.restart(Some(disk));
+    site.run_all_but_replays();
+    site.erase([site.setup.people_in(1, 1)[0]]);
+    let (missing, retraining) = missing_and_retraining(&mut site);
+    assert_eq!(missing.into_iter().zip(retraining).max(), Some((3 + 2, 2)));
+}

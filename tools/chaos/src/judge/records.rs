@@ -9,25 +9,8 @@ use super::knowledge::Milestone;
 use super::{Promise, Verdict};
 use crate::record::*;
 
-/// The last try of each stay that its site never confirmed. An EHR stops trying once its hospital is being removed.
-fn given_up(history: &History) -> HashMap<(Site, Patient), Span> {
-    let mut unconfirmed = HashMap::new();
-    for &(site, span, exchange) in &history.calls {
-        match exchange {
-            Exchange::Load(Delivery::Fresh(patient), Reply::Ok(_)) => {
-                unconfirmed.remove(&(site, *patient))
-            }
-            Exchange::Load(Delivery::Fresh(patient), _) => {
-                unconfirmed.insert((site, *patient), span)
-            }
-            _ => None,
-        };
-    }
-    unconfirmed
-}
-
 pub(super) fn check(history: &History, verdict: &mut Verdict) {
-    let (assurances, given_up) = (assurances(history), given_up(history));
+    let assurances = assurances(history);
     for &(site, span, exchange) in &history.calls {
         let example = || format!("site-{site}, {span:?}: {exchange:?}");
         let disk_is_intact =
@@ -51,11 +34,7 @@ pub(super) fn check(history: &History, verdict: &mut Verdict) {
                         example,
                     );
                 } else if span.1 < history.requested(*patient) {
-                    let was_confirmed = given_up
-                        .get(&(site, *patient))
-                        .is_none_or(|last_try| span.1 < last_try.0);
-                    let must_have =
-                        matches!(delivery, Delivery::Repeat(_)) && was_confirmed && must_have_all();
+                    let must_have = matches!(delivery, Delivery::Repeat(_)) && must_have_all();
                     let kept = loaded.suppressed == 0 && !(must_have && loaded.stored > 0);
                     verdict.check(Promise::RecordsKept, kept, example);
                 }

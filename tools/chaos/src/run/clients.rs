@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use tamsin_client::shapes::State;
 use tamsin_protocol::Pseudonym;
-use tamsin_records::{Row, Stay};
 use tamsin_testbed::Dice;
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use super::chart::Chart;
 use super::patients::QUESTIONS;
 use super::recorder::{NEWCOMERS_MAX, Recorder};
 use super::{Settings, linking, lock};
@@ -31,19 +31,6 @@ pub(super) const STORM_EVERY: Duration = Duration::from_secs(5);
 pub(super) struct Erased {
     pub patient: Patient,
     pub id: Pseudonym,
-}
-
-/// A stay that began during the run.
-#[derive(Clone)]
-pub(super) struct Chart {
-    pub patient: Patient,
-    /// Every hour and correction that the site has confirmed.
-    pub stay: Stay,
-    /// As it was first sent, if it has been corrected.
-    pub uncorrected: Option<Vec<Row>>,
-    /// How many of its rows came before the site last lost records.
-    pub exported: usize,
-    pub is_erased: bool,
 }
 
 /// What the clients remember between them.

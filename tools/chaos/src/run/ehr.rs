@@ -10,7 +10,8 @@ use tamsin_testbed::Dice;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use super::clients::{Chart, Clients, RETRY_AFTER};
+use super::chart::Chart;
+use super::clients::{Clients, RETRY_AFTER};
 use super::lock;
 use super::recorder::NEWCOMERS_MAX;
 use crate::record::*;
@@ -84,13 +85,11 @@ impl Ehr {
             if status.serving && self.is_in_doubt {
                 (self.is_in_doubt, self.tried_old_export) = (false, false);
                 self.probe().await;
-                for chart in lock(&self.clients.memory)
-                    .charts
-                    .entry(self.site)
-                    .or_default()
-                {
-                    chart.exported = chart.stay.rows.len();
-                }
+                self.change_charts(|charts| {
+                    for chart in charts {
+                        chart.exported = chart.stay.rows.len();
+                    }
+                });
             }
             return true;
         }
@@ -124,25 +123,21 @@ impl Ehr {
     /// Loads a new patient, who may be corrected, repeated, or erased while the load is under way.
     async fn admit(&mut self) {
         let (clients, number) = (&self.clients, self.clients.next_number());
-        let (patient, mut stay) = clients.recorder.patients.admit(number, self.site);
+        let (patient, stay) = clients.recorder.patients.admit(number, self.site);
         let (is_corrected, is_erased) = (self.dice.chance(0.3), self.dice.chance(0.3));
-        let (mut eraser, mut uncorrected) = (Dice::new(&[self.dice.bits()]), None);
+        let mut eraser = Dice::new(&[self.dice.bits()]);
         let load = async {
+            let fresh = Delivery::Fresh(patient);
+            let tries = self.deliver(fresh, from_ref(&stay)).await?;
+            let mut chart = Chart::new(patient, stay, is_erased);
             // A try that timed out could still land after a correction, and undo it.
-            if self
-                .deliver(Delivery::Fresh(patient), from_ref(&stay))
-                .await
-                == 1
-                && is_corrected
-            {
-                uncorrected = Some(stay.rows.clone());
-                stay.rows
-                    .iter_mut()
-                    .step_by(2)
-                    .for_each(|row| row.values[0] = 140.0);
-                self.deliver(Delivery::Fresh(patient), from_ref(&stay))
-                    .await;
+            if tries == 1 && is_corrected {
+                chart.correct();
+                if self.deliver(fresh, from_ref(&chart.stay)).await.is_none() {
+                    chart.drop_corrected_hours();
+                }
             }
+            Some(chart)
         };
         let erase = async {
             if is_erased {
@@ -152,25 +147,17 @@ impl Ehr {
                     .await;
             }
         };
-        tokio::join!(load, erase);
-        let chart = Chart {
-            patient,
-            exported: stay.rows.len(),
-            stay,
-            uncorrected,
-            is_erased,
-        };
-        lock(&clients.memory)
-            .charts
-            .entry(self.site)
-            .or_default()
-            .push(chart);
+        let (confirmed, ()) = tokio::join!(load, erase);
+        self.change_charts(|charts| charts.extend(confirmed));
         let charts = self.charts();
-        let Chart { patient, stay, .. } = &charts[self.dice.below(charts.len())];
-        clients
-            .recorder
-            .load(self.site, Delivery::Repeat(*patient), from_ref(stay))
-            .await;
+        if let Some(Chart { patient, stay, .. }) = charts.get(self.dice.below(charts.len()))
+            && !stay.rows.is_empty()
+        {
+            clients
+                .recorder
+                .load(self.site, Delivery::Repeat(*patient), from_ref(stay))
+                .await;
+        }
     }
 
     /// Sends only the next hours of one stay.
@@ -197,16 +184,15 @@ impl Ehr {
                 .collect(),
             ..chart.stay.clone()
         };
-        self.deliver(Delivery::Fresh(chart.patient), from_ref(&next))
-            .await;
+        let fresh = Delivery::Fresh(chart.patient);
+        if self.deliver(fresh, from_ref(&next)).await.is_none() {
+            return;
+        }
         chart.stay.rows.extend(next.rows);
         if is_exported {
             chart.exported = chart.stay.rows.len();
         }
-        lock(&self.clients.memory)
-            .charts
-            .entry(self.site)
-            .or_default()[index] = chart;
+        self.change_charts(|charts| charts[index] = chart);
     }
 
     /// Everything from before the loss, and half of the time without the latest corrections.
@@ -215,14 +201,14 @@ impl Ehr {
             if self.dice.chance(0.5) { STALE_MAX } else { 0 },
             Vec::new(),
         );
-        for Chart {
-            patient,
-            stay,
-            uncorrected,
-            exported,
-            is_erased,
-        } in self.charts().into_iter().rev()
-        {
+        for (index, chart) in self.charts().into_iter().enumerate().rev() {
+            let Chart {
+                patient,
+                stay,
+                uncorrected,
+                exported,
+                is_erased,
+            } = chart;
             let mut old = Stay {
                 rows: stay.rows[..exported].to_vec(),
                 ..stay.clone()
@@ -240,9 +226,13 @@ impl Ehr {
                 .await;
             // If the site still had the correction, this rightly undid it. Then it is ours to make
             // again.
-            if loaded.is_none_or(|loaded| loaded.stored > 0 && loaded.unchanged > 0) {
-                self.deliver(Delivery::Fresh(patient), from_ref(&stay))
-                    .await;
+            if loaded.is_none_or(|loaded| loaded.stored > 0 && loaded.unchanged > 0)
+                && self
+                    .deliver(Delivery::Fresh(patient), from_ref(&stay))
+                    .await
+                    .is_none()
+            {
+                self.change_charts(|charts| charts[index].drop_corrected_hours());
             }
         }
         self.resend(stays).await;
@@ -260,21 +250,27 @@ impl Ehr {
         }
     }
 
-    /// Sends until confirmed or the hospital is removed, and says how many tries that took.
-    pub(super) async fn deliver(&self, delivery: Delivery, stays: &[Stay]) -> u32 {
-        let mut tries = 1;
-        while self
-            .clients
-            .recorder
-            .load(self.site, delivery, stays)
-            .await
-            .is_none()
-            && !self.clients.is_removed(self.site)
-        {
+    /// Sends until the site confirms, and says how many tries that took. Returns `None` if it has
+    /// given up, which it does only once the hospital is being removed.
+    pub(super) async fn deliver(&self, delivery: Delivery, stays: &[Stay]) -> Option<u32> {
+        let (recorder, mut tries) = (&self.clients.recorder, 1);
+        while recorder.load(self.site, delivery, stays).await.is_none() {
+            if self.clients.is_removed(self.site) {
+                return None;
+            }
             tries += 1;
             sleep(RETRY_AFTER).await;
         }
-        tries
+        Some(tries)
+    }
+
+    pub(super) fn change_charts(&self, change: impl FnOnce(&mut Vec<Chart>)) {
+        change(
+            lock(&self.clients.memory)
+                .charts
+                .entry(self.site)
+                .or_default(),
+        );
     }
 
     pub(super) fn charts(&self) -> Vec<Chart> {

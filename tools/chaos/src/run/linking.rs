@@ -11,7 +11,8 @@ use tamsin_client::Client;
 use tamsin_testbed::Dice;
 use tokio::time::{Instant, sleep};
 
-use super::clients::{Chart, Clients, RETRY_AFTER};
+use super::chart::Chart;
+use super::clients::{Clients, RETRY_AFTER};
 use super::ehr::Ehr;
 use super::lock;
 use crate::record::*;
@@ -58,18 +59,14 @@ impl Story {
         let (patient, stay) = clients.recorder.patients.admit(clients.next_number(), site);
         let ehr = Ehr::new(clients.clone(), site);
         let holder = ehr.admits_patients().then_some(site);
-        if holder.is_some() {
-            ehr.deliver(Delivery::Fresh(patient), from_ref(&stay)).await;
-            let chart = Chart {
-                patient,
-                exported: stay.rows.len(),
-                stay,
-                uncorrected: None,
-                // Until the story says otherwise.
-                is_erased: true,
-            };
-            let charts = &mut lock(&clients.memory).charts;
-            charts.entry(site).or_default().push(chart);
+        if holder.is_some()
+            && ehr
+                .deliver(Delivery::Fresh(patient), from_ref(&stay))
+                .await
+                .is_some()
+        {
+            // It counts as erased until the story says otherwise.
+            ehr.change_charts(|charts| charts.push(Chart::new(patient, stay, true)));
         }
         self.cast.push((patient, holder));
         patient

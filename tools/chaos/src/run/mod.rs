@@ -1,5 +1,6 @@
 //! One run: fill a federation, break it under load, heal it, and write down all that clients saw.
 
+mod chart;
 mod clients;
 mod ehr;
 mod faults;
