@@ -39,6 +39,6 @@ Its journal also calls two older reports fixed: plain HTTP to the same machine t
 
 ## What became of the unlisted ones
 
-[The reviewed request](reviewed_request_returns_without_its_links.md), [the Ray test](ray_test_fails_when_a_process_ends.md) and [the batch's file](batch_file_passes_with_certificates_left_out.md) are fixed. The founder's issuer, the proxy,
-the loose checks and the two failing seeds are open. Nobody has reproduced or tried to fix them yet, and they have no expected failure.
+[The reviewed request](reviewed_request_returns_without_its_links.md), [the Ray test](ray_test_fails_when_a_process_ends.md) and [the batch's file](batch_file_passes_with_certificates_left_out.md) are fixed. The founder's issuer and the proxy
+are no bugs of d5d8d780, as `a_site_cannot_pose_as_one_whose_name_lies_below_its_own` and `test_a_notice_in_plain_http_goes_through_no_proxy` show. The loose checks and the two failing seeds have [their verdicts](verdicts-on-the-checks.md).
 [The missing renewal](roster_in_parts_lets_a_lease_run_out.md) is fixed.

@@ -11,4 +11,4 @@
 **The fix.** The judge is again what it was, with no excuse. The mistake was the simulated EHR's, which called a load a repeat although the site had never confirmed it.
 Its charts now hold only confirmed hours. An abandoned stay gets no chart, an abandoned increment is not added, and an abandoned correction takes the hours that it changed out of the chart.
 
-**The test.** Those two tests.
+**The test.** Those two tests. A second reader found them as strict as before, except that the last probes left out an abandoned stay's patient. They now include those.

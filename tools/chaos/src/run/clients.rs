@@ -48,6 +48,8 @@ pub(super) struct Memory {
     pub open: BTreeSet<Pseudonym>,
     /// The stays that each site has confirmed since the run began.
     pub charts: HashMap<Site, Vec<Chart>>,
+    /// Patients of whom an EHR gave up a delivery. They may have no chart.
+    pub given_up: Vec<Patient>,
     /// The sites whose removal has begun.
     pub removed: Vec<Site>,
     /// The site whose lost records nobody sends again yet, because its backup is being fetched.

@@ -256,6 +256,9 @@ impl Ehr {
         let (recorder, mut tries) = (&self.clients.recorder, 1);
         while recorder.load(self.site, delivery, stays).await.is_none() {
             if self.clients.is_removed(self.site) {
+                if let Delivery::Fresh(patient) = delivery {
+                    lock(&self.clients.memory).given_up.push(patient);
+                }
                 return None;
             }
             tries += 1;

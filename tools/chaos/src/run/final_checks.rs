@@ -70,6 +70,7 @@ pub(super) async fn question(clients: &Arc<Clients>) {
     let patients = lock(&clients.memory).must_be_gone();
     let ids = Vec::from_iter(lock(&clients.memory).erased.iter().map(|it| it.id));
     let mut everyone = [&patients[..], &lock(&clients.memory).victims].concat();
+    everyone.extend(&lock(&clients.memory).given_up);
     for charts in lock(&clients.memory).charts.values() {
         everyone.extend(charts.iter().map(|chart| chart.patient));
     }
