@@ -4,6 +4,7 @@ Each function in `PASTS` wrote the archive of its name in `earlier/`. To make on
 `TAMSIN=THAT_PROGRAM python tests/test_earlier_records.py NAME`.
 """
 
+import contextlib
 import itertools
 import shutil
 import sys
@@ -48,6 +49,14 @@ def lose_records(net: Federation, folder: str = "data") -> None:
     eventually(lambda: net.persist("site-1", "/v1/status")["records_missing"])
 
 
+def allow_for_padding(net: Federation, site: str) -> None:
+    net.kill(site)
+    settings = net.folder / site / "site.toml"
+    others = [line for line in settings.read_text().splitlines() if not line.startswith("padded_id_width")]
+    settings.write_text("\n".join(["padded_id_width = 20", *others]))
+    net.start(site).settle()
+
+
 def rewritten_number(net: Federation) -> None:
     send(net, rows("412345", [1, 2]) + rows("500001", [1, 2]))
     send(net, rows("412345.0", [1, 2, 3]) + rows("500002", [1, 2]), site="site-2")
@@ -57,6 +66,23 @@ def linked_numbers(net: Federation) -> None:
     send(net, rows("412345.0", [1]) + rows("412346.0", [1]) + rows("500001", [1]))
     net.persist("site-1", "/v1/links", json={"links": [["412345", "900001"]]})
     net.erase("site-1", ["412346"], "complete")
+
+
+def open_erasure(net: Federation) -> None:
+    send(net, rows("412345.0", [1]) + rows("500002", [1]), site="site-2")
+    send(net, rows("412345", [1]), site="site-3")
+    net.settle()
+    net.kill("site-3")
+    net.erase("site-1", ["412345"], "fenced")
+
+
+def waiting_list(net: Federation) -> None:
+    send(net, rows("412345.0", [1]) + rows("500001", [1]))
+    net.kill("site-1")
+    with open(net.folder / "site-1/site.toml", "a") as settings:
+        settings.write('\n[approval]\nabove = 0\nwithin = "24h"\n')
+    net.start("site-1").settle()
+    assert net.call("site-1", "/v1/erasures", json={"patient_ids": ["412345"]}).status_code == 409
 
 
 def duplicated_stay(net: Federation) -> None:
@@ -106,6 +132,8 @@ PASTS = {
     "d5d8d780-write-off": write_off,
     "6881317d-linked-numbers": linked_numbers,
     "d5d8d780-duplicated-stay": duplicated_stay,
+    "6881317d-open-erasure": open_erasure,
+    "6881317d-waiting-list": waiting_list,
 }
 
 
@@ -166,9 +194,13 @@ def test_the_next_index_and_load_mend_a_link_and_an_erasure_from_before_the_upgr
 
 
 def unsure_sites(net: Federation, patient: str) -> list[str]:
-    """Erases a patient, and returns the hospitals that both the status and the certificate name as unsure."""
+    """Erases a patient, and returns the hospitals that are named as unsure."""
     net.settle()
-    (erasure,) = net.erase("site-1", [patient], "complete")
+    return named_as_unsure(net, *net.erase("site-1", [patient], "complete"))
+
+
+def named_as_unsure(net: Federation, erasure: str) -> list[str]:
+    """The hospitals that both the status and the certificate name, once the erasure is complete."""
     eventually(lambda: net.persist("site-1", f"/v1/erasures/{erasure}")["state"] == "complete")
     named = net.persist("site-1", f"/v1/erasures/{erasure}").get("unsure_sites", [])
     certificate = net.persist("site-1", f"/v1/erasures/{erasure}/certificate")
@@ -193,11 +225,7 @@ def test_a_hospital_is_unsure_until_the_patients_whom_no_id_explains_are_gone(up
 def test_a_removed_hospital_is_unsure_only_while_it_holds_unexplained_patients(upgrade: Upgrade) -> None:
     net = upgrade("6881317d-rewritten-number")
     data, backup = net.folder / "site-2/data", net.folder.parent / "backup"
-    net.kill("site-2")
-    settings = net.folder / "site-2/site.toml"
-    others = [line for line in settings.read_text().splitlines() if not line.startswith("padded_id_width")]
-    settings.write_text("\n".join(["padded_id_width = 20", *others]))
-    net.start("site-2").settle()
+    allow_for_padding(net, "site-2")
     command("remove", net.folder / "site-1", "site-2", "--yes")
     net.sites.remove("site-2")
     strangers = (f"stranger-{number}" for number in itertools.count())
@@ -219,6 +247,38 @@ def test_a_link_from_before_the_upgrade_leaves_a_hospital_unsure(upgrade: Upgrad
     send(net, rows("412345", [1]) + rows("412346", [1]) + rows("500001", [1]))
     eventually(lambda: status(net)["records"] == 1)
     assert unsure_sites(net, "500001") == []
+
+
+def test_an_erasure_that_was_open_during_the_upgrade_leaves_a_hospital_unsure(tmp_path: Path) -> None:
+    with contextlib.closing(Unpacked(tmp_path / "net", "6881317d-open-erasure")) as net:
+        net.start("hub-1", "site-1", "site-2").settle()
+        net.start("site-3")
+        (erasure,) = net.persist("site-1", "/v1/erasures")["erasures"]
+        assert named_as_unsure(net, erasure["id"]) == ["site-2"]
+
+
+def test_only_a_list_from_before_the_upgrade_leaves_a_hospital_unsure(upgrade: Upgrade) -> None:
+    net = upgrade("6881317d-waiting-list")
+    token = command("token", "create", net.folder / "site-1", "second", "--role", "erase").strip()
+
+    def unsure_after_approving(draft: str) -> list[str]:
+        path, headers = f"/v1/drafts/{draft}/approve", {"Authorization": f"Bearer {token}"}
+        (receipt,) = eventually(lambda: net.call("site-1", path, data="", headers=headers)).json()["erasures"]
+        return named_as_unsure(net, receipt["id"])
+
+    (earlier,) = net.persist("site-1", "/v1/drafts")["drafts"]
+    later = net.call("site-1", "/v1/erasures", json={"patient_ids": ["500001"]}).json()
+    assert unsure_after_approving(later["draft"]) == []
+    assert unsure_after_approving(earlier["id"]) == ["site-1"]
+
+
+def test_a_stays_erasure_is_unsure_only_of_its_own_hospital(upgrade: Upgrade) -> None:
+    net = upgrade("6881317d-rewritten-number")
+    allow_for_padding(net, "site-2")
+    for site, patient, unsure in [("site-1", "500001", []), ("site-2", "500002", ["site-2"])]:
+        stays = [{"patient_id": patient, "encounter_id": "1"}]
+        (receipt,) = net.persist(site, "/v1/erasures/stays", json={"stays": stays})["erasures"]
+        assert named_as_unsure(net, receipt["id"]) == unsure
 
 
 @pytest.mark.parametrize("name", ["6881317d-loss-made-good", "d5d8d780-dates"])
@@ -284,9 +344,8 @@ def test_earlier_dates_and_padded_stays_are_guarded(upgrade: Upgrade) -> None:
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as scratch:
         write_past = PASTS[sys.argv[1]]
-        old = Federation(
-            Path(scratch) / "net", 1 + (write_past is rewritten_number), "--shards", 1, "--slices", 1
-        )
+        sites = {rewritten_number: 2, open_erasure: 3}.get(write_past, 1)
+        old = Federation(Path(scratch) / "net", sites, "--shards", 1, "--slices", 1)
         try:
             write_past(old.start())
             old.settle()

@@ -287,6 +287,7 @@ impl Office {
         }
         let id = register.new_list_id(event.at);
         (event.action, event.draft) = (Action::DraftOpened, Some(id.clone()));
+        event.was_searched = true;
         self.append(&mut register, event, Urgency::Awaited);
         Ok(Ruling::Draft(id))
     }

@@ -27,6 +27,8 @@ pub struct List {
     pub patients: Patients,
     /// How far it has come.
     pub stage: ListStage,
+    /// False if it was taken by an earlier release, which looked for no rewritten numbers.
+    pub was_searched: bool,
 }
 
 impl List {
@@ -148,6 +150,7 @@ impl Register {
                     request: request(),
                     patients: Patients::of(event),
                     stage: ListStage::Waiting,
+                    was_searched: event.was_searched,
                 };
                 self.lists.extend(event.draft.clone().zip(Some(list)));
                 self.opened_since_start.extend(event.draft.clone());

@@ -358,6 +358,11 @@ pub enum Event {
     LinksToShow { site: SiteId, stands: bool },
     /// `site` has spent so many `bytes` of its reserve, and has yet to earn them back.
     ReserveSpent { site: SiteId, bytes: u64 },
+    /// The unexplained patients of `site` may be rewritten numbers, and have no padding. This holds until
+    /// its next [`Event::Unexplained`].
+    UnexplainedNumbers { site: SiteId },
+    /// Patients were linked or erased although nobody had looked for rewritings of their numbers.
+    Unsearched,
 }
 
 /// The terms on which a federation starts.

@@ -217,6 +217,8 @@ pub enum Call {
         pseudonyms: Vec<Pseudonym>,
         commitment: Commitment,
     },
+    /// Comes ahead of requests for which nobody may have looked for rewritten numbers. It needs wire format 9.
+    NoteUnsearched,
 }
 
 /// The outcome of a [`Call`].

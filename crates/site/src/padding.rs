@@ -7,6 +7,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 
+use tamsin_protocol::site::ClientRequest;
 use tamsin_protocol::{Answer, Identifier, Pseudonym, Query};
 use tamsin_records::{
     NotAnId, PatientId, is_padding, number_rewritten_as, paddings, rewritten_numbers,
@@ -97,6 +98,15 @@ impl Site {
             }
         }
         Ok(links)
+    }
+
+    /// Call this before erasing `pseudonyms` for which an earlier release may have taken the request. No
+    /// id is left with which to search, so the ledger must name the hospitals that may have rewritings.
+    pub async fn note_unsearched(&self, pseudonyms: &[Pseudonym]) -> Result<(), Error> {
+        if !self.config.rewritten_ids || pseudonyms.iter().all(|id| id.is_stay()) {
+            return Ok(());
+        }
+        self.done(ClientRequest::NoteUnsearched).await
     }
 
     /// Those of these patients who are erased, and may still be stored under a rewritten number.

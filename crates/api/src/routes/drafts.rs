@@ -254,6 +254,9 @@ async fn approve_list(
     let mut review = current?;
     // If another approval came first, its identifiers stand.
     review.confine_to(app.office.approved_list(id)?.all());
+    if !list.was_searched {
+        app.site.note_unsearched(list.patients.asked()).await?;
+    }
     let requester = app.site.tag_of(&list.request.requested_by);
     let reply = submit(app, review.orders(requester), options).await?;
     app.office.submitted(id, who);

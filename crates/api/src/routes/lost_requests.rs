@@ -253,6 +253,7 @@ async fn ask_again(
             }
             orders.push(order);
         }
+        app.site.note_unsearched(some).await?;
         app.site.erase(orders, None).await?;
         let event = Event::anonymous(Action::ErasuresRestored).about(Vec::from_iter(restored));
         app.office.record(event).await?;

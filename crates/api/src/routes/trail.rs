@@ -166,6 +166,7 @@ async fn catch_up(app: &App) -> Result<Option<TrailMark>> {
 }
 
 fn prepare_for_reader(event: &mut Event) {
+    event.was_searched = false;
     (event.precedes_check, event.link_call, event.witnessed) = (false, None, None);
     (event.former_stays, event.erased_with) = Default::default();
     // The ids themselves show this, so it is not stored, and the events of earlier releases get it too.

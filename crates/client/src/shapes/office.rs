@@ -313,6 +313,10 @@ pub struct Event {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     #[schema(ignore)]
     pub precedes_check: bool,
+    /// For a list's draft, whether it was opened by a release that looks for rewritten numbers. No reply has this either.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[schema(ignore)]
+    pub was_searched: bool,
     /// How the pseudonyms of a link or a withdrawal were grouped. No reply has this either.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(ignore, value_type = Option<Object>)]
@@ -385,6 +389,7 @@ impl Event {
             linked: None,
             stays: None,
             precedes_check: false,
+            was_searched: false,
             link_call: None,
             witnessed: None,
             erased_with: BTreeMap::new(),

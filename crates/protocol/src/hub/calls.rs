@@ -127,6 +127,10 @@ impl EntryBuilder<'_> {
                 self.charge(quotas, site, event, Purpose::Upkeep)
             }
             Call::NoteRuns(news) => self.note_runs(quotas, site, news),
+            Call::NoteUnsearched => {
+                self.note_unsearched();
+                Ok(())
+            }
             Call::Vouch { excused } => self.vouch(quotas, site, &excused),
             Call::Excuse(excused) => {
                 self.excuse(site, &excused);
@@ -374,6 +378,14 @@ impl EntryBuilder<'_> {
         )
     }
 
+    /// This goes ahead of the entry's other events, since some of those rely on being neighbours.
+    pub(super) fn note_unsearched(&mut self) {
+        let event = self.state.event_for_unsearched();
+        if let Some(event) = event.filter(|event| !self.events.contains(event)) {
+            self.events.insert(0, event);
+        }
+    }
+
     /// One endorsement is kept for each epoch. Only its site relies on the signature.
     fn endorse(&mut self, quotas: &mut Quotas, site: SiteId, endorsement: Endorsement) -> Outcome {
         let (state, head) = (self.state, endorsement.head);
@@ -444,6 +456,7 @@ impl Call {
             | Self::Deposit(_)
             | Self::Endorse(_)
             | Self::Excuse(_)
+            | Self::NoteUnsearched
             | Self::NoteUnknownLoss(_) => 0,
         }
     }

@@ -86,6 +86,8 @@ pub enum ClientRequest {
     WriteOffUnknownLoss,
     /// Says what has become of some runs that the site has on other machines.
     NoteRuns(RunNews),
+    /// See [`Call::NoteUnsearched`](crate::Call::NoteUnsearched).
+    NoteUnsearched,
 }
 
 impl ClientRequest {

@@ -49,6 +49,7 @@ impl Session {
                 ClientRequest::Reconfigure(change) => (id, Call::Reconfigure(change.clone())),
                 ClientRequest::MarkTrail(mark) => (id, Call::MarkTrail(*mark)),
                 ClientRequest::NoteRuns(news) => (id, Call::NoteRuns(news.clone())),
+                ClientRequest::NoteUnsearched => (id, Call::NoteUnsearched),
                 ClientRequest::Deposit(deposit) => (id, Call::Deposit(deposit.clone())),
                 ClientRequest::WriteOffUnknownLoss => (id, Call::NoteUnknownLoss(false)),
             });
@@ -63,6 +64,10 @@ impl Session {
                     if change.is_recalled() && core.wire_format == crate::WireFormat::PREVIOUS =>
                 {
                     core.finish(id, Outcome::Reply(Reply::Linked(Box::default())));
+                }
+                // The erasure counts as unsearched anyway, if it is still open when the hubs are upgraded.
+                Call::NoteUnsearched if core.wire_format == crate::WireFormat::PREVIOUS => {
+                    core.finish(id, Outcome::Reply(Reply::Done));
                 }
                 call => core.send(ToHub::Call(id, call)),
             }
@@ -142,6 +147,7 @@ impl Session {
             | (Some(ClientRequest::Link(_)), Reply::Linked(_))
             | (Some(ClientRequest::Confirm(_) | ClientRequest::Reconfigure(_)), Reply::Done)
             | (Some(ClientRequest::MarkTrail(_) | ClientRequest::NoteRuns(_)), Reply::Done)
+            | (Some(ClientRequest::NoteUnsearched), Reply::Done)
             | (Some(ClientRequest::Deposit(_)), Reply::Answer(_)) => {}
             (Some(ClientRequest::WriteOffUnknownLoss), Reply::Done) => {
                 // Whatever the disk lacked is given up, so no later recovery need doubt it again.

@@ -400,10 +400,8 @@ impl State {
     /// complete. It became so in this ledger at `completed`.
     pub(super) fn unsure_sites(&self, pseudonym: Pseudonym, completed: LogIndex) -> Vec<SiteId> {
         let Some(CompletionTimes { completed_ms, .. }) = self.earlier_completion(pseudonym) else {
-            let doubts = [&self.unknown_losses, &self.unexplained.sites];
-            let sites = doubts
-                .into_iter()
-                .flat_map(|doubts| doubts.as_of(completed));
+            let mut sites = self.unknown_losses.as_of(completed);
+            sites.extend(self.sites_unexplained_for(pseudonym, completed));
             return Vec::from_iter(BTreeSet::from_iter(sites));
         };
         let through = if completed == 0 {

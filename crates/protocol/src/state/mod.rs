@@ -190,6 +190,8 @@ pub struct State {
     /// See [`Event::LinksToShow`].
     unshown_trails: BTreeSet<SiteId>,
     spent_reserves: BTreeMap<SiteId, reserves::SpentReserve>,
+    /// See [`Event::UnexplainedNumbers`].
+    sites_with_unexplained_numbers: BTreeSet<SiteId>,
 }
 
 tables!(
@@ -263,6 +265,7 @@ impl State {
             header: None,
             publication: None,
             unexplained: UnexplainedPatients::default(),
+            sites_with_unexplained_numbers: BTreeSet::new(),
             keepers_word: KeepersWord::default(),
             unshown_trails: BTreeSet::new(),
             spent_reserves: BTreeMap::new(),
@@ -357,6 +360,7 @@ impl State {
             Event::Vocabulary(vocabulary) => self.take_up(*vocabulary),
             Event::LeaseSettled { changed_at } => self.settle_lease(*changed_at),
             Event::Describe { .. } | Event::Resign { .. } | Event::Unexplained { .. } => {}
+            Event::UnexplainedNumbers { .. } | Event::Unsearched => {}
             Event::Join(incarnation) => {
                 self.incarnations.insert(*incarnation);
             }

@@ -14,6 +14,8 @@ impl Event {
             }
             Self::Starts(_)
             | Self::Unexplained { .. }
+            | Self::UnexplainedNumbers { .. }
+            | Self::Unsearched
             | Self::Saved { .. }
             | Self::HoldLastSteps(_)
             | Self::SpokenFor(_)

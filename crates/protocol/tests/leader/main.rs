@@ -64,5 +64,6 @@ mod takeover;
 mod taking_back;
 mod tangles;
 mod unreported_losses;
+mod unsearched;
 mod unsourced_links;
 mod vocabulary;

@@ -311,6 +311,7 @@ impl LeaderState {
                     self.left_out.hear_call(session.incarnation.site, &call);
                 }
                 bytes += call_bytes + answering_bytes(entry, session.incarnation.site, &call);
+                let events_before = entry.events.len();
                 let reply = match entry.call(&mut self.quotas, session.incarnation.site, id, call) {
                     // A site of the previous release answers 503, until it is upgraded.
                     DeferredReply::Reply(id, Reply::Unclaimed(numbers))
@@ -320,6 +321,16 @@ impl LeaderState {
                     }
                     reply => reply,
                 };
+                // A site of the previous release looks for no rewritten number. What it gives back in
+                // a halt is judged when that ends.
+                if session.wire_format == WireFormat::PREVIOUS
+                    && !entry.state.is_halted()
+                    && entry.events[events_before..]
+                        .iter()
+                        .any(Event::needs_search)
+                {
+                    entry.note_unsearched();
+                }
                 self.taken_back.extend(entry.taken_back.drain(..));
                 for subject in entry.roster_copies.drain(..) {
                     self.returning_rosters.take_in(entry.state, subject);

@@ -1,0 +1,63 @@
+//! A hospital that may hold rewritten numbers is named once an erasure may not have looked for them.
+
+use tamsin_protocol::*;
+
+use crate::completions::{BOTH, completed, finish, recovered};
+use crate::links::{UNHELD, add};
+use crate::script::*;
+
+fn admit_numbers(script: &mut Script) {
+    script.say(BYSTANDER, ToHub::Unexplained(Unexplained::RewrittenNumbers));
+}
+
+fn unsure(script: &Script) -> Vec<SiteId> {
+    script.hub.state().status(PATIENT).unwrap().unsure
+}
+
+#[test]
+fn a_link_or_a_request_at_an_earlier_site_names_the_hospital_even_while_it_is_down() {
+    for format in [WireFormat::PREVIOUS, WireFormat::NEWEST] {
+        for only_links in [false, true] {
+            let mut script = Script::new();
+            admit_numbers(&mut script);
+            let hub = &mut script.hub;
+            BOTH.into_iter()
+                .for_each(|site| hub.disconnect(site.into()));
+            hub.connect_speaking(HOLDER.into(), key(HOLDER).verifying_key(), format);
+            script.say(HOLDER, ToHub::Hello(script.memory(HOLDER)));
+            if only_links {
+                script.call(HOLDER, add(&[PATIENT, UNHELD]));
+                script.hello(HOLDER, 0, None);
+            }
+            script.call(HOLDER, Call::erase([PATIENT]));
+            let named = (format == WireFormat::PREVIOUS).then_some(SiteId(BYSTANDER));
+            assert_eq!(unsure(&script), Vec::from_iter(named));
+        }
+    }
+}
+
+#[test]
+fn a_hospital_that_explains_its_patients_is_named_no_more() {
+    let mut script = Script::new();
+    admit_numbers(&mut script);
+    script.call(HOLDER, Call::NoteUnsearched);
+    script.erase();
+    assert_eq!(unsure(&script), [SiteId(BYSTANDER)]);
+    script.say(BYSTANDER, ToHub::Unexplained(Unexplained::Nobody));
+    finish(&mut script, &[HOLDER]);
+    admit_numbers(&mut script);
+    assert_eq!(unsure(&script), []);
+}
+
+#[test]
+fn only_an_erasure_that_comes_back_open_may_be_an_earlier_releases() {
+    let mut open = Script::new();
+    open.erase();
+    for (lost, is_named) in [(open, true), (completed(), false)] {
+        let mut script = recovered(&lost, lost.receipts(BYSTANDER), &[HOLDER]);
+        admit_numbers(&mut script);
+        script.call(HOLDER, Call::erase([UNHELD]));
+        let status = script.hub.state().status(UNHELD).unwrap();
+        assert_eq!(status.unsure.contains(&SiteId(BYSTANDER)), is_named);
+    }
+}
