@@ -253,3 +253,31 @@ def test_a_stated_time_dates_only_the_last_exports_charts(hospital: Hospital) ->
     assert hospital.load(full, later, "--as-of", at(3)) == (0, 3)
     preview = hospital.net.persist("site-1", "/v1/erasures/preview", json={"patient_ids": [f"{SERVER}|anna"]})
     assert preview["patients"][0]["identifiers"] == 1
+
+
+def test_a_second_groups_increment_needs_its_full_export(hospital: Hospital) -> None:
+    medical = hospital.export(2, "Group/medical/$export", stay("anna"))
+    later = hospital.export(4, f"Group/surgical/$export?_since={at(2)}", [*BOTH[3:5], pulse("bob", 3, 90)])
+    assert hospital.load(medical, later) == (1, 0)
+    people = hospital.export(1, "Group/surgical/$export?_type=Patient,Encounter", BOTH[3:5])
+    assert hospital.load(people, medical, later) == (1, 0)
+    assert hospital.load(medical, hospital.export(3, "Group/surgical/$export", stay("bob")), later) == (0, 3)
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "records"),
+    [
+        (BOTH, [], 3),
+        (BOTH[:5], [], 2),
+        # Bob's stay is entered late: with its results, beside one that goes on, or soon after its start.
+        (BOTH[:3], BOTH[3:], 3),
+        (BOTH[:3], [*BOTH[3:5], pulse("anna", 3, 90)], 3),
+        (BOTH[:4], [encounter("bob") | {"period": {"start": "2026-03-01T01:50:00Z"}}], 2),
+    ],
+)
+def test_a_group_may_get_a_new_id_each_night(
+    hospital: Hospital, first: list[Resource], second: list[Resource], records: int
+) -> None:
+    full = hospital.export(2, "Group/monday/$export", first)
+    later = hospital.export(4, f"Group/tuesday/$export?_since={at(2)}", [*second, pulse("bob", 3, 90)])
+    assert hospital.load(full, later) == (0, records)

@@ -123,6 +123,11 @@ pub fn read_export(
         server.date_retractions(download.as_of());
         if download.tells_of_results() {
             coverage.extend(number, download.request(), download.as_of());
+            for (&stay, admission) in &server.admissions {
+                if admission.version.export == number {
+                    pasts[stay].note_export(number);
+                }
+            }
         }
         begins_with_increment |= coverage.lacks_beginning();
         export_times.push(download.as_of());
@@ -177,8 +182,10 @@ pub fn read_export(
     let sorting = Sorting::new(&server, &labels, judge);
     check_observations(&server, &sorting, &mut export)?;
     let (mut headless, mut unconfirmed) = (Vec::new(), Vec::new());
+    let mut beginnings = Vec::new();
     for (index, (stay, mut past)) in labels.stays.iter().zip(pasts).enumerate() {
         if let Some(period) = &sorting.periods[index] {
+            beginnings.extend(past.beginning(stay.line, period.start));
             if !past.hours.is_empty()
                 && period
                     .start
@@ -221,6 +228,10 @@ pub fn read_export(
     export
         .gaps
         .extend(gap_in_stays(labels_file, &headless, reason));
+    let cut = Vec::from_iter(coverage.cut_by_new_groups(&beginnings));
+    let reason = "began before the _since of a new Group, and no earlier export has them; name that \
+                  Group's full export too";
+    export.gaps.extend(gap_in_stays(labels_file, &cut, reason));
     export.may_lack_results = !export.gaps.is_empty();
     let reason =
         "have no subject that names a Patient of these exports, so they may be somebody else's";

@@ -8,9 +8,10 @@ use tamsin_records::{Day, Row};
 
 use crate::chart::Chart;
 use crate::labels::Labels;
+use crate::moment::Moment;
 use crate::resources::Patient;
-use crate::series::Coverage;
-use crate::server::Server;
+use crate::series::{Beginning, Coverage};
+use crate::server::{Observed, Server};
 use crate::sorting::Sorting;
 use crate::version::Retracted;
 
@@ -41,9 +42,36 @@ pub(crate) struct Past {
     sources: BTreeSet<usize>,
     /// The time of the last export that withdrew or reinstated the Encounter.
     turned: Option<Timestamp>,
+    /// The number of the first export of results that has its Encounter or a result.
+    first_export: Option<usize>,
+    /// The time of its earliest result in any export.
+    first_result: Option<Moment>,
 }
 
 impl Past {
+    /// Nothing if the stay, which is on this `line` of the labels, has no start or no result.
+    pub fn beginning(&self, line: usize, start: Option<Moment>) -> Option<Beginning> {
+        Some(Beginning {
+            line,
+            start: start?,
+            first_result: self.first_result?,
+            first_export: self.first_export?,
+            exports: self.sources.clone(),
+        })
+    }
+
+    /// Notes that the export of results with this `number` has something of the stay.
+    pub fn note_export(&mut self, number: usize) {
+        self.first_export = Some(self.first_export.map_or(number, |first| first.min(number)));
+    }
+
+    fn note_result(&mut self, observed: &Observed) {
+        self.sources.insert(observed.version.export);
+        self.note_export(observed.version.export);
+        let times = self.first_result.into_iter().chain(observed.time);
+        self.first_result = times.min_by_key(|time| time.order());
+    }
+
     /// `exported` has the time of each export.
     pub fn times(&self, coverage: &Coverage, exported: &[Option<Timestamp>]) -> Option<StayTimes> {
         let results = self.sources.iter().filter_map(|&export| exported[export]);
@@ -115,7 +143,7 @@ pub(crate) fn add_export<'a>(
     for (index, observed) in server.observations.iter().enumerate() {
         for stay in sorting.stays_of(observed) {
             charts[stay].extend(&observed.readings);
-            pasts[stay].sources.insert(observed.version.export);
+            pasts[stay].note_result(observed);
         }
         // A stay keeps these even if a later export moves its end, since a site may demand them.
         let retraction = server.retracted.get(&index);

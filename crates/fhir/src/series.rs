@@ -12,6 +12,9 @@ use crate::moment::Moment;
 /// Servers count milliseconds, so no change lies between an export's last one and the next.
 const TICK: SignedDuration = SignedDuration::from_millis(1);
 
+/// An Encounter that is entered this soon after its start may well have had no result meanwhile.
+const REGISTRATION: SignedDuration = SignedDuration::from_hours(1);
+
 /// The values of the parameter `name` in the URL of a request for an export.
 pub(crate) fn parameter<'a>(request: &'a str, name: &'a str) -> impl Iterator<Item = String> {
     let query = request.split_once('?').unwrap_or_default().1;
@@ -74,6 +77,20 @@ struct Strand {
     holes: Vec<Hole>,
     /// The strand that its first export is an increment of.
     parent: Option<usize>,
+    /// The `_since` of that increment, unless some export is known to have the selection's earlier results.
+    unproven_since: Option<Moment>,
+}
+
+/// How a labelled stay with results begins, and where the series has it.
+pub(crate) struct Beginning {
+    /// Its line in the file of labels.
+    pub line: usize,
+    pub start: Moment,
+    pub first_result: Moment,
+    /// The number of the first export of results that has its Encounter or a result.
+    pub first_export: usize,
+    /// The numbers of the exports that have its results.
+    pub exports: BTreeSet<usize>,
 }
 
 impl Strand {
@@ -109,6 +126,11 @@ impl Coverage {
         if first.is_none_or(|first| is_full && (selection.is_empty() || selection == first)) {
             self.from.clone_from(&since);
         }
+        for strand in &mut self.strands {
+            if is_full && selection.is_subset(&strand.selection) {
+                strand.unproven_since = None;
+            }
+        }
 
         let known = self.strands.iter().position(|it| it.selection == selection);
         let index = known.unwrap_or(self.strands.len());
@@ -120,7 +142,12 @@ impl Coverage {
         let until = continued.filter_map(|it| it.until).max();
         if known.is_none() {
             let latest = (0..index).max_by_key(|&it| self.strands[it].until);
+            let is_proven = self.strands.iter().any(|earlier| {
+                earlier.unproven_since.is_none() && earlier.selection.is_subset(&selection)
+            });
+            let is_in_doubt = latest.is_some() && !is_proven;
             self.strands.push(Strand {
+                unproven_since: since.as_deref().filter(|_| is_in_doubt).and_then(moment),
                 parent: latest.filter(|_| since.is_some()),
                 selection,
                 until,
@@ -170,6 +197,32 @@ impl Coverage {
         let own = exports.iter().filter_map(|it| self.strand_of.get(it));
         let own = own.map(|&index| ends[index]).min();
         own.or_else(|| ends.into_iter().min())?
+    }
+
+    /// The lines of the `stays` that lack their first hours because a new Group has no full export.
+    ///
+    /// Some servers give a Group a new id each night, so only the stays that were under way at its `_since`
+    /// show whether it is another unit. It is, if more of them lack their beginning than continue an earlier export.
+    pub fn cut_by_new_groups(&self, stays: &[Beginning]) -> BTreeSet<usize> {
+        let mut lines = BTreeSet::new();
+        for (index, strand) in self.strands.iter().enumerate() {
+            let Some(since) = strand.unproven_since else {
+                continue;
+            };
+            let is_own = |export: &usize| self.strand_of.get(export) == Some(&index);
+            let under_way = stays
+                .iter()
+                .filter(|stay| stay.start.precedes(since) && stay.exports.iter().any(is_own));
+            let (mut new, continued): (Vec<_>, Vec<_>) =
+                under_way.partition(|stay| is_own(&stay.first_export));
+            new.retain(|stay| {
+                since.since(stay.start) >= REGISTRATION && !stay.first_result.precedes(since)
+            });
+            if new.len() > continued.len() {
+                lines.extend(new.iter().map(|stay| stay.line));
+            }
+        }
+        lines
     }
 
     /// Whether the series is known to lack the full export.
