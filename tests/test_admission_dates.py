@@ -242,3 +242,42 @@ def test_an_older_export_does_not_undo_the_correction_of_a_date(
     assert load(full) == (1, RIGHT)
     assert load(full, monday, tuesday) == (0, MISTYPED)
     assert load(full, monday) == (1, MISTYPED)
+
+
+KEPT = ("/v1/records", "e1,1,85,0,2026-01-01")
+MISFILED = ("/v1/records", "e2,1,190,0,2026-01-02")
+REMOVAL = ("/v1/stays?replace=true", "e2,1,withdrawn,0,2026-01-02")
+UNDATED_REMOVAL = ("/v1/stays?replace=true", "e2,1,withdrawn,0,")
+
+
+@pytest.mark.parametrize(
+    ("sent", "sent_again"),
+    [
+        ([KEPT, MISFILED, REMOVAL], [KEPT, REMOVAL]),
+        ([KEPT, MISFILED, REMOVAL], [REMOVAL, KEPT]),
+        ([KEPT, MISFILED, UNDATED_REMOVAL], [UNDATED_REMOVAL, KEPT, MISFILED]),
+        ([KEPT, MISFILED, UNDATED_REMOVAL], [KEPT, UNDATED_REMOVAL, REMOVAL]),
+        ([KEPT, ("/v1/records", "e2,1,190,0,"), REMOVAL], [KEPT, REMOVAL]),
+        ([KEPT, ("/v1/records", "e2,1,190,0,"), REMOVAL], [REMOVAL, KEPT]),
+    ],
+)
+def test_a_removed_stays_date_can_be_sent_again(
+    federation: Callable[..., Federation], sent: list[tuple[str, str]], sent_again: list[tuple[str, str]]
+) -> None:
+    net = federation(1).start()
+
+    def send(route: str, row: str) -> None:
+        table = f"patient_id,encounter_id,hour,HR,SepsisLabel,admission_date\nanna,{row}\n"
+        net.persist("site-1", route, data=table, headers={"Content-Type": "text/csv"})
+        net.settle()
+
+    for load in sent:
+        send(*load)
+    net.kill("site-1")
+    shutil.rmtree(net.folder / "site-1/data")
+    net.start("site-1").settle()
+    for load in sent_again:
+        assert net.persist("site-1", "/v1/status")["records_missing"]
+        send(*load)
+    status = net.persist("site-1", "/v1/status")
+    assert (status["records_missing"], status["records"]) == (False, 1)

@@ -156,6 +156,10 @@ impl Chart {
     /// Gives a stored stay a date that has been [judged](Self::judge_date).
     pub(crate) fn take_date(&mut self, encounter: u128, sent: SentDate, shown: &[Day]) {
         if self.stay(encounter).is_empty() {
+            // A removed stay keeps its date, so a lost one is not whole without it. A returning copy's date wins.
+            if self.history.since_loss.is_some() && self.is_removed(encounter) {
+                self.history.admitted.entry(encounter).or_insert(sent.day);
+            }
             return;
         }
         let mut notes = self.date_notes(encounter);

@@ -82,9 +82,8 @@ impl Chart {
             return Ok(taken);
         }
         // No date holds up the removal of a stay.
-        let date = date.filter(|_| stay.records_that_count() > 0);
         let shown = stay.dates_shown();
-        if let Some(date) = date {
+        if let Some(date) = date.filter(|_| stay.records_that_count() > 0) {
             self.judge_date(encounter, date, &shown)?;
         }
         let taken = self.take_stay(encounter, &stay.rows, as_of, sent == Sent::VouchedFor)?;
