@@ -23,6 +23,7 @@ Upgrade = Callable[[str], Federation]
 HEADER = "patient_id,encounter_id,hour,HR,SepsisLabel,admission_date\n"
 PATIENTS = [f"p{n}" for n in range(50)]
 PADDED, MISTYPED, RIGHT = "V-7781    ", "2002-03-01", "2022-03-01"
+ODD_CAPITALS = ["InpatientStay-7781", "eXqTbWmZaKpLrVn-7782"]
 
 
 def rows(patient: str, hours: list[int], encounter: str = "1", pulse: int = 80, date: str = "") -> str:
@@ -115,6 +116,12 @@ def padded_stay(net: Federation) -> None:
     send(net, rows("anna", [1, 2], PADDED))
 
 
+def erased_odd_capitals(net: Federation) -> None:
+    send(net, "".join(rows("anna", [1], stay) for stay in [*ODD_CAPITALS, "V-1"]))
+    for stay in ODD_CAPITALS:
+        command("erase", net.folder / "site-1", "anna", "--stay", stay, "--yes")
+
+
 def dates(net: Federation) -> None:
     send(net, rows("twice", [1], "V-7781", date=MISTYPED))
     send(net, rows("twice", [1], PADDED, date=MISTYPED))
@@ -134,6 +141,7 @@ PASTS = {
     "d5d8d780-duplicated-stay": duplicated_stay,
     "6881317d-open-erasure": open_erasure,
     "6881317d-waiting-list": waiting_list,
+    "d5d8d780-erased-odd-capitals": erased_odd_capitals,
 }
 
 
@@ -286,6 +294,31 @@ def test_no_hospital_is_unsure_where_every_spelling_is_tried(upgrade: Upgrade, n
     net = upgrade(name)
     net.persist("site-1", "/v1/links", json={"links": [["p1", "900001"]]})
     assert unsure_sites(net, "900001") == []
+
+
+def test_a_stay_that_an_earlier_release_erased_stays_out_in_capitals(upgrade: Upgrade) -> None:
+    net, (words, jumble) = upgrade("d5d8d780-erased-odd-capitals"), ODD_CAPITALS
+    assert send(net, rows("anna", [1], words.upper()))["suppressed"] == 1
+    command("erase", net.folder / "site-1", "anna", "--stay", jumble, "--yes")
+    assert send(net, rows("anna", [1], jumble.upper()))["suppressed"] == 1
+    assert send(net, rows("anna", [1], "INPATIENTSTAY-7783"))["stored"] == 1
+    command("audit", net.folder / "site-1")
+
+
+def test_asking_again_takes_an_earlier_erasure_of_a_stay_to_the_predecessor(tmp_path: Path) -> None:
+    with contextlib.closing(Unpacked(tmp_path / "net", "d5d8d780-successor-erased-stay")) as net:
+        net.start().launch("site-3")
+        net.settle("site-2")
+        assert net.persist("site-1", "/v1/status")["records"] == 2
+        request = ["erase", net.folder / "site-3", "anna", "--stay", "V-7781", "--yes"]
+        command(*request)
+        eventually(lambda: net.persist("site-1", "/v1/status")["records"] == 1)
+        command(*request, "--certificates", tmp_path / "proofs")
+        (certificate,) = (tmp_path / "proofs").iterdir()
+        assert "site-1" in command("verify", certificate, "--trust", net.folder / "trust.json", "--strict")
+        assert not net.persist("site-1", "/v1/status")["records_missing"]
+        for site in ["site-1", "site-3"]:
+            command("audit", net.folder / site)
 
 
 def test_a_stay_that_was_stored_under_two_patients_gets_a_draft(upgrade: Upgrade) -> None:

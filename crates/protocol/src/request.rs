@@ -18,7 +18,7 @@ pub struct ErasureRequest {
     /// Where it stands among the links. The identifiers that it takes with it share the position.
     pub position: Position,
     /// Whether it was confined to a [reviewed](crate::ErasureOrder::reviewed) list, and so follows
-    /// no link that a recovery brings back later.
+    /// no link that a recovery brings back later. A stay is confined to its own aliases, unless it shares one.
     pub reviewed: bool,
     /// The site that took it, which need not be the one that gives it back after a recovery. Left
     /// out, it is the site of the event.

@@ -15,6 +15,8 @@ const WIDTH_MAX: usize = 255;
 const ZERO_FILLED_MAX: usize = 20;
 /// Each further letter would double the hashes that a load makes for a patient with an erased stay.
 const MIXED_LETTERS_MAX: usize = 8;
+/// The hashes for words that are run together grow only with the square of their letters.
+const WORDS_LETTERS_MAX: usize = 24;
 /// What a split line, a pasted cell or the start of a file leaves beside an id.
 const STRAYS: [char; 6] = ['\t', '\r', '\n', '\u{a0}', '\u{200b}', '\u{feff}'];
 
@@ -53,6 +55,7 @@ impl<'a> Encounter<'a> {
         let mut cases = BTreeSet::from(usual_cases(self.0));
         cases.extend([self.0.into(), self.0.to_uppercase(), self.0.to_lowercase()]);
         let mut all = BTreeSet::from_iter(cases.iter().flat_map(|id| zero_fillings(id)));
+        all.extend(joined_words(self.0));
         all.extend(mixed_cases(self.0).into_iter().chain(cases));
         all.into_iter().collect()
     }
@@ -112,6 +115,42 @@ fn mixed_cases(id: &str) -> Vec<String> {
     })
 }
 
+/// A longer `id` as words that may be run together, such as `InpatientStay` or `adult-careICU`: with one
+/// or two further capitals, or one run of them. This too is only for the erasures of earlier releases.
+fn joined_words(id: &str) -> Vec<String> {
+    let small = id.to_lowercase();
+    let pieces = Vec::from_iter(small.split_inclusive(char::is_lowercase));
+    let letters = small
+        .matches(char::is_lowercase)
+        .count()
+        .min(WORDS_LETTERS_MAX);
+    if letters <= MIXED_LETTERS_MAX {
+        return Vec::new();
+    }
+    // A mask has a bit for each piece whose letter is a capital.
+    let begins_word = |&place: &usize| pieces[place].chars().count() > 1;
+    let initials = (0..letters)
+        .filter(begins_word)
+        .fold(1, |mask, place| mask | 1 << place);
+    let mut masks = BTreeSet::<u32>::new();
+    for last in 0..letters {
+        for first in 0..=last {
+            for further in [1 << first | 1 << last, (2 << last) - (1 << first)] {
+                masks.extend([further, further | 1, further | initials]);
+            }
+        }
+    }
+    let capitals = Vec::from_iter(pieces.iter().map(|piece| piece.to_uppercase()));
+    let spell = |mask: u32| {
+        let piece = |place: usize| match place < letters && mask >> place & 1 == 1 {
+            true => capitals[place].as_str(),
+            false => pieces[place],
+        };
+        String::from_iter((0..pieces.len()).map(piece))
+    };
+    masks.into_iter().map(spell).collect()
+}
+
 /// The ways in which an export may have padded `bare`: filled with spaces on either side to any width
 /// up to `width`, between a few spaces, or with one stray character.
 pub fn paddings(bare: &str, width: usize) -> impl Iterator<Item = String> {
@@ -127,6 +166,23 @@ pub fn paddings(bare: &str, width: usize) -> impl Iterator<Item = String> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn words_that_were_run_together_are_found_from_either_case() {
+        for erased in [
+            "InpatientStay-7781",
+            "adultIntensiveCare123",
+            "AdultICUStay_123",
+            "Inpatient-Care-SubUnit-123",
+        ] {
+            for sent in [erased.to_uppercase(), erased.to_lowercase()] {
+                assert!(
+                    Encounter::of(&sent).rewritings().contains(&erased.into()),
+                    "{erased}"
+                );
+            }
+        }
+    }
 
     #[test]
     fn every_spelling_leads_to_the_plain_form_and_to_each_usual_spelling() {

@@ -60,8 +60,8 @@ impl Site {
         }
         let engine = Arc::clone(&self.engine);
         let aliases = read_records(move || engine.aliases(&stays)).await??;
-        let unerased = Vec::from_iter(aliases.keys().copied());
-        let (predecessors, obstacles) = self.former_holders(&unerased).await?;
+        let listed = Vec::from_iter(aliases.keys().copied());
+        let (predecessors, obstacles) = self.former_holders(&listed).await?;
         if let Some((_, reason)) = obstacles.into_iter().next() {
             return Err(reason);
         }

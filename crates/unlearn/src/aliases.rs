@@ -16,7 +16,7 @@ use crate::resources::Resources;
 /// Aliases by the id of their stay.
 pub type Aliases = BTreeMap<Pseudonym, BTreeSet<Alias>>;
 
-/// The aliases of the stored stays that requests have named. A frame lacks them if an earlier release
+/// The aliases of the stays that requests have named. A frame lacks them if an earlier release
 /// wrote it, or if a former secret came later.
 #[derive(Default)]
 pub(crate) struct NamedAliases(Mutex<Aliases>);
@@ -28,13 +28,15 @@ impl NamedAliases {
         }
     }
 
-    /// All that is known here or in a frame of those `stays` that are not erased yet.
+    /// All that is known here or in a frame of `stays`. Those that are erased already are listed only if a
+    /// request has named aliases, which an earlier release's erasure lacks.
     pub fn of(&self, resources: &Resources, stays: &[Pseudonym]) -> Result<Aliases, Error> {
         let (mut found, mut patients) = (Aliases::new(), BTreeSet::new());
         {
-            let (mut named, index) = (self.0.lock(), resources.store.index.read());
-            named.retain(|stay, _| !index.erased_stays.contains(stay));
-            for &stay in stays.iter().filter(|id| !index.erased_stays.contains(id)) {
+            let (named, index) = (self.0.lock(), resources.store.index.read());
+            let is_listed =
+                |id: &&Pseudonym| named.contains_key(id) || !index.erased_stays.contains(id);
+            for &stay in stays.iter().filter(is_listed) {
                 found.insert(stay, named.get(&stay).cloned().unwrap_or_default());
                 patients.extend(index.patients_of_stay(stay));
             }

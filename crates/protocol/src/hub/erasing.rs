@@ -10,7 +10,7 @@ use super::recovery::{HeldBack, may_follow_links};
 use crate::state::{Crossing, Effort, Graph, ends};
 use crate::{
     Author, ErasureOrder, ErasureRequest, Event, LinkRefusal, LogIndex, Origin, PairRemark,
-    PatientLink, Position, Pseudonym, Reply, SiteId,
+    PatientLink, Position, Pseudonym, Reply, SiteId, Vocabulary,
 };
 
 /// One entry erases about this many identifiers at most, and its persons list about as many, which
@@ -166,6 +166,11 @@ impl EntryBuilder<'_> {
         let (mut requested, mut contested) = (Vec::new(), Vec::new());
         let (events_before, links_before) = (self.events.len(), self.links.clone());
         for order in orders {
+            let mut request = ErasureRequest {
+                position,
+                reviewed: order.reviewed.is_some(),
+                ..ErasureRequest::new(order.pseudonym, self.wall_ms)
+            };
             match self.request_for(&batch, order.pseudonym) {
                 Some(_) if order.is_unasked() => {}
                 Some(earlier) => {
@@ -173,6 +178,9 @@ impl EntryBuilder<'_> {
                         named_again.push((order, !earlier.asked));
                     }
                     batch.ask_by_name(earlier);
+                    if self.has_alias(&batch, order, false) {
+                        self.take_aliases(&mut batch, order, request);
+                    }
                     if may_follow && !earlier.asked && earlier.position == position {
                         let crossing = self.crossing_as_previewed(&links_before, order);
                         let person = self.widen_person(&mut batch, order, position, crossing);
@@ -187,11 +195,8 @@ impl EntryBuilder<'_> {
                 }
                 None => {
                     let index = batch.requests.len();
-                    let request = ErasureRequest {
-                        position,
-                        reviewed: order.reviewed.is_some(),
-                        ..ErasureRequest::new(order.pseudonym, self.wall_ms)
-                    };
+                    // See `State::stay_and_aliases`.
+                    request.reviewed &= !self.has_alias(&batch, order, true);
                     let origin = Origin {
                         requester: order.requester,
                         erased_with: None,
@@ -297,7 +302,8 @@ impl EntryBuilder<'_> {
         outcome
     }
 
-    /// Erases the aliases of a stay with its `request`, which then waits for their holders too.
+    /// Erases the aliases of a stay as a part of `request`. If that is the stay's own, it waits for their
+    /// holders too. A later one gives the stay an addendum for each predecessor among them.
     fn take_aliases(&self, batch: &mut Batch, order: &ErasureOrder, request: ErasureRequest) {
         let mut ids = BTreeSet::from([order.pseudonym]);
         for (holder, pseudonym) in order.aliases() {
@@ -307,24 +313,25 @@ impl EntryBuilder<'_> {
                     pseudonym,
                     asked: false,
                     linked: true,
+                    reviewed: true,
                     asked_at: Some(holder),
                     ..request
                 };
                 batch.open(request, self.origin_beyond(batch, order.pseudonym));
             }
         }
-        batch.add_person(ids);
+        // Otherwise this is left to `resolve_persons`, which finds the same ones after a recovery.
+        if request.reviewed {
+            batch.add_person(ids);
+        }
     }
 
-    /// An erased stay and its aliases, given any of them.
-    fn stay_and_aliases(&self, id: Pseudonym) -> BTreeSet<Pseudonym> {
-        let erasures = self.state.erasures();
-        let cause = |id| erasures.origin(id).and_then(|it| it.erased_with);
-        let stay_of = |id: Pseudonym| cause(id).unwrap_or(id);
-        let of_patient = erasures.all_within(id.patient_and_stays());
-        of_patient
-            .filter(|&other| stay_of(other) == stay_of(id))
-            .collect()
+    /// Whether any alias of `order` is erased already, or else whether any is not. Only hubs of the second
+    /// vocabulary all know what follows from either.
+    fn has_alias(&self, batch: &Batch, order: &ErasureOrder, is_erased: bool) -> bool {
+        let mut aliases = order.aliases();
+        self.state.vocabulary() >= Vocabulary::SECOND
+            && aliases.any(|(_, alias)| self.request_for(batch, alias).is_some() == is_erased)
     }
 
     /// Whether the link of a draft stands as it was `shown`.
@@ -496,13 +503,13 @@ impl EntryBuilder<'_> {
             if seen.len() >= RESOLVED_MAX {
                 held_back.next = Some(place);
                 return;
-            } else if seen.contains(&pseudonym) {
+            } else if seen.contains(&pseudonym) || self.state.awaits_other_stay(pseudonym) {
                 continue;
             }
             self.hold_bridges([pseudonym]);
             let mut batch = Batch::default();
             let person = match pseudonym.is_stay() {
-                true => self.stay_and_aliases(pseudonym),
+                true => self.state.stay_and_aliases(pseudonym),
                 false => self.follow_links(&mut batch, pseudonym, &[]),
             };
             seen.extend(person.iter().copied());

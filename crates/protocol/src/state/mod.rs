@@ -1,6 +1,7 @@
 //! What the ledger adds up to. Every hub computes the same state from the same entries.
 
 mod addenda;
+mod aliases;
 mod before_keepers;
 mod behind_drafts;
 mod carriers;
@@ -412,6 +413,7 @@ impl State {
                 self.erasures.resolve(log_index, identifiers);
                 self.find_late_holders(now, identifiers);
                 self.amend_those_not_found(now, identifiers);
+                self.amend_stays(now, identifiers);
             }
             Event::Link(links) => {
                 self.link(log_index, links);

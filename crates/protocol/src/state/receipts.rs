@@ -64,13 +64,15 @@ impl State {
     ///
     /// Without the earlier erasures in its person, a request would follow its links through those
     /// identifiers, into the drafts that they have left. A reviewed request follows no link when it
-    /// comes back, since the ledger does not keep what was shown, so it needs its whole person.
+    /// comes back, since the ledger does not keep what was shown, so it needs its whole person. So does a stay.
     pub(crate) fn companions_of(&self, requests: &[Located]) -> Vec<Subject> {
         let companions = self.linked_requests(requests).flat_map(|request| {
             let person = self.erasures.locate_members(request.pseudonym);
             person.filter(move |&other| {
                 other.pseudonym != request.pseudonym
-                    && (request.reviewed || self.erasures.at(other).position != request.position)
+                    && (request.reviewed
+                        || request.pseudonym.is_stay()
+                        || self.erasures.at(other).position != request.position)
             })
         });
         let companions = companions.unique_by(|erased| erased.pseudonym);

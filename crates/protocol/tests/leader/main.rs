@@ -1,6 +1,7 @@
 //! The leading hub's rules, one short script each.
 #![allow(clippy::unwrap_used, reason = "a test")]
 
+mod aliases;
 mod approvals;
 mod causes;
 mod chart_versions;
