@@ -142,11 +142,12 @@ fn is_record(cell: &str, neighbour: &str, lines: u64) -> bool {
         "h" => number.is_some() && is_date(digits),
         "t" => is_count && digits.len() > 1,
         word if RECORD_MARKS.contains(&word) => {
-            // `END4821` below `ABC1234` is an id, since its number is no count, date or filler.
+            // `END4821` below `ABC1234` is an id, since its number is no count, date or filler, and
+            // its letters may be a clinic's. No other mark is likely to be.
             let is_alike = (mark.len(), rest.len()) == (other_mark.len(), other_rest.len());
             let is_filler = digits.starts_with('0') || digits.bytes().all(|digit| digit == b'9');
             let is_short_number = number.is_some() && digits.len() < "YYMMDD".len();
-            !(is_alike && is_short_number) || is_count || is_filler
+            !(word == "end" && is_alike && is_short_number) || is_count || is_filler
         }
         _ => false,
     }

@@ -431,6 +431,13 @@ fn a_header_or_a_trailer_record_is_no_patient() {
     check("patient_id\n(0 rows)\n", &["line 2: this may be a header"]);
     check("H20260301\n101200\n", &["line 1: this may be a header"]);
     check("MRN1012\nEND0001\n", &["line 2: this may be a header"]);
+    check(
+        "HDR1001\nMRN4821\nTRL1002\n",
+        &[
+            "line 1: this may be a header",
+            "line 3: this may be a header",
+        ],
+    );
     check("MRN1012\nEND9999\n", &["line 2: this may be a header"]);
     check("ABC1234\nEND4821", &["1: ABC1234", "2: END4821"]);
     check("H48213907\nT000417", &["1: H48213907", "2: T000417"]);
