@@ -1,5 +1,6 @@
 """A gateway in front of a site may pass a request on, and then answer with an error of its own."""
 
+import socket
 import ssl
 import subprocess
 import threading
@@ -9,7 +10,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 import pytest
-from federation import TAMSIN, Federation
+from federation import PATIENCE_SECONDS, TAMSIN, Federation
 
 import tamsin
 
@@ -112,3 +113,19 @@ def test_a_refusal_of_a_retry_does_not_speak_for_the_first_try(
         errors += [504, 422]
         with pytest.raises(tamsin.TamsinError, match="may have been carried out"):
             tamsin.Client(url, token=net.token("site-1"), ca=certificate).registry("opt-out").send(file)
+
+
+def test_a_try_that_made_no_connection_casts_no_doubt_on_a_refusal(
+    federation: Callable[..., Federation],
+) -> None:
+    net = federation(1).start("hub-1")
+    command = [TAMSIN, "erase", net.folder / "site-1", "anna", "--stay", "V-1", "--yes"]
+    # A site refuses this even before it has caught up.
+    command += ["--reference", "x" * 200]
+    with socket.create_server(("127.0.0.1", int(net.url("site-1").rpartition(":")[2]))) as listener:
+        listener.settimeout(PATIENCE_SECONDS)
+        erasing = subprocess.Popen(command, stderr=subprocess.PIPE, text=True)
+        listener.accept()[0].close()
+    net.start("site-1")
+    _, said = erasing.communicate()
+    assert "no erasure was accepted" in said and "earlier try" not in said

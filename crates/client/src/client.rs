@@ -584,13 +584,15 @@ impl Client {
         })
     }
 
-    fn unreachable(&self, error: &dyn std::error::Error) -> Error {
-        match error.source() {
-            Some(cause) => self.unreachable(cause),
-            None => Error::Unreachable {
-                site: self.name.to_string(),
-                reason: error.to_string(),
-            },
+    fn unreachable(&self, error: &reqwest::Error) -> Error {
+        let mut cause: &dyn std::error::Error = error;
+        while let Some(inner) = cause.source() {
+            cause = inner;
+        }
+        Error::Unreachable {
+            site: self.name.to_string(),
+            reason: cause.to_string(),
+            may_have_arrived: !error.is_connect(),
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::hash::{BuildHasher, RandomState};
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use crate::shapes::Problem;
@@ -30,6 +31,8 @@ pub enum Error {
         site: String,
         /// The innermost cause.
         reason: String,
+        /// False if no connection was made, so that this try has done nothing.
+        may_have_arrived: bool,
     },
     /// The answer is not what this release expects.
     #[error("cannot understand the answer of {site}: {reason}")]
@@ -106,13 +109,24 @@ pub async fn retry_change<T, F>(patience: Duration, mut call: impl FnMut() -> F)
 where
     F: Future<Output = Result<T, Error>>,
 {
-    let mut tries = 0;
-    let counted_call = || {
-        tries += 1;
-        call()
+    let is_in_doubt = &AtomicBool::new(false);
+    let watched_call = || {
+        let reply = call();
+        async move {
+            reply.await.inspect_err(|error| {
+                let is_unsent = matches!(
+                    error,
+                    Error::Unreachable {
+                        may_have_arrived: false,
+                        ..
+                    }
+                );
+                is_in_doubt.fetch_or(error.is_transient() && !is_unsent, Ordering::Relaxed);
+            })
+        }
     };
-    match retry(patience, counted_call).await {
-        Err(error) if tries > 1 && !error.is_outcome_unknown() => {
+    match retry(patience, watched_call).await {
+        Err(error) if is_in_doubt.load(Ordering::Relaxed) && !error.is_outcome_unknown() => {
             Err(Error::RepeatRefused(Box::new(error)))
         }
         outcome => outcome,
