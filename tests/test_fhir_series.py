@@ -71,6 +71,16 @@ class Hospital:
         (folder / "manifest.json").write_text(json.dumps(manifest))
         return folder
 
+    def download(self, hour: int, parameters: dict[str, str], resources: list[Resource]) -> Path:
+        """An export that has a log in place of its manifest."""
+        folder = self.export(hour, "$export", resources)
+        (folder / "manifest.json").unlink()
+        kickoff = {"exportUrl": f"{SERVER}/$export", "requestParameters": parameters}
+        events = [("kickoff", kickoff), ("status_complete", {"transactionTime": at(hour)})]
+        lines = [json.dumps({"eventId": name, "eventDetail": detail}) for name, detail in events]
+        (folder / "log.ndjson").write_text("\n".join(lines))
+        return folder
+
     def load(self, *words: Path | str) -> tuple[int, int]:
         """The command's exit code, and the records that the site then has."""
         flags = ["--fhir-labels", self.labels, "--fhir-id-system", SERVER]
@@ -139,18 +149,9 @@ def test_an_export_of_something_else_neither_covers_nor_dates_a_stay(
 
 
 def test_logs_show_a_missing_increment_and_an_older_export_as_manifests_do(hospital: Hospital) -> None:
-    def download(hour: int, parameters: dict[str, str], resources: list[Resource]) -> Path:
-        folder = hospital.export(hour, "$export", resources)
-        (folder / "manifest.json").unlink()
-        kickoff = {"exportUrl": f"{SERVER}/$export", "requestParameters": parameters}
-        events = [("kickoff", kickoff), ("status_complete", {"transactionTime": at(hour)})]
-        lines = [json.dumps({"eventId": name, "eventDetail": detail}) for name, detail in events]
-        (folder / "log.ndjson").write_text("\n".join(lines))
-        return folder
-
-    full = download(1, {}, BOTH)
-    first = download(2, {"_since": at(1)}, [pulse("anna", 1, 90)])
-    second = download(3, {"_since": at(2)}, [pulse("anna", 2, 95)])
+    full = hospital.download(1, {}, BOTH)
+    first = hospital.download(2, {"_since": at(1)}, [pulse("anna", 1, 90)])
+    second = hospital.download(3, {"_since": at(2)}, [pulse("anna", 2, 95)])
     assert hospital.load(full, second) == (1, 0)
     assert hospital.load(first, full) == (0, 3)
     assert hospital.load(full, "--fhir-replace") == (1, 3)
@@ -281,3 +282,54 @@ def test_a_group_may_get_a_new_id_each_night(
     full = hospital.export(2, "Group/monday/$export", first)
     later = hospital.export(4, f"Group/tuesday/$export?_since={at(2)}", [*second, pulse("bob", 3, 90)])
     assert hospital.load(full, later) == (0, records)
+
+
+def test_a_series_may_be_named_by_its_parent_folder(hospital: Hospital) -> None:
+    (parent := hospital.folder / "series").mkdir()
+    hospital.export(1, "$export", BOTH).rename(parent / "full")
+    hospital.export(3, f"$export?_since={at(2)}", [pulse("anna", 2, 95)]).rename(parent / "a")
+    assert hospital.load(parent) == (1, 0)
+    hospital.download(2, {"_since": at(1)}, [pulse("anna", 1, 90)]).rename(parent / "b")
+    assert hospital.load(parent) == (0, 4)
+    assert hospital.load(parent / "full", parent / "b", "--fhir-replace") == (1, 4)
+
+
+@pytest.mark.parametrize("pattern", ["*.ndjson", "all.ndjson"])
+@pytest.mark.parametrize("has_log", [False, True])
+def test_named_files_have_the_time_of_their_log_or_of_several_manifests(
+    hospital: Hospital, has_log: bool, pattern: str
+) -> None:
+    old = hospital.download(1, {}, BOTH) if has_log else hospital.export(1, "$export", BOTH)
+    if not has_log:
+        (old / "manifest-2.json").write_text((old / "manifest.json").read_text())
+    assert hospital.load(hospital.export(2, "$export", [*BOTH, pulse("anna", 1, 90)])) == (0, 3)
+    assert hospital.load(*old.glob(pattern), "--fhir-replace") == (1, 3)
+
+
+@pytest.mark.parametrize("query", ["", f"?_since={at(1)}"])
+def test_the_files_of_a_series_in_one_folder_stay_apart(hospital: Hospital, query: str) -> None:
+    folder = hospital.export(1, "$export", BOTH)
+    for file in list(hospital.export(2, f"$export{query}", [pulse("anna", 0, 90)]).iterdir()):
+        file.rename(folder / f"later-{file.name}")
+    assert hospital.load(folder / "all.ndjson", folder / "later-all.ndjson") == (0, 2)
+
+
+def test_unchanged_labels_follow_a_start_that_moves_back(hospital: Hospital) -> None:
+    def label(onset: int) -> None:
+        hospital.labels.write_text(f"patient_id,encounter_id,sepsis_onset\nanna,e-anna,{at(onset)}\n")
+
+    def starting(hour: int) -> list[Resource]:
+        return [encounter("anna") | {"period": {"start": at(hour)}}]
+
+    label(12)
+    results = [pulse("anna", hour, 70 + hour) for hour in range(2, 12)]
+    series = [hospital.export(13, "$export", [BOTH[0], *starting(2), *results])]
+    assert hospital.load(*series) == (0, 10)
+    for hour, start in [(14, 0), (15, 2)]:
+        series.append(hospital.export(hour, f"$export?_since={at(hour - 1)}", starting(start)))
+        assert hospital.load(*series) == (0, 10)
+    label(13)
+    assert hospital.load(*series) == (0, 10)
+    label(12)
+    corrections = [pulse("anna", hour, 90 + hour) for hour in range(2, 13)]
+    assert hospital.load(*series, hospital.export(16, f"$export?_since={at(15)}", corrections)) == (1, 10)

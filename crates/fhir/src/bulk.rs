@@ -212,8 +212,9 @@ pub fn read_export(
             rows.push(Row::empty(1));
             export.unobserved_lines.push(stay.line);
         }
-        // Without a time of admission, no hour has a value left to label.
-        label(&mut rows, past.admitted.unwrap_or_default(), stay.onset);
+        for row in rows.iter_mut().filter(|row| row.label.is_none()) {
+            row.label = Some(label(row.hour, past.admitted, stay.onset));
+        }
         export.stays.push(Stay {
             patient: stay.patient.clone(),
             encounter: stay.encounter.clone(),

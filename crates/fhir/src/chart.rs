@@ -162,12 +162,11 @@ impl Chart {
     }
 }
 
-/// Labels the rows of a stay in which sepsis began at `onset`, or never.
-pub(crate) fn label(rows: &mut [Row], admitted: Timestamp, onset: Option<Timestamp>) {
-    let first_positive = onset.map(|onset| hour_of(onset, admitted) - WARNING_HOURS);
-    for row in rows {
-        row.label = Some(first_positive.is_some_and(|first| i64::from(row.hour) >= first));
-    }
+/// The label of an hour of a stay in which sepsis began at `onset`, or never.
+pub(crate) fn label(hour: u32, admitted: Option<Timestamp>, onset: Option<Timestamp>) -> bool {
+    // Without a time of admission, no hour has a value left to label.
+    let admitted = admitted.unwrap_or_default();
+    onset.is_some_and(|onset| i64::from(hour) >= hour_of(onset, admitted) - WARNING_HOURS)
 }
 
 fn hour_of(time: Timestamp, admitted: Timestamp) -> i64 {

@@ -172,18 +172,7 @@ pub(crate) struct Taken {
 pub(crate) fn oldest_first(exports: &[Vec<PathBuf>]) -> Result<Vec<&[PathBuf]>, ExportError> {
     let mut dated = Vec::new();
     for files in exports {
-        let mut download = Download::default();
-        for path in files.iter().filter(|path| is_manifest(path)) {
-            download.read_manifest(path)?;
-        }
-        for path in files.iter().filter(|path| begins_as_log(path)) {
-            let text = open_text(path).map_err(|error| ExportError::Read(path.into(), error))?;
-            let log = download.logs.entry(path.into()).or_default();
-            let events = text
-                .lines()
-                .map_while(|line| serde_json::from_str(&line.ok()?).ok());
-            events.for_each(|event| log.take(event));
-        }
+        let download = Download::described_in(files)?;
         if let Some((time, (path, ..))) = download.as_of().zip(download.stated_times().next()) {
             dated.push((time, path.to_owned(), files.as_slice()));
         }
@@ -203,6 +192,14 @@ pub(crate) fn oldest_first(exports: &[Vec<PathBuf>]) -> Result<Vec<&[PathBuf]>, 
     Ok(exports.iter().map(Vec::as_slice).collect())
 }
 
+/// Whether a file has the events of a download's log, and no resources.
+pub fn is_log(path: &Path) -> bool {
+    let is_event =
+        |line: String| trimmed(&line).is_empty() || serde_json::from_str::<LogEvent>(&line).is_ok();
+    begins_as_log(path)
+        && open_text(path).is_ok_and(|text| text.lines().all(|line| line.is_ok_and(is_event)))
+}
+
 /// A file that cannot be read is left for the reader of resources to report.
 fn begins_as_log(path: &Path) -> bool {
     let first = open_text(path)
@@ -212,6 +209,36 @@ fn begins_as_log(path: &Path) -> bool {
 }
 
 impl Download {
+    /// Reads only the manifests and logs among `files`.
+    pub fn described_in(files: &[PathBuf]) -> Result<Self, ExportError> {
+        let mut download = Self::default();
+        for path in files.iter().filter(|path| is_manifest(path)) {
+            download.read_manifest(path)?;
+        }
+        for path in files.iter().filter(|path| begins_as_log(path)) {
+            let text = open_text(path).map_err(|error| ExportError::Read(path.into(), error))?;
+            let log = download.logs.entry(path.into()).or_default();
+            let events = text
+                .lines()
+                .map_while(|line| serde_json::from_str(&line.ok()?).ok());
+            events.for_each(|event| log.take(event));
+        }
+        Ok(download)
+    }
+
+    /// Whether its requests differ in their `_since`, as those of a full export and its increments do.
+    pub fn is_series(&self) -> bool {
+        let since = |(_, request)| parameter(request, "_since").next();
+        BTreeSet::from_iter(self.requests().map(since)).len() > 1
+    }
+
+    /// Whether one request was made at two times.
+    pub fn repeats_a_request(&self) -> bool {
+        let mut times = BTreeMap::new();
+        self.stated_times()
+            .any(|(_, time, request)| *times.entry(request).or_insert(time) != time)
+    }
+
     fn read_manifest(&mut self, path: &Path) -> Result<(), ExportError> {
         let text = open_text(path).map_err(|error| ExportError::Read(path.into(), error))?;
         let manifest = serde_json::from_reader(text).map_err(|error| {

@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use jiff::Timestamp;
 use tamsin_records::{Day, Row};
 
-use crate::chart::Chart;
+use crate::chart::{Chart, label};
 use crate::labels::Labels;
 use crate::moment::Moment;
 use crate::resources::Patient;
@@ -108,18 +108,24 @@ impl Past {
         rows
     }
 
-    /// Takes the hours as they now are.
-    fn add_versions(&mut self, rows: Vec<Row>) {
+    /// Takes the hours as they now are. A version keeps the label that `onset` last gave it, which shows
+    /// a site that a label has moved only because the stay's start has.
+    fn add_versions(&mut self, rows: Vec<Row>, onset: Option<Timestamp>) {
         let mut present = BTreeMap::new();
         for row in rows {
             self.hours.entry(row.hour).or_default();
             present.insert(row.hour, row);
         }
         for (hour, versions) in &mut self.hours {
-            let row = present.remove(hour).unwrap_or(Row::empty(*hour));
-            if versions.last() != Some(&row) {
-                versions.push(row);
-            }
+            let mut row = present.remove(hour).unwrap_or(Row::empty(*hour));
+            row.label = Some(label(*hour, self.admitted, onset));
+            versions.pop_if(|last| {
+                Row {
+                    label: row.label,
+                    ..*last
+                } == row
+            });
+            versions.push(row);
         }
     }
 }
@@ -182,7 +188,7 @@ pub(crate) fn add_export<'a>(
             }
             _ => {}
         }
-        past.add_versions(rows);
+        past.add_versions(rows, stay.onset);
         let date = date_of_admission(server, index).filter(|day| past.dates.last() != Some(day));
         past.dates.extend(date);
         if past.is_withdrawn != sorting.periods[index].is_none() {

@@ -176,8 +176,9 @@ impl Chart {
         let mut revision = self.revise(encounter, sent);
         let (stored, mut times) = (self.stay(encounter), self.times(encounter));
         let changes = Changes::between(stored, &revision.rows);
+        let are_labels_moved = changes.do_labels_follow_values(stored, sent);
         if changes.have_older_values(&times, as_of)
-            || changes.have_older_labels(&times, as_of, is_vouched_for)
+            || changes.have_older_labels(&times, as_of, is_vouched_for || are_labels_moved)
         {
             return Err(StayRefusal::Outdated);
         }
@@ -364,6 +365,18 @@ impl Changes {
             of_labels: hours_where(labels_differ),
             new_onset: Some(onset(new)).filter(|&first| first != onset(stored)),
         }
+    }
+
+    /// Whether the labels change together with values whose stored versions, labels and all, are among those
+    /// `sent`. So it is when a stay's start has moved, and then a former onset is no sign of old labels.
+    fn do_labels_follow_values(&self, stored: &[Row], sent: &[Row]) -> bool {
+        let is_shown = |&hour: &u32| {
+            let held = of_hour(stored, hour).first();
+            let mut versions = of_hour(sent, hour).iter().map(Some);
+            versions.any(|row| !values_differ(held, row) && !labels_differ(held, row))
+        };
+        let mut hours = self.of_labels.intersection(&self.of_values).peekable();
+        hours.peek().is_some() && hours.all(is_shown)
     }
 
     /// Whether the load states an earlier time than that of a value which it would change.

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use tamsin_fhir::{Export, is_manifest};
+use tamsin_fhir::{Export, are_one_export, exports_among, is_log, is_manifest};
 
 const RESOURCE_ENDINGS: [&str; 4] = [".ndjson", ".ndjson.gz", ".jsonl", ".jsonl.gz"];
 /// What downloads, generators and file managers leave beside the resources, in lower case.
@@ -25,7 +25,7 @@ const COMPANION_NAMES: [&str; 10] = [
     "sha256sums", "md5sums",
 ];
 
-/// One export for each path, in the paths' order. A folder's export is every file below it.
+/// One export for each path, in the paths' order. A folder's export is every file below it, unless those are a series.
 pub fn list_exports(paths: &[PathBuf], labels: &Path) -> Result<Vec<Vec<PathBuf>>> {
     let labels = fs::canonicalize(labels).unwrap_or_default();
     let list = |path: &PathBuf| {
@@ -47,31 +47,33 @@ pub fn list_exports(paths: &[PathBuf], labels: &Path) -> Result<Vec<Vec<PathBuf>
         files.sort();
         Ok(files)
     };
-    let (mut exports, mut seen) = (Vec::new(), BTreeSet::new());
+    let (mut exports, mut seen, mut joined) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
     let named = BTreeSet::from_iter(paths.iter().flat_map(std::path::absolute));
     for path in paths {
         let absolute = std::path::absolute(path)?;
-        if let Some(files) = export_around(&absolute, &named) {
-            if seen.insert(files.clone()) {
-                exports.push(files);
-            }
-        } else {
-            exports.push(list(path)?);
+        if let Some(files) = files_around(&absolute, &named)
+            && seen.insert(files.clone())
+            && are_one_export(&files)?
+        {
+            joined.extend(files.clone());
+            exports.push(files);
+        } else if !joined.contains(&absolute) {
+            exports.extend(exports_among(list(path)?)?);
         }
     }
     Ok(exports)
 }
 
-/// The resources and the one manifest beside `file`, if all those resources are `named`, as by `export/*.ndjson`.
-fn export_around(file: &Path, named: &BTreeSet<PathBuf>) -> Option<Vec<PathBuf>> {
+/// The resources, manifests and logs beside `file`, if all those resources are `named`, as by `export/*.ndjson`.
+fn files_around(file: &Path, named: &BTreeSet<PathBuf>) -> Option<Vec<PathBuf>> {
     let folder = file.parent().filter(|_| has_resources(file))?;
     let all = fs::read_dir(folder).ok()?.flatten().map(|it| it.path());
     let files = BTreeSet::from_iter(
         all.filter(|it| !is_hidden(it) && (has_resources(it) || is_manifest(it))),
     );
-    let unnamed = Vec::from_iter(files.difference(named));
-    let is_export = files.contains(file) && matches!(unnamed[..], [only] if is_manifest(only));
-    is_export.then(|| Vec::from_iter(files))
+    let mut unnamed = files.difference(named);
+    let are_named = files.contains(file) && unnamed.all(|file| is_manifest(file) || is_log(file));
+    are_named.then(|| Vec::from_iter(files))
 }
 
 fn walk(folder: &Path, labels: &Path, files: &mut Vec<PathBuf>) -> Result<()> {

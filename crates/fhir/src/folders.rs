@@ -1,0 +1,38 @@
+//! Which files make up one export, by what their manifests and logs say.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+
+use crate::bulk::ExportError;
+use crate::download::{Download, is_log, is_manifest};
+
+/// Whether `files` have a manifest or a log, and none that shows them to be of several exports in a row.
+pub fn are_one_export(files: &[PathBuf]) -> Result<bool, ExportError> {
+    let download = Download::described_in(files)?;
+    let is_described = files.iter().any(|file| is_manifest(file) || is_log(file));
+    Ok(is_described && !download.is_series() && !download.repeats_a_request())
+}
+
+/// The exports among all the `files` below a folder. They are one, unless they are a series whose
+/// exports each lie in a folder of their own, with a manifest or a log that dates them.
+pub fn exports_among(files: Vec<PathBuf>) -> Result<Vec<Vec<PathBuf>>, ExportError> {
+    if !Download::described_in(&files)?.is_series() {
+        return Ok(vec![files]);
+    }
+    let descriptions = files
+        .iter()
+        .filter(|file| is_manifest(file) || is_log(file));
+    let folders = BTreeSet::from_iter(descriptions.filter_map(|file| file.parent()));
+    let mut exports = BTreeMap::<_, Vec<PathBuf>>::new();
+    for file in &files {
+        let folder = file.ancestors().find(|folder| folders.contains(folder));
+        exports.entry(folder).or_default().push(file.clone());
+    }
+    let exports = Vec::from_iter(exports.into_values());
+    for export in &exports {
+        if Download::described_in(export)?.as_of().is_none() {
+            return Ok(vec![files]);
+        }
+    }
+    Ok(exports)
+}
