@@ -609,7 +609,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [A folder between two exports hid a missing increment](folder_between_exports_hides_a_missing_increment.md)
 - [A fresh export of Patients made old results the newest](export_of_patients_makes_old_results_the_newest.md)
 - [An older export can undo a sex that only Patients corrected (open)](older_export_undoes_a_sex_that_only_patients_corrected.md)
-- [A second Group's increment passes without its full export (open)](second_groups_increment_passes_without_its_full_export.md)
+- [A second Group's increment passes without its full export](second_groups_increment_passes_without_its_full_export.md)
 - [A mere check of a load erased a rewritten number](check_only_load_erases_a_rewritten_number.md)
 - [Whole hours were refused as fine decimals](whole_hours_as_fine_decimals_are_refused.md)
 - [A stay without a subject could not be replaced](stay_without_a_subject_cannot_be_replaced.md)

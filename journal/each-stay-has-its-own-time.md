@@ -13,6 +13,6 @@ If that is accepted, the stay is sent once more under its newest time, so that a
 
 **Other ways.** Refusing `--fhir-replace` for such a series would have stopped hospitals that export vital signs and laboratory results apart. A time for each cell would need a new format for the route and the store.
 
-**What is left.** A selection that is new may continue any export, since some servers give a Group a new id each night. So [its own history is not checked](second_groups_increment_passes_without_its_full_export.md).
+**What is left.** A selection that is new may continue any export, since some servers give a Group a new id each night. So [only its stays can show that it lacks a full export](second_groups_increment_passes_without_its_full_export.md).
 An age, sex or start that only an export without results has corrected has no time of its own, so `--fhir-replace` without that export undoes it.
 A stay whose every result is in a narrow, later export counts as whole up to that export under `--fhir-replace`, by which the operator vouches for just that.

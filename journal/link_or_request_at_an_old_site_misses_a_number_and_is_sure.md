@@ -6,6 +6,6 @@
 
 **The cause.** The ledger takes its second vocabulary to mean that links and requests were searched. That shows only the hubs' release, and it is the asking site that searches.
 
-**What is left.** No fix has been tried. The leader would have to note in the ledger that a site of the earlier wire format has linked or erased.
+**The fix.** If a site of the earlier wire format links or erases patients, the leader notes that in the same entry. [Every hospital that may hold rewritten numbers](list_from_before_the_upgrade_misses_a_number_and_is_sure.md) is named from then on, even one that is down.
 
-**The test.** There is none, since it takes a running site of d5d8d780, and the suite has only folders of earlier releases.
+**The tests.** `crates/protocol/tests/leader/unsearched.rs`, which was not run without the fix. The script that showed the bug needs a running site of d5d8d780, so it is not in the suite. Both its cases now pass.

@@ -6,6 +6,11 @@
 
 **The cause.** Such a request has only pseudonyms, so nobody searches for its rewritings. The ledger counts only earlier links and excused hospitals as unsearched.
 
-**What is left.** No fix has been tried. The ledger would have to note which erasures and drafts date from before the upgrade, and name the hospitals with unexplained patients in their completions.
+**The fix.** The ledger notes which hospitals may hold rewritten numbers. It names them all as unsure from the first link or erasure for which no site of this release may have had the id.
+That is an erasure which is open when the second vocabulary begins or a recovery ends, a list that an earlier release opened, a request that an audit trail brings back, and [whatever a site of d5d8d780 links or erases](link_or_request_at_an_old_site_misses_a_number_and_is_sure.md).
 
-**The test.** [Its script](../tests/known_bugs/stays/list_from_before_the_upgrade_misses_a_number_and_is_sure.py) shows the open erasure as an expected failure. A waiting list would lapse in an archive, and has no test.
+**What else was weighed.** Naming those hospitals always would need no rule at all, but `tamsin erase` would then exit with 4 in every federation that began before d5d8d780. Naming them only in the erasures concerned would need a mark in each request and receipt.
+
+**The cost.** Later erasures name those hospitals too, until their patients are explained. A hospital is still [not named before its own site has run this release](records_under_an_untried_spelling_outlive_erasure.md).
+
+**The tests.** `test_an_erasure_that_was_open_during_the_upgrade_leaves_a_hospital_unsure` and `test_only_a_list_from_before_the_upgrade_leaves_a_hospital_unsure` in `tests/test_earlier_records.py`. Both were seen to fail.

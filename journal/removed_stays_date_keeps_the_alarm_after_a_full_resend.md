@@ -6,6 +6,10 @@
 
 **The cause.** A removed stay keeps its date in the checksum, but a removal's own date is dropped, so no resend restores it. And a write-off lists only hours, so the date is confirmed again.
 
-**What is left.** No fix has been tried. Leaving the date out would change checksums that ledgers already have, so a removal would have to restore it.
+**The fix.** While a patient's records are missing, a removed stay without a date takes the first one that a load states for it. That may be the removal, or the old table whose rows are left out. A copy that returns overrules it.
 
-**The test.** [Its script](../tests/known_bugs/stays/removed_stays_date_keeps_the_alarm_after_a_full_resend.py) shows the first case as an expected failure.
+**What else was weighed.** Leaving the date out would change checksums that ledgers already have.
+
+**What is left.** The date is confirmed data like any other, so the alarm lasts until some load states it. The case of the two backups was not run again.
+
+**The test.** `test_a_removed_stays_date_can_be_sent_again` in `tests/test_admission_dates.py`. Its four cases with a confirmed date were seen to fail.

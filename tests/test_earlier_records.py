@@ -259,8 +259,7 @@ def test_a_link_from_before_the_upgrade_leaves_a_hospital_unsure(upgrade: Upgrad
 
 def test_an_erasure_that_was_open_during_the_upgrade_leaves_a_hospital_unsure(tmp_path: Path) -> None:
     with contextlib.closing(Unpacked(tmp_path / "net", "6881317d-open-erasure")) as net:
-        net.start("hub-1", "site-1", "site-2").settle()
-        net.start("site-3")
+        net.start().settle()
         (erasure,) = net.persist("site-1", "/v1/erasures")["erasures"]
         assert named_as_unsure(net, erasure["id"]) == ["site-2"]
 
@@ -284,7 +283,8 @@ def test_a_stays_erasure_is_unsure_only_of_its_own_hospital(upgrade: Upgrade) ->
     net = upgrade("6881317d-rewritten-number")
     allow_for_padding(net, "site-2")
     for site, patient, unsure in [("site-1", "500001", []), ("site-2", "500002", ["site-2"])]:
-        stays = [{"patient_id": patient, "encounter_id": "1"}]
+        send(net, rows(patient, [1], "V-1"), site=site)
+        stays = [{"patient_id": patient, "encounter_id": "V-1"}]
         (receipt,) = net.persist(site, "/v1/erasures/stays", json={"stays": stays})["erasures"]
         assert named_as_unsure(net, receipt["id"]) == unsure
 

@@ -26,10 +26,13 @@ fn a_link_or_a_request_at_an_earlier_site_names_the_hospital_even_while_it_is_do
             hub.connect_speaking(HOLDER.into(), key(HOLDER).verifying_key(), format);
             script.say(HOLDER, ToHub::Hello(script.memory(HOLDER)));
             if only_links {
-                script.call(HOLDER, add(&[PATIENT, UNHELD]));
+                script.call(HOLDER, add(&[&[PATIENT, UNHELD]]));
                 script.hello(HOLDER, 0, None);
             }
             script.call(HOLDER, Call::erase([PATIENT]));
+            script.attest(HOLDER);
+            script.pass(3 * LEASE_MS, &[HOLDER]);
+            assert_eq!(script.stage(), Stage::Complete);
             let named = (format == WireFormat::PREVIOUS).then_some(SiteId(BYSTANDER));
             assert_eq!(unsure(&script), Vec::from_iter(named));
         }
@@ -42,11 +45,10 @@ fn a_hospital_that_explains_its_patients_is_named_no_more() {
     admit_numbers(&mut script);
     script.call(HOLDER, Call::NoteUnsearched);
     script.erase();
-    assert_eq!(unsure(&script), [SiteId(BYSTANDER)]);
-    script.say(BYSTANDER, ToHub::Unexplained(Unexplained::Nobody));
     finish(&mut script, &[HOLDER]);
-    admit_numbers(&mut script);
-    assert_eq!(unsure(&script), []);
+    script.say(BYSTANDER, ToHub::Unexplained(Unexplained::Nobody));
+    assert!(!is_named_next(&mut script));
+    assert_eq!(unsure(&script), [SiteId(BYSTANDER)]);
 }
 
 #[test]
@@ -56,8 +58,15 @@ fn only_an_erasure_that_comes_back_open_may_be_an_earlier_releases() {
     for (lost, is_named) in [(open, true), (completed(), false)] {
         let mut script = recovered(&lost, lost.receipts(BYSTANDER), &[HOLDER]);
         admit_numbers(&mut script);
-        script.call(HOLDER, Call::erase([UNHELD]));
-        let status = script.hub.state().status(UNHELD).unwrap();
-        assert_eq!(status.unsure.contains(&SiteId(BYSTANDER)), is_named);
+        assert_eq!(is_named_next(&mut script), is_named);
     }
+}
+
+/// Whether a further erasure names the hospital.
+fn is_named_next(script: &mut Script) -> bool {
+    script.call(HOLDER, Call::erase([UNHELD]));
+    script.pass(5 * LEASE_MS, &BOTH);
+    let status = script.hub.state().status(UNHELD).unwrap();
+    assert_eq!(status.stage, Stage::Complete);
+    status.unsure.contains(&SiteId(BYSTANDER))
 }
