@@ -30,9 +30,9 @@ fn a_link_or_a_request_at_an_earlier_site_names_the_hospital_even_while_it_is_do
                 script.hello(HOLDER, 0, None);
             }
             script.call(HOLDER, Call::erase([PATIENT]));
-            script.attest(HOLDER);
-            script.pass(3 * LEASE_MS, &[HOLDER]);
-            assert_eq!(script.stage(), Stage::Complete);
+            // The completion needs this keeper, which says nothing of its patients this time.
+            script.hello(BYSTANDER, 0, None);
+            finish(&mut script, &[HOLDER]);
             let named = (format == WireFormat::PREVIOUS).then_some(SiteId(BYSTANDER));
             assert_eq!(unsure(&script), Vec::from_iter(named));
         }
@@ -64,7 +64,8 @@ fn only_an_erasure_that_comes_back_open_may_be_an_earlier_releases() {
 
 /// Whether a further erasure names the hospital.
 fn is_named_next(script: &mut Script) -> bool {
-    script.call(HOLDER, Call::erase([UNHELD]));
+    let reply = script.call(BYSTANDER, Call::erase([UNHELD]));
+    assert!(matches!(reply, Some(Reply::Accepted(_))), "{reply:?}");
     script.pass(5 * LEASE_MS, &BOTH);
     let status = script.hub.state().status(UNHELD).unwrap();
     assert_eq!(status.stage, Stage::Complete);
