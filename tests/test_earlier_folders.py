@@ -94,6 +94,14 @@ def test_earlier_releases_would_refuse_each_folder_that_this_one_has_written(net
     assert newer and not any(name.startswith(("v2-", "v3-")) for name in newer)
 
 
+def test_earlier_releases_would_not_begin_an_audit_of_this_one(net: Federation) -> None:
+    """They read no folder until they have parsed a statement with a `layout`."""
+    net.start().settle()
+    statement = net.persist("site-1", "/v1/audit", json={"nonce": "0" * 64, "pause_loads": False})
+    assert "layout" not in statement
+    assert statement["site_layout"]["shards"] == 1
+
+
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as scratch:
         write_archive(sys.argv[1], Path(scratch) / "net")

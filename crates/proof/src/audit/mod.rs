@@ -35,6 +35,10 @@ pub struct Statement {
     /// What goes with it.
     pub annex: Annex,
     /// The layout that the site contributes under. With any other, retraining would not agree.
+    ///
+    /// Earlier releases would misread the site's folder, and sign a report that accuses it. They
+    /// demand this field under its former name, and so stop before they read anything.
+    #[serde(rename = "site_layout", alias = "layout")]
     pub layout: Layout,
     /// The identity of the learner that it runs, which covers the hardware that it has pinned.
     pub learner: Digest,
