@@ -870,7 +870,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [A chart that came after its erasure was never contradicted](chart_that_follows_its_erasure_is_never_contradicted.md)
 - [An erased chart that nothing could contradict erased a stranger](erased_charts_first_version_erases_stranger.md)
 - [A link or a merge of a reused id erased its new patient](erased_id_is_given_to_a_stranger.md)
-- [An erasure stays open if a learner's `restore` raises (open)](erasure_stays_open_when_restore_or_the_control_raises.md)
+- [An erasure stayed open if a learner's `restore` raised](erasure_stays_open_when_restore_or_the_control_raises.md)
 - [A reused id can erase its new patient although her chart was sent (open)](reused_id_with_a_chart_still_erases_its_new_patient.md)
 - [A dated chart with every trait aborted its site](dated_chart_of_an_erased_patient_aborts_the_site.md)
 - [An older export of Patients brought back an undone merge](older_export_of_patients_restores_undone_merge.md)

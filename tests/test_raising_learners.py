@@ -46,6 +46,7 @@ class Raising(tamsin.Learner):
 
     def restore(self, state):
         self.weights = np.frombuffer(state, np.float32).copy()
+        {in_restore}
 
     def export(self):
         {in_export}
@@ -65,9 +66,14 @@ SEPTIC = PATIENTS[::4]
 
 
 def start(
-    federation: Callable[..., Federation], folder: Path, in_train: str, in_export: str = "pass"
+    federation: Callable[..., Federation],
+    folder: Path,
+    in_train: str,
+    in_export: str = "pass",
+    in_restore: str = "pass",
 ) -> tuple[Federation, str]:
-    (folder / "raising.py").write_text(LEARNER.format(in_train=in_train, in_export=in_export))
+    text = LEARNER.format(in_train=in_train, in_export=in_export, in_restore=in_restore)
+    (folder / "raising.py").write_text(text)
     worker = f"{sys.executable} -m tamsin.worker {folder}/raising.py"
     net = federation(1, "--worker", worker).start()
     net.load("site-1", PATIENTS)
@@ -119,6 +125,44 @@ def test_a_passing_fault_that_spares_the_sample_costs_no_member(
     federation: Callable[..., Federation], tmp_path: Path, in_train: str
 ) -> None:
     net, worker = start(federation, tmp_path, in_train)
+    (tmp_path / "broken").touch()
+    (erasure,) = net.erase("site-1", ["P-1"])
+    eventually(lambda: "ValueError" in str(net.persist("site-1", "/v1/status").get("trouble")))
+    assert net.persist("site-1", f"/v1/erasures/{erasure}")["state"] != "complete"
+    (tmp_path / "broken").unlink()
+    assert not left_out_once_complete(net, worker, [erasure])
+
+
+@pytest.mark.parametrize(
+    "in_train, in_restore, reason",
+    [
+        (
+            "if self.is_depleted: self.weights[0] = 7",
+            "assert self.weights[0] != 7",
+            "`restore` raises AssertionError",
+        ),
+        (
+            "if data.count == 2 and data.number == 1: assert self.is_restored and not self.is_depleted",
+            "self.is_restored = True",
+            "`train` raises AssertionError",
+        ),
+    ],
+    ids=["restore", "needs an earlier slice"],
+)
+def test_erasures_complete_when_the_error_comes_with_an_earlier_slices_state(
+    federation: Callable[..., Federation], tmp_path: Path, in_train: str, in_restore: str, reason: str
+) -> None:
+    net, worker = start(federation, tmp_path, in_train, in_restore=in_restore)
+    assert reason in str(left_out_once_complete(net, worker, net.erase("site-1", SEPTIC)))
+    net.load("site-1", [f"Q-{number}" for number in range(160)])
+    assert not left_out_once_complete(net, worker, [])
+
+
+def test_a_passing_fault_in_restore_costs_no_member(
+    federation: Callable[..., Federation], tmp_path: Path
+) -> None:
+    in_restore = "fail(Path(__file__).with_name('broken').exists(), ValueError())"
+    net, worker = start(federation, tmp_path, "pass", in_restore=in_restore)
     (tmp_path / "broken").touch()
     (erasure,) = net.erase("site-1", ["P-1"])
     eventually(lambda: "ValueError" in str(net.persist("site-1", "/v1/status").get("trouble")))

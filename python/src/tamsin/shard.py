@@ -11,6 +11,8 @@ from tamsin.learner import Slice
 
 # Made-up stays outnumber a shard's own by this many, which is enough for a learner that needs some of each class.
 SPARE_STAYS = 256
+# Each made-up slice after the first has this many more.
+STAYS_A_SLICE = 64
 MADE_UP_HOURS_MIN = 16
 
 
@@ -80,15 +82,23 @@ class Shard:
             inputs.reshape(-1, len(self.inputs)), labels, stays, self.start, number, count, self.directions
         )
 
-    def made_up(self, number: int, count: int) -> Slice:
-        """Random rows of both classes. They have a stay as long as each of the shard's, and so need as much memory."""
+    def made_up(self, number: int, count: int, *, is_full: bool) -> Slice:
+        """Random rows of both classes, which begin with those of the earlier slices.
+
+        If it `is_full`, it has a stay as long as each of the shard's, and so needs as much memory.
+        """
         import numpy
 
-        hours = numpy.bincount(self.columns[2].view(), minlength=self.stays + SPARE_STAYS)
+        earlier_stays = SPARE_STAYS + (number - 1) * STAYS_A_SLICE if number else 0
+        if is_full:
+            hours = numpy.bincount(self.columns[2].view(), minlength=self.stays + SPARE_STAYS)
+            hours = numpy.pad(hours, (earlier_stays, 0))
+        else:
+            hours = numpy.zeros(SPARE_STAYS + number * STAYS_A_SLICE, numpy.intp)
         stays = numpy.arange(len(hours), dtype=numpy.uint32).repeat(hours.clip(min=MADE_UP_HOURS_MIN))
         rows = numpy.arange(len(stays))
         labels = ((stays % 4 == 0) & (rows % 16 >= 8)).astype(numpy.float32)
         inputs = numpy.random.default_rng(0).random((len(rows), len(self.inputs)), numpy.float32)
         inputs += labels[:, None] / 16 - 0.5
         inputs[:, self.hidden] = 0
-        return Slice(inputs, labels, stays, 0, number, count, self.directions)
+        return Slice(inputs, labels, stays, earlier_stays * MADE_UP_HOURS_MIN, number, count, self.directions)

@@ -188,13 +188,14 @@ class Trainer:
             learner = self.rehearsed
         else:
             learner = self.kind(shard.inputs, request["start_seed"])
-        if request["origin"] == "state":
-            learner.restore(state)
-        if request["rehearsal"]:
-            self.rehearsed = learner
-            seed_generators(None)
-        saved = None
+        saved, method = None, "`restore`"
         try:
+            if request["origin"] == "state":
+                learner.restore(state)
+            if request["rehearsal"]:
+                self.rehearsed = learner
+                seed_generators(None)
+            method = "`train`"
             # An export that `train` makes may be the one that `export` returns.
             with collecting_inexactness() as reasons:
                 take_step(learner, shard.newest(request["slice"], request["slices"]), request["seed"])
@@ -210,7 +211,7 @@ class Trainer:
                 raise
             part = failed_part(error)
             # The error's own text may quote a record.
-            reason = f"{part or '`train`'} raises {type(error).__name__} on this shard's records"
+            reason = f"{part or method} raises {type(error).__name__} on this shard's records"
             if saved is None:
                 # A scikit-learn learner fits afresh at each step, so its next slice may give a model.
                 saved = b"" if part and is_stateless(learner) else NO_STATE + reason.encode()
@@ -221,17 +222,23 @@ class Trainer:
         """Whether the shard's records allow no model. The site also has the step taken twice before it agrees.
 
         A learner's own code can fail for any reason. So it must show that it trains on more rows than the shard
-        has, which a shortage or an outage would not let it do.
+        has, which a shortage or an outage would not let it do. It gets to the failed slice as a shard does,
+        by way of the saved state of each earlier one.
         """
         if is_fault_of_machine(error):
             return False
         if failed_part(error) and is_typical_of_records(error):
             return True
         try:
-            learner = self.kind(self.shard.inputs, request["start_seed"])
+            state = None
             with collecting_inexactness():
-                take_step(learner, self.shard.made_up(request["slice"], request["slices"]), request["seed"])
-                learner.save()
+                for number in range(request["slice"] + 1):
+                    learner = self.kind(self.shard.inputs, request["start_seed"])
+                    if state is not None:
+                        learner.restore(state)
+                    data = self.shard.made_up(number, request["slices"], is_full=number == request["slice"])
+                    take_step(learner, data, request["seed"])
+                    state = learner.save()
                 export(learner, self.shard.probe)
         except Exception:
             return False
