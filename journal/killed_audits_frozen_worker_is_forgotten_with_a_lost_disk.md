@@ -8,6 +8,14 @@
 
 **Fix.** An audit also holds a shared lock on the site's `trust.json`. A site that starts and finds that lock, but no locked folder, completes no erasure until it is free, and its status says so.
 
-**What is left.** The notes of the audit's workers go with the disk. If the audit is killed too, nobody knows of a worker that is frozen on another machine. An audit cannot list them in the ledger, and the site's folder may be read-only. A second audit that begins before the site starts also hides the first.
+That left three cases. The notes of the audit's workers went with the disk, so nobody knew of a frozen worker once the audit was killed too. A restore of the site's whole folder replaced `trust.json`. And a second audit hid the first.
 
-**Tests.** `everyone_waits_for_a_reading_whose_folder_was_lost_before_the_site_started` was run only with the fix. A script with a frozen audit failed before it and passes with it. `killed_audits_frozen_worker_is_forgotten_with_a_lost_disk.py` is an expected failure.
+**The second fix.** The site lists each run of an audit in the ledger, as it does its own on other machines, and the audit sends that run no record until then. The two agree through files in the audit's folder (`worker/src/custody/run_marks.rs`). A run that ends while the site is down is marked as clean there, since the site may have no way to sweep the auditor's machine. Each reading also locks a file of its own in `/dev/shm`, which no restore replaces.
+
+**What else was weighed.** Notes in `/dev/shm` would need no ledger, but a reboot loses them while the worker lives on elsewhere. A new route for the audit would lose the news of a clean run while the site is down.
+
+**Cost.** Each shard of a Python learner's audit takes two ledger writes and about a tenth of a second more. It waits while the site or the hubs are down, and the audit ends with exit code 3 after ten minutes of that. If `data/` is lost during an audit whose worker the site cannot reach, erasures wait until an admin writes that machine off.
+
+**What is left.** Nothing is listed if the site or the audit runs d5d8d780, or if the hospital has been removed, since it can then add nothing to the ledger.
+
+**Tests.** `test_an_audits_worker_is_in_the_ledger_before_it_has_a_record` and `test_an_erasure_waits_for_a_frozen_audit_after_the_sites_whole_folder_is_restored` were seen to fail first, as was [the script](../tests/known_bugs/fixed/killed_audits_frozen_worker_is_forgotten_with_a_lost_disk.py). `test_an_audits_run_that_ends_while_the_site_is_down_holds_up_nobody` guards against the fix's excess. The unit tests in `readings.rs` were run only with the fixes.

@@ -36,7 +36,7 @@ These are the faults that our own pages admitted at d5d8d780, and the leads that
 
 | fault | verdict |
 |---|---|
-| An audit's workers are noted only in `data/`, and `evaluate --retrain` is never waited for. | [**Fixed** while the audit's process is there](killed_audits_frozen_worker_is_forgotten_with_a_lost_disk.md), and **open** for a killed audit's frozen worker, with an expected failure. The second is **a stated limit**: that command needs every hospital's folder on one machine, so it is for test federations, and no promise has erasures wait for it. |
+| An audit's workers are noted only in `data/`, and `evaluate --retrain` is never waited for. | The first is [**fixed**](killed_audits_frozen_worker_is_forgotten_with_a_lost_disk.md). The second is **a stated limit**: that command needs every hospital's folder on one machine, so it is for test federations, and no promise has erasures wait for it. |
 | No erasure reaches backups, freed blocks, swap, the file of `tamsin learner inputs` or `TAMSIN_WRITABLE`, and a learner can read files and use the network. | **A stated limit.** These lie outside the site's folders, or are the operator's own choice. [The security page](../docs/security.md) says what to do. |
 | Lead: a sweep ignores a permission error, and may call a live run gone. | [**Fixed.**](no_worker_trains_under_hidepid.md) A sweeper of another group could not read the run's mark. The site's own sweep [is fixed too](hidden_child_of_lost_run_keeps_erased_patient.md). Under `hidepid`, a worker that has its site's user and another group is refused. |
 | Lead: the placer does not turn on Ray's tokens when TLS is on. | **A stated limit,** from reading. A cluster may have TLS alone. With both, the site needs `RAY_AUTH_MODE=token` too, which the guide now says. |

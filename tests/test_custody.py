@@ -9,10 +9,11 @@ import signal
 import subprocess
 import sys
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from federation import PATIENCE_SECONDS, ROOT, TAMSIN, eventually, tamsin
+from federation import PATIENCE_SECONDS, ROOT, TAMSIN, Federation, eventually, tamsin
 from puppetry import PATIENTS, Show, puppet
 from test_workers import hold, living
 
@@ -352,6 +353,63 @@ def test_a_killed_audits_workers_are_remembered_though_the_disk_is_lost_before_a
     shutil.rmtree(show.site / "data")
     show.net.start("site-1")
     eventually(show.away)
+
+
+def test_an_audits_worker_is_in_the_ledger_before_it_has_a_record(
+    federation: Callable[..., Federation], tmp_path: Path, strings: Path
+) -> None:
+    show = Elsewhere(federation, tmp_path, strings)
+    with stopped_audit(show, strings):
+        show.go_to("b")
+        show.net.kill("site-1")
+    (strings / "hold").unlink()
+    shutil.rmtree(show.site / "data")
+    show.net.start("site-1")
+    (erasure,) = show.net.erase("site-1", PATIENTS[:1])
+
+    def is_complete() -> bool:
+        return bool(show.net.persist("site-1", f"/v1/erasures/{erasure}")["state"] == "complete")
+
+    eventually(lambda: is_complete() or show.away())
+    assert not is_complete()
+    show.go_to("a")
+    eventually(is_complete)
+
+
+def test_an_audits_run_that_ends_while_the_site_is_down_holds_up_nobody(
+    federation: Callable[..., Federation], tmp_path: Path, strings: Path
+) -> None:
+    show = Elsewhere(federation, tmp_path, strings)
+    with stopped_audit(show, strings) as audit:
+        show.go_to("b")
+        show.net.kill("site-1")
+        (strings / "hold").unlink()
+        audit.send_signal(signal.SIGCONT)
+        eventually(lambda: list(show.site.glob("data/reading-*/clean-*")))
+        show.net.start("site-1")
+        assert audit.wait(PATIENCE_SECONDS) == 4
+    show.complete(PATIENTS[:1])
+
+
+def test_an_erasure_waits_for_a_frozen_audit_after_the_sites_whole_folder_is_restored(
+    federation: Callable[..., Federation], tmp_path: Path, strings: Path
+) -> None:
+    show = Show(federation, tmp_path)
+    show.begin().settled_version()
+    with stopped_audit(show, strings) as audit:
+        (strings / "hold").unlink()
+        show.net.kill("site-1")
+        shutil.copytree(show.site.rename(tmp_path / "backup"), show.site)
+        show.net.start("site-1")
+        erasure = show.retrain_without(PATIENTS[0])
+
+        def is_complete() -> bool:
+            return bool(show.net.persist("site-1", erasure)["state"] == "complete")
+
+        eventually(lambda: is_complete() or "process unknown)" in (show.status().get("trouble") or ""))
+        assert not is_complete()
+        audit.kill()
+        eventually(is_complete)
 
 
 def test_no_erasure_waits_for_the_workers_of_another_users_audit_once_they_have_ended(

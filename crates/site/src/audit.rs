@@ -83,6 +83,7 @@ impl Site {
             layout,
             learner,
             settled: is_at_rest(&before) && is_at_rest(&after),
+            lists_runs: true,
         })
     }
 }

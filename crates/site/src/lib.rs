@@ -173,6 +173,7 @@ impl Site {
         let custody = Custody::open(
             &config.folder,
             &config.data_dir,
+            &witness,
             mirror,
             may_be_old,
             on_news,

@@ -45,6 +45,9 @@ pub struct Statement {
     /// Whether the site had nothing left to train, purge or publish. A site that denies it can
     /// delay a verdict, and never make a check pass.
     pub settled: bool,
+    /// Whether the site lists an audit's workers in the ledger. One of release d5d8d780 does not.
+    #[serde(default)]
+    pub lists_runs: bool,
 }
 
 /// The report of one site's audit.

@@ -9,10 +9,13 @@
 //! them. Each of the two is filled in again from the other. After the disk was lost or restored, a
 //! run may have anyone.
 //!
-//! An audit has patients too, and the site waits for its readings in the same way.
+//! An audit has patients too, and the site waits for its readings in the same way. It lists the audit's
+//! runs in the ledger as well, before they are sent a record.
 
+mod memory_locks;
 mod notes;
 mod readings;
+mod run_marks;
 mod sweeper;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,6 +33,7 @@ use tamsin_protocol::runs::{RUNS_MAX, RunNews};
 use self::notes::Notes;
 pub use self::readings::Reading;
 use self::readings::Readings;
+use self::run_marks::RunMarks;
 use self::sweeper::{Lost, Sweeper};
 use crate::cluster::Cluster;
 use crate::whereabouts::Whereabouts;
@@ -76,6 +80,8 @@ struct Run {
     listing: Listing,
     /// The cluster that placed it, which is the quickest way to sweep it.
     cluster: Option<Arc<Cluster>>,
+    /// At a site, the folder of the reading that answers for it. The site then only keeps it listed.
+    reading: Option<PathBuf>,
 }
 
 impl Run {
@@ -87,6 +93,16 @@ impl Run {
             away_since: Some(Instant::now()),
             listing: Listing::Due,
             cluster: None,
+            reading: None,
+        }
+    }
+
+    /// One of an audit that is under way. Its patients wait for the reading in `folder`.
+    fn of_reading(whereabouts: Whereabouts, folder: &Path) -> Self {
+        Self {
+            away_since: None,
+            reading: Some(folder.to_owned()),
+            ..Self::noted((whereabouts, Some(BTreeSet::new())))
         }
     }
 }
@@ -104,10 +120,11 @@ pub struct Away {
 impl Custody {
     /// Takes up what the site's earlier processes noted in `data` and `mirror`, and starts the
     /// sweeper. That runs the commands in `site_folder`. If `data` `may_be_old`, its runs may have
-    /// been sent more patients than its notes name.
+    /// been sent more patients than its notes name. Audits keep locks beside the site's `witness`.
     pub fn open(
         site_folder: &Path,
         data: &Path,
+        witness: &Path,
         mirror: Option<&Path>,
         may_be_old: bool,
         on_news: impl Fn() + Send + Sync + 'static,
@@ -129,13 +146,16 @@ impl Custody {
             notes: Some(notes),
             on_news: Some(Box::new(on_news)),
             awaits_ledger: true.into(),
-            readings: Readings::new(site_folder, data),
+            readings: Readings::new(site_folder, data, witness),
             own_reading: Mutex::default(),
         });
+        // Otherwise the ledger's list would have the runs of a living audit swept.
+        custody.follow_audits();
         // A sweep can take long, so the audits are watched by another thread.
         let watched = Arc::downgrade(&custody);
         let watch = move || {
             while let Some(custody) = watched.upgrade() {
+                custody.follow_audits();
                 custody.readings.review(|folder| custody.take_over(folder));
                 thread::sleep(ROUND);
             }
@@ -166,6 +186,11 @@ impl Custody {
         Whereabouts::from_name(name).is_some()
     }
 
+    /// Whether a file in the folder of a reading has the name of a run's note or mark.
+    pub fn is_note_of_reading(name: &str) -> bool {
+        RunMarks::run_of(name).is_some()
+    }
+
     /// Whether any worker or audit may still have this patient. Given the id of a stay, it answers
     /// for the stay's patient.
     pub fn holds(&self, patient: Pseudonym) -> bool {
@@ -194,8 +219,14 @@ impl Custody {
     }
 
     /// Has the site in `data` wait for this process, and for the runs that it begins from now on.
-    pub fn begin_reading(&self, site_folder: &Path, data: &Path) -> io::Result<Arc<Reading>> {
-        let reading = Reading::begin(site_folder, data)?;
+    pub fn begin_reading(
+        &self,
+        site_folder: &Path,
+        data: &Path,
+        witness: &Path,
+        site_lists_runs: bool,
+    ) -> io::Result<Arc<Reading>> {
+        let reading = Reading::begin(site_folder, data, witness, site_lists_runs)?;
         *self.own_reading() = Arc::downgrade(&reading);
         Ok(reading)
     }
@@ -216,8 +247,58 @@ impl Custody {
         Some(Notes::of_reading(&reading.folder))
     }
 
+    /// Keeps the ledger's list in step with the runs of the audits that are under way.
+    fn follow_audits(&self) {
+        let mut folders = BTreeSet::from_iter(self.readings.marked_folders());
+        folders.extend(self.runs().values().filter_map(|run| run.reading.clone()));
+        folders
+            .iter()
+            .for_each(|folder| self.follow_reading(folder));
+    }
+
+    /// Does the site's part of what [`RunMarks`] describes.
+    fn follow_reading(&self, folder: &Path) {
+        let marks = RunMarks(folder);
+        let is_of_reading = |run: &Run| run.reading.as_deref() == Some(folder);
+        let mut all = BTreeSet::from_iter(marks.runs());
+        all.extend(
+            self.runs()
+                .values()
+                .filter(|run| is_of_reading(run))
+                .map(|run| run.whereabouts.clone()),
+        );
+        for whereabouts in all {
+            let (is_clean, is_lost) = (marks.is_clean(&whereabouts), marks.is_lost(&whereabouts));
+            let mut runs = self.runs();
+            if !is_lost && !runs.contains_key(&whereabouts.number) {
+                runs.insert(
+                    whereabouts.number,
+                    Run::of_reading(whereabouts.clone(), folder),
+                );
+            }
+            let Some(run) = runs
+                .get_mut(&whereabouts.number)
+                .filter(|run| is_of_reading(run))
+            else {
+                continue;
+            };
+            if is_clean {
+                run.listing = Listing::Gone;
+            } else if is_lost && run.listing != Listing::Gone {
+                *run = Run::noted((whereabouts.clone(), None));
+            }
+            let is_listed = run.listing == Listing::Listed;
+            drop(runs);
+            match is_listed {
+                true => marks.mark_listed(&whereabouts),
+                false => self.announce(),
+            }
+        }
+    }
+
     /// Answers from now on for the runs that an audit has left in the `folder` of its reading.
     fn take_over(&self, folder: &Path) -> io::Result<()> {
+        self.follow_audits();
         for run in Notes::of_reading(folder)
             .read()?
             .into_iter()
@@ -228,7 +309,14 @@ impl Custody {
                 (Some(notes), None) => notes.write_for_everyone(&run.whereabouts)?,
                 (None, _) => {}
             }
-            self.runs().entry(run.whereabouts.number).or_insert(run);
+            let (mut runs, number) = (self.runs(), run.whereabouts.number);
+            if runs
+                .get(&number)
+                .is_none_or(|known| known.reading.is_some())
+            {
+                runs.insert(number, run);
+            }
+            drop(runs);
             self.announce();
         }
         Ok(())
@@ -253,11 +341,8 @@ impl Custody {
                 tracing::warn!(%error, "cannot note a run that only the ledger knows");
             }
             let run = Run {
-                whereabouts,
-                patients: None,
-                away_since: Some(Instant::now()),
                 listing: Listing::Listed,
-                cluster: None,
+                ..Run::noted((whereabouts, None))
             };
             self.runs().insert(number, run);
         }
@@ -369,10 +454,15 @@ impl Custody {
 
     /// The note goes first, so that no restart finds it after its patients' erasures are complete.
     fn remove(&self, number: u64) {
-        let run = self.runs().get(&number).map(|run| run.whereabouts.clone());
-        let of_reading = self.notes_of_reading();
-        if let Some((run, notes)) = run.zip(self.notes.as_ref().or(of_reading.as_ref())) {
-            notes.remove(&run);
+        let found = self
+            .runs()
+            .get(&number)
+            .map(|run| (run.whereabouts.clone(), run.reading.clone()));
+        match (found, &self.notes, self.reading()) {
+            (Some((run, Some(folder))), ..) => RunMarks(&folder).remove(&run),
+            (Some((run, None)), Some(notes), _) => notes.remove(&run),
+            (Some((run, None)), None, Some(own_reading)) => own_reading.note_clean(&run),
+            _ => {}
         }
         self.runs().remove(&number);
     }
@@ -416,6 +506,7 @@ impl Charge {
             away_since: None,
             listing,
             cluster: self.cluster.clone(),
+            reading: None,
         };
         custody.runs().insert(number, run);
         if let Some(notes) = notes.or(custody.notes_of_reading().as_ref()) {
@@ -427,6 +518,9 @@ impl Charge {
         while custody.runs().get(&number).map(|run| run.listing) == Some(Listing::Due) {
             stop.check()?;
             thread::sleep(GLANCE);
+        }
+        if let Some(reading) = custody.reading() {
+            reading.await_listing(&self.whereabouts, stop)?;
         }
         self.noted = Some(all);
         Ok(())

@@ -11,15 +11,24 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
+use tamsin_learn::{Error, Stop};
 use tamsin_protocol::Pseudonym;
 
-use super::notes::{decode, encode, make_folder};
+use super::memory_locks::{self, MemoryLock};
+use super::notes::{Notes, decode, encode, make_folder};
+use super::run_marks::RunMarks;
+use crate::whereabouts::Whereabouts;
 
 /// A folder's name is this, the audit's process id and the time.
 const PREFIX: &str = "reading-";
+
+/// Ends the name of a folder whose audit keeps [`RunMarks`]. That of an earlier release does not.
+const SUFFIX: &str = "-marked";
 
 /// An empty file, which the site puts in the folder when an erasure begins to wait.
 const AWAITED: &str = "awaited";
@@ -27,29 +36,47 @@ const AWAITED: &str = "awaited";
 /// The patients whom the audit has found. While it is missing or damaged, the audit may have anyone.
 const FOUND: &str = "found";
 
-/// A file in the site's folder that is never replaced. Each audit also holds a shared lock on it, which
-/// outlasts the loss of `data/`.
+/// A file in the site's folder that only a restore replaces. Each audit also holds a shared lock on it, which
+/// outlasts the loss of `data/` even if the audit has no [`MemoryLock`] that the site can see.
 const ANCHOR: &str = "trust.json";
+
+/// How long an audit waits for the site to list one of its runs in the ledger.
+const LISTING_WAIT_MAX: Duration = Duration::from_secs(600);
+
+/// How long a reading that is over waits for the site to remove its marks. The site can also do that later.
+const TIDYING_WAIT_MAX: Duration = Duration::from_secs(2);
+
+/// How often an audit looks for the site's marks.
+const GLANCE: Duration = Duration::from_millis(10);
 
 /// The audit's side. Drop it only after all that was read under it.
 pub struct Reading {
     pub(super) folder: PathBuf,
     _lock: File,
     _anchor: File,
+    _in_memory: Option<MemoryLock>,
+    site_lists_runs: bool,
+    is_listing_overdue: AtomicBool,
 }
 
 impl Reading {
     /// How long an erasure may wait for a reading. That leaves a day of its 72 hours.
     pub const WAIT_MAX: Duration = Duration::from_secs(48 * 3600);
 
-    pub(super) fn begin(site_folder: &Path, data: &Path) -> io::Result<Arc<Self>> {
+    pub(super) fn begin(
+        site_folder: &Path,
+        data: &Path,
+        witness: &Path,
+        site_lists_runs: bool,
+    ) -> io::Result<Arc<Self>> {
         let _anchor = File::open(site_folder.join(ANCHOR))?;
         loop {
             // Without this, a missing `data/` would be tried for ever.
             fs::metadata(data)?;
             let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-            let name = format!("{PREFIX}{}-{}", std::process::id(), time.as_nanos());
-            let folder = data.join(name);
+            let suffix = if site_lists_runs { SUFFIX } else { "" };
+            let name = format!("{PREFIX}{}-{}{suffix}", std::process::id(), time.as_nanos());
+            let folder = data.join(&name);
             let lock = || {
                 make_folder(&folder)?;
                 let lock = File::open(&folder)?;
@@ -63,6 +90,9 @@ impl Reading {
                         folder,
                         _lock,
                         _anchor,
+                        _in_memory: MemoryLock::take(witness, &name),
+                        site_lists_runs,
+                        is_listing_overdue: false.into(),
                     }));
                 }
                 // The site found it before it was locked, and took it for a dead audit's.
@@ -93,6 +123,27 @@ impl Reading {
         _ = fs::write(self.folder.join(FOUND), encode(patients));
     }
 
+    /// Returns once the site has listed in the ledger a run that is noted here.
+    pub(super) fn await_listing(&self, run: &Whereabouts, stop: &Stop) -> Result<(), Error> {
+        let began = Instant::now();
+        while self.site_lists_runs && !RunMarks(&self.folder).is_listed(run) {
+            stop.check()?;
+            if began.elapsed() > LISTING_WAIT_MAX {
+                self.is_listing_overdue.store(true, Ordering::SeqCst);
+            }
+            thread::sleep(GLANCE);
+        }
+        Ok(())
+    }
+
+    /// Nothing is left of a run that is noted here.
+    pub(super) fn note_clean(&self, run: &Whereabouts) {
+        match self.site_lists_runs {
+            true => RunMarks(&self.folder).mark_clean(run),
+            false => Notes::of_reading(&self.folder).remove(run),
+        }
+    }
+
     /// How long the reading may still last, if an erasure waits for it or begins to now.
     pub fn time_left(&self) -> Duration {
         let since = fs::metadata(self.folder.join(AWAITED)).and_then(|mark| mark.modified());
@@ -105,6 +156,9 @@ impl Reading {
         if self.time_left().is_zero() {
             return Some("an erasure has waited two days for it; audit fewer shards with --sample");
         }
+        if self.is_listing_overdue.load(Ordering::SeqCst) {
+            return Some("its site has not been able to write to the ledger for ten minutes");
+        }
         let is_lost = fs::exists(&self.folder).is_ok_and(|exists| !exists);
         is_lost.then_some("the site's data folder has been emptied or replaced")
     }
@@ -113,6 +167,10 @@ impl Reading {
 impl Drop for Reading {
     /// A folder that still has a run's note stays, for the site to take over.
     fn drop(&mut self) {
+        let (marks, began) = (RunMarks(&self.folder), Instant::now());
+        while marks.runs().any(|run| marks.is_clean(&run)) && began.elapsed() < TIDYING_WAIT_MAX {
+            thread::sleep(GLANCE);
+        }
         _ = fs::remove_file(self.folder.join(FOUND));
         _ = fs::remove_file(self.folder.join(AWAITED));
         _ = fs::remove_dir(&self.folder);
@@ -133,8 +191,8 @@ struct State {
     awaited: BTreeMap<PathBuf, Wait>,
     /// Folders that were taken over and could not be removed.
     stuck: BTreeSet<PathBuf>,
-    /// The [`ANCHOR`], while an audit whose folder was lost may hold it. That audit may have anyone.
-    lost: Option<File>,
+    /// The locks of the audits whose folders were lost. Those audits may have anyone.
+    lost: Vec<File>,
 }
 
 struct Wait {
@@ -145,22 +203,26 @@ struct Wait {
 }
 
 impl Readings {
-    pub fn new(site_folder: &Path, data: &Path) -> Self {
+    pub fn new(site_folder: &Path, data: &Path, witness: &Path) -> Self {
         let readings = Self {
             data: data.to_owned(),
             state: Mutex::default(),
         };
-        let mut folders = readings.folders().into_iter().flatten();
-        if !folders.any(|folder| File::open(folder).is_ok_and(|lock| is_locked(&lock))) {
-            readings.state().lost = File::open(site_folder.join(ANCHOR)).ok().filter(is_locked);
+        let is_in_use = |folder| File::open(folder).is_ok_and(|lock| is_locked(&lock));
+        let mut held = memory_locks::held(witness);
+        held.retain(|(name, _)| !is_in_use(data.join(name)));
+        let mut lost = Vec::from_iter(held.into_iter().map(|(_, lock)| lock));
+        if !readings.folders().into_iter().flatten().any(is_in_use) {
+            lost.extend(File::open(site_folder.join(ANCHOR)).ok().filter(is_locked));
         }
+        readings.state().lost = lost;
         readings
     }
 
     pub fn holds(&self, patient: Pseudonym) -> bool {
         let state = self.state();
         let mut waits = state.awaited.values();
-        state.lost.is_some()
+        !state.lost.is_empty()
             || state.unassigned.contains(&patient)
             || waits.any(|wait| wait.patients.contains(&patient))
     }
@@ -190,6 +252,13 @@ impl Readings {
         Ok(())
     }
 
+    /// The folders whose audits keep [`RunMarks`], but for those that are done with and cannot be removed.
+    pub fn marked_folders(&self) -> impl Iterator<Item = PathBuf> {
+        let folders = self.folders().into_iter().flatten();
+        folders
+            .filter(|folder| folder.to_string_lossy().ends_with(SUFFIX) && !self.is_stuck(folder))
+    }
+
     fn folders(&self) -> io::Result<Vec<PathBuf>> {
         let names = fs::read_dir(&self.data)?.map(|entry| Ok(entry?.file_name()));
         let mut names = names.collect::<io::Result<Vec<_>>>()?;
@@ -201,7 +270,7 @@ impl Readings {
     /// Whatever fails is tried again at the next call.
     pub fn review(&self, take_over: impl Fn(&Path) -> io::Result<()>) {
         _ = self.assign([]);
-        self.state().lost.take_if(|anchor| !is_locked(anchor));
+        self.state().lost.retain(is_locked);
         let has_ended = |folder: &Path| -> io::Result<bool> {
             let lock = match File::open(folder) {
                 Err(error) if error.kind() == ErrorKind::NotFound => return Ok(true),
@@ -223,7 +292,7 @@ impl Readings {
         // An empty one has no run, and may be about to be locked.
         let has_files =
             |folder: &Path| fs::read_dir(folder).is_ok_and(|mut it| it.next().is_some());
-        let is_due = |folder: &PathBuf| has_files(folder) && !self.state().stuck.contains(folder);
+        let is_due = |folder: &PathBuf| has_files(folder) && !self.is_stuck(folder);
         folders.extend(self.folders().into_iter().flatten().filter(is_due));
         for folder in folders {
             if has_ended(&folder).unwrap_or(false) {
@@ -232,6 +301,11 @@ impl Readings {
                 _ = File::create_new(folder.join(AWAITED));
             }
         }
+    }
+
+    /// Whether that folder was taken over, and could not be removed.
+    fn is_stuck(&self, folder: &Path) -> bool {
+        self.state().stuck.contains(folder)
     }
 
     /// Lets go of the patients whom a reading has not found, and says whether any are left.
@@ -258,7 +332,7 @@ impl Readings {
             let process = name.split('-').next()?;
             (wait.since.elapsed() > patience).then(|| process.to_owned())
         };
-        let lost = state.lost.as_ref().map(|_| "unknown".to_owned());
+        let lost = state.lost.first().map(|_| "unknown".to_owned());
         state
             .awaited
             .iter()
@@ -287,7 +361,28 @@ mod tests {
 
     fn begin(folder: &Path) -> io::Result<Arc<Reading>> {
         fs::write(folder.join(ANCHOR), [])?;
-        Reading::begin(folder, folder)
+        Reading::begin(folder, folder, &folder.join("witness"), true)
+    }
+
+    fn watch(folder: &Path) -> Readings {
+        Readings::new(folder, folder, &folder.join("witness"))
+    }
+
+    #[test]
+    fn neither_a_new_anchor_nor_a_second_reading_hides_one_whose_folder_was_lost() -> io::Result<()>
+    {
+        let data = tempfile::tempdir()?;
+        let first = begin(data.path())?;
+        fs::remove_dir(&first.folder)?;
+        fs::remove_file(data.path().join(ANCHOR))?;
+        let _second = begin(data.path())?;
+        let readings = watch(data.path());
+        readings.review(|_| Ok(()));
+        assert!(readings.holds(PATIENT));
+        drop(first);
+        readings.review(|_| Ok(()));
+        assert!(!readings.holds(PATIENT));
+        Ok(())
     }
 
     #[test]
@@ -295,9 +390,9 @@ mod tests {
     {
         let data = tempfile::tempdir()?;
         let reading = begin(data.path())?;
-        assert!(!Readings::new(data.path(), data.path()).holds(PATIENT));
+        assert!(!watch(data.path()).holds(PATIENT));
         fs::remove_dir(&reading.folder)?;
-        let readings = Readings::new(data.path(), data.path());
+        let readings = watch(data.path());
         readings.review(|_| Ok(()));
         assert!(readings.holds(PATIENT));
         drop(reading);
@@ -310,7 +405,7 @@ mod tests {
     fn a_patient_waits_for_the_readings_that_began_before_the_purge_and_no_other() -> io::Result<()>
     {
         let data = tempfile::tempdir()?;
-        let readings = Readings::new(data.path(), data.path());
+        let readings = watch(data.path());
         let earlier = begin(data.path())?;
         readings.assign([PATIENT])?;
         let _later = begin(data.path())?;
@@ -325,7 +420,7 @@ mod tests {
     #[test]
     fn only_those_whom_a_reading_has_found_wait_for_it() -> io::Result<()> {
         let (data, other) = (tempfile::tempdir()?, Pseudonym([2; 16]));
-        let (readings, reading) = (Readings::new(data.path(), data.path()), begin(data.path())?);
+        let (readings, reading) = (watch(data.path()), begin(data.path())?);
         reading.has_found(&[PATIENT].into());
         for patient in [other, PATIENT, other] {
             readings.assign([patient])?;
@@ -343,7 +438,7 @@ mod tests {
     fn a_reading_must_end_once_an_erasure_has_waited_two_days_or_its_folder_is_gone()
     -> io::Result<()> {
         let data = tempfile::tempdir()?;
-        let (readings, reading) = (Readings::new(data.path(), data.path()), begin(data.path())?);
+        let (readings, reading) = (watch(data.path()), begin(data.path())?);
         readings.assign([PATIENT])?;
         readings.review(|_| Ok(()));
         assert_eq!(reading.reason_to_end(), None);

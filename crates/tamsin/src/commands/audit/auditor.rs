@@ -147,7 +147,7 @@ impl Auditor<'_> {
             false => self.choice.shards(&plan)?,
         };
         let settings = tamsin_site::engine_settings(self.config);
-        let counting = self.begin_reading()?;
+        let counting = self.begin_reading(statement.lists_runs)?;
         let rows_held = Inspection::read(&settings, plan.clone(), &[])?.rows;
         drop(counting);
         let rows_of = |shard: &ShardId| match shard {
@@ -213,9 +213,13 @@ impl Auditor<'_> {
         Ok(report)
     }
 
-    fn begin_reading(&self) -> Result<Arc<tamsin_worker::Reading>> {
-        let data = &self.config.data_dir;
-        self.custody.begin_reading(&self.config.folder, data).with_context(|| {
+    fn begin_reading(&self, site_lists_runs: bool) -> Result<Arc<tamsin_worker::Reading>> {
+        let (folder, data) = (&self.config.folder, &self.config.data_dir);
+        let witness = tamsin_node::witness_path(folder);
+        let reading = self
+            .custody
+            .begin_reading(folder, data, &witness, site_lists_runs);
+        reading.with_context(|| {
             format!(
                 "cannot make a folder in {}, by which the site's erasures know to wait for the audit",
                 data.display()
@@ -276,7 +280,7 @@ impl Auditor<'_> {
     ) -> Result<(Reading, Standing)> {
         let before = self.challenge(true).await?;
         // It comes before all that is read, and so is dropped after it.
-        let under_way = self.begin_reading()?;
+        let under_way = self.begin_reading(before.lists_runs)?;
         let settings = tamsin_site::engine_settings(self.config);
         let inspection = Inspection::read(&settings, plan.clone(), shards);
         let survey = Survey::of(&settings).context("cannot list the site's folders");

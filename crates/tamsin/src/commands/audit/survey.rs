@@ -59,7 +59,7 @@ fn place(is_mirror: bool, path: &str) -> Place {
         ["checkpoints" | "contributed" | "retired" | "recovery-log" | "audits"] => Place::Folder,
         [folder] if Reading::is_folder(folder) => Place::Folder,
         [folder, name] if Reading::is_folder(folder) && Reading::is_mark(name) => Place::Mark,
-        [folder, name] if Reading::is_folder(folder) && Custody::is_note(name) => {
+        [folder, name] if Reading::is_folder(folder) && Custody::is_note_of_reading(name) => {
             Place::Bookkeeping
         }
         [folder, name] if Reading::is_folder(folder) && Reading::is_list(name) => {

@@ -1,9 +1,5 @@
-"""An audit's worker is frozen while it has a shard. The site stops, the audit is killed, and the site loses `data/`. An erasure of a patient of that shard
-then completes, although the worker still has the patient in memory.
-
-It breaks promise 194.
-Cause: an audit's workers are noted only in `data/` until the site has taken them over (crates/worker/src/custody). An audit cannot write to the ledger.
-Right: the erasure completes only once that worker has ended.
+"""An audit's worker is frozen while it has a shard. The site stops, the audit is killed, and the site loses `data/`.
+No erasure of a patient of that shard may complete while the worker has the patient in memory (promise 194).
 
 With `control`, the site keeps `data/`."""
 
