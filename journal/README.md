@@ -702,6 +702,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [An erasure let a failed layout or candidate take over](erasure_lets_a_failed_layout_or_candidate_take_over.md)
 - [A candidate whose members were all unsound was ready](candidate_whose_members_are_all_unsound_is_ready.md)
 - [A layout whose shards got no model took over](layout_whose_shards_get_no_model_takes_over.md)
+- [The shards of a hospital without records were counted](empty_hospitals_shards_are_counted.md)
 - [An export that `train` made escaped the check of exactness](export_made_in_train_escapes_the_check_of_exactness.md)
 - [An unknown system in a second installation left a standby of an erased patient](unknown_system_in_a_reinstall_leaves_standby_of_erased_patient.md)
 - [A standby missed its patient at a hospital that joined later](standby_misses_its_patient_at_a_newcomer.md)

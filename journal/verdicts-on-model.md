@@ -28,6 +28,7 @@ These are the faults that our own pages admitted at d5d8d780, and the leads that
 | A plan and an invitation that are approved at the same moment are each checked without the other, so members are trimmed. | [**Fixed** where a decision needs a majority](plan_and_invitation_at_once_pass_the_budget.md), as it does by default. Otherwise it is **open**, with an expected failure. |
 | Two invitations to the last place both pass. | [**Fixed** where a decision needs a majority](two_invitations_at_once_pass_the_budget.md). |
 | A learner's killed child costs a member. | [**Fixed**](killed_helper_is_blamed_on_the_records.md). |
+| Leads: answers lack `partial_model` around a hospital's joining, and a federation has another count of shards than its twin. | [**Fixed.**](empty_hospitals_shards_are_counted.md) |
 | Lead: a shuffled `cv=` splitter is not seeded. | **Fixed** with [the searches](search_over_estimators_is_not_exact.md). `tests/test_sklearn.py` has that case. |
 | Lead: a queued batch may set a chart aside before its reprieve arrives. | **Not run.** From reading, the member would then stop earlier than it must, which serves nobody who is set aside. |
 | Lead: exporting a pipeline with a `QuantileTransformer` can take minutes, and an error in a learner's `build` or export is tried again for ever. | The second is [**fixed**](erasures_stay_open_when_build_or_export_raises.md), and so is [an error of a learner's own `train`](erasure_stays_open_while_own_train_raises.md). The first costs only time, and was not looked into. |

@@ -85,10 +85,10 @@ impl Extent {
             };
             shares.extend(presence.share_serving.map(|share| share * kept));
             let sent_none = seating.served + seating.left_out == 0 && !seating.is_refused;
-            let is_trained = presence.share_serving.is_some()
-                && presence.shards_serving == presence.shards_total;
-            if sent_none && is_trained && makeup != Makeup::BaseAlone {
-                // The hospital does not contribute, so its shards are no part of the model.
+            let lacks_none = presence.share_serving.is_none()
+                || presence.shards_serving == presence.shards_total;
+            if sent_none && lacks_none && makeup != Makeup::BaseAlone {
+                // The hospital has no records or does not contribute, so its shards are no part of the model.
                 continue;
             }
             extent.lacks_slices |= presence.share_serving.is_some_and(|share| share < 1.0);
