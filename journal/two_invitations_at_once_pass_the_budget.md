@@ -8,6 +8,6 @@
 
 **The fix.** It counts them against both.
 
-**The cost.** A site that has signed an invitation to the last place refuses another until the first is withdrawn or has lapsed. Where a decision needs no majority, [both can still pass](plan_and_invitation_at_once_pass_the_budget.md).
+**The cost.** A site that has signed an invitation to the last place refuses another until the first is withdrawn or has lapsed. Where a decision needs no majority, [the leader refuses the second](plan_and_invitation_at_once_pass_the_budget.md).
 
 **The test.** `a_site_signs_only_one_of_two_invitations_to_the_last_place`, which was run only with the fix.

@@ -25,8 +25,8 @@ These are the faults that our own pages admitted at d5d8d780, and the leads that
 | A hospital that withholds a listed member keeps the others from being `settled`. | **A stated limit,** and what promise 79 says: `settled` is rightly false, since a member is missing. Erasures complete, and one such hospital prolongs a refusal by ten seconds at most; `members_apart` tests both. |
 | A candidate is never ready while a shard is erased from faster than it trains. | **A stated limit,** from reading. The old model serves meanwhile, and `--force` ends the wait. |
 | A hospital that has a patient's records can tell from the versions that the patient was erased, and shared members have no noise. | **A stated limit.** Promise 163 hides a stay only for the default learner at a large hospital, and promise 162 warns a small one. Hiding it in members needs noise in training, which is a new learner. [The measurements](../docs/differencing.md) stand. |
-| A plan and an invitation that are approved at the same moment are each checked without the other, so members are trimmed. | [**Fixed** where a decision needs a majority](plan_and_invitation_at_once_pass_the_budget.md), as it does by default. Otherwise it is **open**, with an expected failure. |
-| Two invitations to the last place both pass. | [**Fixed** where a decision needs a majority](two_invitations_at_once_pass_the_budget.md). |
+| A plan and an invitation that are approved at the same moment are each checked without the other, so members are trimmed. | [**Fixed.**](plan_and_invitation_at_once_pass_the_budget.md) |
+| Two invitations to the last place both pass. | [**Fixed.**](two_invitations_at_once_pass_the_budget.md) |
 | A learner's killed child costs a member. | [**Fixed**](killed_helper_is_blamed_on_the_records.md). |
 | Leads: answers lack `partial_model` around a hospital's joining, and a federation has another count of shards than its twin. | [**Fixed.**](empty_hospitals_shards_are_counted.md) |
 | Lead: a shuffled `cv=` splitter is not seeded. | **Fixed** with [the searches](search_over_estimators_is_not_exact.md). `tests/test_sklearn.py` has that case. |

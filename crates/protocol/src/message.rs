@@ -107,7 +107,9 @@ impl ToHub {
                 | Call::Unenrol { commitment, .. }
                 | Call::RestoreRoster { commitment, .. },
             ) => commitment.is_by(site, key, origin),
-            Self::Call(_, Call::Reconfigure(change)) => change.is_by(site, key, origin),
+            Self::Call(_, Call::Reconfigure(change) | Call::ReconfigureIf(_, change)) => {
+                change.is_by(site, key, origin)
+            }
             // Only the ledger knows whose signature an application needs.
             Self::Apply(_) => true,
             Self::Kept(_) | Self::Ended(_) | Self::RosterPartReceived | Self::NothingRestored => {
@@ -219,6 +221,9 @@ pub enum Call {
     },
     /// Comes ahead of requests for which nobody may have looked for rewritten numbers. It needs wire format 9.
     NoteUnsearched,
+    /// Like [`Call::Reconfigure`], but only while the hospitals' decisions and admissions have this
+    /// [fingerprint](crate::governance::Governance::fingerprint). It needs wire format 9.
+    ReconfigureIf(Digest, ConfigChange),
 }
 
 /// The outcome of a [`Call`].

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tamsin_node::clock;
 use tamsin_protocol::governance::{Approval, Attachment, Ballot, Change, OpenProposal};
+use tamsin_protocol::site::ClientRequest;
 use tamsin_protocol::{Answer, ConfigChange, Digest, Query, SiteId, TrainingPlan, TrainingPlans};
 
 use crate::{Error, Site};
@@ -154,15 +155,28 @@ impl Site {
         })
     }
 
-    /// Gives this hospital's agreement, and opens the proposal if it is new.
-    pub async fn sign(&self, unsigned: Unsigned) -> Result<Standing, Error> {
+    /// Names the decisions and admissions that this site has heard of.
+    pub async fn decisions_seen(&self) -> Result<Digest, Error> {
+        self.with_rules(|rules| rules.governance().fingerprint())
+            .await
+    }
+
+    /// Gives this hospital's agreement, and opens the proposal if it is new. If the agreement rests on the
+    /// [decisions that were `seen`](Self::decisions_seen), the ledger takes it only while it has no others.
+    pub async fn sign(&self, unsigned: Unsigned, seen: Option<Digest>) -> Result<Standing, Error> {
         let Standing { id, ballot, .. } = unsigned.standing;
         let (origin, key) = (&self.config.trust.origin, &self.config.signing_key);
         let change = match unsigned.attachment {
             Some(attachment) => ConfigChange::propose(ballot.proposal, attachment, origin, key),
             None => ConfigChange::Approve(id, Approval::sign(id, self.config.id, key)),
         };
-        self.reconfigure(change).await?;
+        match seen {
+            Some(seen) => {
+                self.done(ClientRequest::ReconfigureIf(seen, change))
+                    .await?
+            }
+            None => self.reconfigure(change).await?,
+        }
         self.proposal(id).await.map_err(|error| match error {
             Error::NotFound => Error::unavailable("the proposal has lapsed meanwhile"),
             other => other,

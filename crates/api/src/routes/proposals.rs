@@ -131,14 +131,18 @@ pub async fn propose(
 }
 
 async fn sign(app: &App, who: &str, unsigned: Unsigned) -> Result<Proposal> {
-    let _turn = super::room::require_for(app, &unsigned.standing).await?;
+    let checked = super::room::require_for(app, &unsigned.standing).await?;
     let action = match unsigned.standing.ballot.proposal.by == app.site.config().id {
         true => Action::Proposed,
         false => Action::ProposalApproved,
     };
     let Proposal { summary, id, .. } = shown_alone(app, unsigned.standing.clone()).await?;
     let event = Event::new(action, who).detail(&format!("{summary} ({id})"));
-    let standing = on_record(app, event, || app.site.sign(unsigned)).await?;
+    app.office.record(event).await?;
+    let standing = match checked {
+        Some(checked) => checked.sign(app, unsigned).await?,
+        None => app.site.sign(unsigned, None).await?,
+    };
     let proposal = shown_alone(app, standing).await?;
     tracing::info!(who, decided = proposal.decided, "signed: {summary} ({id})");
     Ok(proposal)

@@ -3,14 +3,15 @@
 //! Hospitals share one bound on members, so each newcomer shrinks everybody's share. An approved
 //! invitation holds a place until it is used or expires, since it needs no further consent.
 //!
-//! A site also counts the open proposals that it has signed. Two majorities always share a site, so two
-//! proposals that exclude each other cannot both pass, even at the same moment.
+//! The ledger takes a signature only if nothing has been decided since the site checked. So two proposals
+//! that exclude each other cannot both pass, even at the same moment. A leader of the previous release has
+//! no such condition, so a site also counts the open proposals that it has signed: two majorities share a site.
 
 use tamsin_learn::budget;
 use tamsin_node::clock;
-use tamsin_protocol::TrainingPlan;
 use tamsin_protocol::governance::Change;
-use tamsin_site::Standing;
+use tamsin_protocol::{Digest, TrainingPlan};
+use tamsin_site::{Error, Standing, Unsigned};
 use tokio::sync::{Mutex, MutexGuard};
 
 use crate::app::App;
@@ -39,12 +40,33 @@ async fn limit_of(plans: Vec<TrainingPlan>) -> Result<Option<u32>> {
     Ok(limits.into_iter().flatten().min())
 }
 
-/// Refuses to sign an invitation or a training plan after which members would not fit. Keep the result
-/// until the signature is in the ledger, so that the site's next check counts it.
-pub async fn require_for(
-    app: &App,
-    proposal: &Standing,
-) -> Result<Option<MutexGuard<'static, ()>>> {
+/// A proposal was found to leave room for all members.
+pub struct Checked {
+    /// The decisions that it was checked against, or earlier ones.
+    seen: Digest,
+    /// Held until the signature is in the ledger, so that the site's next check counts it.
+    _turn: MutexGuard<'static, ()>,
+}
+
+impl Checked {
+    /// Signs that proposal, and checks it again whenever another decision has come first.
+    pub async fn sign(mut self, app: &App, unsigned: Unsigned) -> Result<Standing> {
+        loop {
+            let refusal = match app.site.sign(unsigned.clone(), Some(self.seen)).await {
+                Err(refusal @ Error::Unavailable { .. }) => refusal,
+                outcome => return Ok(outcome?),
+            };
+            let seen = app.site.decisions_seen().await?;
+            if std::mem::replace(&mut self.seen, seen) == seen {
+                return Err(refusal.into());
+            }
+            require_room(app, &unsigned.standing).await?;
+        }
+    }
+}
+
+/// Refuses an invitation or a training plan after which members would not fit. Other changes need no check.
+pub async fn require_for(app: &App, proposal: &Standing) -> Result<Option<Checked>> {
     static SIGNING: Mutex<()> = Mutex::const_new(());
     if !matches!(
         proposal.ballot.proposal.change,
@@ -52,9 +74,10 @@ pub async fn require_for(
     ) {
         return Ok(None);
     }
-    let turn = SIGNING.lock().await;
+    let _turn = SIGNING.lock().await;
+    let seen = app.site.decisions_seen().await?;
     require_room(app, proposal).await?;
-    Ok(Some(turn))
+    Ok(Some(Checked { seen, _turn }))
 }
 
 async fn require_room(app: &App, proposal: &Standing) -> Result<()> {

@@ -34,7 +34,11 @@ impl EntryBuilder<'_> {
         let awaits_keepers = !self.state.is_halted()
             && matches!(
                 call,
-                Call::CheckLoad(_) | Call::Confirm(_) | Call::Reconfigure(_) | Call::MarkTrail(_)
+                Call::CheckLoad(_)
+                    | Call::Confirm(_)
+                    | Call::Reconfigure(_)
+                    | Call::ReconfigureIf(..)
+                    | Call::MarkTrail(_)
             );
         let outcome = match call {
             Call::Query(Query::Erasures { pseudonyms, .. })
@@ -107,7 +111,13 @@ impl EntryBuilder<'_> {
                 Event::Confirm { site, seals },
                 Purpose::Confirmation,
             ),
-            Call::Reconfigure(change) => self.reconfigure(quotas, site, change),
+            Call::ReconfigureIf(seen, _) if seen != self.state.governance().fingerprint() => {
+                let reason = "the hospitals have made another decision meanwhile";
+                Err(Reply::Unavailable(reason.into()))
+            }
+            Call::Reconfigure(change) | Call::ReconfigureIf(_, change) => {
+                self.reconfigure(quotas, site, change)
+            }
             Call::MarkTrail(mark) => {
                 // No request is confirmed without its mark, so look-ups must not use up what pays for
                 // it. Once the first quota has refused, a site marks only for requests and decisions.
@@ -452,6 +462,7 @@ impl Call {
             Self::NoteRuns(news) => news.names().len(),
             Self::Query(_)
             | Self::Reconfigure(_)
+            | Self::ReconfigureIf(..)
             | Self::MarkTrail(_)
             | Self::Deposit(_)
             | Self::Endorse(_)

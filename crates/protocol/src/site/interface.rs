@@ -78,6 +78,9 @@ pub enum ClientRequest {
     Query(Query),
     /// Changes the federation's configuration.
     Reconfigure(ConfigChange),
+    /// See [`Call::ReconfigureIf`](crate::Call::ReconfigureIf). A leader of the previous release is not
+    /// told of the condition.
+    ReconfigureIf(crate::Digest, ConfigChange),
     /// Says how far the site's audit trail has come.
     MarkTrail(TrailMark),
     /// Has the ledger keep some of that trail.

@@ -46,7 +46,14 @@ impl Session {
                     }
                     (id, Call::Query(query.clone()))
                 }
-                ClientRequest::Reconfigure(change) => (id, Call::Reconfigure(change.clone())),
+                ClientRequest::ReconfigureIf(seen, change)
+                    if core.wire_format > crate::WireFormat::PREVIOUS =>
+                {
+                    (id, Call::ReconfigureIf(*seen, change.clone()))
+                }
+                ClientRequest::Reconfigure(change) | ClientRequest::ReconfigureIf(_, change) => {
+                    (id, Call::Reconfigure(change.clone()))
+                }
                 ClientRequest::MarkTrail(mark) => (id, Call::MarkTrail(*mark)),
                 ClientRequest::NoteRuns(news) => (id, Call::NoteRuns(news.clone())),
                 ClientRequest::NoteUnsearched => (id, Call::NoteUnsearched),
@@ -146,6 +153,7 @@ impl Session {
             (Some(ClientRequest::Erase(_)), Reply::Accepted(_))
             | (Some(ClientRequest::Link(_)), Reply::Linked(_))
             | (Some(ClientRequest::Confirm(_) | ClientRequest::Reconfigure(_)), Reply::Done)
+            | (Some(ClientRequest::ReconfigureIf(..)), Reply::Done)
             | (Some(ClientRequest::MarkTrail(_) | ClientRequest::NoteRuns(_)), Reply::Done)
             | (Some(ClientRequest::NoteUnsearched), Reply::Done)
             | (Some(ClientRequest::Deposit(_)), Reply::Answer(_)) => {}

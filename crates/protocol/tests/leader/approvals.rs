@@ -110,3 +110,25 @@ fn a_hospital_cannot_propose_its_own_removal() {
     let (_, reply) = Script::founded(3).propose(HOLDER, removal(HOLDER));
     assert!(matches!(reply, Some(Reply::Forbidden(why)) if why.contains("removed by another")));
 }
+
+#[test]
+fn an_approval_that_rests_on_the_decisions_so_far_is_not_taken_after_another() {
+    let mut script = Script::founded(3);
+    let (plan, _) = script.propose(1, training(1));
+    let (newcomer, _) = script.propose(2, invitation(100));
+    let approve_if = |script: &mut Script, seen| {
+        let approval = governance::Approval::sign(plan, SiteId(3), &key(3));
+        script.call(
+            3,
+            Call::ReconfigureIf(seen, ConfigChange::Approve(plan, approval)),
+        )
+    };
+    let before = script.hub.state().governance().fingerprint();
+    script.approve(1, newcomer);
+    let reply = approve_if(&mut script, before);
+    assert!(matches!(reply, Some(Reply::Unavailable(_))), "{reply:?}");
+    assert_eq!(open(&script), 1);
+    let after = script.hub.state().governance().fingerprint();
+    assert_eq!(approve_if(&mut script, after), Some(Reply::Done));
+    assert_eq!(open(&script), 0);
+}

@@ -193,7 +193,7 @@ async fn a_newcomer_refuses_a_wrong_pseudonym_key_and_a_wrong_identity() -> Resu
     let site = tamsin_site::Site::start(inviter)?;
     let invite = || async {
         let unsigned = site.prepare_proposal(change.clone(), attachment.clone(), PATIENCE);
-        Ok(site.sign(unsigned.await?).await?)
+        Ok(site.sign(unsigned.await?, None).await?)
     };
     eventually("the invitation to be in the ledger", PATIENCE, invite).await?;
     fs::write(

@@ -1,10 +1,5 @@
-"""Two of four hospitals are enough for a decision. A candidate has room for four hospitals, and an invitation would make five. Two hospitals approve the one
-and two the other at the same moment, and both are carried out. Once the newcomer has joined and the candidate serves, every hospital's members are trimmed.
-
-It breaks promise 134.
-Cause: `require_for` (crates/api/src/routes/room.rs) checks each before the other is in the ledger, and hubs cannot work out what members cost.
-A site signs only one of the two, which is enough only where a decision needs a majority.
-Right: one of the two is refused.
+"""Two of four hospitals are enough for a decision. A candidate has room for four hospitals, and an invitation would make five.
+Two hospitals approve the one and two the other at the same moment. One of the two must be refused (promise 134).
 
 With `control`, one is approved after the other."""
 
