@@ -182,6 +182,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [A storm cost eleven points, in silence](storm_loses_accuracy_silently.md)
 - [An erasure while members travel stops predictions](erasure_while_members_travel_stops_predictions.md)
 - [A lost disk made a site forget an audit](killed_audits_frozen_worker_is_forgotten_with_a_lost_disk.md)
+- [A running site forgot a frozen audit when its disk went](running_site_forgets_a_frozen_audit_when_its_disk_goes.md)
 - [A plan and an invitation at once pass the budget](plan_and_invitation_at_once_pass_the_budget.md)
 - [Two invitations at once passed the budget](two_invitations_at_once_pass_the_budget.md)
 - [A refused restoration hides a lost withdrawal](refused_restoration_hides_a_lost_withdrawal.md)

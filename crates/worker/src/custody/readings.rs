@@ -10,6 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -182,6 +183,8 @@ impl Drop for Reading {
 pub struct Readings {
     data: PathBuf,
     state: Mutex<State>,
+    /// The folders that were there at the last look. They stay open, so that their locks outlast their disk.
+    open: Mutex<BTreeMap<PathBuf, File>>,
 }
 
 #[derive(Default)]
@@ -206,7 +209,7 @@ impl Readings {
     pub fn new(site_folder: &Path, data: &Path, witness: &Path) -> Self {
         let readings = Self {
             data: data.to_owned(),
-            state: Mutex::default(),
+            ..Self::default()
         };
         let is_in_use = |folder| File::open(folder).is_ok_and(|lock| is_locked(&lock));
         let mut held = memory_locks::held(witness);
@@ -216,6 +219,7 @@ impl Readings {
             lost.extend(File::open(site_folder.join(ANCHOR)).ok().filter(is_locked));
         }
         readings.state().lost = lost;
+        readings.notice_losses();
         readings
     }
 
@@ -238,6 +242,7 @@ impl Readings {
             return Ok(());
         }
         let folders = self.folders()?;
+        self.notice_losses();
         let mut state = self.state();
         for folder in folders {
             let wait = state.awaited.entry(folder).or_insert(Wait {
@@ -250,6 +255,26 @@ impl Readings {
         }
         state.unassigned = &state.unassigned - &patients;
         Ok(())
+    }
+
+    /// Has everyone wait for each audit whose folder has vanished or been replaced since the last call.
+    fn notice_losses(&self) {
+        let place =
+            |found: io::Result<fs::Metadata>| found.ok().map(|found| (found.dev(), found.ino()));
+        let is_gone =
+            |path: &PathBuf, lock: &mut File| place(fs::metadata(path)) != place(lock.metadata());
+        let mut open = self
+            .open
+            .lock()
+            .expect("nothing panics while it holds this");
+        let gone = open.extract_if(.., is_gone).map(|(_, lock)| lock);
+        let lost = Vec::from_iter(gone.filter(is_locked));
+        self.state().lost.extend(lost);
+        for folder in self.folders().into_iter().flatten() {
+            if let Ok(lock) = File::open(&folder) {
+                open.entry(folder).or_insert(lock);
+            }
+        }
     }
 
     /// The folders whose audits keep [`RunMarks`], but for those that are done with and cannot be removed.
@@ -270,6 +295,7 @@ impl Readings {
     /// Whatever fails is tried again at the next call.
     pub fn review(&self, take_over: impl Fn(&Path) -> io::Result<()>) {
         _ = self.assign([]);
+        self.notice_losses();
         self.state().lost.retain(is_locked);
         let has_ended = |folder: &Path| -> io::Result<bool> {
             let lock = match File::open(folder) {
@@ -296,6 +322,7 @@ impl Readings {
         folders.extend(self.folders().into_iter().flatten().filter(is_due));
         for folder in folders {
             if has_ended(&folder).unwrap_or(false) {
+                self.notice_losses();
                 self.state().awaited.remove(&folder);
             } else if self.is_awaited(&folder) {
                 _ = File::create_new(folder.join(AWAITED));
@@ -412,6 +439,23 @@ mod tests {
         readings.review(|_| Ok(()));
         assert!(readings.holds(PATIENT));
         drop(earlier);
+        readings.review(|_| Ok(()));
+        assert!(!readings.holds(PATIENT));
+        Ok(())
+    }
+
+    #[test]
+    fn a_reading_is_waited_for_when_its_disk_goes_while_the_site_runs() -> io::Result<()> {
+        let machine = tempfile::tempdir()?;
+        let data = machine.path().join("data");
+        fs::create_dir(&data)?;
+        let (readings, reading) = (watch(&data), begin(&data)?);
+        readings.assign([PATIENT])?;
+        fs::rename(&data, machine.path().join("unmounted"))?;
+        fs::create_dir(&data)?;
+        readings.review(|_| Ok(()));
+        assert!(readings.holds(PATIENT));
+        drop(reading);
         readings.review(|_| Ok(()));
         assert!(!readings.holds(PATIENT));
         Ok(())
