@@ -12,6 +12,6 @@
 
 **Cost.** A hospital with few septic stays keeps its coarser layout. If the federation proposes a finer one, the switch needs `--force`, and that hospital keeps its own even then.
 
-**What is left.** A site that has set `min_serving_share` above 0 counts such members as missing. It is ready for another model over a base all the same, and may refuse predictions after the switch. We know this only by reading.
+**What was left.** A site could be [ready for a candidate with which it would not answer](candidate_that_drops_the_base_is_ready_without_any_member.md).
 
 **Tests.** `test_a_layout_whose_shards_have_too_few_septic_hours_does_not_take_over` was seen to fail first. `test_a_hospital_with_too_few_septic_hours_for_any_member_holds_up_no_candidate` guards against holding too much.

@@ -13,7 +13,7 @@ These are the faults that our own pages admitted at d5d8d780, and the leads that
 | Wrong units or labels that come by HTTP move every hospital's risks. | [**Fixed**](implausible_http_load_moves_every_hospitals_risks.md) for gross faults in requests of 4,000 records or more. |
 | Shuffled labels, some wrong units, further columns and small loads pass that check. | **A stated limit.** Such values are possible, and a check that refused them would refuse honest records. The model is the exact one of the records that were sent. |
 | No erasure reaches a standby, and its checks miss some of the federation's patients. | [**Fixed**](standby_serves_patient_erased_elsewhere.md) where the site can ask the ledger, also under [another hospital's numbering](standby_misses_its_patient_under_local_ids.md). So is [a later newcomer's](standby_misses_its_patient_at_a_newcomer.md). It is **a stated limit** for altered records under other ids, a copied `standby.json`, and a site that is cut off before it has asked. Nothing ties altered records to a patient. |
-| A layout or a candidate takes over with members that its site leaves out. | [**Fixed**](erasure_lets_a_failed_layout_or_candidate_take_over.md), but for [members without an opinion at a site that has set `min_serving_share`](layout_whose_shards_get_no_model_takes_over.md). |
+| A layout or a candidate takes over with members that its site leaves out. | [**Fixed**](erasure_lets_a_failed_layout_or_candidate_take_over.md). So is [a candidate with which the site could not answer](candidate_that_drops_the_base_is_ready_without_any_member.md). |
 | A switch does not check readiness when it is approved. | [**Fixed.**](switch_is_approved_when_no_longer_ready.md) |
 | Under serving while retraining, a member outlasts its time if a restarted leader's wall clock is slow, or at a cut-off site if that time is very short. | [**Fixed**](member_outlasts_its_time_under_a_slow_clock.md), also [if the holder was restarted too](member_outlasts_its_time_when_hub_and_holder_restart.md). The cut-off site is **a stated limit**: promise 18 allows it one lease and 11 s. |
 | With that time set under 190 s, leases shrink near the limit. | **A stated limit,** from reading. A shorter lease is what keeps the approved time, and it refuses and gives no wrong answer. |

@@ -1,11 +1,12 @@
 """No layout or candidate takes over with members that its site would leave out."""
 
+import subprocess
 import sys
 from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from federation import Federation, eventually, tamsin
+from federation import TAMSIN, Federation, eventually, tamsin
 from test_raising_learners import PATIENTS, start
 
 PLAIN = """
@@ -88,3 +89,70 @@ def test_a_hospital_with_too_few_septic_hours_for_any_member_holds_up_no_candida
     eventually(lambda: not net.persist("site-1", "/v1/model")["waiting_for"])
     tamsin("model", "switch", net.folder / "site-1")
     eventually(lambda: "septic hour" in str(net.persist("site-1", "/v1/status").get("left_out")))
+
+
+def test_a_site_is_not_ready_for_a_candidate_that_its_min_serving_share_would_refuse(
+    federation: Callable[..., Federation], tmp_path: Path
+) -> None:
+    net, worker = federation(1), plain_worker(tmp_path)
+    settings = net.folder / "site-1/site.toml"
+    settings.write_text("min_serving_share = 0.5\n" + settings.read_text())
+    net.start().load("site-1", PATIENTS[:4])
+    tamsin("learner", "install", worker, net.folder / "site-1")
+    tamsin("model", "propose", net.folder / "site-1", "--worker", worker)
+
+    def waiting_for() -> object:
+        return net.persist("site-1", "/v1/model")["waiting_for"]
+
+    eventually(lambda: not waiting_for() or "min_serving_share" in str(waiting_for()))
+    assert "septic hour" in str(waiting_for())
+
+
+def test_a_site_that_answers_from_its_base_alone_is_not_ready_to_drop_it(
+    federation: Callable[..., Federation], tmp_path: Path
+) -> None:
+    worker = plain_worker(tmp_path)
+    net = federation(1, "--worker", worker).start()
+    net.load("site-1", PATIENTS[:4])
+    net.settle()
+    tamsin("model", "propose", net.folder / "site-1", "--worker", worker, "--no-base")
+
+    def waiting_for() -> object:
+        return net.persist("site-1", "/v1/model")["waiting_for"]
+
+    eventually(lambda: not waiting_for() or "without a base" in str(waiting_for()))
+    assert "septic hour" in str(waiting_for())
+
+
+def with_layout_held_back(federation: Callable[..., Federation], worker: str) -> Federation:
+    net = federation(1, "--worker", worker, "--memory-bytes", 10_000_000).start()
+    # Twelve septic hours are enough for one shard, but not for two.
+    table = "patient_id,encounter_id,hour,HR,SepsisLabel\n"
+    table += "".join(f"p{number},1,1,{70 + number % 30},{int(number < 12)}\n" for number in range(300))
+    net.persist("site-1", "/v1/records", data=table, headers={"Content-Type": "text/csv"})
+    net.settle()
+    set_layout(net, shards=4, slices=1)
+    until_held_back(net, "septic hour")
+    net.settle()
+    return net
+
+
+@pytest.mark.parametrize("change", ["--memory-bytes=100000000", "--weight=0.3"])
+def test_a_layout_that_is_held_back_holds_up_no_candidate_that_trains_nothing(
+    federation: Callable[..., Federation], tmp_path: Path, change: str
+) -> None:
+    net = with_layout_held_back(federation, plain_worker(tmp_path))
+    tamsin("model", "propose", net.folder / "site-1", change)
+    eventually(lambda: not net.persist("site-1", "/v1/model")["waiting_for"])
+    tamsin("model", "switch", net.folder / "site-1")
+    net.settle()
+    assert len(net.persist("site-1", "/v1/shards")["shards"]) == 1
+
+
+def test_an_audit_does_not_blame_a_site_for_the_checkpoints_of_a_layout_that_is_held_back(
+    federation: Callable[..., Federation], tmp_path: Path
+) -> None:
+    net = with_layout_held_back(federation, worker := plain_worker(tmp_path))
+    command = [TAMSIN, "audit", net.folder / "site-1", "--worker", worker]
+    audit = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert audit.returncode == 3 and "Passed in part" in audit.stdout, audit.stdout

@@ -84,6 +84,7 @@ impl Site {
             learner,
             settled: is_at_rest(&before) && is_at_rest(&after),
             lists_runs: true,
+            has_waiting_layout: after.engine.has_waiting_layout,
         })
     }
 }

@@ -32,7 +32,7 @@ const IMMATERIAL_SHARE: f64 = 0.05;
 
 /// Unless a site sets `min_serving_share`, it refuses below this share of the base, or of the members
 /// if there is no base.
-const DEFAULT_MIN_SHARE: f64 = 0.05;
+pub(crate) const DEFAULT_MIN_SHARE: f64 = 0.05;
 
 /// Unless a site sets `min_serving_share`, it refuses while a smaller share of the members is trained.
 /// It cannot know what they add to the base, and that can be ten points of AUROC.

@@ -427,5 +427,11 @@ pub fn engine_settings(config: &SiteConfig) -> tamsin_unlearn::Settings {
         members_needed: config
             .min_serving_share
             .unwrap_or(extent::DEFAULT_MIN_TRAINED),
+        sound_members_needed: tamsin_unlearn::SoundShares {
+            beside_others: config.min_serving_share.unwrap_or(0.0),
+            alone: config
+                .min_serving_share
+                .unwrap_or(extent::DEFAULT_MIN_SHARE),
+        },
     }
 }

@@ -67,6 +67,7 @@ fn run(scenario: Scenario, hour: Duration) -> Result<Measured> {
         checkpoints: None,
         contribute: true,
         members_needed: 1.0,
+        sound_members_needed: Default::default(),
     };
     let engine = Engine::open(settings, move |report| {
         _ = sender.send((Instant::now(), report))

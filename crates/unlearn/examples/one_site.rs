@@ -52,6 +52,7 @@ fn measure(case: &str) -> Result<()> {
     let settings = Settings {
         contribute: true,
         members_needed: 1.0,
+        sound_members_needed: Default::default(),
         dir,
         mirror: None,
         site: SiteId(1),

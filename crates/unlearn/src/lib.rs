@@ -65,7 +65,7 @@ pub use placement::{Placement, Whereabouts};
 pub use report::Report;
 pub use scheduler::jobs::{Finished, Job};
 pub use scheduler::{Scheduler, Step};
-pub use settings::Settings;
+pub use settings::{Settings, SoundShares};
 pub use status::{ChainEntry, ShardState, ShardStatus, Status};
 pub use stays::{NamedStay, OldStays, StoredStay};
 pub use tamsin_protocol::Keep;

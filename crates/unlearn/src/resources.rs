@@ -19,6 +19,8 @@ pub(crate) struct Resources {
     pub runs_since_boot: RwLock<RunsSinceBoot>,
     pub contribute: bool,
     pub members_needed: f64,
+    /// See [`Settings::sound_members_needed`](crate::Settings::sound_members_needed).
+    pub sound_members_needed: crate::settings::SoundShares,
     pub store: Store,
     pub checkpoint_store: Arc<CheckpointStore>,
     pub threads: usize,

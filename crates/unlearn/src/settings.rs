@@ -31,6 +31,17 @@ pub struct Settings {
     /// The share of the members below which the site refuses predictions. A new layout or a candidate
     /// waits for no more than that.
     pub members_needed: f64,
+    /// The same, where the site counts the members that it leaves out as missing too.
+    pub sound_members_needed: SoundShares,
+}
+
+/// The least share of a site's own members that must be fit to serve, or else it refuses predictions.
+#[derive(Clone, Copy, Default)]
+pub struct SoundShares {
+    /// If the model has a base or other hospitals' members too.
+    pub beside_others: f64,
+    /// If it has nothing else.
+    pub alone: f64,
 }
 
 impl Settings {

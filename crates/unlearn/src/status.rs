@@ -24,6 +24,9 @@ pub struct Status {
     pub checkpoint_bytes: u64,
     /// The layout of the lineage that contributes; the old one until a change of layout is through.
     pub layout: Option<Layout>,
+    /// Whether a new layout is trained beside it. That lasts for good if the new one is held back.
+    #[serde(default)]
+    pub has_waiting_layout: bool,
     /// The identity of its learner.
     pub learner: Option<Digest>,
     /// There is a candidate, and each of its shards has been trained to the end.

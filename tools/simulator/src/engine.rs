@@ -51,6 +51,7 @@ impl Engine {
         let settings = Settings {
             contribute: true,
             members_needed: 1.0,
+            sound_members_needed: Default::default(),
             dir: "/data".into(),
             mirror: choice.is_multiple_of(5).then(|| "/mirror".into()),
             site: site_id(index),

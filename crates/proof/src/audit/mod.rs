@@ -48,6 +48,10 @@ pub struct Statement {
     /// Whether the site lists an audit's workers in the ledger. One of release d5d8d780 does not.
     #[serde(default)]
     pub lists_runs: bool,
+    /// Whether it also has the checkpoints of a layout that has not taken over. A site that claims this
+    /// can have a check skipped, and never make one pass.
+    #[serde(default)]
+    pub has_waiting_layout: bool,
 }
 
 /// The report of one site's audit.
@@ -375,7 +379,7 @@ impl Report {
             format!(
                 "Passed in part: every shard agrees at {site}, but the audit could not judge all \
                  its checkpoints and its contribution. That takes one reading of a site that is at \
-                 rest and has no candidate."
+                 rest and has no candidate or waiting layout."
             )
         } else if favourable && self.scope == Scope::All {
             format!("Passed: every bit agrees at {site}.")

@@ -120,6 +120,7 @@ impl Scheduler {
         let resources = Arc::new(Resources {
             contribute: settings.contribute,
             members_needed: settings.members_needed,
+            sound_members_needed: settings.sound_members_needed,
             site,
             secret,
             named_aliases: Default::default(),
@@ -307,6 +308,7 @@ impl Scheduler {
         let status = Status {
             idle: self.is_idle(),
             layout: Some(contributing.plan.layout),
+            has_waiting_layout: lineages.has_waiting_layout(),
             learner: Some(contributing.plan.learner.identity()),
             candidate: lineages.candidate().map(|plan| plan.spec.name()),
             too_small_to_hide: lineages.contributing().iter().any(|it| it.shares_too_few()),

@@ -33,6 +33,7 @@ impl Setup {
         let settings = Settings {
             contribute: true,
             members_needed: 1.0,
+            sound_members_needed: Default::default(),
             dir: "/data".into(),
             mirror: None,
             site: SiteId(3),

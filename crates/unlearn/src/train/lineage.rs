@@ -23,6 +23,7 @@ use crate::error::Error;
 use crate::job::{Next, StagedJob};
 use crate::placement::Placement;
 use crate::resources::Resources;
+use crate::settings::SoundShares;
 use crate::status::{ShardState, ShardStatus};
 use crate::training_plan::{Portion, TrainingPlan};
 
@@ -493,6 +494,37 @@ impl Lineage {
         let reason = &worst.reason;
         (!is_allowed).then(|| {
             format!("the new model or layout is not ready, because shard {shard} has no member: {reason}")
+        })
+    }
+
+    /// Why the site would refuse every prediction if these members served under `plan`, if it would.
+    pub fn refusal_under(&self, plan: &TrainingPlan) -> Option<String> {
+        let SoundShares {
+            beside_others,
+            alone,
+        } = self.resources.sound_members_needed;
+        let are_alone = plan.spec.base.is_none() && !plan.learner.blending().shared;
+        if !are_alone && (beside_others == 0.0 || plan.spec.weight().map(f64::from) == Some(0.0)) {
+            return None;
+        }
+        let soundness = self.soundness();
+        let (shard, flaw) = soundness.flaws.first_key_value()?;
+        let (count, needed, shortfall) = match are_alone {
+            true => (
+                soundness.with_records,
+                alone,
+                "too few members here to answer without a base",
+            ),
+            false => (
+                self.shards().len(),
+                beside_others,
+                "fewer members here than `min_serving_share` in site.toml demands",
+            ),
+        };
+        let sound = count - soundness.flaws.len();
+        (sound == 0 || (sound as f64 / count as f64) < needed).then(|| {
+            let reason = &flaw.reason;
+            format!("the new model is not ready, because it has {shortfall}. Shard {shard} has none: {reason}")
         })
     }
 

@@ -252,7 +252,16 @@ impl Lineages {
         let failing = self.active.iter().find_map(Lineage::trouble);
         failing
             .or_else(|| waiting.find_map(|lineage| lineage.failure_beside(self.leading())))
+            .or_else(|| self.refusal_after_switch())
             .or(trimmed)
+    }
+
+    /// Why a switch to the candidate would make this site begin to refuse predictions, if it would.
+    fn refusal_after_switch(&self) -> Option<String> {
+        let candidate = self.candidate()?;
+        let refusal = self.after_switch()?.refusal_under(candidate)?;
+        let answers_now = self.leading().refusal_under(&self.plans.serving).is_none();
+        answers_now.then_some(refusal)
     }
 
     pub fn candidate(&self) -> Option<&TrainingPlan> {
@@ -267,17 +276,34 @@ impl Lineages {
         position.map_or(0, |position| self.active[position].rows_serving())
     }
 
+    /// The lineage by which the candidate is judged. One that trains nothing new, such as another budget,
+    /// keeps the members in service, even if a new layout is waiting.
+    fn after_switch(&self) -> Option<&Lineage> {
+        let candidate = self.candidate()?;
+        Some(match candidate.is_same(&self.plans.serving) {
+            true => self.leading(),
+            false => &self.active[self.position(candidate, self.keep)?],
+        })
+    }
+
     pub fn is_candidate_ready(&self) -> bool {
-        let is_whole = |plan: &_, keep| {
-            let lineage = self.position(plan, keep).map(|it| &self.active[it]);
+        let is_whole = |lineage: Option<&Lineage>| {
             // After a switch, erasures would wait for a learner that is failing.
             lineage.is_some_and(|lineage| {
                 lineage.can_replace(self.leading()) && lineage.trouble().is_none()
             })
         };
-        (self.plans.candidate.as_ref()).is_some_and(|plan| {
-            is_whole(plan, self.keep) && plan.base().is_none_or(|base| is_whole(&base, BASE_KEEP))
-        })
+        let base = self.candidate().and_then(TrainingPlan::base);
+        is_whole(self.after_switch())
+            && base.is_none_or(|base| {
+                is_whole(self.position(&base, BASE_KEEP).map(|it| &self.active[it]))
+            })
+            && self.refusal_after_switch().is_none()
+    }
+
+    /// Whether a new layout has yet to take over.
+    pub fn has_waiting_layout(&self) -> bool {
+        self.leading().plan.layout != self.plans.serving.layout
     }
 
     /// The candidate's learner, and what the site would contribute to it; see [`Lineage::sample`].

@@ -83,7 +83,8 @@ pub(super) struct Soundness {
     pub flaws: BTreeMap<u32, Flaw>,
     /// Whether some shard lost its member before that was examined.
     pub has_unexamined: bool,
-    with_records: usize,
+    /// How many shards have records.
+    pub with_records: usize,
 }
 
 impl Soundness {

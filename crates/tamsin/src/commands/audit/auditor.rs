@@ -380,8 +380,10 @@ impl Auditor<'_> {
                 strays.remove(&head.checkpoint);
             }
         }
-        // A candidate's checkpoints, or those of work in progress, look like any other strays.
-        let judges_all = sees_all && (strays.is_empty() || at_rest && !before.annex.has_candidate);
+        // The checkpoints of a candidate, a waiting layout or work in progress look like any other strays.
+        let has_other_plan =
+            before.annex.has_candidate || before.has_waiting_layout || after.has_waiting_layout;
+        let judges_all = sees_all && (strays.is_empty() || at_rest && !has_other_plan);
         let retired = match &self.choice {
             Choice::Erasure { retired, .. } => Some(retired),
             _ => None,
