@@ -10,6 +10,6 @@
 
 **What else was weighed.** Merging the newest first needs one pass, but who asked first depends on the order. A temporary file would need the trail's room on the disk twice.
 
-**The cost, and what is left.** All but the oldest 16 MiB cross the link twice. On a disk with under 8 MiB free, the routine events still wait in memory.
+**The cost, and what is left.** All but the oldest 16 MiB cross the link twice. On a disk with under 8 MiB free, the routine events still wait in memory. A trail of 229 MiB then took 309 MiB, against 117 MiB on a disk with room. Pausing the work would bound that, but nothing is answered from the trail until it is whole, so we have not tried it. [Its script](../tests/known_bugs/model/emptied_site_on_a_full_disk_keeps_its_trail_in_memory.py) is an expected failure.
 
 **The test.** `test_an_emptied_site_takes_back_a_long_trail_in_less_memory_than_that_has`, which was seen to fail without the fix.

@@ -15,6 +15,8 @@
 | Members on their way do not count. | Risks would be many points worse, against promise 30. |
 | The leader publishes one hospital's load at a time. | A holder's offer cannot wait, so two hospitals of four would still be missing. |
 
+**What waiting costs.** A site that sets `min_serving_share = 0.9` already lets the fence wait, so we ran that design once beside the default. It refused no prediction, and the fence took 8.8 s. By default, 213 of 314 predictions were refused over 6.6 s, and the fence took 0.4 s. We keep the prompt fence.
+
 **What would do.** A hospital could go on offering its old members until the others have fetched the new ones. That needs two members for each shard in the engine, a fetch ahead of the version, and a rule for sites that never catch up.
 
 **Test.** `erasure_while_members_travel_stops_predictions.py` is an expected failure.

@@ -19,4 +19,6 @@
 
 **Why that is open.** No code was tried. A site must refuse an erased patient for good and prove its whole roster, so none of this can be forgotten. It would have to move into a database, as [a hub's state did](a-hubs-database.md), and each start and each full welcome now reads all of it.
 
+**A start needs more.** Between 20,000 and 220,000 erasures, the peak of a start grew by 360 bytes for each, in one run. The first welcome builds several lists of the whole roster at once (`Core::begin`). So packing the lasting sets more tightly, or moving only them to a disk, might satisfy the test while a site still failed to start. A fix must also judge a welcome bucket by bucket. And a site that read its erased patients from a disk would have to stop when that disk fails.
+
 **The test.** `sites_memory_grows_with_every_erasure.py` is an expected failure.

@@ -297,15 +297,29 @@ fn a_site_that_lacks_an_erased_stay_is_sent_them_all_in_parts_and_keeps_them() {
 #[test]
 fn a_site_of_the_previous_release_gets_all_its_erased_stays_in_the_welcome() {
     let (mut script, _) = with_erased_stays(12_000);
+    assert_eq!(listed_for_the_previous_release(&mut script), Some(12_000));
+}
+
+/// How many listings the holder's welcome itself has, if that site runs the previous release.
+fn listed_for_the_previous_release(script: &mut Script) -> Option<usize> {
     let (link, holders_key) = (HOLDER.into(), key(HOLDER).verifying_key());
     script.hub.disconnect(link);
     let hub = &mut script.hub;
     hub.connect_speaking(link, holders_key, WireFormat::PREVIOUS);
     script.said.clear();
     script.say(HOLDER, ToHub::Hello(script.memory(HOLDER)));
-    let listed = script.said.iter().find_map(|(_, message)| match message {
+    script.said.iter().find_map(|(_, message)| match message {
         ToSite::Welcome(welcome) => Some(welcome.roster.len()),
         _ => None,
-    });
-    assert_eq!(listed, Some(12_000));
+    })
+}
+
+/// An expected failure. Such a site would forget the parts, so it ends only with that release.
+#[test]
+#[should_panic(expected = "BUG")]
+fn a_site_of_the_previous_release_is_told_in_parts_what_it_owes() {
+    let (mut script, ..) = holding(12_000);
+    script.call(BYSTANDER, Call::erase(patients(0..12_000)));
+    let listed = listed_for_the_previous_release(&mut script).unwrap();
+    assert!(listed <= 10_000, "BUG: one message lists {listed} erasures");
 }
