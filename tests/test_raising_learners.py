@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+import traceback
 from collections.abc import Callable
 from concurrent.futures.process import BrokenProcessPool
 from pathlib import Path
@@ -60,6 +61,13 @@ class Raising(tamsin.Learner):
 def fail(is_due, error):
     if is_due:
         raise error
+
+
+def need_library(is_away):
+    try:
+        fail(is_away, ImportError())
+    except ImportError:
+        fail(True, ValueError())
 """
 PATIENTS = [f"P-{number}" for number in range(80)]
 SEPTIC = PATIENTS[::4]
@@ -118,8 +126,9 @@ def test_erasures_complete_without_a_member_whose_learner_raises_on_what_is_left
         "fail(is_broken, ValueError())",
         "fail(is_broken and len(data.labels) < 1000, ValueError('std::bad_alloc'))",
         "with blaming_records('the fit'): fail(is_broken, ValueError('std::bad_alloc'))",
+        "with blaming_records('the fit'): need_library(is_broken)",
     ],
-    ids=["any rows", "memory", "memory in a fit"],
+    ids=["any rows", "memory", "memory in a fit", "import in a fit"],
 )
 def test_a_passing_fault_that_spares_the_sample_costs_no_member(
     federation: Callable[..., Federation], tmp_path: Path, in_train: str
@@ -223,3 +232,24 @@ def test_neither_a_path_nor_a_handled_import_makes_a_fault_of_the_machine() -> N
     assert [is_fault_of_machine(error) for error in (ValueError(report), after_fallback)] == [False, False]
     after_fallback.__context__ = MemoryError()
     assert is_fault_of_machine(after_fallback)
+
+
+@pytest.mark.parametrize("gives_up", [True, False])
+def test_a_failed_import_is_a_fault_of_the_machine_if_its_handler_gives_up(gives_up: bool) -> None:
+    with pytest.raises(ValueError) as raised:
+        try:
+            __import__("no_such_library")
+        except ImportError:
+            if gives_up:
+                raise ValueError("large shards need that library") from None
+            max([])
+    assert is_fault_of_machine(raised.value) == gives_up
+
+
+def test_a_handled_import_that_a_search_quotes_is_no_fault_of_the_machine() -> None:
+    def quoted(error: Exception) -> ValueError:
+        return ValueError("All fits failed.\n" + "".join(traceback.format_exception(error)))
+
+    after_fallback, missing = ValueError("one class"), ModuleNotFoundError("No module named 'cuda'")
+    after_fallback.__context__ = missing
+    assert [is_fault_of_machine(quoted(error)) for error in (after_fallback, missing)] == [False, True]

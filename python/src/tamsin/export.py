@@ -4,6 +4,7 @@ NumPy and ONNX are imported late, so that the worker can configure them first.
 """
 
 import builtins
+import dis
 import multiprocessing
 import queue
 import re
@@ -35,6 +36,9 @@ _LOST_HELPER_WORDS = re.compile(
     r"died with|\bkilled\b|SIGKILL|exited unexpectedly|timed out|exit status (124|129|1[3-5]\d)\b",
     re.IGNORECASE,
 )
+# A search quotes whole tracebacks, whose paths and lines of source may have any word.
+_QUOTED_FRAME = re.compile(r'^  File ".*(\n    .*)*', re.MULTILINE)
+_QUOTED_HANDLED_IMPORT = re.compile(r"^(Import|ModuleNotFound)Error\b.*\n\nDuring handling", re.MULTILINE)
 _inexactness_collectors: list[list[str]] = []
 
 
@@ -77,22 +81,47 @@ def failed_part(error: Exception) -> str | None:
 
 def is_fault_of_machine(error: BaseException) -> bool:
     """Whether this error, or one that led to it, speaks of memory, a file, a device, the installation or a lost helper."""
-    seen: list[BaseException] = []
-    link: BaseException | None = error
-    while link is not None and link not in seen:
-        # A search quotes whole tracebacks, whose paths and lines of source may have any word.
-        message = re.sub(r'^  File ".*(\n    .*)*', "", str(link), flags=re.MULTILINE)
+    for link in _chain(error):
+        message = _own_words(link)
         if isinstance(link, _MACHINE_ERRORS) or _MACHINE_WORDS.search(message):
             return True
         if isinstance(link, _LOST_HELPER_ERRORS) or _LOST_HELPER_WORDS.search(message):
             return True
         if any(issubclass(kind, _MACHINE_ERRORS) for kind in _kinds_named_by(link)):
             return True
-        seen.append(link)
-        # A learner that handles an ImportError is doing without an optional library.
-        handled = None if isinstance(link.__context__, ImportError) else link.__context__
-        link = link.__cause__ or handled
+        if _is_from_fallback(link):
+            return False
     return False
+
+
+def follows_failed_import(error: BaseException) -> bool:
+    """Whether an import failed before this error. The library may be optional, or only away for a moment."""
+    return any(_is_from_fallback(link) or _QUOTED_HANDLED_IMPORT.search(str(link)) for link in _chain(error))
+
+
+def _chain(error: BaseException) -> list[BaseException]:
+    """This error, and then each that led to the one before."""
+    chain = [error]
+    while (earlier := chain[-1].__cause__ or chain[-1].__context__) is not None and earlier not in chain:
+        chain.append(earlier)
+    return chain
+
+
+def _is_from_fallback(error: BaseException) -> bool:
+    """Whether it arose while the learner did without a library. A handler that itself raises has given up."""
+    if error.__cause__ is not None or not isinstance(error.__context__, ImportError):
+        return False
+    place, handler = error.__traceback__, error.__context__.__traceback__
+    while place and place.tb_next:
+        place = place.tb_next
+    if place is None or handler is None or place.tb_frame is not handler.tb_frame:
+        return True
+    is_raise = dis.opname[place.tb_frame.f_code.co_code[place.tb_lasti]] == "RAISE_VARARGS"
+    return not is_raise or isinstance(error, AssertionError)
+
+
+def _own_words(error: BaseException) -> str:
+    return _QUOTED_FRAME.sub("", _QUOTED_HANDLED_IMPORT.sub("", str(error)))
 
 
 def is_typical_of_records(error: Exception) -> bool:
@@ -104,7 +133,7 @@ def is_typical_of_records(error: Exception) -> bool:
 
 def _kinds_named_by(error: BaseException) -> list[type]:
     """A search reports its failed fits only as the text of a ValueError."""
-    return [getattr(builtins, name, ValueError) for name in re.findall(r"\w+Error", str(error))]
+    return [getattr(builtins, name, ValueError) for name in re.findall(r"\w+Error", _own_words(error))]
 
 
 def withheld(reason: str) -> bytes:

@@ -24,6 +24,7 @@ from tamsin.export import (
     collecting_inexactness,
     export,
     failed_part,
+    follows_failed_import,
     is_fault_of_machine,
     is_typical_of_records,
     withheld,
@@ -227,7 +228,7 @@ class Trainer:
         """
         if is_fault_of_machine(error):
             return False
-        if failed_part(error) and is_typical_of_records(error):
+        if failed_part(error) and is_typical_of_records(error) and not follows_failed_import(error):
             return True
         try:
             state = None
