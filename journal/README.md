@@ -703,6 +703,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [An erasure let a failed layout or candidate take over](erasure_lets_a_failed_layout_or_candidate_take_over.md)
 - [A candidate whose members were all unsound was ready](candidate_whose_members_are_all_unsound_is_ready.md)
 - [A layout whose shards got no model took over](layout_whose_shards_get_no_model_takes_over.md)
+- [A layout that was held back took over after a lost disk](held_back_layout_takes_over_after_a_lost_disk.md)
 - [An audit failed an honest site whose layout was held back](audit_fails_an_honest_site_whose_layout_is_held_back.md)
 - [A larger budget was never ready beside a layout that needed it](larger_budget_is_never_ready_beside_a_layout_that_needs_it.md)
 - [A site was ready for a candidate with which it could not answer](candidate_that_drops_the_base_is_ready_without_any_member.md)

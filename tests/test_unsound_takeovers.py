@@ -124,12 +124,16 @@ def test_a_site_that_answers_from_its_base_alone_is_not_ready_to_drop_it(
     assert "septic hour" in str(waiting_for())
 
 
-def with_layout_held_back(federation: Callable[..., Federation], worker: str) -> Federation:
-    net = federation(1, "--worker", worker, "--memory-bytes", 10_000_000).start()
-    # Twelve septic hours are enough for one shard, but not for two.
+def load_twelve_septic_hours(net: Federation) -> None:
+    """They are enough for one shard, but not for two."""
     table = "patient_id,encounter_id,hour,HR,SepsisLabel\n"
     table += "".join(f"p{number},1,1,{70 + number % 30},{int(number < 12)}\n" for number in range(300))
     net.persist("site-1", "/v1/records", data=table, headers={"Content-Type": "text/csv"})
+
+
+def with_layout_held_back(federation: Callable[..., Federation], worker: str, *flags: str) -> Federation:
+    net = federation(1, "--worker", worker, "--memory-bytes", 10_000_000, *flags).start()
+    load_twelve_septic_hours(net)
     net.settle()
     set_layout(net, shards=4, slices=1)
     until_held_back(net, "septic hour")
@@ -156,3 +160,20 @@ def test_an_audit_does_not_blame_a_site_for_the_checkpoints_of_a_layout_that_is_
     command = [TAMSIN, "audit", net.folder / "site-1", "--worker", worker]
     audit = subprocess.run(command, capture_output=True, text=True, check=False)
     assert audit.returncode == 3 and "Passed in part" in audit.stdout, audit.stdout
+
+
+def test_a_layout_that_was_held_back_gives_way_again_after_a_lost_disk_until_it_has_members(
+    federation: Callable[..., Federation], tmp_path: Path
+) -> None:
+    net = with_layout_held_back(federation, plain_worker(tmp_path), "--no-base")
+
+    def version() -> object:
+        return net.persist("site-1", "/v1/predict", json={"hours": [{"hour": 1, "HR": 80}]})["model_version"]
+
+    before = version()
+    net.lose_disk("site-1")
+    load_twelve_septic_hours(net.start("site-1"))
+    eventually(lambda: version() == before)
+    until_held_back(net, "septic hour")
+    net.load("site-1", [f"Q-{number}" for number in range(400)])
+    eventually(lambda: len(net.persist("site-1", "/v1/shards")["shards"]) == 4)
