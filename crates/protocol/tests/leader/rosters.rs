@@ -318,8 +318,8 @@ fn listed_for_the_previous_release(script: &mut Script) -> Option<usize> {
 #[test]
 #[should_panic(expected = "BUG")]
 fn a_site_of_the_previous_release_is_told_in_parts_what_it_owes() {
-    let (mut script, ..) = holding(12_000);
-    script.call(BYSTANDER, Call::erase(patients(0..12_000)));
+    let (mut script, _) = with_erased_stays(10);
+    script.call(HOLDER, Call::erase(stays(10..11_000)));
     let listed = listed_for_the_previous_release(&mut script).unwrap();
     assert!(listed <= 10_000, "BUG: one message lists {listed} erasures");
 }
