@@ -97,7 +97,12 @@ def test_plausible_records_are_loaded_without_a_parameter_that_the_previous_rele
 def test_a_refusal_of_a_retry_does_not_speak_for_the_first_try(
     federation: Callable[..., Federation], tmp_path: Path
 ) -> None:
-    net, certificate, file, errors = federation(1).start(), tmp_path / "gateway.pem", tmp_path / "list.txt", []
+    net, certificate, file, errors = (
+        federation(1).start(),
+        tmp_path / "gateway.pem",
+        tmp_path / "list.txt",
+        [],
+    )
     file.write_text("MRN-100001\n")
     with gateway(net, certificate, errors) as url:
         for command in (
@@ -129,3 +134,19 @@ def test_a_try_that_made_no_connection_casts_no_doubt_on_a_refusal(
     net.start("site-1")
     _, said = erasing.communicate()
     assert "no erasure was accepted" in said and "earlier try" not in said
+
+
+def test_the_python_client_notes_no_try_that_made_no_connection(
+    federation: Callable[..., Federation], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    net = federation(1)
+
+    def tries(seconds: float) -> Iterator[None]:
+        yield
+        net.start().settle()
+        yield
+
+    monkeypatch.setattr("tamsin.client._polls", tries)
+    with pytest.raises(tamsin.TamsinError, match="reference") as refusal:
+        tamsin.Client.from_cluster(net.folder).erase(["anna"], reference="x" * 200)
+    assert "earlier try" not in " ".join(refusal.value.__notes__)

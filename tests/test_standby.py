@@ -4,6 +4,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pandas
+import pytest
 from browsing import press, region, sign_in
 from federation import Federation, eventually, tamsin
 from playwright.sync_api import Page, expect
@@ -55,6 +56,12 @@ def test_a_site_loads_no_patient_of_its_standby_even_while_that_cannot_be_read(
 
     assert_refused(rows[0])
     assert_refused("own-5,readmission,1,80,37,0\n")
+    # The command begins a second request at the first date.
+    dated = header.replace("\n", ",admission_date\n") + "first,1,1,80,37,0,\nown-5,2,1,80,37,0,2026-01-01\n"
+    (tmp_path / "dated.csv").write_text(dated)
+    with pytest.raises(AssertionError, match="nothing was loaded: patient 2 .* standby"):
+        tamsin("load", net.folder / "site-1", tmp_path / "dated.csv")
+    assert net.persist("site-1", "/v1/status")["records"] == 0
     net.load("site-1", ["somebody-else"])
 
     file = net.folder / "site-1/standby.json"

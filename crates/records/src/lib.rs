@@ -101,3 +101,7 @@ pub fn parse_within(
     batch.limit_stays()?;
     Ok(batch)
 }
+
+/// The most records that one patient may come to have at a site: 28 years of hours. Each load of a
+/// patient rewrites them all, while other loads wait.
+pub const PATIENT_RECORDS_MAX: usize = 250_000;

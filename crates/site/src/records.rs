@@ -7,7 +7,7 @@ use std::time::Duration;
 use tamsin_protocol::hub::CALL_PATIENTS_MAX;
 use tamsin_protocol::site::{ClientRequest, Outcome};
 use tamsin_protocol::{Answer, Pseudonym, Query};
-use tamsin_records::{Batch, PatientId, Row, Stay};
+use tamsin_records::{Batch, PATIENT_RECORDS_MAX, PatientId, Row, Stay};
 use tamsin_unlearn::{AsOf, Engine, LoadMode, Patient, Scrub, StayRefusal, StoredLoad};
 
 use crate::arriving::Arrival;
@@ -19,10 +19,6 @@ const SCRUB_BYTES_PER_SECOND: u64 = 256 << 10;
 const SCRUB_PAUSE_MIN: Duration = Duration::from_secs(2);
 /// How long the reply to a stay's erasure waits for its patient's new checksum.
 const REWRITE_PATIENCE: Duration = Duration::from_secs(5);
-
-/// The most records that one patient may come to have at a site: 28 years of hours. Each load of a
-/// patient rewrites them all, while other loads wait.
-const PATIENT_RECORDS_MAX: usize = 250_000;
 
 /// For each patient, what becomes their [`Patient::barred`].
 type Barred = BTreeMap<Pseudonym, BTreeSet<String>>;
@@ -85,8 +81,14 @@ impl LoadCounts {
 }
 
 impl Site {
-    /// Refuses these patients if the hubs would refuse a load for one of their ids, and changes nothing.
-    pub async fn check_load(&self, patients: &[Pseudonym]) -> Result<(), Error> {
+    /// Refuses a batch that [`Self::load`] would refuse for one of its `patients`, and changes nothing.
+    pub async fn check_load(&self, batch: Batch, patients: &[Pseudonym]) -> Result<(), Error> {
+        self.refuse_stays_of_standby(&batch)?;
+        let mut stays: BTreeMap<Pseudonym, Vec<Stay>> = BTreeMap::new();
+        for (&patient, stay) in std::iter::zip(patients, batch.stays) {
+            stays.entry(patient).or_default().push(stay);
+        }
+        self.limit_patients(&stays).await?;
         let new = patients.iter().filter(|&&id| self.engine.records(id) == 0);
         for some in Vec::from_iter(new.copied()).chunks(CALL_PATIENTS_MAX) {
             match self.ask(Query::Unclaimed(some.to_vec())).await {

@@ -22,7 +22,7 @@ import requests
 
 from tamsin.arguments import listed, listed_ids, parts, plain, stated
 from tamsin.errors import ApprovalRequired, DraftsRefused, TamsinError, Unavailable
-from tamsin.frames import refuse_conflicts, table_of, whole_stays
+from tamsin.frames import refuse_conflicts, table_of, whole_patients
 from tamsin.registry import Registry
 
 State = Literal["accepted", "fenced", "complete"]
@@ -701,9 +701,9 @@ class Client:
                     yield start, reply.json()
 
     def _check_table(self, route: str, table: Any) -> None:
-        """Has the site judge a table that goes in pieces. It sees each stay whole, since its rows must agree."""
+        """Has the site judge a table that goes in pieces. It sees all rows of a patient together."""
         refuse_conflicts(table)
-        for rows in whole_stays(table, _LOAD_ROWS):
+        for rows in whole_patients(table, _LOAD_ROWS):
             try:
                 self._send_table(route, table.take(rows), params=_CHECK_ONLY)
             except TamsinError as error:
@@ -723,7 +723,7 @@ class Client:
         self, method: str, route: str, *, patience: float | None = None, **options: Any
     ) -> requests.Response:
         options = {"verify": self._ca, "timeout": self._timeout} | options
-        reason = ""
+        reason, is_in_doubt = "", False
         # Every route is idempotent, so a request whose fate is unknown can be sent again too.
         for _ in _polls(self._patience if patience is None else patience):
             try:
@@ -732,11 +732,13 @@ class Client:
                 if isinstance(error, requests.exceptions.SSLError) and not _is_broken_off(error):
                     raise
                 reason = f"cannot reach {self._url}, or its reply was lost. {_UNKNOWN}"
+                is_in_doubt |= not _is_unsent(error)
                 continue
             if reply.ok and _is_from_site(reply, method):
                 return reply
             if reply.ok:
                 reason = f"a gateway answered with a page of its own. {_UNKNOWN}"
+                is_in_doubt = True
                 continue
             is_problem = reply.headers.get("Content-Type") == "application/problem+json"
             problem = reply.json() if is_problem else {}
@@ -745,11 +747,12 @@ class Client:
                 raise ApprovalRequired(detail, [problem["draft"]])
             if reply.status_code < 500:
                 refusal = TamsinError(detail)
-                if reason and method != "GET" and options.get("params") != _CHECK_ONLY:
+                if is_in_doubt and method != "GET" and options.get("params") != _CHECK_ONLY:
                     refusal.add_note("An earlier try was not confirmed, and may have been carried out.")
                 raise refusal
             # Any such status but 503 is a gateway's, which may have passed the request on.
             reason = detail if is_problem else f"{detail}. {_UNKNOWN}"
+            is_in_doubt = True
             pause = reply.headers.get("Retry-After", "")
             time.sleep(min(int(pause), self._patience) if pause.isdecimal() else 0)
         raise Unavailable(reason)
@@ -830,6 +833,14 @@ def _is_broken_off(error: BaseException | None) -> bool:
     """Whether a failure of TLS is only a connection that ended early."""
     breaks = (ssl.SSLEOFError, ssl.SSLSyscallError, ssl.SSLZeroReturnError)
     return error is not None and (isinstance(error, breaks) or _is_broken_off(error.__context__))
+
+
+def _is_unsent(error: Exception) -> bool:
+    """Whether a request failed before it had a connection."""
+    reason = getattr(error.args[0], "reason", None) if error.args else None
+    return isinstance(error, requests.ConnectTimeout) or isinstance(
+        getattr(reason, "__cause__", None), ConnectionRefusedError
+    )
 
 
 def _polls(seconds: float) -> Iterator[None]:

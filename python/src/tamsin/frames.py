@@ -28,24 +28,22 @@ def table_of(records: Any) -> Any:
     return table.drop_columns([name for name in table.column_names if name.startswith("__index_level_")])
 
 
-def whole_stays(table: Any, rows_max: int) -> Iterator[Any]:
-    """The indexes of all rows, in groups that part no stay. Only a group of one stay may pass `rows_max`."""
+def whole_patients(table: Any, rows_max: int) -> Iterator[Any]:
+    """The indexes of all rows, in groups that part no patient. Only a group of one may pass `rows_max`."""
     import numpy
     import pyarrow.compute
 
-    numbered = _numbered_keys(table, _STAY)
+    numbered = _numbered_keys(table, ["patient_id"])
     if numbered is None:
         yield from numpy.array_split(numpy.arange(len(table)), -(-len(table) // rows_max))
         return
-    # Ids that a site may take for one must be in one group, where it can compare their rows.
-    for index, name in enumerate(_STAY):
-        value = pyarrow.compute.replace_substring_regex(numbered[name], r"^.*\||[^\pL\pN]", "")
-        numbered = numbered.set_column(
-            index, name, pyarrow.compute.utf8_ltrim(pyarrow.compute.utf8_lower(value), "0")
-        )
-    stays = numbered.group_by(_STAY, use_threads=False).aggregate([("row", "list")])["row_list"]
-    for part in parts(pyarrow.compute.list_value_length(stays).to_pylist(), rows_max):
-        yield numpy.sort(pyarrow.compute.list_flatten(stays[part]).to_numpy())
+    # Ids that a site may take for one must be in one group, where it can compare and count their rows.
+    value = pyarrow.compute.replace_substring_regex(numbered["patient_id"], r"^.*\||[^\pL\pN]", "")
+    value = pyarrow.compute.utf8_ltrim(pyarrow.compute.utf8_lower(value), "0")
+    groups = numbered.set_column(0, "patient_id", value).group_by("patient_id", use_threads=False)
+    patients = groups.aggregate([("row", "list")])["row_list"]
+    for part in parts(pyarrow.compute.list_value_length(patients).to_pylist(), rows_max):
+        yield numpy.sort(pyarrow.compute.list_flatten(patients[part]).to_numpy())
 
 
 def _numbered_keys(table: Any, names: list[str]) -> Any:

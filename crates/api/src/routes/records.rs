@@ -65,7 +65,7 @@ pub async fn load(
     let as_of = times(options.as_of, options.as_of)?;
     if check.check_only {
         let patient_rows = Vec::from_iter(std::iter::zip(pseudonyms.clone(), batch.first_rows()));
-        let checked = app.site.check_load(&pseudonyms).await;
+        let checked = app.site.check_load(batch, &pseudonyms).await;
         checked.map_err(|error| with_row(error, &patient_rows))?;
         return Ok(NoContent.into_response());
     }

@@ -44,8 +44,10 @@ impl Patients {
             match retry(PATIENCE, || site.check_load(Format::Csv, body.clone())).await {
                 Err(error) if error.is_transient() => return Err(error.into()),
                 Err(Error::Refused { problem, .. }) => {
-                    let refused =
-                        std::iter::zip(1.., some).find(|(row, _)| problem.row == Some(*row));
+                    let refused = std::iter::zip(1.., some).find(|(row, _)| {
+                        problem.row == Some(*row)
+                            || problem.detail.starts_with(&format!("row {row}:"))
+                    });
                     if let Some((row, (_, (place, ..)))) = refused {
                         let whose = format!("patient {place} in the files for {}", site.name());
                         bail!(problem.detail.replacen(&format!("row {row}"), &whose, 1));

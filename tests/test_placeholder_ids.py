@@ -1,0 +1,27 @@
+"""An id with more records than a patient may have refuses the whole load, however many requests that takes."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+import pandas
+import pytest
+from federation import Federation, tamsin
+
+from tamsin import Client, TamsinError
+
+
+def test_a_placeholder_refuses_a_table_before_any_piece_is_stored(
+    federation: Callable[..., Federation], tmp_path: Path
+) -> None:
+    net = federation(1).start()
+    rows = [("anna", "1", 1, None)] + [
+        ("TEMP", f"v{n // 100}", n % 100, "2026-01-01") for n in range(250_001)
+    ]
+    table = pandas.DataFrame(rows, columns=["patient_id", "encounter_id", "hour", "admission_date"])
+    table = table.assign(HR=80, SepsisLabel=0)
+    table.to_csv(tmp_path / "icu.csv", index=False)
+    with pytest.raises(AssertionError, match="is no placeholder"):
+        tamsin("load", net.folder / "site-1", tmp_path / "icu.csv", "--accept-implausible")
+    with pytest.raises(TamsinError, match="is no placeholder"):
+        Client.from_cluster(net.folder).load(table)
+    assert net.persist("site-1", "/v1/status")["records"] == 0
