@@ -105,9 +105,7 @@ def test_an_export_of_encounters_dates_its_retraction(hospital: Hospital) -> Non
 
 
 @pytest.mark.parametrize("flags", [[], ["--fhir-replace"]])
-def test_an_export_of_patients_dates_no_stay(
-    hospital: Hospital, flags: list[str]
-) -> None:
+def test_an_export_of_patients_dates_no_stay(hospital: Hospital, flags: list[str]) -> None:
     full = hospital.export(1, "$export", BOTH)
     increment = hospital.export(2, f"$export?_since={at(1)}", [pulse("anna", 1, 90)])
     people = hospital.export(3, "$export?_type=Patient", [BOTH[0] | {"gender": "female"}])
@@ -300,6 +298,7 @@ def test_named_files_have_the_time_of_their_log_or_of_several_manifests(
     hospital: Hospital, has_log: bool, pattern: str
 ) -> None:
     old = hospital.download(1, {}, BOTH) if has_log else hospital.export(1, "$export", BOTH)
+    (old / "Condition.ndjson").write_text(json.dumps({"resourceType": "Condition", "id": "c"}))
     if not has_log:
         (old / "manifest-2.json").write_text((old / "manifest.json").read_text())
     assert hospital.load(hospital.export(2, "$export", [*BOTH, pulse("anna", 1, 90)])) == (0, 3)
@@ -312,6 +311,7 @@ def test_the_files_of_a_series_in_one_folder_stay_apart(hospital: Hospital, quer
     for file in list(hospital.export(2, f"$export{query}", [pulse("anna", 0, 90)]).iterdir()):
         file.rename(folder / f"later-{file.name}")
     assert hospital.load(folder / "all.ndjson", folder / "later-all.ndjson") == (0, 2)
+    assert hospital.load(folder / "all.ndjson", "--fhir-replace") == (1, 2)
 
 
 def test_unchanged_labels_follow_a_start_that_moves_back(hospital: Hospital) -> None:
@@ -333,3 +333,73 @@ def test_unchanged_labels_follow_a_start_that_moves_back(hospital: Hospital) -> 
     label(12)
     corrections = [pulse("anna", hour, 90 + hour) for hour in range(2, 13)]
     assert hospital.load(*series, hospital.export(16, f"$export?_since={at(15)}", corrections)) == (1, 10)
+
+
+@pytest.mark.parametrize(
+    "narrow",
+    [
+        "$export?_typeFilter=Observation%3Fcategory%3Dlaboratory",
+        "Patient/$export?patient=Patient/anna",
+        "Group/study/$export?_type=Observation",
+    ],
+)
+def test_a_narrow_increment_lets_no_old_export_remove_newer_results(hospital: Hospital, narrow: str) -> None:
+    full = hospital.export(1, "$export", BOTH)
+    assert hospital.load(full, hospital.export(2, f"$export?_since={at(1)}", [pulse("bob", 1, 90)])) == (0, 3)
+    extra = hospital.export(3, f"{narrow}&_since={at(1)}", [pulse("anna", 0, 80)])
+    assert hospital.load(full, extra, "--fhir-replace") == (1, 3)
+
+
+def test_one_more_export_makes_no_reinstated_stay_older(hospital: Hospital) -> None:
+    full = hospital.export(1, "$export", BOTH)
+    first = hospital.export(2, f"$export?_since={at(1)}", [encounter("anna", "entered-in-error")])
+    second = hospital.export(3, f"$export?_since={at(2)}", [encounter("anna"), pulse("anna", 2, 90)])
+    visits = hospital.export(4, "$export?_type=Encounter", [encounter("anna")])
+    assert hospital.load(full, first, visits) == (0, 2)
+    assert hospital.load(full, first, second, visits) == (0, 3)
+
+
+def test_a_file_that_the_log_lists_must_be_there(hospital: Hospital) -> None:
+    folder = hospital.download(2, {}, BOTH)
+    with open(folder / "log.ndjson", "a") as log:
+        for url, count in [("first", 2), ("second", 1)]:
+            for name, detail in [
+                ("request", {"resourceType": "Observation"}),
+                ("complete", {"resourceCount": count}),
+            ]:
+                event = {"eventId": f"download_{name}", "eventDetail": detail | {"fileUrl": url}}
+                log.write("\n" + json.dumps(event))
+    assert hospital.load(folder) == (1, 0)
+    (folder / "second.ndjson").write_text(json.dumps(pulse("anna", 1, 90)))
+    assert hospital.load(folder) == (0, 3)
+
+
+def test_a_fresh_series_can_retract_a_value_that_the_former_one_corrected(hospital: Hospital) -> None:
+    former = [hospital.export(1, "$export", BOTH)]
+    for hour, rate in [(2, 88), (3, 80)]:
+        former.append(hospital.export(hour, f"$export?_since={at(hour - 1)}", [pulse("anna", 0, rate)]))
+    fresh = hospital.export(4, "$export", BOTH)
+    assert hospital.load(*former) == hospital.load(fresh, "--fhir-replace") == (0, 2)
+    assert hospital.load(*former[:2]) == (1, 2)
+    for folder in former:
+        (folder / "manifest.json").unlink()
+    assert hospital.load(*former[:2]) == (1, 2)
+    later = hospital.export(
+        5, f"$export?_since={at(4)}", [pulse("anna", 0, 80) | {"status": "entered-in-error"}]
+    )
+    assert hospital.load(fresh, later) == (0, 1)
+    assert hospital.load(fresh) == (1, 1)
+
+
+def test_a_later_full_export_shows_that_a_deletion_is_missing(hospital: Hospital) -> None:
+    first = hospital.export(2, "$export", [*BOTH, pulse("anna", 1, 180)])
+    second = hospital.export(4, "$export", BOTH)
+    assert hospital.load(first, second) == (1, 0)
+    between = hospital.export(3, f"$export?_since={at(2)}", [deletion("Observation/anna-1")])
+    assert hospital.load(first, between, second) == (0, 2)
+
+
+def test_an_increment_whose_manifest_quotes_no_since_lacks_nothing(hospital: Hospital) -> None:
+    first = hospital.export(3, "$export", [*BOTH, pulse("anna", 1, 90), pulse("anna", 2, 95)])
+    overlapping = hospital.export(4, "$export", [pulse("anna", 2, 95), pulse("anna", 3, 99)])
+    assert hospital.load(first, overlapping) == (0, 5)

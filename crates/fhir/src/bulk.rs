@@ -20,7 +20,7 @@ use crate::naming::Naming;
 use crate::past::{Past, StayTimes, add_export, date_of_admission};
 use crate::resources::Patient;
 use crate::series::Coverage;
-use crate::server::Server;
+use crate::server::{Observed, Server};
 use crate::skip::{Skip, Skipped};
 use crate::sorting::Sorting;
 use crate::stay::{Placement, StayPeriod};
@@ -110,7 +110,7 @@ pub fn read_export(
     let (mut coverage, mut are_subsets) = (Coverage::default(), Vec::new());
     let mut export_times = Vec::new();
     for (number, files) in oldest_first(exports)?.into_iter().enumerate() {
-        let mut download = Download::default();
+        let (mut download, known) = (Download::default(), server.observations.len());
         for path in files {
             let shared: Arc<Path> = path.as_path().into();
             let parse = |text: &str, line| {
@@ -134,7 +134,20 @@ pub fn read_export(
         are_subsets.push(download.subsetted().is_some());
         newest = identities(&server.patients, naming);
         let sorting = Sorting::new(&server, &labels, judge(&server, &newest.0, naming));
-        add_export(&server, &labels, &sorting, download.as_of(), &mut pasts);
+        add_export(&server, &labels, &sorting, &mut pasts);
+        if let Some((path, _)) = download
+            .request()
+            .filter(|_| coverage.repeats(number, number))
+            && let count @ 1.. =
+                count_vanished(server.identified(known), &sorting, &coverage, number)
+        {
+            gaps.push(format!(
+                "{} is of a full export that lacks {count} Observations of an earlier one, so their \
+                 deletions are missing; leave the earlier exports out, and pass --fhir-replace once \
+                 if you have loaded them",
+                path.display()
+            ));
+        }
     }
     gaps.extend(coverage.holes());
 
@@ -254,6 +267,33 @@ pub fn read_export(
     });
     export.identities = identities;
     Ok(export)
+}
+
+/// How many `earlier` Observations the full export with this `number` lacks, of the stays whose others it repeats.
+///
+/// A manifest need not quote a `_since` that was sent in the request's body. So an export that lacks more
+/// than it repeats is taken for an increment.
+fn count_vanished<'a>(
+    earlier: impl Iterator<Item = &'a Observed>,
+    sorting: &Sorting<'a>,
+    coverage: &Coverage,
+    number: usize,
+) -> usize {
+    let (mut repeated, mut lacking) = (Vec::new(), Vec::new());
+    for observed in earlier {
+        if observed.version.export == number {
+            repeated.extend(sorting.stays_of(observed));
+        } else if coverage.repeats(number, observed.version.export) {
+            lacking.extend(sorting.stays_of(observed));
+        }
+    }
+    let stays = BTreeSet::from_iter(&repeated);
+    lacking.retain(|stay| stays.contains(stay));
+    if lacking.len() > repeated.len() {
+        0
+    } else {
+        lacking.len()
+    }
 }
 
 /// Says of the stays on these `lines` of the labels, if there are any, why they are in doubt.

@@ -101,6 +101,9 @@ struct Listed {
     count: Option<u64>,
 }
 
+/// The type of a file's resources, its URL, and their count.
+type NamedFile<'a> = (Option<&'a str>, &'a str, Option<u64>);
+
 #[derive(Deserialize)]
 struct Link {
     relation: String,
@@ -125,6 +128,7 @@ struct LogDetail {
     resource_type: Option<String>,
     item_type: Option<String>,
     output_file_count: Option<usize>,
+    resource_count: Option<u64>,
 }
 
 /// What one log says of the last export in it.
@@ -136,6 +140,10 @@ struct Log {
     begun: BTreeSet<String>,
     /// The files that were downloaded whole, and those that are not needed.
     settled: BTreeSet<String>,
+    /// The type of each file's resources, by its URL.
+    kinds: BTreeMap<String, String>,
+    /// The count of resources in each file that was downloaded whole.
+    counts: BTreeMap<String, Option<u64>>,
 }
 
 #[derive(Default)]
@@ -420,6 +428,9 @@ impl Download {
         }
         let data_files = self.files_read - self.logs.len();
         for (path, log) in &self.logs {
+            if self.manifests.is_empty() {
+                gaps.extend(self.gaps_in_files(path, log.files()));
+            }
             let unfinished = log.begun.difference(&log.settled).count();
             let missing = log
                 .files_listed
@@ -434,20 +445,16 @@ impl Download {
         gaps
     }
 
-    /// Several manifests are the pages of one, or are of several requests that make up one export.
-    fn gaps_by_manifest(&self) -> Vec<String> {
-        let Some((path, _)) = self.manifests.first() else {
-            return Vec::new();
-        };
+    /// Compares what was found with the `files` that the manifest or log at `path` lists.
+    fn gaps_in_files<'a>(
+        &self,
+        path: &Path,
+        files: impl Iterator<Item = NamedFile<'a>>,
+    ) -> Vec<String> {
         let (path, mut gaps) = (path.display(), Vec::new());
         let mut listed = BTreeMap::<Option<&str>, BTreeMap<&str, Option<u64>>>::new();
-        for (_, manifest) in &self.manifests {
-            for (kind, file) in manifest.files().filter(|(_, file)| file.count != Some(0)) {
-                listed
-                    .entry(kind)
-                    .or_default()
-                    .insert(&file.url, file.count);
-            }
+        for (kind, url, count) in files.filter(|(.., count)| *count != Some(0)) {
+            listed.entry(kind).or_default().insert(url, count);
         }
         // An export that is ordered by patient has files of no one type.
         if let Some(mixed) = listed.get(&None).map(BTreeMap::len)
@@ -478,6 +485,20 @@ impl Download {
                 ));
             }
         }
+        gaps
+    }
+
+    /// Several manifests are the pages of one, or are of several requests that make up one export.
+    fn gaps_by_manifest(&self) -> Vec<String> {
+        let Some((path, _)) = self.manifests.first() else {
+            return Vec::new();
+        };
+        let files = self
+            .manifests
+            .iter()
+            .flat_map(|(_, manifest)| manifest.files());
+        let files = files.map(|(kind, file)| (kind, file.url.as_str(), file.count));
+        let (mut gaps, path) = (self.gaps_in_files(path, files), path.display());
         if self
             .manifests
             .iter()
@@ -543,6 +564,13 @@ impl LogDetail {
 }
 
 impl Log {
+    /// The files that were downloaded whole, and whose type is known.
+    fn files(&self) -> impl Iterator<Item = NamedFile<'_>> {
+        self.counts.iter().filter_map(|(url, &count)| {
+            Some((Some(self.kinds.get(url)?.as_str()), url.as_str(), count))
+        })
+    }
+
     fn take(&mut self, event: LogEvent) {
         let detail = event.event_detail.unwrap_or_default();
         let is_needed = detail.item_type.as_deref() != Some("attachment")
@@ -552,6 +580,16 @@ impl Log {
                 .is_none_or(|kind| NEEDED.contains(&kind.as_str()));
         if detail.transaction_time.is_some() {
             self.transaction_time.clone_from(&detail.transaction_time);
+        }
+        if let Some(url) = &detail.file_url {
+            let kind = match detail.item_type.as_deref() {
+                Some("deleted") => Some("Bundle".into()),
+                _ => detail.resource_type.clone().filter(|_| is_needed),
+            };
+            self.kinds.extend(kind.map(|kind| (url.clone(), kind)));
+            if event.event_id == "download_complete" {
+                self.counts.insert(url.clone(), detail.resource_count);
+            }
         }
         match event.event_id.as_str() {
             "kickoff" => {

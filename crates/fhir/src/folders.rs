@@ -1,16 +1,20 @@
 //! Which files make up one export, by what their manifests and logs say.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use crate::bulk::ExportError;
 use crate::download::{Download, is_log, is_manifest};
 
-/// Whether `files` have a manifest or a log, and none that shows them to be of several exports in a row.
-pub fn are_one_export(files: &[PathBuf]) -> Result<bool, ExportError> {
+/// Whether the manifests and logs among `files` are of several exports in a row.
+pub fn are_several_exports(files: &[PathBuf]) -> Result<bool, ExportError> {
     let download = Download::described_in(files)?;
-    let is_described = files.iter().any(|file| is_manifest(file) || is_log(file));
-    Ok(is_described && !download.is_series() && !download.repeats_a_request())
+    Ok(download.is_series() || download.repeats_a_request())
+}
+
+/// Whether a file is a manifest or a log.
+pub fn describes_export(file: &Path) -> bool {
+    is_manifest(file) || is_log(file)
 }
 
 /// The exports among all the `files` below a folder. They are one, unless they are a series whose
@@ -19,9 +23,7 @@ pub fn exports_among(files: Vec<PathBuf>) -> Result<Vec<Vec<PathBuf>>, ExportErr
     if !Download::described_in(&files)?.is_series() {
         return Ok(vec![files]);
     }
-    let descriptions = files
-        .iter()
-        .filter(|file| is_manifest(file) || is_log(file));
+    let descriptions = files.iter().filter(|file| describes_export(file));
     let folders = BTreeSet::from_iter(descriptions.filter_map(|file| file.parent()));
     let mut exports = BTreeMap::<_, Vec<PathBuf>>::new();
     for file in &files {

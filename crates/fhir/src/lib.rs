@@ -35,10 +35,10 @@ mod version;
 
 pub use bulk::{Export, ExportError, read_export};
 pub use chart::Chart;
-pub use download::{is_log, is_manifest, open_text};
+pub use download::{is_manifest, open_text};
 pub use encounter::{Encounter, Location};
 pub use error::ChartError;
-pub use folders::{are_one_export, exports_among};
+pub use folders::{are_several_exports, describes_export, exports_among};
 pub use identity::{Doubt, Doubts, Fault, Identity};
 pub use labels::LabelsFile;
 pub use mapping::{DEFAULT_MAPPING, Mapping, MappingError, Rule};

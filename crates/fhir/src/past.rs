@@ -40,8 +40,8 @@ pub(crate) struct Past {
     is_withdrawn: bool,
     /// The numbers of the exports that have the newest versions of its Observations.
     sources: BTreeSet<usize>,
-    /// The time of the last export that withdrew or reinstated the Encounter.
-    turned: Option<Timestamp>,
+    /// The numbers of the exports that show the Encounter as withdrawn or reinstated.
+    turns: BTreeSet<usize>,
     /// The number of the first export of results that has its Encounter or a result.
     first_export: Option<usize>,
     /// The time of its earliest result in any export.
@@ -74,9 +74,9 @@ impl Past {
 
     /// `exported` has the time of each export.
     pub fn times(&self, coverage: &Coverage, exported: &[Option<Timestamp>]) -> Option<StayTimes> {
-        let results = self.sources.iter().filter_map(|&export| exported[export]);
-        let newest = results
-            .chain(self.turned)
+        let exports = self.sources.union(&self.turns);
+        let newest = exports
+            .filter_map(|&export| exported[export])
             .fold(coverage.whole_until(&self.sources, true)?, Ord::max);
         // A withdrawn stay has no results that could be outdated.
         let whole = coverage
@@ -136,12 +136,11 @@ pub(crate) fn date_of_admission(server: &Server, stay: usize) -> Option<Day> {
     Day::of_admission(start.day).ok()
 }
 
-/// Adds to `pasts` all that the export which was read last, and is of the time `as_of`, has changed.
+/// Adds to `pasts` all that the export which was read last has changed.
 pub(crate) fn add_export<'a>(
     server: &'a Server,
     labels: &Labels,
     sorting: &Sorting<'a>,
-    as_of: Option<Timestamp>,
     pasts: &mut [Past],
 ) {
     let mut charts = Vec::from_iter(pasts.iter().map(|_| Chart::default()));
@@ -191,8 +190,9 @@ pub(crate) fn add_export<'a>(
         past.add_versions(rows, stay.onset);
         let date = date_of_admission(server, index).filter(|day| past.dates.last() != Some(day));
         past.dates.extend(date);
-        if past.is_withdrawn != sorting.periods[index].is_none() {
-            (past.is_withdrawn, past.turned) = (!past.is_withdrawn, as_of);
-        }
+        past.is_withdrawn = sorting.periods[index].is_none();
+        let admission = server.admissions.get(&index).filter(|_| past.was_withdrawn);
+        past.turns
+            .extend(admission.map(|admission| admission.version.export));
     }
 }

@@ -40,14 +40,28 @@ pub(crate) fn cuts_by_time(request: &str) -> bool {
 }
 
 /// How a request chooses its Observations, apart from their time: by its Group, its patients and its filters.
-fn selection(request: &str) -> BTreeSet<String> {
-    let path = request.split('?').next().unwrap_or_default();
-    let group = path.rfind("Group/").map(|start| path[start..].to_owned());
-    let filters = parameter(request, "_typeFilter").filter(|it| it.contains("Observation?"));
-    (group.into_iter())
-        .chain(parameter(request, "patient"))
-        .chain(filters)
-        .collect()
+/// Each lists alternatives, and is empty if it leaves nothing out.
+#[derive(Clone, Default, PartialEq)]
+struct Selection([BTreeSet<String>; 3]);
+
+impl Selection {
+    fn of(request: &str) -> Self {
+        let path = request.split('?').next().unwrap_or_default();
+        let group = path.rfind("Group/").map(|start| path[start..].to_owned());
+        let filters = parameter(request, "_typeFilter").filter(|it| it.contains("Observation?"));
+        let patients = parameter(request, "patient").collect();
+        Self([group.into_iter().collect(), patients, filters.collect()])
+    }
+
+    fn is_empty(&self) -> bool {
+        self.0.iter().all(BTreeSet::is_empty)
+    }
+
+    /// Whether it is known to choose every Observation that `other` does.
+    fn includes(&self, other: &Self) -> bool {
+        std::iter::zip(&self.0, &other.0)
+            .all(|(own, other)| own.is_empty() || (!other.is_empty() && other.is_subset(own)))
+    }
 }
 
 /// The time after which a request leaves all changes out, if it has one. Some servers call that `_till`.
@@ -67,11 +81,13 @@ pub(crate) struct Coverage {
     strand_of: HashMap<usize, usize>,
     /// The `_since` of the first export, unless a full export has followed it.
     from: Option<String>,
+    /// The numbers of the exports whose requests have no `_since`.
+    full: BTreeSet<usize>,
 }
 
 /// The exports of one selection.
 struct Strand {
-    selection: BTreeSet<String>,
+    selection: Selection,
     /// The time of the last.
     until: Option<Timestamp>,
     holes: Vec<Hole>,
@@ -93,14 +109,6 @@ pub(crate) struct Beginning {
     pub exports: BTreeSet<usize>,
 }
 
-impl Strand {
-    /// Whether it is known to be of all the patients of `other`.
-    fn has_patients_of(&self, other: &Self) -> bool {
-        let mut groups = other.selection.iter().filter(|it| it.starts_with("Group/"));
-        groups.all(|group| self.selection.contains(group))
-    }
-}
-
 /// A stretch of time whose changes no export has.
 struct Hole {
     start: Moment,
@@ -119,15 +127,16 @@ impl Coverage {
         as_of: Option<Timestamp>,
     ) {
         let first = self.strands.first().map(|it| it.selection.clone());
-        let stated = request.map(|(_, request)| selection(request));
+        let stated = request.map(|(_, request)| Selection::of(request));
         let selection = stated.or(first.clone()).unwrap_or_default();
         let since = request.and_then(|(_, request)| parameter(request, "_since").next());
         let is_full = request.is_some() && since.is_none();
+        self.full.extend(is_full.then_some(number));
         if first.is_none_or(|first| is_full && (selection.is_empty() || selection == first)) {
             self.from.clone_from(&since);
         }
         for strand in &mut self.strands {
-            if is_full && selection.is_subset(&strand.selection) {
+            if is_full && selection.includes(&strand.selection) {
                 strand.unproven_since = None;
             }
         }
@@ -143,7 +152,7 @@ impl Coverage {
         if known.is_none() {
             let latest = (0..index).max_by_key(|&it| self.strands[it].until);
             let is_proven = self.strands.iter().any(|earlier| {
-                earlier.unproven_since.is_none() && earlier.selection.is_subset(&selection)
+                earlier.unproven_since.is_none() && earlier.selection.includes(&selection)
             });
             let is_in_doubt = latest.is_some() && !is_proven;
             self.strands.push(Strand {
@@ -184,12 +193,17 @@ impl Coverage {
     /// The time up to which the series has every change to a stay whose results are from these
     /// `exports`. Any selection could have had the results of a stay that has none.
     ///
-    /// A Group may get a new id each night, or be another unit, so its increments count only `across_groups`.
-    pub fn whole_until(&self, exports: &BTreeSet<usize>, across_groups: bool) -> Option<Timestamp> {
+    /// A Group may get a new id each night, but another selection may also lack changes to the stay. So its
+    /// increments count only `across_selections`, unless it is known to include the one that it continues.
+    pub fn whole_until(
+        &self,
+        exports: &BTreeSet<usize>,
+        across_selections: bool,
+    ) -> Option<Timestamp> {
         let mut ends = Vec::from_iter(self.strands.iter().map(|it| it.until));
         for (index, strand) in self.strands.iter().enumerate().rev() {
             if let Some(parent) = strand.parent
-                && (across_groups || strand.has_patients_of(&self.strands[parent]))
+                && (across_selections || strand.selection.includes(&self.strands[parent].selection))
             {
                 ends[parent] = ends[parent].max(ends[index]);
             }
@@ -223,6 +237,13 @@ impl Coverage {
             }
         }
         lines
+    }
+
+    /// Whether the export with this `number` was asked for everything that the `earlier` one has.
+    pub fn repeats(&self, number: usize, earlier: usize) -> bool {
+        let selection = |export| Some(&self.strands[*self.strand_of.get(&export)?].selection);
+        let selections = selection(number).zip(selection(earlier));
+        self.full.contains(&number) && selections.is_some_and(|(own, other)| own.includes(other))
     }
 
     /// Whether the series is known to lack the full export.

@@ -190,6 +190,16 @@ impl<'a> Server<'a> {
             .min_by_key(|&(version, _)| (version.export, &version.path, version.line))
     }
 
+    /// Those of the first `count` Observations that have an id, and are in force.
+    pub fn identified(&self, count: usize) -> impl Iterator<Item = &Observed> {
+        let indexes = self
+            .observation_ids
+            .values()
+            .filter(move |&&index| index < count);
+        let observations = indexes.map(|&index| &self.observations[index]);
+        observations.filter(|observed| !observed.version.is_withdrawn)
+    }
+
     pub fn skip(&mut self, reason: Skip) {
         *self.skipped.entry(reason).or_default() += 1;
     }

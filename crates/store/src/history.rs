@@ -20,6 +20,9 @@ use crate::times::{CorrectedCells, StayTimes};
 /// The count of a cell that was changed on the sender's word alone. Counts from before and after such
 /// a change are of different series of exports and cannot be compared, so no series outnumbers this.
 const OVERRULED: u32 = u32::MAX;
+/// Added to the count of a cell that a dated replacement has confirmed with fewer versions. Its time keeps the
+/// former series out, so a dated stay need only outnumber the new count. No stay without a time outnumbers the sum.
+const RESTARTED: u32 = 1 << 31;
 
 /// What loads have done to a patient's records. It has no measurement's value. It depends on the
 /// order of past loads, so training must never read it.
@@ -190,7 +193,14 @@ impl Chart {
     /// A cell may change if one of its versions is the stored value, and it has had more versions
     /// than the site has seen. The count tells a newer export from an older one that has the same
     /// values. [`Row::WITHDRAWN`] is the sender's word that the cell may change whatever it holds.
-    pub(crate) fn revise(&self, encounter: u128, sent: &[Row]) -> Revision {
+    pub(crate) fn revise(
+        &self,
+        encounter: u128,
+        sent: &[Row],
+        time_ms: Option<u64>,
+        is_vouched_for: bool,
+    ) -> Revision {
+        let is_current = time_ms.is_some() && time_ms >= self.times(encounter).latest();
         let stored = self.stay(encounter);
         let mut revision = Revision {
             encounter,
@@ -206,6 +216,7 @@ impl Chart {
                 let (old, new) = (cell(held, column), cell(newest, column));
                 let seen = known.and_then(|counts| counts.get(&(column as u8)));
                 let seen = seen.copied().unwrap_or(old.is_some().into());
+                let restarted = if is_current { seen & RESTARTED } else { 0 };
                 let (mut shown, mut previous, mut has_old) = (0, None, old.is_none());
                 for value in versions.iter().map(|row| cell(Some(row), column)) {
                     shown += u32::from(value != previous);
@@ -213,15 +224,24 @@ impl Chart {
                     previous = value;
                 }
                 let is_withdrawn = |row: &Row| row.values[column] == Row::WITHDRAWN;
-                let is_vouched_for = versions.iter().any(is_withdrawn);
+                let is_taken_back = versions.iter().any(is_withdrawn);
                 let is_removed = old.is_some() && new.is_none();
-                let is_unproven = old != new && !(has_old && shown > seen);
-                revision.is_blind |= is_unproven && !is_vouched_for;
+                let is_unproven = old != new && !(has_old && restarted + shown > seen);
+                revision.is_blind |= is_unproven && !is_taken_back;
                 revision.values_removed += u64::from(is_removed);
 
-                let count = match is_unproven || is_vouched_for {
+                let count = match is_unproven || is_taken_back {
                     true => OVERRULED,
-                    false => shown.max(seen),
+                    false
+                        if is_vouched_for
+                            && is_current
+                            && old.is_some()
+                            && shown < seen
+                            && seen != OVERRULED =>
+                    {
+                        RESTARTED + shown
+                    }
+                    false => (restarted + shown).max(seen),
                 };
                 if count > 1 {
                     counts.insert(column as u8, count);

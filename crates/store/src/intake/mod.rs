@@ -173,7 +173,7 @@ impl Chart {
         is_vouched_for: bool,
     ) -> Result<Taken, StayRefusal> {
         let (sent, retractions) = split_retractions(sent, self.stay(encounter));
-        let mut revision = self.revise(encounter, sent);
+        let mut revision = self.revise(encounter, sent, as_of.values_ms, is_vouched_for);
         let (stored, mut times) = (self.stay(encounter), self.times(encounter));
         let changes = Changes::between(stored, &revision.rows);
         let are_labels_moved = changes.do_labels_follow_values(stored, sent);

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use tamsin_fhir::{Export, are_one_export, exports_among, is_log, is_manifest};
+use tamsin_fhir::{Export, are_several_exports, describes_export, exports_among, is_manifest};
 
 const RESOURCE_ENDINGS: [&str; 4] = [".ndjson", ".ndjson.gz", ".jsonl", ".jsonl.gz"];
 /// What downloads, generators and file managers leave beside the resources, in lower case.
@@ -26,7 +26,7 @@ const COMPANION_NAMES: [&str; 10] = [
 ];
 
 /// One export for each path, in the paths' order. A folder's export is every file below it, unless those are a series.
-pub fn list_exports(paths: &[PathBuf], labels: &Path) -> Result<Vec<Vec<PathBuf>>> {
+pub fn list_exports(paths: &[PathBuf], labels: &Path, replaces: bool) -> Result<Vec<Vec<PathBuf>>> {
     let labels = fs::canonicalize(labels).unwrap_or_default();
     let list = |path: &PathBuf| {
         if !path.is_dir() {
@@ -51,29 +51,41 @@ pub fn list_exports(paths: &[PathBuf], labels: &Path) -> Result<Vec<Vec<PathBuf>
     let named = BTreeSet::from_iter(paths.iter().flat_map(std::path::absolute));
     for path in paths {
         let absolute = std::path::absolute(path)?;
-        if let Some(files) = files_around(&absolute, &named)
-            && seen.insert(files.clone())
-            && are_one_export(&files)?
+        if has_resources(path)
+            && seen.insert(absolute.with_file_name(""))
+            && let Some(files) = files_around(&absolute, &named)
         {
-            joined.extend(files.clone());
-            exports.push(files);
-        } else if !joined.contains(&absolute) {
+            if are_several_exports(&files)? {
+                let reason = format!(
+                    "the manifests or logs beside {} are of several exports, so they cannot date it",
+                    path.display()
+                );
+                ensure!(
+                    !replaces,
+                    "{reason}, and --fhir-replace could remove newer values; give each export a folder of its own"
+                );
+                eprintln!("Not checking that this export is whole: {reason}.");
+            } else {
+                joined.extend(files.clone());
+                exports.push(files);
+            }
+        }
+        if !joined.contains(&absolute) {
             exports.extend(exports_among(list(path)?)?);
         }
     }
     Ok(exports)
 }
 
-/// The resources, manifests and logs beside `file`, if all those resources are `named`, as by `export/*.ndjson`.
+/// The manifests and logs beside `file`, if there are any, with those resources there that are `named`.
 fn files_around(file: &Path, named: &BTreeSet<PathBuf>) -> Option<Vec<PathBuf>> {
-    let folder = file.parent().filter(|_| has_resources(file))?;
+    let folder = file.parent()?;
     let all = fs::read_dir(folder).ok()?.flatten().map(|it| it.path());
-    let files = BTreeSet::from_iter(
-        all.filter(|it| !is_hidden(it) && (has_resources(it) || is_manifest(it))),
-    );
-    let mut unnamed = files.difference(named);
-    let are_named = files.contains(file) && unnamed.all(|file| is_manifest(file) || is_log(file));
-    are_named.then(|| Vec::from_iter(files))
+    let known = all.filter(|it| !is_hidden(it) && (has_resources(it) || is_manifest(it)));
+    let (mut files, resources): (BTreeSet<_>, _) = known.partition(|it| describes_export(it));
+    let is_described = !files.is_empty();
+    files.extend(&resources & named);
+    (is_described && files.contains(file)).then(|| Vec::from_iter(files))
 }
 
 fn walk(folder: &Path, labels: &Path, files: &mut Vec<PathBuf>) -> Result<()> {

@@ -113,7 +113,8 @@ impl Args {
             &self.ignored_columns,
         )
         .await?;
-        let mut export = read_export(&list_exports(paths, labels)?, &table, &mapping, &naming)?;
+        let exports = list_exports(paths, labels, self.fhir_replace)?;
+        let mut export = read_export(&exports, &table, &mapping, &naming)?;
         report_what_is_skipped(&export);
         ensure_whole(&export, self.fhir_partial, self.fhir_replace)?;
         ensure_usable(&export)?;

@@ -136,6 +136,7 @@ impl Refused {
             Take them out of the labels, and see \"Later exports\" in the guide to EHR integration";
         let outdated = "the site has newer values or labels for them, or a newer date of admission, \
             or has had these before and replaced them. Name the newest export and the newest labels. \
+            If you have, export the results again, under each filter that you use, and name that too. \
             If a label or a date has truly gone back to an earlier value, give its time with --as-of";
         let reasons = [
             (&self.blind, blind),
