@@ -617,6 +617,20 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [A joined export that began with its log was refused](joined_export_that_begins_with_its_log_is_refused.md)
 - [Named files of two exports hid their manifests](named_files_of_two_exports_hide_their_manifests.md)
 - [Named files brought in a folder that was not named](named_files_bring_in_a_folder_that_was_not_named.md)
+- [A narrow increment made an old full export the newest](narrow_increment_makes_an_old_full_export_the_newest.md)
+- [Named files still hid their manifest](named_files_still_hide_their_manifest.md)
+- [A later full export hid a missing deletion](later_full_export_hides_a_missing_deletion.md)
+- [A file that the log listed was missing unnoticed](file_that_the_log_lists_is_missing_unnoticed.md)
+- [A late increment outdated a reinstated stay](late_increment_outdates_a_reinstated_stay.md)
+- [A value that was corrected before a fresh start could not be retracted](value_corrected_before_a_fresh_start_cannot_be_retracted.md)
+- [A series that was named by its parent folder was refused](series_in_one_folder_is_refused.md)
+- [Unchanged labels were refused after a stay's start had moved back](unchanged_labels_are_refused_after_a_start_has_moved_back.md)
+- [A load with a standby's id was applied in part](load_with_a_standbys_id_is_applied_in_part.md)
+- [`tamsin erase` warned of a try that had made no connection](erase_warns_of_a_try_that_made_no_connection.md)
+- [Erasing a stay named unrelated hospitals as unsure](erasing_a_stay_names_unrelated_hospitals.md)
+- [An alias that two stays shared dropped out after a recovery](shared_alias_drops_out_after_a_recovery.md)
+- [`--fhir-replace` refuses the newest of separate exports of results (open)](replacement_refuses_separate_exports_of_results.md)
+- [A stay that d5d8d780 dated by an export of Patients refuses its own series (open)](stay_dated_by_an_export_of_patients_refuses_its_own_series.md)
 - [A retraction got another selection's time](retraction_in_a_second_selection_gets_the_firsts_time.md)
 - [A late increment made the whole series outdated](late_increment_makes_the_whole_series_outdated.md)
 - [Fresh Patients let an old export undo a retraction](fresh_patients_let_an_old_export_undo_a_retraction.md)

@@ -26,11 +26,20 @@ Aliases can be made only from the encounter's id. So each load notes them in the
 **The cost.** A request for stays reads their frames once more, and a successor asks the hub one more question. Its erasures of stays wait while the old site is off, as those of patients do.
 It refuses them without the old secret, or under a leader of d5d8d780. An alias takes about 50 bytes in a frame.
 
+## Stays that an earlier release erased
+
+Their ids are gone, so no site can work out an alias by itself. The old site could only guess the stay from those that its successor lacks, which would destroy any that the successor was never sent.
+
+A repeated request has the id. Its new aliases are now erased at a later position, so the first completion stands, and the stay gets an addendum for the old site.
+Loads also try up to 1,800 further spellings of a long id, such as `InpatientStay`, for a patient with an erased stay. A site keeps the aliases that requests have named in memory until it restarts.
+
+Two tests in `tests/test_earlier_records.py` show this, and were seen to fail.
+
 ## What is left
 
 No alias is known, and none is erased, in these cases. The first has two scripts, for [capitals](../tests/known_bugs/stays/earlier_erased_stay_returns_in_capitals.py) and for [the old site](../tests/known_bugs/stays/earlier_erased_stay_remains_at_the_predecessor.py). The others have no test.
 
-- An earlier release erased the stay. A load still tries both cases of the first eight letters for those.
+- An earlier release erased the stay, and nobody has asked for it again. A load still tries both cases of the first eight letters for those, and the usual ways to run words together.
 - The frame is from an earlier release or from before the old secret was copied, the stay was not sent since, and this process was not told its id. That is so for a limit on age, and for a draft that has outlasted a restart.
 - A leader of d5d8d780 passes over the alias of a spelling.
 

@@ -20,7 +20,18 @@ A review of d5d8d780 listed these beside the bugs that had scripts. A verdict re
 | A dated reference is refused if a listed id is a part of it. | [Fixed](dated_reference_is_taken_for_an_id.md). |
 
 A later test noted two things. A list's reader misjudged some headers, trailers and last ids, which is [fixed](further_headers_and_trailers_count_as_patients.md).
-It is still open that an unrelated later Encounter without an end makes an open stay lose its later results that name no Encounter; the load counts those.
+
+Seven further leads were tried on real processes.
+
+| lead | verdict |
+|---|---|
+| `HDR1001` and `TRL1002` pass as patients beside `MRN4821`. | [Fixed](further_headers_and_trailers_count_as_patients.md). |
+| Increments that are named by their parent folder are refused. | [Fixed](series_in_one_folder_is_refused.md). |
+| Named files with only a log, or with several manifests, lose their time. | [Fixed](named_files_still_hide_their_manifest.md). |
+| Unchanged labels are refused after a stay's start has moved back. | [Fixed](unchanged_labels_are_refused_after_a_start_has_moved_back.md). |
+| `tamsin erase` warns of an earlier try although the site was down. | [Fixed](erase_warns_of_a_try_that_made_no_connection.md). |
+| `--fhir-replace` refuses the newest of separate exports of results. | [**Open.**](replacement_refuses_separate_exports_of_results.md) |
+| An unrelated later Encounter without an end makes an open stay lose its later results that name no Encounter. | True, and kept as the guide states it. Those results may be the other Encounter's, and that may be an erased stay. The load counts them, and keeps those that name the stay. |
 
 ## Files as people save them
 

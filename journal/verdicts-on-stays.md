@@ -19,10 +19,11 @@ The one on a vanished limit failed once, and passed after the fixes of the audit
 | Records under a rewritten number outlive an erasure. | [Fixed](records_under_a_rewritten_number_outlive_erasure.md) where no digit was lost. |
 | Records under an odd padding, or of an erasure from before the upgrade, outlive it. | [**Open**](records_under_an_untried_spelling_outlive_erasure.md) until the hospital sends its ids. New certificates name it as unsure meanwhile. |
 | A removed hospital that holds nothing is unsure for good. | [Fixed](removed_hospital_that_holds_nothing_is_unsure_for_good.md). |
-| An erasure misses a rewritten number and names nobody as unsure. | **Open** for [a request from before the upgrade](list_from_before_the_upgrade_misses_a_number_and_is_sure.md), and for [a link or request at an old site](link_or_request_at_an_old_site_misses_a_number_and_is_sure.md). |
+| An erasure misses a rewritten number and names nobody as unsure. | Fixed for [a request from before the upgrade](list_from_before_the_upgrade_misses_a_number_and_is_sure.md), and for [a link or request at an old site](link_or_request_at_an_old_site_misses_a_number_and_is_sure.md). |
 | A whole stay that is sent again ends the alarm with a mistake. | [Fixed](resent_whole_stay_ends_alarm_with_mistyped_value.md). |
-| A removed stay's date keeps the alarm. | [**Open**](removed_stays_date_keeps_the_alarm_after_a_full_resend.md). |
+| A removed stay's date keeps the alarm. | [Fixed](removed_stays_date_keeps_the_alarm_after_a_full_resend.md). |
 | A stay's erasure does not reach a predecessor. | [Fixed](stay_outlives_its_erasure_at_the_predecessor.md), except where [no alias is known](a-stays-aliases.md#what-is-left). |
+| A stay's erasure names unrelated hospitals as unsure, or loses a shared alias in a recovery. | Fixed: [the first](erasing_a_stay_names_unrelated_hospitals.md), [the second](shared_alias_drops_out_after_a_recovery.md). |
 | A dropped correction after a clock went back | [Fixed](correction_is_dropped_after_a_clock_went_back.md). **Open** after a lost disk and a reboot. |
 | Hours from before a write-off are trained on. | [Fixed](copy_from_before_a_write_off_is_trained_on.md), also [at a second restore](second_restore_trains_on_written_off_hours_in_silence.md). **Open** for an earlier release's write-off, which left no trace. |
 | An unreadable block, and two false alarms | [**Open.**](open-faults-of-stored-records.md) |

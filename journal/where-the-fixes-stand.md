@@ -59,7 +59,7 @@ They found most as strict as before, or stricter. Two that had become weaker are
 - The last upgrade from d5d8d780 under load was to 7150419f, and later fixes have added messages and events. The check of promises has not run since 84abcf5a.
 - No second reader has seen the promises' wording after 7150419f, which states new costs in 33, 38 and 134.
 - The tests of 70aaced7, of owed erasures in parts, of spent reserves and of two invitations were not seen to fail in Rust. The mere check of a load, a restored site's slow replay and a long receipt for a site of d5d8d780 have no test here.
-- What is left of the bounds in 39fa7847, and the alias that two stays share, have neither an expected failure nor a known issue of their own.
+- What is left of the bounds in 39fa7847 has neither an expected failure nor a known issue of its own.
 - Many new Rust tests were not seen to fail without their fixes, although the scripts of their bugs did.
 - Chaos at full size, 50,000 new simulator seeds, the planted bugs, a whole check of promises for each learner and a run that fills a hub's cache are still to be done. [The cost in speed](what-the-fixes-cost.md) is measured.
 
@@ -68,6 +68,3 @@ They found most as strict as before, or stricter. Two that had become weaker are
 - A draft that would erase no records can keep an erasure open. Placeholder dates in older folders may rule out true matches.
 - The loss of a removed hospital's records on an old machine goes unnoticed, and the erasure says `not_found`. A restore of every node undoes a removal without a word.
 - An upgrade from 6881317d names a refused request as `requests_lost`. That trouble also stays after another site has erased the patient.
-- Adjoining increments that are named by their parent folder are refused.
-- An alias that two stays share drops out of the second erasure's `identifiers` after a recovery.
-- `HDR1001` and `TRL1002` pass as patients beside `MRN4821`. `tamsin erase` warns of an earlier try although the site was down.

@@ -1,0 +1,13 @@
+# A value that was corrected before a fresh start could not be retracted
+
+**Found by** an independent test of series of FHIR exports.
+
+**How it showed.** A hospital started afresh with `--fhir-replace`. The new series then retracted a pulse that the former one had corrected, and was refused for that stay.
+
+**The cause.** The site still demanded as many versions of that value as the former series had.
+
+**The fix.** A dated replacement starts the count of each stored value afresh. The cell is marked, so that only a dated load can change it from then on.
+
+**What is left.** A cell whose value was removed keeps its count, or an old export that is named with a later one could bring the value back.
+
+**The test.** `test_a_fresh_series_can_retract_a_value_that_the_former_one_corrected` in `tests/test_fhir_series.py`, which was seen to fail.
