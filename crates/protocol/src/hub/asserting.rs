@@ -22,6 +22,12 @@ const NUMBERS_EVER_MAX: usize = 16 * PERSON_IDENTIFIERS_MAX;
 /// them a draft. A hospital that has at most [`CARRIERS_MAX`] of them may always add another.
 const CARRIERS_EVER_MAX: usize = 16 * CARRIERS_MAX;
 
+/// Whether only the ledger's order will say which charts had the copied number that `chart` names in a merge.
+fn has_undated_merge_by_number(chart: &Assertion) -> bool {
+    let is_by_number = |other: &Asserted| other.relation == Relation::Merged && !other.is_local;
+    chart.updated_s.is_none() && chart.others.iter().any(is_by_number)
+}
+
 impl<'a> EntryBuilder<'a> {
     /// Replaces what the sender's hospital has said of each chart. No chart is refused for what other
     /// hospitals' charts carry, and the reply says nothing of them.
@@ -34,7 +40,10 @@ impl<'a> EntryBuilder<'a> {
         let (mut attempt, mut reply) = (self.attempt(), LinkReply::default());
         let position_before = self.position;
         let mut newcomers = BTreeMap::<Pseudonym, BTreeSet<Pseudonym>>::new();
-        for (row, assertion) in charts.iter().enumerate() {
+        // One export may have the two charts of a merge in either order.
+        let rows = charts.iter().enumerate();
+        for (row, assertion) in rows.sorted_by_key(|(_, chart)| has_undated_merge_by_number(chart))
+        {
             let chart = assertion.chart.identifier.pseudonym;
             let position = self.next_position();
             let gained =
@@ -58,6 +67,7 @@ impl<'a> EntryBuilder<'a> {
             &mut reply.crowded,
             &mut reply.still_linked,
         ] {
+            rows.sort_unstable();
             rows.dedup();
         }
         let (events_before, links_before) = (self.events.len(), self.links.clone());
@@ -128,7 +138,6 @@ impl<'a> EntryBuilder<'a> {
             && last_traits.stated() == 0
             && assertion.chart.traits.stated() != 0
             && !self.is_unclaimed(chart);
-        let last_s = earlier.get(&chart).and_then(|own| own.updated_s);
         let mut note = |attempt: &mut Attempt, number, before: Option<Evidence>, new: Evidence| {
             // A feed that repeats what an admin has said takes nothing from its weight.
             let is_repeat = before.is_some_and(|before| {
@@ -201,7 +210,7 @@ impl<'a> EntryBuilder<'a> {
                 names_person: asserted.names_person,
                 is_local: asserted.is_local,
                 is_limited: sender.is_limited,
-                updated_s: time_of(asserted, before, assertion, last_s),
+                updated_s: time_of(asserted, before, assertion),
             };
             note(attempt, number, before, evidence);
             if is_carried_word_due {

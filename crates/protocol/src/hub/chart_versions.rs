@@ -87,20 +87,17 @@ pub(super) fn dispute_corrected(
     }))
 }
 
-/// The [time to keep](Evidence::updated_s) with an identifier of the version `new`. The chart's last
-/// version had the time `last_s`.
+/// The [time to keep](Evidence::updated_s) with an identifier of the version `new`.
 pub(super) fn time_of(
     asserted: &Asserted,
     before: Option<Evidence>,
     new: &Assertion,
-    last_s: Option<u32>,
 ) -> Option<u32> {
     let kept_s = before.and_then(|before| before.updated_s);
     match (before.map(|before| before.relation), asserted.relation) {
         (_, Own) => new.updated_s,
         _ if asserted.is_local => None,
-        (Some(Merged | Former), Merged) => kept_s.or(last_s).or(new.updated_s),
-        (Some(Number), Number) | (_, Former) => kept_s,
+        (Some(Merged | Former), Merged) | (Some(Number), Number) | (_, Former) => kept_s,
         _ => new.updated_s,
     }
 }

@@ -150,6 +150,41 @@ fn a_merge_by_a_copied_number_joins_no_contradicting_chart_that_gets_it_later() 
 }
 
 #[test]
+fn nor_does_it_if_either_chart_is_undated_or_is_dated_only_afterwards() {
+    for times in [[None, None], [Some(2), None], [None, Some(1)]] {
+        for (asked, spared) in [(10, 11), (11, 10)] {
+            let mut script = with_charts(&[]);
+            let merge = assertion(10, 50, &[1], Relation::Merged);
+            let charts = [merge, assertion(11, 90, &[1], Relation::Number)];
+            for times in [times, [Some(3); 2]] {
+                for (chart, updated_s) in std::iter::zip(charts.clone(), times) {
+                    script.send_chart(Assertion { updated_s, ..chart }, false);
+                }
+            }
+            script.call(1, Call::erase([id(asked)]));
+            let [gone, waiting] = script.fates();
+            assert_eq!(gone, [asked]);
+            assert!(waiting.contains(&spared));
+        }
+    }
+}
+
+#[test]
+fn an_undated_merge_joins_the_charts_of_one_call_in_either_order() {
+    for (order, asked) in [([0, 1], 10), ([0, 1], 11), ([1, 0], 10)] {
+        let mut script = with_charts(&[]);
+        let merge = assertion(10, 50, &[1], Relation::Merged);
+        let charts = [merge, assertion(11, 90, &[1], Relation::Number)];
+        let charts = order.map(|place: usize| charts[place].clone());
+        script.call(
+            1,
+            crate::links::by_somebody(LinkAction::Assert(charts.into())),
+        );
+        script.check_erasing(asked, &[10, 11], &[]);
+    }
+}
+
+#[test]
 fn records_under_a_mistyped_merge_do_not_lead_to_the_chart_that_is_linked_to_it() {
     let mut script = with_charts(&[(20, 90, &[])]);
     script.call(2, add(&[&[id(20), id(1)]]));

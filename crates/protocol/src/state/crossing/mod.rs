@@ -241,15 +241,11 @@ impl<'a> Search<'a> {
     }
 
     /// Whether the copied number by which `merge` names its other chart has since been put on a chart
-    /// that contradicts the survivor. The hospital has not merged that one. The charts' own times must
-    /// show that too, since one export may have the two charts of a true merge in either order.
+    /// that contradicts the survivor. The hospital has not merged that one. The ledger's order says which
+    /// came first, unless the charts' own times show that the other one was only sent later.
     fn names_stranger(&self, merge: &Carrier, other: &Carrier) -> bool {
         let since = |carrier: &Carrier| self.graph.get(carrier.ends()).map(|word| word.position);
-        let updated_s = |&Carrier { chart, .. }: &Carrier| {
-            let own = self.graph.said_of(chart, chart).into_iter();
-            own.filter_map(|own| own.evidence.updated_s).max()
-        };
-        let since_s = |carrier: &Carrier| carrier.evidence.updated_s.or_else(|| updated_s(carrier));
+        let times_s = other.evidence.updated_s.zip(merge.evidence.updated_s);
         self.is_strict
             && merge.is(Merged)
             && !merge.evidence.is_local
@@ -257,7 +253,7 @@ impl<'a> Search<'a> {
             && is_merge(merge, other)
             && contradict(merge, other)
             && since(other) > since(merge)
-            && since_s(merge).is_some_and(|merged_s| since_s(other) > Some(merged_s))
+            && times_s.is_none_or(|(carried_s, merged_s)| carried_s > merged_s)
     }
 
     /// Whether `merge` names its other chart by a number that may be a stranger's.

@@ -48,7 +48,7 @@ pub fn spelt(system: &str, value: &str, naming: &Naming) -> String {
 
 /// The charts of an export, ready to send.
 pub struct Assertions<'a> {
-    identities: &'a [Identity],
+    identities: Vec<&'a Identity>,
     /// One for each of `identities`.
     charts: Vec<Chart>,
     systems: BTreeSet<&'a str>,
@@ -121,7 +121,11 @@ impl<'a> Assertions<'a> {
         let charts = identities
             .iter()
             .map(|identity| chart(identity).with_context(|| place(identity)));
-        let charts = charts.collect::<Result<_>>()?;
+        let charts: Vec<Chart> = charts.collect::<Result<_>>()?;
+        // The site doubts an undated merge whose other chart comes only in a later request.
+        let mut ordered = Vec::from_iter(std::iter::zip(identities, charts));
+        ordered.sort_by_key(|(_, chart)| chart.updated_at.is_none() && !chart.merged.is_empty());
+        let (identities, charts) = ordered.into_iter().unzip();
         Ok(Self {
             identities,
             charts,
@@ -143,7 +147,12 @@ impl<'a> Assertions<'a> {
             .chunks(REQUEST_CHARTS)
             .zip(self.identities.chunks(REQUEST_CHARTS))
         {
-            let place_of = |row: u64| identities.get((row as usize).checked_sub(1)?).map(place);
+            let place_of = |row: u64| {
+                identities
+                    .get((row as usize).checked_sub(1)?)
+                    .copied()
+                    .map(place)
+            };
             let request = Charts {
                 charts: charts.to_vec(),
             };
