@@ -1,6 +1,5 @@
 """A call is understood whole, or is refused with nothing done. Where its outcome is unknown, the caller is told so."""
 
-import re
 import ssl
 from collections.abc import Callable
 from datetime import date
@@ -78,20 +77,41 @@ def test_a_refused_request_keeps_none_of_its_links(site: tamsin.Client) -> None:
     assert site.preview(["a-0"])[0].identifiers == 1
 
 
-def test_a_long_request_of_links_says_how_many_of_its_rows_stand(federation: Make) -> None:
+# These have 54,000 pairs, which is more than one ledger write takes.
+PERSONS = [[f"p{person}-{n}" for n in range(10)] for person in range(1_200)]
+
+
+@pytest.mark.parametrize(
+    ("route", "last_row", "refusal"),
+    [
+        ("/v1/links", ["x-1", "y-1"], (422, "row 1201")),
+        ("/v1/links?restore=true", ["x-2", "y-2"], (422, "row 1201")),
+        ("/v1/links", [person[3] for person in PERSONS[::180]], (422, "row 1")),
+        ("/v1/links/withdraw", ["erased", "other"], (409, "row 1201")),
+    ],
+)
+def test_nor_does_one_that_needs_several_writes(
+    federation: Make, route: str, last_row: list[str], refusal: tuple[int, str]
+) -> None:
+    net = federation(1).start()
+    site = tamsin.Client.from_cluster(net.folder)
+    site.link([PERSONS[0][:2], *([f"{group}-{n}" for n in range(40)] for group in "xy")])
+    site.withdraw_links([["x-2", "y-2"]])
+    net.erase("site-1", ["erased"])
+    links = {"links": [*PERSONS, last_row]}
+    (reply,) = eventually(lambda: [r for r in [net.call("site-1", route, json=links)] if r.status_code != 503])
+    assert [person.identifiers for person in site.preview(["p0-0", "p1199-0", "x-1"])] == [2, 1, 40]
+    assert (reply.status_code, reply.json()["detail"].partition(":")[0]) == refusal
+
+
+def test_a_long_request_is_not_refused_for_a_row_that_stays_withdrawn(federation: Make) -> None:
     net = federation(1).start()
     site = tamsin.Client.from_cluster(net.folder)
     site.link([[f"{group}-{n}" for n in range(40)] for group in "xy"])
-    persons = [[f"p{person}-{n}" for n in range(10)] for person in range(1_200)]
-    links = {"links": [*persons, ["x-1", "y-1"]]}
-    (reply,) = eventually(
-        lambda: [r for r in [net.call("site-1", "/v1/links", json=links)] if r.status_code != 503]
-    )
-    assert reply.status_code == 409 and reply.json()["type"].endswith("partly-applied")
-    said = re.match(r"row 1201: .* first (\d+) rows WERE applied", reply.json()["detail"])
-    assert said
-    around = [persons[0][0], persons[int(said[1]) - 1][0], persons[int(said[1])][0], "x-1"]
-    assert [person.identifiers for person in site.preview(around)] == [10, 10, 1, 40]
+    site.withdraw_links([["x-2", "y-2"]])
+    reply = net.persist("site-1", "/v1/links", json={"links": [*PERSONS, ["new", "x-2", "y-2"]]})
+    assert reply["withdrawn"] == [1201]
+    assert [person.identifiers for person in site.preview(["p0-0", "p1199-0", "x-1"])] == [10, 10, 40]
 
 
 def test_every_part_of_a_long_list_is_checked_before_the_first_is_applied(

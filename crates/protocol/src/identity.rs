@@ -270,6 +270,9 @@ pub enum LinkAction {
     RecallCharts(Vec<crate::RecalledChart>),
     /// Like [`LinkAction::RecallLinks`], also for links that the ledger has as withdrawn.
     RecallRestorations(Vec<Vec<Identifier>>),
+    /// Changes nothing, but is refused if giving these lists that state in several calls would make a
+    /// person too large, or withdraw a link of an erased identifier.
+    Rehearse(LinkState, Vec<Vec<Identifier>>),
 }
 
 impl LinkChange {
@@ -284,13 +287,18 @@ impl LinkChange {
         }
     }
 
-    /// Whether it comes from an audit trail, and not from a client. It then needs wire format 9.
+    /// Whether it comes from an audit trail, and not from a client.
     pub(crate) fn is_recalled(&self) -> bool {
         use LinkAction::{RecallCharts, RecallLinks, RecallRestorations, RecallWithdrawals};
         matches!(
             self.action,
             RecallWithdrawals(_) | RecallLinks(_) | RecallCharts(_) | RecallRestorations(_)
         )
+    }
+
+    /// Whether it needs wire format 9.
+    pub(crate) fn is_unknown_to_earlier_hubs(&self) -> bool {
+        self.is_recalled() || matches!(self.action, LinkAction::Rehearse(..))
     }
 
     /// How many links a list of identifiers stands for.
@@ -313,6 +321,7 @@ impl LinkChange {
             LinkAction::RecallCharts(charts) => {
                 charts.iter().map(|chart| chart.identifiers()).sum()
             }
+            LinkAction::Rehearse(_, lists) => lists.iter().map(|list| list.len().max(1)).sum(),
             LinkAction::Cancel(links) => links.len(),
             LinkAction::Assert(charts) => charts.iter().map(|chart| 1 + chart.others.len()).sum(),
         }
@@ -327,6 +336,7 @@ impl LinkChange {
             | LinkAction::RecallWithdrawals(lists)
             | LinkAction::RecallLinks(lists)
             | LinkAction::RecallRestorations(lists)
+            | LinkAction::Rehearse(_, lists)
             | LinkAction::Withdraw(lists) => {
                 lists.iter().flatten().map(|end| end.pseudonym).collect()
             }

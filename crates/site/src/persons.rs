@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use tamsin_protocol::hub::CALL_PATIENTS_MAX;
 use tamsin_protocol::site::ClientRequest;
 use tamsin_protocol::{
-    Answer, DRAFT_PAGE_LINKS, Identifier, LinkAction, LinkChange, LinkRefusal, Linked,
+    Answer, DRAFT_PAGE_LINKS, Identifier, LinkAction, LinkChange, LinkRefusal, LinkState, Linked,
     PERSON_IDENTIFIERS_MAX, PatientLink, Position, Preview, Pseudonym, Query, RecalledChart, Reply,
     SiteId, Tag, WaitingLink,
 };
@@ -21,7 +21,8 @@ impl Site {
     /// `who`, who may be [limited](LinkChange::is_limited) to speaking for this hospital. The lists
     /// were made of `ids`.
     ///
-    /// Lists that fit one call go in one, so the leader takes all of them or none.
+    /// Lists that fit one call go in one, so the leader takes all of them or none. Longer ones are
+    /// judged together before the first part is written.
     pub async fn change_links(
         &self,
         who: &str,
@@ -49,14 +50,19 @@ impl Site {
             ..=CALL_PATIENTS_MAX => vec![lists],
             _ => batches(lists, PART_LINKS, weight),
         };
+        let change = |action| LinkChange {
+            is_limited,
+            local_systems: local_systems.clone(),
+            ..LinkChange::new(self.tag_of(who), action)
+        };
+        if parts.len() > 1
+            && let Some(rehearsal) = rehearsal_of(action(lists.to_vec()))
+        {
+            self.send_links(change(rehearsal)).await?;
+        }
         let (mut all, mut kept) = (Linked::default(), 0);
         for some in parts {
-            let change = LinkChange {
-                is_limited,
-                local_systems: local_systems.clone(),
-                ..LinkChange::new(self.tag_of(who), action(some.to_vec()))
-            };
-            let linked = match self.send_links(change).await {
+            let linked = match self.send_links(change(action(some.to_vec()))).await {
                 Err(Error::Link { row, refusal }) if kept > 0 => {
                     let row = kept + row;
                     return Err(Error::PartlyLinked { row, refusal, kept });
@@ -212,6 +218,17 @@ impl Site {
             other => Err(other.into()),
         }
     }
+}
+
+/// What asks the leader whether it would refuse a client's `action`.
+fn rehearsal_of(action: LinkAction) -> Option<LinkAction> {
+    let (state, lists) = match action {
+        LinkAction::Add(lists) => (LinkState::Made, lists),
+        LinkAction::Restore(lists) => (LinkState::Restored, lists),
+        LinkAction::Withdraw(lists) => (LinkState::Withdrawn, lists),
+        _ => return None,
+    };
+    Some(LinkAction::Rehearse(state, lists))
 }
 
 /// Cuts `items` into runs that weigh at most `limit`, or that have one item.

@@ -3,7 +3,7 @@
 //! It withdraws only its own lists, and restores only what it has withdrawn itself. What it is told
 //! follows from its own lists too, or it could find out whom other hospitals have linked.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 
@@ -74,15 +74,15 @@ impl EntryBuilder<'_> {
         })
     }
 
-    /// The first of these identifiers' places whose person has too many identifiers in `graph`.
+    /// The places of those among these identifiers whose person has too many identifiers in `graph`.
     /// Limited links count only against their own hospital.
-    pub(super) fn first_too_large(
+    pub(super) fn too_large(
         &self,
         sender: Sender,
         graph: &Graph,
         firsts: impl Iterator<Item = Option<Pseudonym>>,
-    ) -> Option<usize> {
-        let counts = |from, to| {
+    ) -> impl Iterator<Item = usize> {
+        let counts = move |from, to| {
             let pair = graph.pair(ends(from, to));
             let mut words = pair.standing().filter(|word| !word.is_suggestion());
             words.any(|word| match sender.is_limited {
@@ -90,26 +90,25 @@ impl EntryBuilder<'_> {
                 false => !pair.is_limited(&word) || self.is_own_list(sender, &pair, word),
             })
         };
-        let (mut small, mut large) = (BTreeSet::new(), BTreeSet::new());
-        let mut is_too_large = |first: Pseudonym| {
-            if !small.contains(&first) && !large.contains(&first) {
-                let joined = graph.person(first);
-                match joined.len() {
-                    ..=PERSON_IDENTIFIERS_MAX => small.extend(joined),
-                    count if count <= JOINED_IDENTIFIERS_MAX => large.extend(joined),
-                    _ => return true,
+        let (mut verdicts, mut large) = (BTreeMap::new(), BTreeSet::new());
+        let mut is_too_large = move |first: Pseudonym| {
+            if let Some(&verdict) = verdicts.get(&first) {
+                return verdict;
+            }
+            let joined = (!large.contains(&first)).then(|| graph.person(first));
+            let undecided = PERSON_IDENTIFIERS_MAX + 1..=JOINED_IDENTIFIERS_MAX;
+            let person = match joined {
+                Some(joined) if !undecided.contains(&joined.len()) => joined,
+                _ => {
+                    large.extend(joined.into_iter().flatten());
+                    graph.walk(first, counts)
                 }
-            }
-            if small.contains(&first) {
-                return false;
-            }
-            let counted = graph.walk(first, counts);
-            small.extend(&counted);
-            counted.len() > PERSON_IDENTIFIERS_MAX
+            };
+            let verdict = person.len() > PERSON_IDENTIFIERS_MAX;
+            verdicts.extend(person.into_iter().map(|id| (id, verdict)));
+            verdict
         };
-        firsts
-            .into_iter()
-            .position(|first| first.is_some_and(&mut is_too_large))
+        firsts.positions(move |first| first.is_some_and(&mut is_too_large))
     }
 
     /// Whether `sender` may overrule every withdrawal and cancellation on `pair`.

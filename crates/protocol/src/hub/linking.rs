@@ -136,6 +136,7 @@ impl<'a> EntryBuilder<'a> {
             LinkAction::RecallLinks(lists) => self.recall_links(quotas, sender, lists, false),
             LinkAction::RecallRestorations(lists) => self.recall_links(quotas, sender, lists, true),
             LinkAction::RecallCharts(charts) => self.recall_charts(quotas, sender, charts),
+            LinkAction::Rehearse(state, lists) => self.rehearse(sender, *state, lists),
         }
     }
 
@@ -170,12 +171,24 @@ impl<'a> EntryBuilder<'a> {
     fn link(
         &mut self,
         quotas: &mut Quotas,
-        sender @ Sender { author, .. }: Sender,
+        sender: Sender,
         local_systems: &BTreeSet<Tag>,
         lists: &[Vec<Identifier>],
         restores: bool,
         purpose: Purpose,
     ) -> Result<LinkReply, Reply> {
+        let (attempt, reply) = self.try_links(sender, local_systems, lists, restores)?;
+        self.commit_links(quotas, sender.author.site, attempt, purpose)?;
+        Ok(reply)
+    }
+
+    pub(super) fn try_links(
+        &mut self,
+        sender @ Sender { author, .. }: Sender,
+        local_systems: &BTreeSet<Tag>,
+        lists: &[Vec<Identifier>],
+        restores: bool,
+    ) -> Result<(Attempt<'a>, LinkReply), Reply> {
         let (mut attempt, mut reply) = (self.attempt(), LinkReply::default());
         for (row, list) in lists.iter().enumerate() {
             let mut links = self.links_in(list, author);
@@ -238,11 +251,10 @@ impl<'a> EntryBuilder<'a> {
         // Erased identifiers count too, or a placeholder that was once erased would erase all who
         // are linked to it, one by one.
         let firsts = lists.iter().map(|list| Some(list.first()?.pseudonym));
-        if let Some(row) = self.first_too_large(sender, &attempt.graph, firsts) {
+        if let Some(row) = self.too_large(sender, &attempt.graph, firsts).next() {
             return refuse(row, LinkRefusal::TooMany);
         }
-        self.commit_links(quotas, author.site, attempt, purpose)?;
-        Ok(reply)
+        Ok((attempt, reply))
     }
 
     fn withdraw(
@@ -254,9 +266,7 @@ impl<'a> EntryBuilder<'a> {
     ) -> Result<LinkReply, Reply> {
         let links = lists.iter().flat_map(|list| self.links_in(list, author));
         let links = links.collect_vec();
-        let has_erased =
-            |list: &Vec<Identifier>| list.iter().any(|end| self.is_erased(end.pseudonym));
-        if let Some(row) = lists.iter().position(has_erased)
+        if let Some(row) = self.first_with_erased(lists)
             && !first_sent_at.is_some_and(|since| self.has_withdrawn(author, &links, since))
         {
             return refuse(row, LinkRefusal::Erased);
@@ -268,6 +278,12 @@ impl<'a> EntryBuilder<'a> {
         let mut reply = self.retract(quotas, sender, links, state, Purpose::Load)?;
         reply.still_linked = self.still_linked(sender, lists.iter().map(Vec::as_slice));
         Ok(reply)
+    }
+
+    /// The first row that names an erased identifier.
+    pub(super) fn first_with_erased(&self, lists: &[Vec<Identifier>]) -> Option<usize> {
+        let is_erased = |end: &Identifier| self.is_erased(end.pseudonym);
+        lists.iter().position(|list| list.iter().any(is_erased))
     }
 
     /// The rows of which two identifiers are one person.

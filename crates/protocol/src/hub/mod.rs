@@ -34,6 +34,7 @@ mod reach;
 mod recalled_links;
 mod reconfiguring;
 mod recovery;
+mod rehearsing;
 mod relay;
 mod reprieves;
 mod restoring;

@@ -184,7 +184,7 @@ impl EntryBuilder<'_> {
         reply.is_recalled = true;
         let changed = reply.still_linked.iter().map(|&row| &lists[row]);
         let firsts = changed.map(|list| Some(list.first()?.pseudonym));
-        if let Some(place) = self.first_too_large(sender, &attempt.graph, firsts) {
+        if let Some(place) = self.too_large(sender, &attempt.graph, firsts).next() {
             let row = reply.still_linked[place];
             return Err(Reply::LinkRefused(row, LinkRefusal::TooMany));
         }

@@ -68,7 +68,8 @@ impl Session {
                     core.finish(id, Outcome::Reply(Reply::Answer(Answer::NotFound)));
                 }
                 Call::Link(change)
-                    if change.is_recalled() && core.wire_format == crate::WireFormat::PREVIOUS =>
+                    if change.is_unknown_to_earlier_hubs()
+                        && core.wire_format == crate::WireFormat::PREVIOUS =>
                 {
                     core.finish(id, Outcome::Reply(Reply::Linked(Box::default())));
                 }
