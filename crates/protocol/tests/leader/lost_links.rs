@@ -149,7 +149,7 @@ fn a_withdrawal_yields_to_a_restoration_that_has_seen_it() {
 }
 
 /// Whether the alias is spared, and waits for a person to decide.
-fn alias_waits(script: &Script) -> bool {
+pub fn alias_waits(script: &Script) -> bool {
     script.status(ALIAS).is_none() && !script.status(PATIENT).unwrap().drafts.is_empty()
 }
 
@@ -249,14 +249,14 @@ fn a_late_restoration_does_not_let_a_recovery_cross_a_link_that_was_withdrawn_at
 }
 
 /// A history that has made these links while it had not heard the third site.
-fn linked_in_doubt(lists: &[&[Pseudonym]]) -> Script {
+pub fn linked_in_doubt(lists: &[&[Pseudonym]]) -> Script {
     let mut lost = restarted(&Script::founded(3));
     linked(lost.call(HOLDER, add(lists)));
     lost
 }
 
 /// Another history, which takes the request after all that the `lost` one did.
-fn erased_after(lost: &Script) -> Script {
+pub fn erased_after(lost: &Script) -> Script {
     let mut script = Script::founded(3);
     script.pass(lost.now + 1_000, &[1, 2, 3]);
     script.erase();

@@ -4,11 +4,16 @@
 use tamsin_protocol::*;
 
 use crate::completions::finish;
+use crate::doubts::started_without_a_site;
 use crate::eras::{restarted, verdict};
 use crate::keepers::{hello_of, is_granted_a_lease, kill};
+use crate::links::{ALIAS, add};
 use crate::losses::{holder, resumed_site_misses_its_load};
+use crate::lost_links::{alias_waits, erased_after, linked_in_doubt};
 use crate::resumption::{deserted, running};
 use crate::script::*;
+use crate::tangles::{serial_id, tangled};
+use crate::unsourced_links::limited;
 
 #[test]
 #[should_panic(expected = "BUG")]
@@ -19,11 +24,9 @@ fn a_resumed_site_whose_clocks_show_no_leap_misses_its_records() {
     );
 }
 
-#[test]
-#[should_panic(expected = "BUG")]
-fn a_site_whose_clocks_stand_still_has_no_lease_once_an_erasure_is_fenced() {
-    let mut script = Script::new();
-    let (mut site, mut leased_until) = (holder(&script, Default::default()), 0);
+/// Connects the holder's own rules to the hub, and returns until when they take a lease.
+fn lease_of_the_holder(script: &mut Script) -> Millis {
+    let (mut site, mut leased_until) = (holder(script, Default::default()), 0);
     script.said.clear();
     script.hello(HOLDER, 0, None);
     site.greeted();
@@ -44,6 +47,29 @@ fn a_site_whose_clocks_stand_still_has_no_lease_once_an_erasure_is_fenced() {
         }
         script.pass(50, &[BYSTANDER]);
     }
+    leased_until
+}
+
+#[test]
+#[should_panic(expected = "BUG")]
+fn a_leader_that_hides_a_fence_from_one_site_cannot_make_it_serve() {
+    let (mut shown_to_others, mut shown_to_the_holder) = (Script::new(), Script::new());
+    shown_to_others.erase();
+    for script in [&mut shown_to_others, &mut shown_to_the_holder] {
+        script.pass(3 * LEASE_MS, &[BYSTANDER]);
+    }
+    assert_eq!(shown_to_others.stage(), Stage::Fenced);
+    assert!(
+        lease_of_the_holder(&mut shown_to_the_holder) <= shown_to_others.now,
+        "BUG: the holder takes a lease on a version from before the fence"
+    );
+}
+
+#[test]
+#[should_panic(expected = "BUG")]
+fn a_site_whose_clocks_stand_still_has_no_lease_once_an_erasure_is_fenced() {
+    let mut script = Script::new();
+    let leased_until = lease_of_the_holder(&mut script);
     let paused_at = script.now;
     script.erase();
     script.pass(3 * LEASE_MS, &[BYSTANDER]);
@@ -95,4 +121,34 @@ fn times_that_nobody_was_told_give_way_after_two_cold_starts_were_lost() {
     let entries = Script::new().entries;
     let unreported = restarted(&restarted(&entries, 100_000).entries, 200_000);
     require_reported_times_to_stand(unreported, restarted(&entries, 900_000));
+}
+
+#[test]
+#[should_panic(expected = "BUG")]
+fn a_link_that_was_confirmed_in_doubt_is_followed_if_it_returns_after_a_cold_start() {
+    let lost = linked_in_doubt(&[&[PATIENT, ALIAS]]);
+    let control = erased_after(&lost);
+    let cold = started_without_a_site(&control.entries, false);
+    let [control, cold] = [control, cold].map(|mut script| {
+        script.call(HOLDER, Call::RestoreRequests(lost.receipts(HOLDER)));
+        script
+    });
+    assert!(control.status(ALIAS).is_some());
+    assert!(!alias_waits(&cold), "BUG: the link is only a draft");
+}
+
+#[test]
+#[should_panic(expected = "BUG")]
+fn a_draft_that_is_too_large_to_judge_sets_no_stranger_aside() {
+    let set_aside = |charts| {
+        let mut script = tangled(charts);
+        script.enrol(2, ALIAS);
+        script.call(1, Call::erase([PATIENT]));
+        for other in [ALIAS, PATIENT] {
+            script.call(1, limited(add(&[&[serial_id(0), other]])));
+        }
+        script.hub.state().set_aside_at(SiteId(2))
+    };
+    assert_eq!(set_aside(3), []);
+    assert_eq!(set_aside(63), [], "BUG: a stranger has left the model");
 }

@@ -6,7 +6,7 @@ use crate::charts::{UNSTATED, assertion, id};
 use crate::links::{by_somebody, linked};
 use crate::script::Script;
 
-fn serial_id(serial: u16) -> Pseudonym {
+pub fn serial_id(serial: u16) -> Pseudonym {
     let mut pseudonym = id(10);
     pseudonym.0[1..3].copy_from_slice(&serial.to_be_bytes());
     pseudonym
@@ -23,11 +23,11 @@ fn send(script: &mut Script, charts: impl Iterator<Item = Assertion>) -> Option<
     script.call(1, by_somebody(LinkAction::Assert(charts.collect())))
 }
 
-#[test]
-fn a_search_that_runs_out_leaves_drafts_as_its_preview_said() {
+/// A ledger with so many charts, each of which is merged with all the others.
+pub fn tangled(charts: u16) -> Script {
     let merged_with_all = |serial| {
         let mut chart = naming_one(serial, Relation::Former);
-        let others = (0..63).filter(|&other| other != serial);
+        let others = (0..charts).filter(|&other| other != serial);
         chart.others.extend(others.map(|other| Asserted {
             relation: Relation::Merged,
             ..naming_one(other, Relation::Former).chart
@@ -35,7 +35,13 @@ fn a_search_that_runs_out_leaves_drafts_as_its_preview_said() {
         chart
     };
     let mut script = Script::founded(3);
-    linked(send(&mut script, (0..63).map(merged_with_all)));
+    linked(send(&mut script, (0..charts).map(merged_with_all)));
+    script
+}
+
+#[test]
+fn a_search_that_runs_out_leaves_drafts_as_its_preview_said() {
+    let mut script = tangled(63);
     assert_eq!(script.hub.state().previews(&[serial_id(0)])[0].linked, []);
     script.call(1, Call::erase([serial_id(0)]));
     let drafts = script.hub.state().waiting_links(SiteId(1));
