@@ -196,6 +196,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [`records_missing` stayed true after a full resend](records_missing_never_clears.md)
 - [Every welcome lists all of a site's erased stays](attack-on-stays-and-registries.md#what-is-left)
 - [Which limits have no fix, and why?](limits-without-a-fix.md)
+- [Does every open bug have a test that shows it?](showing-the-open-bugs.md)
 
 ### Suspects, and attacks on the fixes
 

@@ -11,6 +11,6 @@
 At first, all that was linked was still set aside while a recovery lacked a hospital, and in an entry that had used up its bound on work. Such an entry now leaves the draft to the next one.
 While a hospital is lacking, a draft spares whatever it would spare with that hospital back. An identifier at which the approval stops only because of that absence is set aside, since it is probably the patient's.
 
-**What it costs.** One draft whose judgement would read over 200,000 rows is not judged, so all that is linked to it is set aside until its decision. The opposite error would leave an erased patient's records in the model.
+**What it costs.** One draft whose judgement would read over 200,000 rows is not judged, so all that is linked to it is set aside until its decision. The opposite error would leave an erased patient's records in the model. `open_bugs` has its expected failure.
 
 **The tests.** The last five of `limited`, and `postponed_drafts::a_feeds_link_sets_no_stranger_aside_among_many_large_drafts`, in `crates/protocol/tests/leader`. The two later cases were neither run without their fix nor shown on real processes.
