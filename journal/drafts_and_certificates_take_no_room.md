@@ -10,6 +10,10 @@
 
 **What else was weighed.** Fewer places would have refused many small calls for the sake of a few large ones. Pages would have changed the reply that clients know.
 
-**The cost, and what is left.** Large calls take turns, and get 503 after 20 s or if the site lacks the memory. Room is first taken by the last known size, so the first calls after a sudden growth fetch their links or evidence before they have room for them. The identifiers that other links add to a listed draft are not counted.
+**The cost, and what is left.** Large calls take turns, and get 503 after 20 s or if the site lacks the memory. Room is first taken by the last known size, so the first calls after a restart or a sudden growth fetch their links before they have room for them. Then 300 callers all got 503. [That](../tests/known_bugs/model/first_lists_of_drafts_fetch_before_they_have_room.py) is an expected failure, and no fix has been tried.
 
-**The tests.** `test_many_who_list_many_drafts_at_once_take_turns` and `test_large_certificates_that_nobody_reads_do_not_kill_the_site`. Both were seen to fail without the fix.
+The identifiers that other links add to a listed draft are not counted. We wrote that, and dropped it since we could not show a fault: a site with 300 MiB to spare outlasted 300 callers, with 1,500 drafts of 30 identifiers each.
+
+**The first calls for certificates** did make such a site drop its connections, when 64 of them fetched 32 large ones each before any size was known. A call now keeps only about twice as much evidence as it has room for. If there is more, it lets go of all of it, waits for room and fetches it again.
+
+**The tests.** `test_many_who_list_many_drafts_at_once_take_turns` and `test_large_certificates_that_nobody_reads_do_not_kill_the_site`. Both were seen to fail without the fix, as was `test_the_first_calls_for_large_certificates_do_not_kill_the_site`.

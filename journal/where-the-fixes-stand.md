@@ -59,7 +59,6 @@ They found most as strict as before, or stricter. Two that had become weaker are
 - The last upgrade from d5d8d780 under load was to 7150419f, and later fixes have added messages and events. The check of promises has not run since 84abcf5a.
 - No second reader has seen the promises' wording after 7150419f, which states new costs in 33, 38 and 134.
 - The tests of 70aaced7, of owed erasures in parts, of spent reserves and of two invitations were not seen to fail in Rust. The mere check of a load, a restored site's slow replay and a long receipt for a site of d5d8d780 have no test here.
-- What is left of the bounds in 39fa7847 has neither an expected failure nor a known issue of its own.
 - Many new Rust tests were not seen to fail without their fixes, although the scripts of their bugs did.
 - Chaos at full size, 50,000 new simulator seeds, the planted bugs, a whole check of promises for each learner and a run that fills a hub's cache are still to be done. [The cost in speed](what-the-fixes-cost.md) is measured.
 

@@ -2,6 +2,7 @@
 
 import json
 import resource
+import signal
 import ssl
 from collections.abc import Callable, Iterator
 from http.client import HTTPSConnection
@@ -63,6 +64,38 @@ def test_large_certificates_that_nobody_reads_do_not_kill_the_site(
     spare_only(net, "site-1", 250)
     unread = [net.call("site-1", path, json=wanted, stream=True) for _ in range(16)]
     assert {reply.status_code for reply in unread} <= {200, 503}
+    assert eventually(lambda: net.call("site-1", path, json=wanted)).content.count(b"\x1e") == 32
+
+
+def call_at_once(net: Federation, callers: int, path: str, body: object = None) -> set[int]:
+    """The statuses of so many calls, of which no reply is read before all have begun."""
+    tls = ssl.create_default_context(cafile=net.folder / "ca.pem")
+    address = urlsplit(net.url("site-1")).netloc
+    links = [HTTPSConnection(address, timeout=PATIENCE_SECONDS, context=tls) for _ in range(callers)]
+    headers = {"Authorization": f"Bearer {net.token('site-1')}", "Content-Type": "application/json"}
+    for link in links:
+        link.connect()
+    net.processes["hub-1"].send_signal(signal.SIGSTOP)
+    for link in links:
+        link.request("POST" if body else "GET", path, json.dumps(body) if body else None, headers)
+    net.processes["hub-1"].send_signal(signal.SIGCONT)
+    replies = [link.getresponse() for link in links]
+    return {reply.status for reply in replies}
+
+
+def test_the_first_calls_for_large_certificates_do_not_kill_the_site(
+    federation: Callable[..., Federation],
+) -> None:
+    net = federation(2, "--learner", "mlp", "--shards", 4, "--slices", 8).start()
+    person = [f"id-{number}" for number in range(64)]
+    for site in net.sites:
+        net.load(site, person)
+    net.settle()
+    net.persist("site-1", "/v1/links", json={"links": [person]})
+    wanted = {"ids": 32 * net.erase("site-1", person[:1], wait="complete")}
+    spare_only(net, "site-1", 250)
+    path = "/v1/erasures/certificates"
+    assert call_at_once(net, 64, path, wanted) <= {200, 503}
     assert eventually(lambda: net.call("site-1", path, json=wanted)).content.count(b"\x1e") == 32
 
 

@@ -9,7 +9,9 @@ use axum::{Extension, Json};
 use futures_util::future::try_join_all;
 use serde::Deserialize;
 use serde_json::json;
-use tamsin_client::shapes::{CERTIFICATES_MAX, CertificateRequest, RECORD_SEPARATOR};
+use tamsin_client::shapes::{
+    BODY_BYTES_MAX, CERTIFICATES_MAX, CertificateRequest, RECORD_SEPARATOR,
+};
 use tamsin_office::{Action, Event};
 use tamsin_proof::audit::Challenge;
 use tamsin_proof::{Certificate, Evidence, Explanation, Signed};
@@ -89,7 +91,7 @@ pub async fn certificates(
         .map(|id| id.parse().map_err(|_| Refusal::Unknown("erasure")));
     let ids = ids.collect::<Result<Vec<Pseudonym>>>()?;
     expect_evidence(&pass, ids.len()).await?;
-    let evidence = try_join_all(ids.iter().map(|&id| one_of_many(&app, id))).await?;
+    let evidence = fetch_in_room(&app, &pass, &ids).await?;
     make_room_for(&pass, &evidence).await?;
     let write = |(&id, evidence)| {
         let site = app.site.clone();
@@ -109,9 +111,28 @@ pub async fn certificates(
     Ok(([(CONTENT_TYPE, "application/json-seq")], body))
 }
 
-async fn one_of_many(app: &App, id: Pseudonym) -> Result<Evidence> {
-    let _turn = AWAITED_EVIDENCE.acquire().await;
-    fetch_evidence(app, id).await
+/// Fetches the evidence for all `ids`. If that is far more than the call has room for, it keeps none of it
+/// while it waits for room, and then fetches it again.
+async fn fetch_in_room(app: &App, pass: &Pass, ids: &[Pseudonym]) -> Result<Vec<Evidence>> {
+    loop {
+        let (fetched_bytes, room_bytes) = (&AtomicUsize::new(0), pass.room.bytes());
+        let fetch = |id: Pseudonym| async move {
+            let _turn = AWAITED_EVIDENCE.acquire().await;
+            let evidence = fetch_evidence(app, id).await?;
+            let earlier_bytes =
+                fetched_bytes.fetch_add(encoded_bytes(&evidence), Ordering::Relaxed);
+            let fits = earlier_bytes < 2 * room_bytes || room_bytes >= BODY_BYTES_MAX;
+            Ok::<_, Refusal>(fits.then_some(evidence))
+        };
+        let fetched = try_join_all(Vec::from_iter(ids.iter().copied().map(fetch))).await?;
+        if fetched.iter().all(Option::is_some) {
+            return Ok(fetched.into_iter().flatten().collect());
+        }
+        drop(fetched);
+        pass.lane
+            .widen(&pass.room, fetched_bytes.load(Ordering::Relaxed))
+            .await?;
+    }
 }
 
 async fn expect_evidence(pass: &Pass, certificates: usize) -> Result<()> {
