@@ -1,6 +1,6 @@
 # Which faults of stored records are still open?
 
-No fix has been built for these. The fixes for [a clock that went back](correction_is_dropped_after_a_clock_went_back.md) and for [a copy from before a write-off](copy_from_before_a_write_off_is_trained_on.md) each leave a case open.
+None of these is fixed. The fixes for [a clock that went back](correction_is_dropped_after_a_clock_went_back.md) and for [a copy from before a write-off](copy_from_before_a_write_off_is_trained_on.md) each leave a case open.
 
 | fault | errs towards | a way that may work | its test |
 |---|---|---|---|
@@ -8,3 +8,8 @@ No fix has been built for these. The fixes for [a clock that went back](correcti
 | A stay's purge waits if the disk has no room to write the patient's other stays again. | waiting | A reserve of room for the largest frame. Loads already leave 16 MiB, so only another program can fill the disk so. | `a_full_disk_holds_up_no_purge_of_a_stay`, expected to fail |
 | `records_missing` outlasts a full resend if a long stay has gained many late rows. | a false alarm | A longer checksum, in a few padded sizes. | `a_long_stay_is_recognised_although_late_rows_have_filled_all_gaps`, expected to fail |
 | A site that lacks nothing says `records_missing` after both it and the hubs were restored. | a false alarm | Hubs give back a patient's earlier seals. | the expected failure in `tests/test_restored_copies.py` |
+
+**The reserve was built, and left out.** An empty file beside `records/` held 1 MiB, and was renamed to a segment once the disk was full. Three of the engine's 146 tests then failed.
+`a_disk_without_a_free_byte_holds_up_neither_the_fence_nor_other_erasures` relies on the purge having to wait, and `a_full_disk_refuses_loads_and_still_erases` no longer saw any trouble in the status. We have traced neither that nor the third.
+
+**The other three were only read again.** [No longer checksum can end the first alarm](records_missing_never_clears.md) without telling the hubs a stay's length, and in the second [two pasts look alike](which-hour-is-newer.md#what-is-left).
