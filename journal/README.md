@@ -731,6 +731,8 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [A learner's killed child was blamed on the records](killed_helper_is_blamed_on_the_records.md)
 - [The judge of chaos took a refused load for a confirmed one](chaos_takes_a_refused_load_for_a_confirmed_one.md)
 - [An earlier release's audit accused an honest upgraded site](earlier_audit_fails_an_honest_upgraded_site.md)
+- [A lookup waited for an erasure that was complete](lookup_waits_for_an_erasure_that_is_complete.md)
+- [A hub that had been cut off was ready before it had read again](hub_is_ready_with_a_stale_ledger.md)
 - [An error of the records was taken for the machine's](error_of_the_records_is_taken_for_the_machines.md)
 - [Erasures stayed open when a learner's `build` or export raised](erasures_stay_open_when_build_or_export_raises.md)
 - [A refused installation left a standby of an erased patient in place](refused_reinstall_leaves_standby_of_erased_patient.md)

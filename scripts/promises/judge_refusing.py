@@ -14,14 +14,14 @@ def is_for_training(e: dict) -> bool:
 
 
 def trained_share(h: History, site: str, version: str, are_shared: bool) -> float | None:
-    """The mean over the version's hospitals, but for the other one that has least. Nothing if the record does not show it.
+    """The mean over the version's hospitals, without the other one that has least if that lowers it. Nothing if the record does not show it.
     Without a base the share goes by records, which no contribution counts."""
     slots = {each: name for each, name in h.slots.get(version, {}).items() if are_shared or each == site}
     shards = {each: h.parts.get(name, {}).get("shards") for each, name in slots.items()}
     if not (h.terms["has_base"] and site in shards and all(shards.values())):
         return None
     shares = {each: mean(shard["slices"] > 0 for shard in own) for each, own in shards.items()}
-    return mean([shares.pop(site), *sorted(shares.values())[1:]])
+    return max(mean(shares.values()), mean([shares.pop(site), *sorted(shares.values())[1:]]))
 
 
 @promise(130)

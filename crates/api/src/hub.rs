@@ -41,6 +41,11 @@ async fn readiness(State(watched): Watched) -> Result<&'static str> {
         Health { voting: false, .. } => Err(unavailable(
             "this hub is catching up with the others, and does not vote yet",
         )),
+        Health {
+            is_fresh: false, ..
+        } => Err(unavailable(
+            "this hub has not heard from the ledger for some seconds",
+        )),
         _ => Ok("ready\n"),
     }
 }

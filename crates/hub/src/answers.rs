@@ -55,7 +55,7 @@ impl Question {
             return true;
         };
         let has_reached = |pseudonym: &&_| {
-            let reached = state.erasures().stage(**pseudonym);
+            let reached = state.reported_stage(**pseudonym);
             reached.is_none_or(|reached| reached >= *stage)
         };
         self.reached += pseudonyms[self.reached..]

@@ -18,6 +18,7 @@ use tokio::time::timeout_at;
 use crate::answers::Question;
 use crate::changeover::Reports;
 use crate::database::Database;
+use crate::freshness::Freshness;
 use crate::health::Bulletin;
 use crate::input::{INPUTS_MAX, Input};
 use crate::peer::{self, Peer};
@@ -56,6 +57,7 @@ pub(crate) struct Driver {
     caught_up: bool,
     /// When that was last true.
     caught_up_at: Option<Instant>,
+    freshness: Freshness,
     /// Whether the last read brought entries. Applying them may have taken long, and that time says
     /// nothing of the leader, so a follower reads again before it takes over.
     has_just_applied: bool,
@@ -129,6 +131,7 @@ impl Driver {
             writing: false,
             caught_up: false,
             caught_up_at: None,
+            freshness: Freshness::default(),
             has_just_applied: false,
             written_length: 0,
             before_next_write: ledger_io::Before::default(),
@@ -148,7 +151,7 @@ impl Driver {
             self.advance();
             pulse.begin_step(self.leading.then_some(self.written_length));
             self.bulletin
-                .post(&self.rules, &*self.ledger, self.caught_up);
+                .post(&self.rules, &*self.ledger, self.caught_up, &self.freshness);
             let (step_at, mut may_rest) = (Instant::now() + self.rest(), true);
             while may_rest {
                 _ = timeout_at(step_at.into(), inbox.recv_many(&mut batch, INPUTS_MAX)).await;
@@ -201,15 +204,28 @@ impl Driver {
                 self.before_next_write.heartbeat = heartbeat;
                 self.has_just_applied = !entries.is_empty();
                 (self.reading, self.caught_up) = (false, self.rules.state().last_index() >= length);
+                if self.caught_up {
+                    self.freshness.confirm();
+                }
             }
-            Input::Touching => self.rules.touching(),
-            Input::Touched => self.rules.touched(now),
+            Input::Touching => {
+                self.freshness.ask(start);
+                self.rules.touching();
+            }
+            Input::Touched => {
+                self.freshness.confirm();
+                self.rules.touched(now);
+            }
             Input::SideTouchEnded(has_succeeded) => {
                 self.rules.set_hubs_voting(self.ledger.voting());
                 self.rules.end_side_touch(now, has_succeeded);
+                if has_succeeded {
+                    self.freshness.confirm();
+                }
             }
             Input::Written => {
                 self.writing = false;
+                self.freshness.confirm();
                 self.rules.set_hubs_voting(self.ledger.voting());
                 self.announce_write(now);
                 self.consult_witnesses();
@@ -313,6 +329,7 @@ impl Driver {
         let must_pause = !self.caught_up && self.database.is_behind();
         if self.rules.is_following() && !self.reading && !must_pause {
             self.reading = true;
+            self.freshness.ask(Instant::now());
             self.spawn(ledger_io::read(
                 Arc::clone(&self.ledger),
                 self.rules.state().last_index() + 1,
@@ -344,6 +361,7 @@ impl Driver {
 
     fn begin(&mut self, write: Write) {
         let (Write::Append(length, _) | Write::Touch(length)) = write;
+        self.freshness.ask(Instant::now());
         if self.rules.begin_side_touch() {
             return self.spawn(ledger_io::side_touch(Arc::clone(&self.ledger), length));
         }

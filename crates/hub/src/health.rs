@@ -9,6 +9,8 @@ use tamsin_protocol::LogIndex;
 use tamsin_protocol::hub::Hub;
 use tamsin_protocol::overview::{Backlog, Keepers};
 
+use crate::freshness::Freshness;
+
 /// Counting the backlog may walk every open erasure, so it is done this often at most.
 const COUNT_EVERY: Duration = Duration::from_millis(100);
 /// The pause after a count is also this many times as long as the count took.
@@ -23,6 +25,8 @@ pub struct Health {
     pub leading: bool,
     /// Whether it has read all of the ledger.
     pub caught_up: bool,
+    /// Whether the ledger has confirmed that within the last seconds.
+    pub is_fresh: bool,
     /// Whether it is one of the hubs that are up, caught up and voting.
     pub voting: bool,
     /// Whether the ledger was found rolled back and is not yet recovered.
@@ -56,7 +60,13 @@ impl Bulletin {
         (posted.at.elapsed() < STALE_AFTER).then_some(posted.health)
     }
 
-    pub(crate) fn post(&self, rules: &Hub, ledger: &dyn Ledger, caught_up: bool) {
+    pub(crate) fn post(
+        &self,
+        rules: &Hub,
+        ledger: &dyn Ledger,
+        caught_up: bool,
+        freshness: &Freshness,
+    ) {
         let (at, last) = (Instant::now(), self.posted().clone());
         let (backlog, recount_at) = match last {
             // A halt brings back the whole history as open, before it is known what was complete.
@@ -73,6 +83,7 @@ impl Bulletin {
         let health = Health {
             leading: rules.is_leading(),
             caught_up,
+            is_fresh: freshness.is_fresh(at),
             voting: ledger.is_voting(),
             halted: rules.state().is_halted(),
             hubs_voting: ledger.voting(),

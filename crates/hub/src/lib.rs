@@ -9,6 +9,7 @@ mod changeover;
 mod database;
 mod driver;
 mod error;
+mod freshness;
 mod health;
 mod input;
 mod ledger_io;

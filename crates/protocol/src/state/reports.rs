@@ -95,6 +95,17 @@ impl State {
         Reporter::new(self).status(pseudonym)
     }
 
+    /// The stage in that status, as it is reported. This is cheap enough to ask at every step.
+    pub fn reported_stage(&self, pseudonym: Pseudonym) -> Option<Stage> {
+        let erased = self.erasures.locate(pseudonym)?;
+        let has_lost_steps = self.earlier_completion(pseudonym).is_some()
+            || self.standing_steps(erased).fenced_ms.is_some();
+        match has_lost_steps {
+            true => Some(self.status(pseudonym)?.as_reported().stage),
+            false => self.erasures.stage(erased),
+        }
+    }
+
     /// What is left of the person whom the erasure of `pseudonym` belongs to.
     pub fn remainder(&self, pseudonym: Pseudonym) -> Remainder {
         let members = self.erasures.covered_members(pseudonym);
